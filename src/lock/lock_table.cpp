@@ -1,13 +1,9 @@
 #include "lock/lock_table.hpp"
 
+#include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
-namespace {
-
-constexpr std::chrono::seconds kPatience{2};  // For memory that stops answering in the middle of a release.
-
-}  // namespace
 
 Hold::~Hold() {
   if (local_ == nullptr) return;
@@ -104,7 +100,7 @@ bool LockTable::try_release(const Owed& owed, Time deadline) {
     owed_.push_back(owed);
     return false;
   }
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
   Hold(*local, outcome).release(outcome);
   return true;
 }

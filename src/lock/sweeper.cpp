@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fabric/access.hpp"
+#include "membership/patience.hpp"
 #include "membership/seats.hpp"
 #include "platform/fail.hpp"
 
@@ -14,7 +15,6 @@ using std::chrono::milliseconds;
 constexpr milliseconds kTurnLength{20};
 constexpr milliseconds kFirstRetry{1};
 constexpr milliseconds kLongestRetry{64};
-constexpr milliseconds kPatience{2000};  // For memory that has stopped answering.
 
 // A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
 // takes.
@@ -97,7 +97,7 @@ std::uint32_t Sweeper::rank() const {
 }
 
 Sweeper::Domains Sweeper::share(std::uint32_t number, std::uint32_t shares) {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   // If the count is damaged, every domain is tried; those never made then read as damaged, and are skipped.
   const auto catalogue =
       attempt([&] { return read_record(member_.fabric, member_.layout, kCatalogueIndex); });
@@ -122,7 +122,7 @@ Sweeper::Domains Sweeper::sweep(std::span<const DomainIndex> domains) {
 }
 
 Sweeper::Domains Sweeper::sweep_batch(std::span<const DomainIndex> domains) try {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   std::vector<Seat> dead_seats;
   for (const Death& death : deaths_) dead_seats.push_back(death.seat);
   const Domains abandoned = locks_.protocol().find_abandoned(member_, domains, dead_seats);
@@ -152,7 +152,7 @@ Sweeper::Domains Sweeper::sweep_batch(std::span<const DomainIndex> domains) try 
 }
 
 void Sweeper::record_swept() {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   for (const auto& [seat, life] : deaths_) {
     write_swept(member_.fabric, member_.layout, seat, life);
     member_.roster.update(seat, {life, life, life});

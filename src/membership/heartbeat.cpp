@@ -2,19 +2,14 @@
 
 #include "fablock/error.hpp"
 #include "fabric/access.hpp"
+#include "membership/patience.hpp"
 
 namespace fablock::detail {
-namespace {
-
-// How long one beat waits for memory that has stopped answering, before its thread sees to other things.
-constexpr std::chrono::milliseconds kPatience{500};
-
-}  // namespace
 
 bool Heartbeat::beat() try {
   member_.require_alive();
   Fabric& fabric = member_.fabric;
-  const ScopedDeadline bounded(fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(fabric, member_.platform.now() + patience::kBeat);
   const std::uint32_t count = member_.beats + 1;
   write_beat(fabric, member_.seat, {member_.life, count});
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "fabric/access.hpp"
+#include "membership/patience.hpp"
 #include "membership/silence.hpp"
 #include "platform/fail.hpp"
 #include "region/header.hpp"
@@ -12,7 +13,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::chrono::seconds kPatience{3};  // For memory that has stopped answering.
 constexpr Life kLastLife = std::numeric_limits<Life>::max() - 1;
 
 // Lamport's splitter, stamped with the life: at most one contender wins it (I7). A loser's late writes are
@@ -37,7 +37,7 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, Life lif
   Platform& platform = applicant.platform;
   auto fabric = applicant.pool.attach(seat, life);
   if (!fabric) return nullptr;
-  const ScopedDeadline bounded(*fabric, platform.now() + kPatience);
+  const ScopedDeadline bounded(*fabric, platform.now() + patience::kJoin);
   require_same_table(applicant, *fabric);
   if (!win_life(platform, *fabric, seat, life)) {
     platform.mark("join.lost_seat", seat);
@@ -154,7 +154,7 @@ Admission::Admission(Member& member) : member_(member) {
 // A peer reads the roster bell between any two beats. Its next beat may follow a read from before our ring;
 // the one after cannot.
 bool Admission::complete() try {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kJoin);
   std::erase_if(awaited_,
                 [&](const Awaited& peer) { return member_.roster.known_revoked(peer.seat, peer.life); });
   std::vector<Seat> seats;

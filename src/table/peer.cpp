@@ -4,6 +4,7 @@
 #include "lock/sweeper.hpp"
 #include "membership/heartbeat.hpp"
 #include "membership/join.hpp"
+#include "membership/patience.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
 
@@ -11,7 +12,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryAfter{10};
-constexpr std::chrono::milliseconds kPatience{500};  // For memory that has stopped answering.
+constexpr std::chrono::milliseconds kRetryAfterRefusal{500};
 
 bool may_pass(Errc code) {
   return code == Errc::no_seat || code == Errc::unavailable || code == Errc::timeout || code == Errc::revoked;
@@ -112,12 +113,18 @@ void Peer::keep() {
     if (life || (life.is(Errc::revoked) && rejoin_)) continue;
     // The first join fails where a rejoin would wait, since its caller is there to be told.
     const bool rejoining = rejoin_ && identity().life != 0;
-    const bool waiting = rejoining && may_pass(life.error().code());
-    tell_callers(waiting ? std::nullopt : std::optional(life.error()));
-    // Calls fail while a word server refuses, but its right disk may come back.
-    if (!waiting && !(rejoining && life.is(Errc::refused))) return;
-    pause(waiting ? kRetryAfter : kPatience);
+    if (!rejoining || !wait_out(life.error())) return tell_callers(life.error());
   }
+}
+
+// Pauses before another try. False if no try can succeed.
+bool Peer::wait_out(const Error& error) {
+  // Calls fail while a word server refuses, but its right disk may come back.
+  const bool refused = error.code() == Errc::refused && rejoin_;
+  if (!refused && !may_pass(error.code())) return false;
+  tell_callers(refused ? std::optional(error) : std::nullopt);
+  pause(refused ? kRetryAfterRefusal : kRetryAfter);
+  return true;
 }
 
 void Peer::live_one_life() {
@@ -162,7 +169,7 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure) {
   }
   sweeper.reset();
   member.require_alive();
-  const ScopedDeadline bounded(member.fabric, platform_.now() + kPatience);
+  const ScopedDeadline bounded(member.fabric, platform_.now() + patience::kDeparture);
   // A grant of this life's to one that has been swept already needs another sweep, so it leaves as if it
   // died.
   heartbeat.read_roster();
@@ -188,13 +195,8 @@ void Peer::retire(const Member& member, Cause cause) {
   };
   for (;;) {
     const Result<bool> done = attempt(revoked);
-    if (done.is(Errc::refused) && rejoin_ && !leaving_) {
-      tell_callers(done.error());
-      pause(kPatience);
-      continue;
-    }
-    if (leaving_ || (done ? *done : !may_pass(done.error().code()))) return;
-    pause(done ? beat_interval(layout_, *pool_) : kRetryAfter);
+    if (leaving_ || (done ? *done : !wait_out(done.error()))) return;
+    if (done) pause(beat_interval(layout_, *pool_));
   }
 }
 
