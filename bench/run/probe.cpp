@@ -38,6 +38,10 @@ class ProbedFabric final : public detail::Fabric {
   }
   void fence() override { fabric_->fence(); }
   void complete() override { fabric_->complete(); }
+  detail::LateLine read_later(Address line) override {
+    count(1);
+    return fabric_->read_later(line);
+  }
   void set_deadline(Time deadline) override { fabric_->set_deadline(deadline); }
   void secure(Address line) override { fabric_->secure(line); }
   void expedite() override { fabric_->expedite(); }

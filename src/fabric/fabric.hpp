@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -20,6 +21,7 @@ using Life = std::uint32_t;  // A seat's first life is 1.
 
 inline constexpr std::size_t kLineBytes = 64;
 using Line = std::array<std::uint64_t, kLineBytes / sizeof(std::uint64_t)>;
+using LateLine = std::function<Line()>;  // Waits for a read that is under way, and gives a copy of the line.
 
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
@@ -52,6 +54,16 @@ class Fabric {
   virtual void secure(Address line) {
     invalidate(line, kLineBytes);
     complete();
+  }
+
+  // A fresh read that comes before the thread's later accesses, though the thread does not wait for it until
+  // it calls the result. So a line can be read and then overwritten in one round trip.
+  virtual LateLine read_later(Address line) {
+    invalidate(line, kLineBytes);
+    fence();
+    Line found;
+    load(line, std::as_writable_bytes(std::span(found)));
+    return [found] { return found; };
   }
 
   // Bounds the calling thread's waits for a back end that has stopped answering: past `deadline`, load() and

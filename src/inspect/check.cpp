@@ -87,8 +87,8 @@ class Checker {
   void check_domains(std::span<const DomainEntry> entries) {
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : entries) indices.push_back(entry.index);
-    const std::vector<Census> censuses =
-        take_census(fabric_, layout_, indices, every_seat(layout_), Depth::every_slot);
+    const std::vector<Census> censuses = take_census(
+        fabric_, layout_, indices, every_seat(layout_), [](Seat) { return Life{0}; }, Depth::every_slot);
     std::vector<RecordedColumn> columns;
     for (std::size_t i = 0; i < entries.size(); ++i) {
       if (check_lock(entries[i], censuses[i])) columns.push_back({&entries[i], censuses[i].record.cargo});

@@ -76,6 +76,7 @@ void Watch::add_domains(Report& report) {
   for (const SeatView& seat : seats_) {
     if (seat.state.present()) present.push_back(seat.seat);
   }
+  const Swept swept = [&](Seat seat) { return seats_.at(seat).state.swept; };
 
   std::vector<DomainReport>& domains = report.domains;
   domains.resize(entries.size());
@@ -83,7 +84,7 @@ void Watch::add_domains(Report& report) {
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : std::span(entries).subspan(first, count)) indices.push_back(entry.index);
     const Time at = now();
-    for (const Census& census : take_census(*region_.fabric, region_.layout, indices, present)) {
+    for (const Census& census : take_census(*region_.fabric, region_.layout, indices, present, swept)) {
       domains[first] = describe(std::move(entries[first]), census);
       domains[first].grants_per_s = rate(domains[first], at);
       ++first;

@@ -27,6 +27,7 @@ class RelayLock::Contender {
         habits_(lock.habits_),
         member_(board_.member()),
         deadline_(deadline),
+        remote_(board_.over_network()),
         request_(board_.mine().request + 1),
         seen_(lock.record_) {}
 
@@ -55,7 +56,8 @@ class RelayLock::Contender {
     splitter_.abandon();
     Slot slot = board_.mine();
     if (slot.request != request_) return;
-    slot.waiting = slot.claiming = false;
+    slot.waiting = false;
+    slot.stop_claiming();
     ++request_;
     board_.post_slot(slot);
     board_.complete();
@@ -64,6 +66,7 @@ class RelayLock::Contender {
  private:
   // The first try, by the cheapest path that the domain's traffic allows.
   bool arrive() {
+    if (remote_) return arrive_over_network();
     if (seen_.biased) {
       const Record left = seen_;  // While it stands, a challenger is under way.
       return splitter_.come_back(seen_, request_) || (look_twice() && wins(seen_ == left));
@@ -78,6 +81,24 @@ class RelayLock::Contender {
     return look_twice() && wins(crowded());
   }
 
+  // A holder with no queue behind it has most often gone a round trip later, and a second dash then spares
+  // both the cost of a ring.
+  bool arrive_over_network() {
+    splitter_.reset();
+    if (!habits_.may_dash_unseen()) return look_twice() && wins();
+    if (dash()) return true;
+    const bool lone_holder = !seen_.owned && !seen_.biased && !board_.load_bell().rung();
+    return lone_holder && !member_.platform.expired(deadline_) && dash();
+  }
+
+  bool dash() {
+    const std::optional<Record> met = splitter_.dash(request_);
+    if (!met) return false;
+    seen_ = *met;
+    require_room();
+    return granted() || splitter_.admits(seen_);
+  }
+
   // Whether to look at the claim before writing it. A moving cursor shows recent waiters that this life never
   // met.
   bool crowded() const {
@@ -87,7 +108,11 @@ class RelayLock::Contender {
   // False if the record is in the middle of a write.
   bool look() {
     board_.request_record();
-    if (board_.batches_are_cheap()) board_.request_claim();
+    if (remote_) {
+      board_.request_door();
+    } else if (board_.batches_are_cheap()) {
+      board_.request_claim();
+    }
     board_.fence();
     const std::optional<Record> record = board_.try_load_record();
     if (!record) return false;
@@ -100,18 +125,23 @@ class RelayLock::Contender {
   bool look_twice() { return look() || look(); }
 
   bool wins(bool look_first = true) {
-    if (seen_.owned) return seen_.seat == board_.me() && seen_.request == request_;
-    return splitter_.wins(seen_, request_, look_first);
+    if (seen_.owned) return granted();
+    if (!remote_) return splitter_.wins(seen_, request_, look_first);
+    if (splitter_.won(seen_)) return splitter_.admits(seen_);
+    return board_.load_door() == Sign::open_door(seen_) && dash();
   }
+
+  bool granted() const { return seen_.owned && seen_.seat == board_.me() && seen_.request == request_; }
 
   // Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.
   bool announce() {
     Slot slot = board_.mine();
     const bool first = !slot.waiting;
-    if (first || slot.claiming != splitter_.won(seen_)) {
+    const bool lost = (slot.claiming || slot.dashing) && !splitter_.won(seen_);
+    if (first || lost) {
       slot.request = request_;
       slot.waiting = true;
-      slot.claiming = splitter_.won(seen_);
+      if (lost) slot.stop_claiming();
       board_.write_slot(slot);
     }
     if (!first && rung_for_ == seen_.holder_epoch()) return false;
@@ -130,10 +160,9 @@ class RelayLock::Contender {
   }
 
   bool out_of_patience() {
-    const Latency latency = member_.pool.latency();
-    const int claimers_patience = latency.over_network() ? kRemoteClaimersPatience : kClaimersPatience;
+    const int claimers_patience = remote_ ? kRemoteClaimersPatience : kClaimersPatience;
     const int patience = early_questions_ > 0 ? claimers_patience : kPatience;
-    if (now() - asked_at_ < patience * latency.first_line) return false;
+    if (now() - asked_at_ < patience * member_.pool.latency().first_line) return false;
     asked_at_ = now();
     if (early_questions_ == 0) return true;
     --early_questions_;
@@ -173,6 +202,7 @@ class RelayLock::Contender {
   const Habits& habits_;
   Member& member_;
   const Time deadline_;
+  const bool remote_;
   Request request_;
   Record seen_;
   Epoch rung_for_ = 0;
@@ -188,6 +218,7 @@ std::optional<Grant> RelayLock::acquire(Time deadline) {
   const Result<std::optional<Record>> entered = attempt([&] { return contender.run(); });
   if (!entered || !*entered) {
     record_.biased = false;
+    habits_.turned_away();
     const Result<> withdrawn = attempt([&] { contender.withdraw(); });
     if (!withdrawn.is(Errc::timeout)) withdrawn.value();
     if (!entered.is(Errc::timeout)) entered.value();
@@ -198,6 +229,7 @@ std::optional<Grant> RelayLock::acquire(Time deadline) {
   board_.restart_slot_age();
   record_ = **entered;
   by_splitter_ = !record_.owned;
+  bell_came_with_entry_ = by_splitter_ && !record_.biased && board_.mine().dashing;
   entered_at_ = member.platform.now();
   habits_.visited(record_.holder_epoch(), entered_at_);
   return Grant{record_.holder_epoch(), record_.dirty, record_.cargo};

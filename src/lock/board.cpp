@@ -6,7 +6,8 @@ namespace fablock::detail {
 
 // The old slot may be the only proof that its life died inside the domain, so that much is carried on (I4).
 Record Board::inherit_slot() {
-  const auto old = unpack<Slot>(my_slot_.load(fabric()));
+  auto old = unpack<Slot>(my_slot_.load(fabric()));
+  old.expire_dash(member_.roster.state(me()).swept);
   const Record record = load_record();
   // A swept life has left no write of the record unfinished, so its death must not explain a tear.
   const bool damaged = record_torn() && member_.roster.known_swept(me(), old.life);
@@ -19,7 +20,8 @@ Record Board::inherit_slot() {
 }
 
 Slot Board::load_slot(Seat seat) {
-  const Slot slot = detail::load_slot(fabric(), member_.layout, index_, seat);
+  const Slot slot =
+      detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
   const std::uint64_t version = slot.request << kSeatBits | seat;
   if (!slot.torn) {
     slot_tear_.mended(version);
@@ -38,15 +40,6 @@ void Board::limit_tear(TearWatch& watch, std::uint64_t version, Address line) co
 std::optional<Seat> Board::turn_from(Seat cursor) const {
   const std::optional<Seat> seat = member_.roster.next_live(cursor);
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;
-}
-
-void Board::read_ahead(Seat likely_cursor) {
-  read_ahead_ = member_.pool.latency().over_network();
-  if (!read_ahead_) return;
-  turn_ahead_ = likely_cursor == 0 ? std::nullopt : turn_from(likely_cursor);
-  request_bell();
-  if (turn_ahead_) request_slot(*turn_ahead_);
-  fence();
 }
 
 void Board::remember_heir(const std::optional<Heir>& heir) {

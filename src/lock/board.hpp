@@ -27,13 +27,16 @@ class Board {
     const Latency latency = member_.pool.latency();
     return 4 * latency.next_line < latency.first_line;
   }
+  bool over_network() const { return member_.pool.latency().over_network(); }
   void mark(std::string_view branch) const { member_.platform.mark(branch, index_); }
 
   void request_record() const { record_.request(fabric()); }
   Record load_record() { return examine(record_.load(fabric())); }
   // Empty while the record is changing.
-  std::optional<Record> try_load_record() {
-    const auto bits = record_.try_load(fabric());
+  std::optional<Record> try_load_record() { return look_at_record(load_line(fabric(), lines_.record())); }
+  LateLine read_record_later() const { return fabric().read_later(lines_.record()); }
+  std::optional<Record> look_at_record(const Line& line) {
+    const auto bits = record_.look_at(line);
     return bits ? std::optional(examine(*bits)) : std::nullopt;
   }
   Record read_record() { return examine(record_.read(fabric())); }
@@ -85,6 +88,7 @@ class Board {
   void request_door() const { request_line(fabric(), lines_.door()); }
   Sign load_door() const { return Sign(load_word(fabric(), lines_.door())); }
   Sign read_door() const { return Sign(read_word(fabric(), lines_.door())); }
+  LateLine read_door_later() const { return fabric().read_later(lines_.door()); }
   void write_door(Sign sign) const { write_word(fabric(), lines_.door(), sign.word()); }
 
   void request_bell() const { request_line(fabric(), lines_.bell()); }
@@ -94,14 +98,6 @@ class Board {
 
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
-  // Over a network, the batch that confirms a claim also brings what a prompt release reads, which saves that
-  // release a round trip. A hand-over cannot do the same: a batch is not ordered, so the slot could be older
-  // than the record, and a waiter would lose its turn (I5).
-  void read_ahead(Seat likely_cursor);
-  // Whether the last such batch had the bell and this turn's slot.
-  bool has_read_ahead(std::optional<Seat> turn) const {
-    return read_ahead_ && (!turn || turn == turn_ahead_);
-  }
 
   // Whoever grants must see to an heir that turns out dead, since every sweep may have passed already.
   void remember_heir(const std::optional<Heir>& heir);
@@ -129,8 +125,6 @@ class Board {
   Slot mine_;
   TearWatch record_tear_;
   TearWatch slot_tear_;
-  bool read_ahead_ = false;
-  std::optional<Seat> turn_ahead_;
   std::atomic<std::uint64_t> last_heir_{0};  // Seat and life; life 0 is nobody.
 };
 

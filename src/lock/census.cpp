@@ -43,10 +43,11 @@ void request_slots(Fabric& fabric, const DomainLines& lines, std::span<const Sea
   for (const Seat seat : seats) request_line(fabric, lines.slot(seat));
 }
 
-void load_slots(Fabric& fabric, const Layout& layout, Census& census, std::span<const Seat> seats) {
+void load_slots(Fabric& fabric, const Layout& layout, Census& census, std::span<const Seat> seats,
+                const Swept& swept) {
   for (const Seat seat : seats) {
     noting_damage(census, seat, [&] {
-      const Slot slot = load_slot(fabric, layout, census.index, seat);
+      const Slot slot = load_slot(fabric, layout, census.index, seat, swept(seat));
       const bool may_hold = slot.may_hold(seat, census.record);
       if (may_hold || slot.reports_death(census.record)) census.holders.push_back({seat, slot});
       if (slot.waiting && !may_hold) census.waiters.push_back({seat, slot});
@@ -57,7 +58,7 @@ void load_slots(Fabric& fabric, const Layout& layout, Census& census, std::span<
 }  // namespace
 
 std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains,
-                                std::span<const Seat> seats, Depth depth) {
+                                std::span<const Seat> seats, const Swept& swept, Depth depth) {
   for (const DomainIndex index : domains) {
     request_line(fabric, layout.domain(index).record());
     request_line(fabric, layout.domain(index).door());
@@ -73,7 +74,7 @@ std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<
   for (std::size_t i = 0; i < domains.size(); ++i)
     request_slots(fabric, layout.domain(domains[i]), wanted[i]);
   fabric.fence();
-  for (std::size_t i = 0; i < domains.size(); ++i) load_slots(fabric, layout, censuses[i], wanted[i]);
+  for (std::size_t i = 0; i < domains.size(); ++i) load_slots(fabric, layout, censuses[i], wanted[i], swept);
   return censuses;
 }
 

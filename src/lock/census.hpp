@@ -29,8 +29,11 @@ enum class Depth {
   every_slot  // Finds any damage.
 };
 
+// The newest life of a seat that is known to be swept.
+using Swept = std::function<Life(Seat)>;
+
 // Looks at the slots of `seats`, and of the owner that a record names. It reads in two batches.
 std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains,
-                                std::span<const Seat> seats, Depth depth = Depth::usual);
+                                std::span<const Seat> seats, const Swept& swept, Depth depth = Depth::usual);
 
 }  // namespace fablock::detail

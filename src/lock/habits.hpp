@@ -17,7 +17,13 @@ class Habits {
     span_ = span_ / 2 + (now - last_visit_);
     last_epoch_ = epoch;
     last_visit_ = now;
+    turned_away_ = false;
   }
+
+  // A dash holds up repairs while it lasts. So callers that keep failing must look before they dash, or
+  // together they could keep a dead holder's domain from being reclaimed.
+  void turned_away() { turned_away_ = true; }
+  bool may_dash_unseen() const { return !turned_away_; }
 
   // Whether this life comes back so steadily that others should pay to ask it first.
   bool deserves_bias() const { return streak_ == kStreakForBias; }
@@ -29,22 +35,19 @@ class Habits {
     const Duration collision = 12 * latency.first_line + member.roster.live_count() * latency.next_line;
     const std::uint64_t others = others_ + (epoch ? *epoch - last_epoch_ : 0);
     const Duration span = span_ + (epoch ? now - last_visit_ : Duration{});
-    // Over a network the look is a whole round trip old when it is acted on, so it prevents few.
-    const Duration often =
-        latency.over_network() ? kOftenInRoundTrips * latency.first_line : kTailWeight * collision;
-    return others > static_cast<std::uint64_t>(span / (often + Duration(1)));
+    return others > static_cast<std::uint64_t>(span / (kTailWeight * collision + Duration(1)));
   }
 
  private:
   static constexpr unsigned kStreakForBias = 4;
   static constexpr int kTailWeight = 32;
-  static constexpr int kOftenInRoundTrips = 4;
 
   Epoch last_epoch_;
   Time last_visit_;
   std::uint64_t others_ = 0;  // Others' grants, and the time that they took, each halved at every visit.
   Duration span_{};
   unsigned streak_ = 0;
+  bool turned_away_ = false;
 };
 
 }  // namespace fablock::detail

@@ -12,11 +12,11 @@ namespace fablock::detail {
 
 class RelayLock final : public DomainLock {
  public:
-  // The domain's record and this seat's slot must have been requested.
+  // The domain's record and this seat's slot must have been requested, and over a network its door.
   RelayLock(Member& member, DomainIndex index)
-      : board_(member, index),
-        record_(board_.inherit_slot()),
-        habits_(record_.epoch, member.platform.now()) {}
+      : board_(member, index), record_(board_.inherit_slot()), habits_(record_.epoch, member.platform.now()) {
+    if (board_.over_network() && board_.load_door() != Sign::open_door(record_)) habits_.turned_away();
+  }
 
   Board& board() { return board_; }
 
@@ -31,6 +31,7 @@ class RelayLock final : public DomainLock {
   class Contender;
 
   std::optional<Heir> choose_heir(Seat& cursor, bool& contested);
+  std::optional<Heir> move_cursor(Seat& cursor, Seat first);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
   bool held_long() const;
@@ -42,6 +43,8 @@ class RelayLock final : public DomainLock {
   Habits habits_;
   Time entered_at_{};
   bool by_splitter_ = false;
+  bool bell_came_with_entry_ =
+      false;  // It was read just after a dash let this life in, and serves a prompt release.
 };
 
 }  // namespace fablock::detail

@@ -38,6 +38,8 @@ class RelayProtocol final : public Protocol {
     for (const DomainIndex index : domains) {
       request_line(member.fabric, member.layout.domain(index).record());
       request_line(member.fabric, member.layout.domain(index).slot(member.seat));
+      if (member.pool.latency().over_network())
+        request_line(member.fabric, member.layout.domain(index).door());
     }
     member.fabric.fence();
     std::vector<std::unique_ptr<DomainLock>> locks;
@@ -49,7 +51,8 @@ class RelayProtocol final : public Protocol {
   std::vector<DomainIndex> find_abandoned(Member& member, std::span<const DomainIndex> domains,
                                           std::span<const Seat> dead_seats) const override {
     std::vector<DomainIndex> found;
-    for (const Census& census : take_census(member.fabric, member.layout, domains, dead_seats)) {
+    const Swept swept = [&](Seat seat) { return member.roster.state(seat).swept; };
+    for (const Census& census : take_census(member.fabric, member.layout, domains, dead_seats, swept)) {
       if (abandoned(member.roster, census)) found.push_back(census.index);
     }
     return found;

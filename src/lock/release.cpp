@@ -6,6 +6,8 @@ namespace {
 
 // After a hold of this many accesses, a waiter may well have given up or died since it rang.
 constexpr int kLongHoldInAccesses = 40;
+// How many slots a releaser reads over a network, where they cost one round trip together.
+constexpr std::size_t kRemoteStride = 64;
 
 }  // namespace
 
@@ -38,14 +40,15 @@ void RelayLock::release(const Grant& outcome) {
   } else {
     // The door goes first: once the record is free, this life has no right to open it (I1).
     if (contested || !splitter_.left_door_ready(outcome.epoch)) board_.write_door(Sign::open_door(next));
-    next.biased = by_splitter_ && habits_.deserves_bias();
+    next.biased = by_splitter_ && habits_.deserves_bias() && !board_.over_network();
   }
   record_ = next;
   board_.write_record(next);
 
   // Only now, since the slot is what keeps repairers out (I2).
-  if (Slot slot = board_.mine(); slot.waiting) {
-    slot.waiting = slot.claiming = false;
+  if (Slot slot = board_.mine(); slot.waiting || slot.dashing) {
+    slot.waiting = false;
+    slot.stop_claiming();
     board_.post_slot(slot);
   }
   board_.complete();
@@ -53,12 +56,11 @@ void RelayLock::release(const Grant& outcome) {
 }
 
 // The cursor gives the bound, and the bell gives speed. The cursor rests at 0 until the bell has rung; then
-// the bell is cleared and the cursor makes one whole round, a seat at each release (I5).
+// the bell is cleared and the cursor makes one whole round, at least a seat at each release (I5).
 std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
   std::optional<Seat> turn = cursor == 0 ? std::nullopt : board_.turn_from(cursor);
-  bool fetched = by_splitter_ && board_.has_read_ahead(turn) && !held_for(0.5);
   std::optional<Bell> bell;
-  if (!fetched) board_.request_bell();
+  if (turn || !bell_came_with_entry_ || held_for(0.5)) board_.request_bell();
   if (!turn) {
     cursor = 0;
     board_.fence();
@@ -66,17 +68,27 @@ std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
     if (!bell->rung()) return std::nullopt;
     board_.write_bell(Bell());
     turn = board_.turn_from(0);
-    fetched = false;
   }
-  if (turn) {
-    cursor = *turn + 1;
-    if (!fetched) board_.request_slot(*turn);
-    board_.fence();
-    if (const auto waiter = waiter_in(*turn)) return waiter;
-  }
+  if (const auto waiter = turn ? move_cursor(cursor, *turn) : std::nullopt) return waiter;
   if (!bell) bell = board_.batches_are_cheap() ? board_.load_bell() : board_.read_bell();
   contested = bell->rung_lately(record_.holder_epoch()) || held_long();
   return answer(*bell);
+}
+
+// Goes past the live seat `first`, and over a network on to the first waiter.
+std::optional<Heir> RelayLock::move_cursor(Seat& cursor, Seat first) {
+  const std::size_t stride = board_.over_network() ? kRemoteStride : 1;
+  std::array<Seat, kRemoteStride> seats;
+  std::size_t count = 0;
+  for (std::optional<Seat> turn = first; turn && count < stride; turn = board_.turn_from(*turn + 1)) {
+    board_.request_slot(seats[count++] = *turn);
+  }
+  board_.fence();
+  for (const Seat seat : std::span(seats).first(count)) {
+    cursor = seat + 1;
+    if (const auto waiter = waiter_in(seat)) return waiter;
+  }
+  return std::nullopt;
 }
 
 // The slot must have been requested. A damaged one is its own seat's trouble, and must not stop a release.

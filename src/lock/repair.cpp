@@ -24,8 +24,7 @@ bool any_slot_accounts_for(Board& board, const Record& record) {
 }  // namespace
 
 bool accounted_for(Board& board, const Record& record, Seat& likely) {
-  if (!record.owned && board.member().pool.latency().over_network())
-    return any_slot_accounts_for(board, record);
+  if (!record.owned && board.over_network()) return any_slot_accounts_for(board, record);
   Seat asked = kNoSeat;
   const auto accounts = [&](Seat seat) {
     if (seat == board.me() || seat >= board.member().layout.seats() || std::exchange(asked, seat) == seat)
@@ -70,7 +69,7 @@ Repair::~Repair() {
 
 void Repair::set_flag(bool repairing) {
   Slot slot = board_.mine();
-  slot.claiming = false;
+  slot.stop_claiming();
   slot.repairing = repairing;
   board_.write_slot(slot);
 }

@@ -14,15 +14,21 @@ struct Slot {
   bool repairing = false;
   Epoch epoch = 0;
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
-  bool torn =
-      false;  // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
+  bool dashing = false;          // The life may enter whichever free record stands.
+  // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
+  bool torn = false;
 
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
-    if (record.owned) return record.seat == seat && record.request == request && (waiting || claiming);
-    return claiming && epoch == record.holder_epoch();
+    if (record.owned)
+      return record.seat == seat && record.request == request && (waiting || claiming || dashing);
+    return dashing || (claiming && epoch == record.holder_epoch());
   }
   bool reports_death(const Record& record) const { return inherited && epoch == record.holder_epoch(); }
+
+  void stop_claiming() { claiming = dashing = false; }
+  // A dash names no epoch, so a dead life's would stand for ever. It ends with that life's sweep.
+  void expire_dash(Life swept) { dashing = dashing && life > swept; }
 
   static void fields(auto& self, auto&& field) {
     field(self.life, 32);
@@ -33,13 +39,16 @@ struct Slot {
     field(self.repairing, 1);
     field(self.epoch, kEpochBits);
     field(self.since_beat, 32);
+    field(self.dashing, 1);
   }
 };
 
-inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat) {
+// The seat's lives up to `swept` are known to hold nothing.
+inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat, Life swept) {
   Cell cell(layout.domain(index).slot(seat), layout.salt());
   auto slot = unpack<Slot>(cell.load(fabric));
   slot.torn = cell.torn();
+  slot.expire_dash(swept);
   return slot;
 }
 

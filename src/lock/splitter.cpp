@@ -16,7 +16,7 @@ bool Splitter::come_back(const Record& biased, Request request) {
   if (!claim_is_mine) return false;
   post_claiming(biased, request);
   board_.fence();
-  if (!claim_stands(biased)) {
+  if (!claim_stands()) {
     board_.mark("lock.bias_lost");
     return false;
   }
@@ -39,8 +39,40 @@ bool Splitter::wins(const Record& free, Request request, bool look_first) {
       if (board_.load_door() == Sign::open_door(free)) pass_door(free, request);
     }
   }
-  return won(free) && (!free.biased || favourite_stays_out(free));
+  return admits(free);
 }
+
+// Not knowing the record, the slot cannot name an epoch, and the door is shut whoever is inside. The record
+// is read before that, so that the write which opened the door for it cannot come after (I1).
+std::optional<Record> Splitter::dash(Request request) {
+  if (Slot slot = board_.mine(); !slot.dashing) {
+    slot.request = request;
+    slot.dashing = true;
+    board_.write_slot(slot);
+  }
+  claim_ = {0, board_.me()};
+  board_.write_claim(claim_);
+  const auto record = board_.read_record_later();
+  const auto door = board_.read_door_later();
+  board_.write_door(Sign::blank());
+  board_.request_claim();
+  board_.fence();
+  board_.request_bell();
+  board_.fence();
+
+  const std::optional<Record> met = board_.look_at_record(record());
+  if (!met || board_.record_torn()) return std::nullopt;
+  if (met->owned || Sign(door()[0]) != Sign::open_door(*met)) return met;
+  claimed_ = met->holder_epoch();
+  if (board_.load_claim() == claim_) {
+    won_ = claimed_;
+  } else {
+    board_.mark("lock.dash_lost");
+  }
+  return met;
+}
+
+bool Splitter::admits(const Record& free) { return won(free) && (!free.biased || favourite_stays_out(free)); }
 
 bool Splitter::claim(const Record& free, bool look_first) {
   if (look_first) {
@@ -59,16 +91,11 @@ void Splitter::pass_door(const Record& free, Request request) {
   // Shutting the door late lets a close second through it, and then that one wins instead of nobody.
   if (!board_.batches_are_cheap()) board_.fence();
   board_.write_door({free.holder_epoch(), board_.me()});
-  if (!claim_stands(free)) return board_.mark("lock.splitter_lost");
+  if (!claim_stands()) return board_.mark("lock.splitter_lost");
   won_ = door_shut_ = free.holder_epoch();
 }
 
-bool Splitter::claim_stands(const Record& free) {
-  board_.request_claim();
-  board_.fence();
-  board_.read_ahead(free.cursor);
-  return board_.load_claim() == claim_;
-}
+bool Splitter::claim_stands() { return board_.read_claim() == claim_; }
 
 void Splitter::post_claiming(const Record& free, Request request) {
   Slot slot = board_.mine();
@@ -86,10 +113,7 @@ bool Splitter::favourite_stays_out(const Record& biased) {
   const Slot favourite = board_.read_slot(biased.seat);
   if (favourite.may_hold(biased.seat, biased) || favourite.reports_death(biased)) return false;
   if (favourite.torn && !board_.member().roster.ask_revoked(biased.seat, favourite.life)) return false;
-  board_.request_record();
-  board_.fence();
-  board_.read_ahead(biased.cursor);
-  return board_.load_record() == biased && !board_.record_torn();
+  return board_.read_record() == biased && !board_.record_torn();
 }
 
 }  // namespace fablock::detail

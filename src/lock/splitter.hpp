@@ -16,12 +16,17 @@ class Splitter {
   // Gives up a win, since the slot is about to stop saying "claiming".
   void abandon() { won_ = 0; }
 
-  // The three ways in. The first takes this life back into a record that it left biased.
+  // The ways in. The first takes this life back into a record that it left biased.
   bool come_back(const Record& biased, Request request);
   // Tries once for each free record. With `look_first` it leaves alone a claim that is under way.
   bool wins(const Record& free, Request request, bool look_first);
   // Writes the claim before the record is read, so that the record and the door can come in one batch.
   void claim_unseen(Epoch guess);
+  // Takes every step without waiting for an answer, which over a network is one round trip. Returns the
+  // record that it met, unless that was in the middle of a write. It also fetches the bell.
+  std::optional<Record> dash(Request request);
+  // Whether it has won, and no favourite is in the way.
+  bool admits(const Record& free);
 
   // Whether it came in by one of them, or has won and waits for a favourite to back out.
   bool won(const Record& record) const { return !record.owned && won_ == record.holder_epoch(); }
@@ -33,7 +38,7 @@ class Splitter {
  private:
   bool claim(const Record& free, bool look_first);
   void pass_door(const Record& free, Request request);
-  bool claim_stands(const Record& free);
+  bool claim_stands();
   void post_claiming(const Record& free, Request request);
   bool favourite_stays_out(const Record& biased);
 

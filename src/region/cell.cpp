@@ -73,8 +73,7 @@ std::optional<Cell::Payload> decode(const Line& line, const Tags& tags, std::uin
 
 }  // namespace
 
-std::optional<Cell::Payload> Cell::try_load(Fabric& fabric) {
-  const Line line = load_line(fabric, address_);
+std::optional<Cell::Payload> Cell::look_at(const Line& line) {
   const bool repeated = line == image_;
   image_ = line;
   const Tags tags(line);

@@ -27,7 +27,9 @@ class Cell {
   // Starts a read, which load() or try_load() finishes after a fence.
   void request(Fabric& fabric) const { request_line(fabric, address_); }
   // One look at the line. Empty if it is changing. Fails with Errc::corrupt if it is damaged.
-  std::optional<Payload> try_load(Fabric& fabric);
+  std::optional<Payload> try_load(Fabric& fabric) { return look_at(load_line(fabric, address_)); }
+  // The same, for a line that the caller has read.
+  std::optional<Payload> look_at(const Line& line);
   // Looks again until the line has settled.
   Payload load(Fabric& fabric);
   Payload read(Fabric& fabric);

@@ -70,6 +70,12 @@ class Rig : public detail::SystemPlatform {
     void fence() override { inner_->fence(); }
     void complete() override { inner_->complete(); }
     void secure(Address line) override { inner_->secure(line); }
+    detail::LateLine read_later(Address line) override {
+      return [this, result = inner_->read_later(line)] {
+        rig_.before_load();
+        return result();
+      };
+    }
     void set_deadline(detail::Time deadline) override { inner_->set_deadline(deadline); }
     void expedite() override { inner_->expedite(); }
 

@@ -69,13 +69,8 @@ void WordFabric::load(Address address, std::span<std::byte> into) {
       if (!request(thread, address, into.size())) time_out(thread);
       continue;
     }
-    Exchange& run = *piece->place.run;
-    if (!run.finished()) {
-      start_trip(thread);
-      if (!await(thread, address / spec_.stripe_bytes, run)) time_out(thread);
-    }
     const std::size_t size = std::min(piece->size, into.size());
-    std::memcpy(into.data(), &run.answer()[piece->place.offset], size);
+    receive(thread, address, piece->place, into.first(size));
     address += size;
     into = into.subspan(size);
   }
@@ -131,6 +126,19 @@ void WordFabric::complete() {
   for (const Outstanding& outstanding : thread.stripes) runs.push_back(outstanding.newest);
   if (!await(thread, runs)) time_out(thread);
   thread.owes_timeout = false;
+}
+
+LateLine WordFabric::read_later(Address line) {
+  check(line, kLineBytes);
+  Thread& thread = this_thread();
+  if (!make_way(thread, line / spec_.stripe_bytes)) time_out(thread);
+  const Link::Place place = queue(thread, {line, kLineBytes});
+  fence();
+  return [this, line, place] {
+    Line found;
+    receive(this_thread(), line, place, std::as_writable_bytes(std::span(found)));
+    return found;
+  };
 }
 
 void WordFabric::set_deadline(Time deadline) { this_thread_waiting.deadline = deadline; }
@@ -198,17 +206,30 @@ bool WordFabric::make_way(Thread& thread, std::uint32_t stripe) {
   return true;
 }
 
-void WordFabric::queue(Thread& thread, const Access& access) {
+Link::Place WordFabric::queue(Thread& thread, const Access& access) {
   thread.last_stripe = access.address / spec_.stripe_bytes;
   Lane& to = lane(thread, thread.last_stripe);
   Outstanding& outstanding = thread.stripes[thread.last_stripe];
   const std::lock_guard lock(to.mutex);
   const Link::Place place = to.link->add(access);
   outstanding.newest = place.run;
-  thread.owes_trip |= access.written == nullptr;
-  if (access.written == nullptr) return to.fetched.remember(access.address, {place, access.size});
-  outstanding.newest_write = place.run;
-  to.fetched.forget(access.address, access.size);
+  if (access.written == nullptr) {
+    thread.owes_trip = true;
+    to.fetched.remember(access.address, {place, access.size});
+  } else {
+    outstanding.newest_write = place.run;
+    to.fetched.forget(access.address, access.size);
+  }
+  return place;
+}
+
+void WordFabric::receive(Thread& thread, Address address, const Link::Place& place,
+                         std::span<std::byte> into) {
+  if (!place.run->finished()) {
+    start_trip(thread);
+    if (!await(thread, address / spec_.stripe_bytes, *place.run)) time_out(thread);
+  }
+  std::memcpy(into.data(), &place.run->answer()[place.offset], into.size());
 }
 
 // Queues reads of the range's lines. False if it timed out.

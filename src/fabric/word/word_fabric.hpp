@@ -22,6 +22,7 @@ class WordFabric : public Fabric {
   void invalidate(Address address, std::size_t size) override;
   void fence() override;
   void complete() override;
+  LateLine read_later(Address line) override;
   void set_deadline(Time deadline) override;
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
@@ -65,7 +66,8 @@ class WordFabric : public Fabric {
   void check(Address address = 0, std::size_t size = 0);
   std::size_t piece_size(Address address, std::size_t size) const;
   bool make_way(Thread& thread, std::uint32_t stripe);
-  void queue(Thread& thread, const Access& access);
+  Link::Place queue(Thread& thread, const Access& access);
+  void receive(Thread& thread, Address address, const Link::Place& place, std::span<std::byte> into);
   bool request(Thread& thread, Address address, std::size_t size);
   std::optional<Fetched::Piece> find(const Thread& thread, Address address);
   bool await(Thread& thread, std::span<const Ticket> runs);

@@ -35,7 +35,16 @@ ON_ANY_MEMORY = re.compile(r"atomic_ref|__atomic_impl")
 
 # What a method of Fabric or Pool may give back.
 RESULT = re.compile(r"\s*virtual (.*?)\s*~?\w+\(")
-PLAIN_RESULTS = {"", "void", "bool", "Latency", "const PoolSpec&", "std::string", "std::unique_ptr<Fabric>"}
+PLAIN_RESULTS = {
+    "",
+    "void",
+    "bool",
+    "Latency",
+    "LateLine",
+    "const PoolSpec&",
+    "std::string",
+    "std::unique_ptr<Fabric>",
+}
 
 
 def output_of(*command: str | Path) -> list[str]:
