@@ -14,7 +14,8 @@ target_link_libraries(fablock_harness PUBLIC fablock_rivals fablock_server fablo
 add_executable(fablock-bench main.cpp)
 target_link_libraries(fablock-bench PRIVATE fablock_harness CLI11::CLI11)
 
-add_executable(fablock-reclaim word/reclaim.cpp ${PROJECT_SOURCE_DIR}/tests/server/proxy.cpp)
+add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwatch.cpp
+               ${PROJECT_SOURCE_DIR}/tests/server/proxy.cpp)
 target_link_libraries(fablock-reclaim PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_subdirectory(command)
 add_subdirectory(growth)

@@ -62,6 +62,10 @@ void Proxy::heal() {
   });
 }
 
+void Proxy::set_round_trip(detail::Duration round_trip) {
+  on_loop([&] { delay_ = round_trip / 2; });
+}
+
 void Proxy::reset() {
   on_loop([&] {
     for (const auto& flow : std::exchange(flows_, {})) flow->from->close();

@@ -24,6 +24,7 @@ class Proxy {
   // Cuts only the connection that was made last.
   void cut_newest();
   void heal();
+  void set_round_trip(detail::Duration round_trip);
   // Closes every connection, losing what was held back. A cut ends too.
   void reset();
   // Whether a cut is holding anything back.
