@@ -82,9 +82,10 @@ class Guard {
   void mark_clean() noexcept { dirty_ = false; }
   void mark_dirty() noexcept { dirty_ = true; }
 
-  // Copies from the domain's extent, never from a stale cache.
+  // Copies from the domain's extent, never from a stale cache. Bytes that no owner has written are zeros.
   Result<> read(std::uint64_t offset, std::span<std::byte> into);
   // Copies into the domain's extent. On success the bytes are in the pool, for every later owner to see.
+  // A write far past all earlier ones takes time to clear whatever the space between them held before.
   Result<> write(std::uint64_t offset, std::span<const std::byte> bytes);
   // Asks the fabric whether this life still has access.
   Result<> check();

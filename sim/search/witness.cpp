@@ -26,10 +26,12 @@ void Witness::exercise(const Domain& domain, Guard& guard) {
 }
 
 Witness::Words Witness::enter(const Domain& domain, const Guard& guard) {
-  Words found;
-  world_.memory().load(Access::open(domain)->entry().extent.address,
-                       std::as_writable_bytes(std::span(found)));
-  Shadow& shadow = shadows_.try_emplace(id_of(domain), Shadow{0, found, found}).first->second;
+  const detail::DomainEntry& entry = Access::open(domain)->entry();
+  const detail::Line line = load_line(world_.memory(), blank_line(world_.layout(), entry.index));
+  const std::size_t in_use = std::min(sizeof(Words), decode_blank_start(world_.layout(), entry, line));
+  Words found{};
+  world_.memory().load(entry.extent.address, std::as_writable_bytes(std::span(found)).first(in_use));
+  Shadow& shadow = shadows_.try_emplace(id_of(domain), Shadow{0, {}, {}}).first->second;
   for (std::size_t word = 0; word < found.size(); ++word) {
     if (found[word] == shadow.certain[word] || found[word] == shadow.possible[word]) continue;
     checker_.fail(fmt::format("promise 2: at epoch {}, word {} of '{}' is {:#x} and not {:#x}", guard.epoch(),

@@ -1,6 +1,7 @@
 #include "column/ring.hpp"
 
 #include "platform/fail.hpp"
+#include "table/blank.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -18,9 +19,13 @@ void for_each_piece(const Ring& ring, Position at, std::size_t size, Visit&& vis
   if (before_the_end < size) visit(ring.entry.extent.address, before_the_end, size - before_the_end);
 }
 
-Position read_position(const Ring& ring, Address address, std::string_view what) {
+Line read_secured(const Ring& ring, Address address) {
   const Line line = read_line(ring.fabric, address);
   ring.fabric.secure(address);
+  return line;
+}
+
+Position decode_position(const Ring& ring, const Line& line, std::string_view what) {
   if (line != Line{line[0]} || line[0] > kMaxPosition) {
     fail(Errc::corrupt, "the ", what, " of the column '", ring.entry.name, "' is damaged");
   }
@@ -58,10 +63,15 @@ void Ring::read(Position at, std::span<std::byte> lines) const {
   });
 }
 
-Position Ring::read_head() const { return read_position(*this, head_line(layout, entry.index), "head"); }
+Position Ring::read_head() const {
+  return decode_position(*this, read_secured(*this, head_line(layout, entry.index)), "head");
+}
 
 Position Ring::read_promise() const {
-  return read_position(*this, promise_line(layout, entry.index), "promised tail");
+  Line line = read_secured(*this, promise_line(layout, entry.index));
+  decode_blank_start(layout, entry, line);  // It shares the line, and is checked with it.
+  line[kBlankWord] = 0;
+  return decode_position(*this, line, "promised tail");
 }
 
 }  // namespace fablock::detail

@@ -23,6 +23,11 @@ inline constexpr std::size_t kLineBytes = 64;
 using Line = std::array<std::uint64_t, kLineBytes / sizeof(std::uint64_t)>;
 using LateLine = std::function<Line()>;  // Waits for a read that is under way, and gives a copy of the line.
 
+struct AddressRange {
+  Address begin = 0;
+  Address end = 0;
+};
+
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
 //   To publish:     store, flush, fence.
@@ -129,6 +134,10 @@ class Pool {
   virtual std::unique_ptr<Fabric> observe() = 0;
   // Access with no seat, which nothing revokes. Only for writing a table that no peer can be using.
   virtual std::unique_ptr<Fabric> administer() = 0;
+
+  // The first stretch of a range of one stripe's data that may hold anything but zeros. It may stop short of
+  // more. If there is none, it is empty and at the range's end. Only a sparse file can tell.
+  virtual AddressRange next_written(AddressRange within) { return within; }
 
   // Ends the seat's lives up to `revocation.life`. Idempotent. It may return before the revocation is
   // complete, and then needs calling again until read_revocations() shows it.

@@ -78,6 +78,10 @@ void Session::control(Verb verb, Reader request) {
       warden.witness(marks, answer);
       return reply(answer);
     }
+    case Verb::next_written: {
+      const auto [within] = request.take_last<AddressRange>();
+      return reply(message(stripe_.words.next_written(within)));
+    }
     case Verb::keep_testimony:
       request.take_last();
       return warden.keep_testimony(reply_when_settled());

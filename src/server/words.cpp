@@ -1,16 +1,27 @@
 #include "server/words.hpp"
 
+#include "fabric/file/holes.hpp"
+
 namespace fablock::detail::word {
 
 Words::Words(const StripeFile& file) : file_(file), mapping_(file.medium(), file.end()) {
   mapping_.reserve(file.position_at(), kWordBytes, Intent::write);
 }
 
-void Words::prepare(const Access& access) const {
-  const std::uint64_t size = file_.spec().stripe_bytes;
-  if (access.address / size != file_.stripe() || access.address % size + access.size > size) {
-    fail(Errc::refused, access.size, " bytes at ", access.address, " lie outside stripe ", file_.stripe());
+void Words::require_inside(Address address, std::uint64_t size) const {
+  const std::uint64_t stripe_bytes = file_.spec().stripe_bytes;
+  if (address / stripe_bytes != file_.stripe() || size > stripe_bytes - address % stripe_bytes) {
+    fail(Errc::refused, size, " bytes at ", address, " lie outside stripe ", file_.stripe());
   }
+}
+
+AddressRange Words::next_written(AddressRange within) const {
+  require_inside(within.begin, within.end - within.begin);
+  return next_written_in(file_.medium(), within);
+}
+
+void Words::prepare(const Access& access) const {
+  require_inside(access.address, access.size);
   mapping_.reserve(kRegionOffset + access.address, access.size,
                    access.written != nullptr ? Intent::write : Intent::read);
 }

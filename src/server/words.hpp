@@ -14,6 +14,8 @@ class Words {
   void prepare(const Access& access) const;
   // Carries out prepared accesses in their order, and appends what they read.
   void apply(View accesses, Bytes& read) const;
+  // As Pool::next_written(). Fails unless the range lies in the stripe.
+  AddressRange next_written(AddressRange within) const;
 
   // Grows before each change, and reaches the disk no sooner than the words do.
   std::atomic_ref<std::uint64_t> position() const { return cell<std::uint64_t>(file_.position_at()); }
@@ -24,6 +26,7 @@ class Words {
     return std::atomic_ref(*reinterpret_cast<Unit*>(mapping_.data() + offset));
   }
 
+  void require_inside(Address address, std::uint64_t size) const;
   template <class Visit>
   void for_each_unit(const Access& access, const Visit& visit) const;
 

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "fabric/access.hpp"
 #include "table/open_domain.hpp"
 
@@ -25,6 +27,12 @@ Address locate(const Holding& holding, std::uint64_t offset, std::size_t size) {
                  holding.entry().name, "' of ", extent.size, " bytes");
   }
   return extent.address + offset;
+}
+
+// How many of those bytes come before the blank part. A column writes its extent by itself, so it has none.
+std::size_t in_use(Holding& holding, std::uint64_t offset, std::size_t size) {
+  if ((holding.hold().grant().cargo.value & ~detail::kPassedOver) != 0) return size;
+  return std::max(holding.blank().in_use(offset + size), offset) - offset;
 }
 
 }  // namespace
@@ -82,9 +90,13 @@ Result<> Guard::read(std::uint64_t offset, std::span<std::byte> into) {
     const Address address = locate(*holding_, offset, into.size());
     if (into.empty()) return;
     Fabric& fabric = holding_->fabric();
-    fabric.invalidate(address, into.size());
-    fabric.fence();
-    fabric.load(address, into);
+    const std::size_t size = in_use(*holding_, offset, into.size());
+    if (size != 0) {
+      fabric.invalidate(address, size);
+      fabric.fence();
+      fabric.load(address, into.first(size));
+    }
+    std::ranges::fill(into.subspan(size), std::byte{0});
     fabric.complete();  // A read that a revocation overtook may have seen the next owner's writes.
   });
 }
@@ -95,6 +107,9 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
     const Address address = locate(*holding_, offset, bytes.size());
     if (bytes.empty()) return;
     Fabric& fabric = holding_->fabric();
+    const bool reaches_blank = in_use(*holding_, offset, bytes.size()) < bytes.size();
+    const std::uint64_t cleared =
+        reaches_blank ? holding_->blank().clear_around(offset, offset + bytes.size()) : 0;
     // The rest of a partly written line is written back with it, so it must not be stale.
     const Address end = address + bytes.size();
     if (address % kLineBytes != 0) fabric.invalidate(address, 1);
@@ -102,6 +117,7 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
     fabric.fence();
     fabric.store(address, bytes);
     fabric.flush(address, bytes.size());
+    if (reaches_blank) holding_->blank().shrink_to(cleared);
     fabric.complete();
   });
 }

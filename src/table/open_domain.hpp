@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "table/attachment.hpp"
+#include "table/blank.hpp"
 #include "table/catalogue.hpp"
 #include "table/peer.hpp"
 
@@ -21,6 +22,7 @@ class Holding {
   Tenure& tenure() const { return *tenure_; }
   Fabric& fabric() const { return tenure_->member->fabric; }
   Hold& hold() { return *hold_; }
+  Blank& blank() { return blank_; }
 
   // False if the deadline passes. Fails with Errc::deleted if the domain is gone.
   bool acquire(Time deadline);
@@ -49,6 +51,7 @@ class Holding {
   LocalLock& local_;
   std::optional<Hold> hold_;
   Epoch existed_at_;
+  Blank blank_{*tenure_->member, *entry_};
 };
 
 // One for each domain that a peer has open, whatever the number of handles.

@@ -166,6 +166,7 @@ int fill_the_disk(const std::string& region, Backend backend) {
   Table::format(region, options).value();
   Guard guard = Table::open(region)->domain("rows", 1 << 24)->lock().value();
   const auto row = pattern(10'000, 0);
+  guard.write((1 << 24) - row.size(), row).value();  // Or the read below would not touch the file.
   std::uint64_t offset = 0;
   Result<> written;
   while ((written = guard.write(offset, row))) offset += row.size();

@@ -57,6 +57,26 @@ TEST_P(TableContract, ASmallWriteDoesNotBringBackAStaleNeighbour) {
   EXPECT_EQ(found, pattern(64, 1));
 }
 
+TEST_P(TableContract, ANewDomainReadsAsZerosWhateverItsSpaceHeld) {
+  constexpr std::size_t kSize = 40'003;
+  const std::array tables{open(), open()};
+  tables[0].domain("old", kSize)->lock()->write(0, pattern(kSize, 1)).value();
+  tables[0].remove("old").value();
+  tables[0].domain("new", kSize).value();
+
+  std::vector<std::byte> expected(kSize);
+  unsigned turn = 0;
+  for (const auto& [offset, size] : std::initializer_list<std::pair<std::size_t, std::size_t>>{
+           {0, 0}, {3, 5}, {60, 10}, {9'001, 130}, {200, 1}, {9'100, 9'000}, {25'600, 64}, {kSize - 2, 1}}) {
+    const auto bytes = pattern(size, ++turn);
+    lock(tables[turn % 2], "new").write(offset, bytes).value();
+    std::ranges::copy(bytes, &expected[offset]);
+    std::vector<std::byte> found = pattern(kSize, 0);
+    lock(tables[1 - turn % 2], "new").read(0, found).value();
+    ASSERT_TRUE(found == expected) << "after the write at " << offset;
+  }
+}
+
 TEST_P(TableContract, PeersAndTheirThreadsExcludeEachOther) {
   static constexpr unsigned kTurns = 40;
   const Table table = open();

@@ -105,6 +105,7 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
       {Role::control, run_of({good}), "kind of connection"},
       {Role::control, message(Verb::revoke, Seat{8}, Ended{.life = 1}), "only 8 seats"},
       {Role::control, message(Verb::read_revocations, ~Seat{0}, Seat{2}), "only 8 seats"},
+      {Role::control, message(Verb::next_written, Address{64}, Address{0}), "outside stripe"},
       {Role::control, message(Verb::begin_restore, std::uint64_t{1}), "no request"},
       {Role::control, message(std::uint8_t{99}), "no request 99"}};
   for (const auto& [role, request, cause] : cases) {

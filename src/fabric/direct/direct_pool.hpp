@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/direct/host_fence.hpp"
+#include "fabric/file/holes.hpp"
 
 namespace fablock::detail {
 
@@ -16,6 +17,7 @@ class DirectPool final : public Pool {
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
+  AddressRange next_written(AddressRange within) override { return next_written_in(file_.medium(), within); }
 
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;

@@ -26,7 +26,7 @@ bool still_named(const Medium& medium) {
 
 bool is_blank(const Medium& medium) {
   if (const auto label = attempt([&] { return read_label(medium); })) return !label->ready;
-  if (!medium.is_device()) return lseek(medium.descriptor(), 0, SEEK_DATA) < 0 && errno == ENXIO;
+  if (!medium.is_device()) return medium.next_data(0) >= medium.size();
   std::array<std::byte, kControlOffset> start{};
   medium.read_start(start);
   return std::ranges::all_of(start, [](std::byte byte) { return byte == std::byte{0}; });

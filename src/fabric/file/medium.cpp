@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstring>
 #include <fstream>
+#include <limits>
 
 #include "fabric/file/mapping.hpp"
 #include "fabric/processor.hpp"
@@ -68,6 +69,13 @@ std::uint64_t Medium::identity() const {
 }
 
 std::uint64_t Medium::size() const { return is_device() ? dax_.size : status().st_size; }
+
+std::uint64_t Medium::next_data(std::uint64_t offset) const {
+  if (is_device()) return offset;
+  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  if (found < 0 && errno != ENXIO) fail_errno(path_);
+  return found < 0 ? std::numeric_limits<off_t>::max() : found;
+}
 
 // A DAX device has no read() or write().
 void Medium::read_start(std::span<std::byte> into) const {

@@ -36,6 +36,9 @@ class Medium {
   // A mapping's length must be a multiple of this.
   std::uint64_t alignment() const { return dax_.alignment; }
 
+  // The first offset from there on that is not in a hole. Past the file's end if there is none.
+  std::uint64_t next_data(std::uint64_t offset) const;
+
   // The first bytes, which are zero past the end of a short file.
   void read_start(std::span<std::byte> into) const;
   void write_start(std::span<const std::byte> bytes) const;

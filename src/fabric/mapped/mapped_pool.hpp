@@ -1,6 +1,7 @@
 // A file that many processes of one machine map, each through the cache shim.
 #pragma once
 
+#include "fabric/file/holes.hpp"
 #include "fabric/mapped/control.hpp"
 
 namespace fablock::detail {
@@ -15,6 +16,7 @@ class MappedPool final : public Pool {
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
+  AddressRange next_written(AddressRange within) override { return next_written_in(file_.medium(), within); }
 
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;

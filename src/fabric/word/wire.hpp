@@ -32,7 +32,8 @@ enum class Verb : std::uint8_t {
   witness,
   begin_restore,
   end_restore,
-  keep_testimony
+  keep_testimony,
+  next_written
 };
 
 // A reply's first byte. The stripe's position follows, and then the answer, or a sentence that says why not.

@@ -82,6 +82,13 @@ std::unique_ptr<Fabric> WordPool::administer() {
   return std::make_unique<WordFabric>(remote_, spec_, attach_as(Role::administrator), nullptr);
 }
 
+AddressRange WordPool::next_written(AddressRange within) {
+  const Ticket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
+  const auto [found] = Reader(ticket->answer()).take_last<AddressRange>();
+  if (found.begin < within.begin || found.end > within.end) fail(Errc::refused, "an answer is out of range");
+  return found;
+}
+
 void WordPool::revoke(Seat seat, Revocation revocation) {
   spec_.require_seats(seat);
   if (revoked_[seat] >= revocation.life || !start_revoking(seat, revocation)) return;

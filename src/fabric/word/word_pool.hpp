@@ -20,6 +20,7 @@ class WordPool : public Pool {
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
+  AddressRange next_written(AddressRange within) override;
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;

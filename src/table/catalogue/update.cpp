@@ -1,5 +1,6 @@
 // Creating and deleting domains.
 #include "platform/fail.hpp"
+#include "table/blank.hpp"
 #include "table/catalogue/ledger.hpp"
 #include "table/catalogue/lines.hpp"
 
@@ -115,9 +116,8 @@ DomainEntry add_domain(LockTable& locks, Hold& catalogue, DomainEntry entry, Tim
     }
     renew_index(locks, entry, root.epoch_floor, deadline);
   }
-  for (std::size_t line = 0; line < DomainLines::kColumnLines; ++line) {
-    post_line(fabric, layout.domain(entry.index).column(line), {});
-  }
+  post_line(fabric, layout.domain(entry.index).column(0), {});
+  post_all_blank(fabric, layout, entry);
   post_line(fabric, name_line(layout, entry.index), encode_name(layout, entry));
   change.commit(state_line(layout, entry.index), to_word(EntryState{true, successor, entry.generation}));
   return entry;

@@ -39,6 +39,7 @@ PLAIN_RESULTS = {
     "",
     "void",
     "bool",
+    "AddressRange",
     "Latency",
     "LateLine",
     "const PoolSpec&",

@@ -1,0 +1,44 @@
+// Makes a new domain read as zeros without touching its extent, which may be huge and hold anything.
+//
+// One word says how many lines at the end of the extent are still blank. A read there gives zeros. A write
+// there first clears what it skips, and moves the word last, so a crash leaves the blank part blank.
+#pragma once
+
+#include "membership/member.hpp"
+#include "table/catalogue.hpp"
+
+namespace fablock::detail {
+
+// The count shares a line with one of the column's words.
+inline constexpr std::size_t kBlankWord = 1;
+inline Address blank_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(1); }
+
+// For a domain that nobody can see yet.
+void post_all_blank(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+// The offset at which the blank part starts. Fails with Errc::corrupt if the word is damaged.
+std::uint64_t decode_blank_start(const Layout& layout, const DomainEntry& entry, const Line& line);
+
+// One life's view of a domain's blank part. Only the domain's owner may use it.
+class Blank {
+ public:
+  Blank(const Member& member, const DomainEntry& entry) : member_(member), entry_(entry) {}
+
+  // How much of the extent's first `end` bytes is not blank. It reads nothing if all are known not to be.
+  std::uint64_t in_use(std::uint64_t end);
+  // Before a write that reaches the blank part: zeroes what the write will skip, and a little after it.
+  // Returns where that ends.
+  std::uint64_t clear_around(std::uint64_t offset, std::uint64_t end) const;
+  // After that write has been flushed.
+  void shrink_to(std::uint64_t start);
+
+ private:
+  void clear(std::uint64_t from, std::uint64_t to) const;
+  AddressRange next_written(AddressRange within) const;
+
+  const Member& member_;
+  const DomainEntry& entry_;
+  std::uint64_t start_ = 0;  // It only grows, so this is at worst too low.
+  Line line_{};
+};
+
+}  // namespace fablock::detail
