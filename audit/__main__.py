@@ -27,7 +27,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument(
         "--faults",
-        nargs="+",
+        nargs="*",
         choices=FAULTS,
         default=FAULTS,
         metavar="FAULT",
@@ -37,6 +37,8 @@ def parse() -> argparse.Namespace:
         "--seconds", type=float, default=0, help="repeat the faults for this long in each part"
     )
     parser.add_argument("--dead-after-ms", type=int, help="a small value revokes healthy peers all the time")
+    parser.add_argument("--idle-domains", type=int, default=64, help="how many the survivors must sweep")
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="delay between peers and servers")
     parser.add_argument("--quiet-machine", action="store_true", help="also judge the limits in real time")
     parser.add_argument("--threads", type=int, default=2, help="in each C++ client")
     parser.add_argument("--rest-ms", type=int, default=20, help="between a C++ client's bursts of calls")
@@ -51,7 +53,8 @@ def parse() -> argparse.Namespace:
     for name, purpose in [
         ("prepare", "create the domains"),
         ("load", "run clients for --seconds"),
-        ("reclaim", "time the reclaim of a revoked holder's domains"),
+        ("reclaim", "time the taking of a revoked holder's domains"),
+        ("sweep", "time the sweep of those that nobody asks for; run it on the servers' machine"),
         ("finish", "read everything, once the load has stopped"),
     ]:
         step = steps.add_parser(name, help=purpose)
@@ -80,7 +83,12 @@ def audit_this_machine(given: argparse.Namespace, records: Path, tuning: list[st
         if scenario.name in given.only:
             folder = records / scenario.name
             folder.mkdir()
-            scenario = replace(scenario, dead_after_ms=given.dead_after_ms or scenario.dead_after_ms)
+            scenario = replace(
+                scenario,
+                dead_after_ms=given.dead_after_ms or scenario.dead_after_ms,
+                idle_domains=given.idle_domains,
+                round_trip_ms=given.round_trip_ms,
+            )
             try:
                 run_scenario(scenario, folder, given.faults, given.seconds, tuning)
             except (TimeoutError, RuntimeError) as error:

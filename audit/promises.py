@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.checks import columns, doctor, ledger, locks, progress
+from audit.checks import causes, columns, doctor, ledger, locks, progress
 from audit.checks.doctor import Doctor, changing
 from audit.checks.verdict import Verdict
-from audit.record import History
+from audit.record import SECOND, History
+from audit.workload import USUAL_TIMEOUT
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ def drilled(name: str) -> Promise:
 
 
 COMMITTED = {"result": "ok", "outcome": "committed"}
+WAITED = {"wait": int(USUAL_TIMEOUT * SECOND)}
 
 OF_LOCKS = [
     Promise("one-owner", locks.one_owner, doctor.repeat_an_epoch),
@@ -50,13 +52,20 @@ OF_LOCKS = [
     Promise("dirty", locks.dirty_is_told, doctor.hide_a_death),
     Promise("clean", locks.clean_is_told, doctor.raise_a_false_alarm),
     Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim")),
+    Promise("sweep", progress.domains_are_swept, doctor.delay("sweep")),
     Promise("fairness", progress.waiters_are_served, doctor.starve_a_waiter),
     Promise("deadlines", progress.deadlines_are_kept, doctor.delay("lock")),
+    Promise("waits", progress.commands_wait_as_told, changing("append", WAITED, result="unknown", end=0)),
+    Promise("lives", locks.lives_are_not_shared, doctor.share_a_life),
     Promise("dead-guards", locks.dead_guards_stay_dead, doctor.revive_a_guard),
     Promise("deletion", locks.deletion_is_final, doctor.use_a_deleted_domain),
     Promise("fork", locks.children_inherit_nothing, changing("fork", {"result": "ok"}, status=256)),
     Promise("recovery", progress.nothing_stays_stuck, changing("finish", {"result": "ok"}, result="lost")),
-    Promise("errors", progress.only_documented_errors, changing("lock", {"result": "ok"}, result="corrupt")),
+    Promise("errors", causes.only_documented_errors, changing("lock", {"result": "ok"}, result="corrupt")),
+    Promise("kills", causes.only_revocation_kills, doctor.kill_a_command),
+    Promise(
+        "causes", causes.failures_have_causes, changing("lock", {"result": "ok"}, result="refused", end=0)
+    ),
 ]
 
 OF_COLUMNS = [

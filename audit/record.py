@@ -97,9 +97,9 @@ class Call(dict[str, Any]):
     def ok(self) -> bool:
         return bool(self["result"] == "ok")
 
-    def running_time(self, since: int | None = None) -> int:
-        """From its start or `since` to its end, less the time for which its process was not running."""
-        start, end = since or int(self["start"]), int(self["end"])
+    def running_time(self) -> int:
+        """From its start to its end, less the time for which its process was not running."""
+        start, end = int(self["start"]), int(self["end"])
         return end - start - sum(max(0, min(end, to) - max(start, at)) for at, to in self.client.stalls)
 
     def __str__(self) -> str:
@@ -121,6 +121,13 @@ class History:
 
     def calls(self, *operations: str) -> list[Call]:
         return [call for name in operations or list(self._by_operation) for call in self._by_operation[name]]
+
+    def back_end(self) -> str | None:
+        """mapped, direct or servers. None on separate machines, whose faults come from outside the audit."""
+        return next((str(call["back_end"]) for call in self.calls("scenario")), None)
+
+    def has_servers(self) -> bool:
+        return self.back_end() in ("servers", None)
 
     def grants(self) -> dict[str, list[Call]]:
         """For each domain, the lock calls that succeeded, by epoch."""

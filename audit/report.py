@@ -11,7 +11,7 @@ SHOWN_VIOLATIONS = 3
 
 def summary(history: History) -> str:
     sprinted = sum(call.get("grants", 0) for call in history.calls("sprint"))
-    faults = Counter(call["kind"] for call in history.calls("fault") if "kind" in call)
+    faults = Counter(call["kind"] for call in history.calls("fault"))
     return (
         f"{len(history)} calls by {len(history.clients)} processes, and {sprinted} grants in sprints; "
         f"{faults.total()} faults: {', '.join(f'{kind} {count}' for kind, count in sorted(faults.items()))}"

@@ -12,9 +12,14 @@ from audit.faults.link import Link
 from audit.faults.schedule import World, strike
 from audit.faults.server import Server, copy_disk, format_region, url
 from audit.record import Recorder
-from audit.workload import STEADY_HOST
+from audit.workload import SPARE_DOMAINS, STEADY_HOST
 
-ROLES = {"alpha": ["c++", "c++"], "beta": ["c++", "c"], "gamma": ["c++", "python"], STEADY_HOST: ["c++"]}
+ROLES = {
+    "alpha": ["c++", "c++"],
+    "beta": ["c++", "c"],
+    "gamma": ["c++", "python"],
+    STEADY_HOST: ["c++", "command"],
+}
 
 
 @dataclass(frozen=True)
@@ -24,6 +29,11 @@ class Scenario:
     servers: int = 0
     init_options: tuple[str, ...] = ()
     serve_options: tuple[str, ...] = ()
+    idle_domains: int = 64
+    round_trip_ms: float = 0
+
+    def back_end(self) -> str:
+        return "servers" if self.servers else "direct" if "direct" in self.init_options else "mapped"
 
 
 SCENARIOS = [
@@ -47,25 +57,25 @@ def start_servers(scenario: Scenario, formatted: Path, stack: ExitStack) -> list
 
 def build_world(scenario: Scenario, folder: Path, tuning: list[str], stack: ExitStack) -> World:
     path = folder / "region.disk"
-    format_region(path, scenario.dead_after_ms, "--stripes", max(1, scenario.servers), *scenario.init_options)
+    options = ["--stripes", max(1, scenario.servers), *scenario.init_options]
+    format_region(path, scenario.dead_after_ms, *options, domains=scenario.idle_domains + SPARE_DOMAINS)
     servers = start_servers(scenario, path, stack)
     ports = [server.port for server in servers]
     region = url(ports) if servers else str(path)
     links = {
-        host: stack.enter_context(closing(Link(ports))) for host in ROLES if servers and host != STEADY_HOST
+        host: stack.enter_context(closing(Link(ports, scenario.round_trip_ms / 1000)))
+        for host in ROLES
+        if servers and (host != STEADY_HOST or scenario.round_trip_ms)
     }
+    reached_by = {host: url(links[host].ports) if host in links else region for host in ROLES}
 
     recorder = Recorder(folder / "conductor.jsonl", "conductor", STEADY_HOST)
-    if not servers:
-        recorder.note("serverless")
+    recorder.note("scenario", back_end=scenario.back_end())
     fleet = stack.enter_context(Fleet([], folder, recorder, tuning))
     fleet.chore("prepare", region)
-    fleet.members = [
-        Member(host, role, url(links[host].ports) if host in links else region)
-        for host, roles in ROLES.items()
-        for role in roles
-    ] + [Member(STEADY_HOST, "command", region)]
-    return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, list(links.values()), path)
+    fleet.members = [Member(host, role, reached_by[host]) for host, roles in ROLES.items() for role in roles]
+    links.pop(STEADY_HOST, None)
+    return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, links, path)
 
 
 def run_scenario(
@@ -82,7 +92,8 @@ def run_scenario(
                 world.fleet.await_joined([world.some_member()])
                 strike(world, fault)
             world.fleet.await_joined(world.fleet.members)
-            world.fleet.chore("reclaim", world.region)
+            world.fleet.chore("reclaim", world.fleet.of_host(STEADY_HOST)[0].region)
+            world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:
                 break
         world.fleet.stop()

@@ -9,7 +9,9 @@ from typing import Any
 
 LEDGERS = [f"ledger/{index}" for index in range(4)]
 COLUMNS = [f"column/{index}" for index in range(4)]
-KEPT = [f"kept/{index}" for index in range(16)]  # Held by a peer that is about to be revoked.
+KEPT = [f"kept/{index}" for index in range(8)]  # Held by a peer that is about to be revoked.
+IDLE = "idle/"  # The same, but nobody asks for these afterwards.
+SPARE_DOMAINS = 32  # Room for all but the idle domains.
 BLOCK_OFFSET = 40
 BLOCK_WORDS = 24
 

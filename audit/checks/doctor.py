@@ -82,6 +82,18 @@ def use_a_deleted_domain(history: History) -> Forgeries:
                 yield call, {"result": "ok"}
 
 
+def share_a_life(history: History) -> Forgeries:
+    for earlier, later in pairwise(life for life in history.calls("life") if life.ok):
+        if earlier.client is not later.client:
+            yield later, {"identity": earlier["identity"]}
+
+
+def kill_a_command(history: History) -> Forgeries:
+    for call in history.calls("append"):
+        if "wait" in call:
+            yield call, {"result": "killed", "start": 0, "end": 0}
+
+
 def starve_a_waiter(history: History) -> Forgeries:
     for look, served, _ in progress.waits(history):
         if (

@@ -114,6 +114,14 @@ def deletion_is_final(history: History, verdict: Verdict) -> None:
                 verdict.require(not call.ok, "a deleted domain was used", opened, removal[1], call)
 
 
+def lives_are_not_shared(history: History, verdict: Verdict) -> None:
+    firsts: dict[tuple[int, ...], Call] = {}
+    for life in history.calls("life"):
+        if life.ok:
+            first = firsts.setdefault(tuple(life["identity"]), life)
+            verdict.require(first.client is life.client, "two processes had one life", first, life)
+
+
 def children_inherit_nothing(history: History, verdict: Verdict) -> None:
     """If the child had written or unlocked, the parent's section would break the other promises."""
     for fork in history.calls("fork"):

@@ -1,31 +1,17 @@
 """Fairness, reclaim, deadlines, and that nothing is left stuck."""
 
-import signal
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from operator import itemgetter
 
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, Call, History
-from audit.workload import CANNOT_JOIN, LEDGERS
+from audit.workload import LEDGERS
 
 RECLAIM_LIMIT = SECOND // 4
 LATENESS_LIMIT = SECOND // 10
 LATENESS_LIMIT_WITH_SERVERS = SECOND * 3 // 10  # A silent word server is given up to 250 ms.
 LIMIT_WHEN_BUSY = 20 * SECOND
-
-# Any call can meet a revocation or a server that is away, and any client can be killed.
-ALWAYS_POSSIBLE = {"ok", "lost", "unseen", "revoked", "unavailable", "refused"}
-ALSO_POSSIBLE = {
-    "lock": {"timeout", "busy", "deleted"},
-    "unlock_again": {"not_held"},
-    "open": {"timeout"},
-    "remove": {"timeout", "not_found"},
-    "append": {"timeout", "column_full", "unknown", "deleted"},
-    "settle": {"timeout", "truncated", "deleted"},
-    "bounds": {"timeout"},
-    "rows": {"timeout", "truncated"},
-}
 
 
 def waits(history: History) -> list[tuple[Call, Call, int]]:
@@ -68,32 +54,29 @@ def waiters_are_served(history: History, verdict: Verdict) -> None:
     verdict.worst = f"{most} grants"
 
 
-def has_servers(history: History) -> bool:
-    return not history.calls("serverless")
-
-
-def sweeps_seen(history: History) -> list[tuple[int, Call]]:
-    """How long after the reclaim began each sweep was seen to be over. It may have ended well before."""
-    began = {call.client: call["start"] for call in history.calls("reclaim")}
-    return [
-        (sweep.running_time(since=began[sweep.client]), sweep) for sweep in history.calls("sweep") if sweep.ok
-    ]
+def reclaim_limit(verdict: Verdict) -> int:
+    return RECLAIM_LIMIT if verdict.quiet else LIMIT_WHEN_BUSY
 
 
 def domains_are_reclaimed(history: History, verdict: Verdict) -> None:
-    limit = RECLAIM_LIMIT if verdict.quiet else LIMIT_WHEN_BUSY
-    grants = [(call.running_time(), call) for call in history.calls("reclaim") if call.ok]
-    sweeps = sweeps_seen(history)
-    # Over a network one look with `fablock status` can take half of the limit, so there it gets its own.
-    judged = [(call.running_time(), call) for _, call in sweeps] if has_servers(history) else sweeps
-    for taken, call in grants + judged:
-        verdict.require(taken <= limit, f"it took {taken / 1e6:.0f} ms", call)
-    granted, swept = (max((taken for taken, _ in times), default=0) / 1e6 for times in (grants, sweeps))
-    verdict.worst = f"{granted:.0f} ms, swept by {swept:.0f} ms"
+    """Where no operator revokes the holder, the limit starts once `dead_after` has passed."""
+    times = [(call.running_time() - call["detection"], call) for call in history.calls("reclaim") if call.ok]
+    for taken, call in times:
+        verdict.require(taken <= reclaim_limit(verdict), f"it took up to {taken / 1e6:.0f} ms", call)
+    verdict.worst = f"{max((taken for taken, _ in times), default=0) / 1e6:.0f} ms"
+
+
+def domains_are_swept(history: History, verdict: Verdict) -> None:
+    """The true time lies between two bounds, and the upper one is judged."""
+    sweeps = [(call["end"] - call["start"], call) for call in history.calls("sweep") if call.ok]
+    for at_most, call in sorted(sweeps, key=itemgetter(0)):
+        verdict.worst = f"{call['held']} domains in {call['at_least'] / 1e6:.0f} to {at_most / 1e6:.0f} ms"
+        in_time = at_most <= reclaim_limit(verdict)
+        verdict.require(in_time and call["dirty"] == call["held"], f"late or clean: {verdict.worst}", call)
 
 
 def deadlines_are_kept(history: History, verdict: Verdict) -> None:
-    quiet_limit = LATENESS_LIMIT_WITH_SERVERS if has_servers(history) else LATENESS_LIMIT
+    quiet_limit = LATENESS_LIMIT_WITH_SERVERS if history.has_servers() else LATENESS_LIMIT
     limit = quiet_limit if verdict.quiet else LIMIT_WHEN_BUSY
     latest = 0
     for call in history.calls("lock", "append"):
@@ -111,6 +94,14 @@ def deadlines_are_kept(history: History, verdict: Verdict) -> None:
     verdict.worst = f"{latest / 1e6:.0f} ms late"
 
 
+def commands_wait_as_told(history: History, verdict: Verdict) -> None:
+    """A command neither gives up on a lock, nor leaves a row in doubt, before its --wait has run out."""
+    for call in history.calls("lock", "append"):
+        if "wait" in call and call["result"] != "lost":
+            gave_up = call["result"] in ("timeout", "unknown")
+            verdict.require(not gave_up or call["end"] - call["start"] >= call["wait"], "too early", call)
+
+
 def nothing_stays_stuck(history: History, verdict: Verdict) -> None:
     """The conductor gives up on a client that does not finish, so here it is enough that some did."""
     farewells = [call for call in history.calls("farewell") if call.ok]
@@ -119,18 +110,3 @@ def nothing_stays_stuck(history: History, verdict: Verdict) -> None:
     for finish in finishes:
         verdict.require(not finish["faults"], "fablock check found a fault", finish)
     verdict.cases += len(farewells)
-
-
-def only_documented_errors(history: History, verdict: Verdict) -> None:
-    doomed = {call["row"] for call in history.calls("append") if "doomed" in call}
-    for call in history.calls():
-        if call["result"] != "ok" and call["op"] != "drill":
-            documented = call["result"] in ALWAYS_POSSIBLE or call["result"] in ALSO_POSSIBLE.get(
-                call["op"], ()
-            )
-            misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
-            verdict.require(documented and not misplaced, "the manual has no such result", call)
-    for end in history.calls("exit"):
-        verdict.require(
-            end["status"] in (0, CANNOT_JOIN, -signal.SIGKILL, -signal.SIGTERM), "it crashed", end
-        )

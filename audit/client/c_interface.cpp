@@ -23,7 +23,7 @@ std::string result_of(int error) {
 }
 
 void require(int error) {
-  if (error != 0) throw fablock::Error(fablock::Errc::unavailable, fablock_error_message());
+  if (error != 0) throw CannotJoin{result_of(error)};
 }
 
 std::string ledger_name(std::size_t index) { return "ledger/" + std::to_string(index); }

@@ -8,10 +8,14 @@
 
 namespace audit {
 
+struct CannotJoin {
+  std::string result;
+};
+
 // Its handles stay open until the process ends, so the others always have a life to revoke.
 class CPeer {
  public:
-  // Throws fablock::Error if it cannot join.
+  // Throws CannotJoin.
   CPeer(const std::string& region, const std::string& host);
 
   void use_ledger() const;

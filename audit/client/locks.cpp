@@ -17,6 +17,8 @@ using fablock::Guard;
 
 struct Interruption {};
 
+thread_local bool recovered = false;
+
 Json describe(const Guard& guard) { return {{"epoch", guard.epoch()}, {"dirty", guard.dirty()}}; }
 
 void work(const Handles& handles, Guard& guard, std::uint64_t call) {
@@ -105,6 +107,16 @@ std::vector<Grant> lock_together(const std::vector<Domain>& domains) {
   return grants;
 }
 
+std::unique_ptr<fablock::Mutex> make_mutex(const Domain& domain) {
+  return std::make_unique<fablock::Mutex>(domain, [](Guard&) { recovered = true; });
+}
+
+void note_life(const Handles& handles) {
+  const Call call("life", Json::object());
+  const auto [seat, life] = handles.table.identity();
+  call.end("ok", {{"identity", {seat, life}}});
+}
+
 void use_ledger(const Handles& handles) {
   if (auto grant = lock(handles.ledgers[skewed(kLedgers)])) work_and_leave(handles, *grant);
 }
@@ -118,9 +130,10 @@ void use_ledgers_together(const Handles& handles) {
 }
 
 void use_mutex(const Handles& handles) {
-  const Domain& domain = handles.ledgers[below(kLedgers)];
-  bool recovered = false;
-  fablock::Mutex mutex(domain, [&](Guard&) { recovered = true; });
+  const std::size_t index = skewed(kLedgers);
+  const Domain& domain = handles.ledgers[index];
+  fablock::Mutex& mutex = *handles.mutexes[index];
+  recovered = false;
   std::unique_lock held(mutex, std::defer_lock);
   const auto timeout = some_timeout();
   const Call call("lock", {{"domain", domain.name()}, {"timeout", timeout.count()}});

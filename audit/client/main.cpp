@@ -2,7 +2,6 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <csignal>
-#include <iostream>
 #include <thread>
 
 #include "c_interface.hpp"
@@ -53,9 +52,10 @@ void run(const Settings& settings, const std::vector<Action>& actions,
 
 void run_cpp(const Settings& settings) {
   const auto table = fablock::Table::open(settings.region, {.host = settings.host}).value();
-  Handles handles{table, settings.region, {}, {}, table.find("sprint").value()};
+  Handles handles{table, settings.region, {}, {}, {}, table.find("sprint").value()};
   for (std::size_t i = 0; i < kLedgers; ++i) {
     handles.ledgers.push_back(table.find("ledger/" + std::to_string(i)).value());
+    handles.mutexes.push_back(make_mutex(handles.ledgers.back()));
   }
   for (std::size_t i = 0; i < kColumns; ++i) {
     handles.columns.emplace_back(table.find("column/" + std::to_string(i)).value());
@@ -68,6 +68,7 @@ void run_cpp(const Settings& settings) {
        {4, with(use_scratch_domain)},
        {1, with(fork_while_holding)},
        {3, with(sprint)},
+       {2, with(note_life)},
        {40, with(append_to_one)},
        {20, with(append_to_several)},
        {4, with(append_to_doomed_column)},
@@ -82,6 +83,11 @@ void run_c(const Settings& settings) {
   const CPeer peer(settings.region, settings.host);
   run(settings, {{2, [&] { peer.use_ledger(); }}, {1, [&] { peer.append(); }}},
       [&] { return peer.lock_once(); });
+}
+
+int give_up(const std::string& result, const char* message) {
+  Call("join", Json::object()).end(result, {{"said", message}});
+  return kCannotJoin;
 }
 
 }  // namespace
@@ -103,7 +109,8 @@ int main(int count, char** words) {
   try {
     settings.interface == "c" ? audit::run_c(settings) : audit::run_cpp(settings);
   } catch (const fablock::Error& error) {
-    std::cerr << "cannot join: " << error.what() << '\n';
-    return audit::kCannotJoin;
+    return audit::give_up(std::string(fablock::name(error.code())), error.what());
+  } catch (const audit::CannotJoin& error) {
+    return audit::give_up(error.result, fablock_error_message());
   }
 }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <fablock/fablock.hpp>
+#include <memory>
 #include <optional>
 #include <random>
 #include <string>
@@ -45,6 +46,7 @@ struct Handles {
   fablock::Table table;
   std::string region;
   std::vector<fablock::Domain> ledgers;
+  std::vector<std::unique_ptr<fablock::Mutex>> mutexes;  // Of the ledgers. All threads share them.
   std::vector<fablock::Column> columns;
   fablock::Domain sprint;
 };
@@ -60,7 +62,9 @@ struct Grant {
 // `handle` is the call that opened the domain, if it may have been deleted since.
 std::optional<Grant> lock(const fablock::Domain& domain, std::uint64_t handle = 0);
 std::vector<Grant> lock_together(const std::vector<fablock::Domain>& domains);
+std::unique_ptr<fablock::Mutex> make_mutex(const fablock::Domain& domain);
 
+void note_life(const Handles& handles);
 void use_ledger(const Handles& handles);
 void use_ledgers_together(const Handles& handles);
 void use_mutex(const Handles& handles);

@@ -7,10 +7,11 @@ from pathlib import Path
 
 import fablock
 
-from audit.clients import chores
-from audit.clients.load import CommandUser, python_load
+from audit.clients import chores, reclaim
+from audit.clients.command import CommandUser
+from audit.clients.load import python_load
 from audit.clients.peer import Peer
-from audit.record import Recorder
+from audit.record import Recorder, error_name
 from audit.workload import CANNOT_JOIN
 
 
@@ -27,17 +28,21 @@ def main() -> int:
     if given.role == "command":
         CommandUser(given.region, given.host, recorder).work()
         return 0
+    if given.role == "sweep":
+        reclaim.sweep(given.region, given.host, recorder, given.record.parent)
+        return 0
     roles: dict[str, Callable[[Peer], None]] = {
         "python": python_load,
         "prepare": chores.prepare,
-        "sit": chores.sit,
-        "reclaim": lambda peer: chores.reclaim(peer, given.record.parent),
+        "sit": reclaim.sit,
+        "hoard": reclaim.hoard,
+        "reclaim": lambda peer: reclaim.reclaim(peer, given.record.parent),
         "finish": lambda peer: chores.finish(peer, given.record.parent),
     }
     try:
         roles[given.role](Peer(given.region, given.host, recorder))
     except fablock.Error as error:  # Only joining and opening raise.
-        print(f"cannot join: {error}", file=sys.stderr)
+        recorder.note("join", result=error_name(error), said=str(error))
         return CANNOT_JOIN
     return 0
 

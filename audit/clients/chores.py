@@ -2,26 +2,22 @@
 
 import json
 import re
-import signal
-import subprocess
-import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import fablock
 
-from audit.clients.peer import Grant, Peer
-from audit.workload import COLUMNS, KEPT, LEDGERS, PATIENCE, client_command, run_command
+from audit.clients.peer import Grant, Peer, status
+from audit.workload import COLUMNS, IDLE, KEPT, LEDGERS, PATIENCE, SPARE_DOMAINS, run_command
 
 COLUMN_BYTES = 1 << 18
-REVOKED_ALREADY = 66
 
 
 def prepare(peer: Peer) -> None:
-    for name in LEDGERS + KEPT:
+    """What the load does not need of the table is filled with idle domains."""
+    idle = [f"{IDLE}{index}" for index in range(status(peer.region)["max_domains"] - SPARE_DOMAINS)]
+    for name in LEDGERS + KEPT + idle:
         peer.table.domain(name, 4096)
     for name in COLUMNS:
         peer.table.domain(name, COLUMN_BYTES)
@@ -35,64 +31,6 @@ def insist(peer: Peer, name: str, timeout: float | None) -> Grant:
             if grant := peer.lock(peer.table.find(name), timeout):
                 return grant
         time.sleep(0.001)
-
-
-def sit(peer: Peer) -> None:
-    """Holds the kept domains until it is told to go on, by when it has been revoked."""
-    seat, life = peer.table.identity
-    grants = [insist(peer, name, 1.0) for name in KEPT]
-    for grant in grants:
-        peer.work(grant)
-    print(json.dumps([seat, life, peer.table.identity == (seat, life)]), flush=True)
-    sys.stdin.read()
-    for grant in grants:
-        peer.stamp(grant, 3)
-    peer.unlock(insist(peer, LEDGERS[-1], 1.0))
-    for grant in grants:
-        peer.stamp(grant, 3)
-        peer.read(grant)
-        peer.check(grant)
-        peer.unlock(grant)
-
-
-def reclaim(peer: Peer, folder: Path) -> None:
-    """Revokes a stopped holder, takes half of its domains, and leaves the rest for the sweep."""
-    while not reclaim_once(peer, folder):
-        pass
-    for name in KEPT:
-        grant = insist(peer, name, 1.0)
-        peer.work(grant)
-        peer.unlock(grant)
-
-
-def reclaim_once(peer: Peer, folder: Path) -> bool:
-    words = client_command("sit", peer.region, peer.host, folder)
-    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sitter:
-        assert sitter.stdout
-        seat, life, intact = json.loads(sitter.stdout.readline() or "[0, 0, false]")
-        if not intact:
-            sitter.kill()
-            return False
-        sitter.send_signal(signal.SIGSTOP)
-        try:
-            revoke = run_command("revoke", "--host", peer.host, "--life", life, peer.region, seat)
-            if revoke.returncode in (0, REVOKED_ALREADY):
-                time_reclaim(peer)
-        finally:
-            sitter.send_signal(signal.SIGCONT)
-    return True
-
-
-def time_reclaim(peer: Peer) -> None:
-    """The limit is for each domain, so each has a thread."""
-    with peer.recorder.call("reclaim"), ThreadPoolExecutor(8) as pool:
-        grants = list(pool.map(partial(insist, peer), KEPT, [None, 1.0] * 4))
-    for grant in grants:
-        peer.work(grant)
-        peer.unlock(grant)
-    with peer.recorder.call("sweep"):
-        while any(d["name"] in KEPT and d["state"] == "orphaned" for d in peer.status()["domains"]):
-            time.sleep(0.01)
 
 
 def last_tokens(folder: Path) -> list[tuple[str, str]]:

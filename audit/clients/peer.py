@@ -29,10 +29,20 @@ def make_row(word: str) -> bytes:
     return " ".join([word] * random.randint(1, 8)).encode() + b"\n"
 
 
+def status(region: str, *options: str) -> Fields:
+    """The report of `fablock status`, or an empty one if the region cannot be reached."""
+    report = run_command("status", "--json", "--sample", 0, *options, region)
+    return dict(json.loads(report.stdout)) if report.returncode == 0 else {"domains": [], "peers": []}
+
+
 class Peer:
     def __init__(self, region: str, host: str, recorder: Recorder) -> None:
         self.region, self.host, self.recorder = region, host, recorder
         self.table = fablock.Table(region, host=host)
+        self.note_life()
+
+    def note_life(self) -> None:
+        self.recorder.note("life", identity=self.table.identity)
 
     @contextmanager
     def call(self, operation: str, **arguments: Any) -> Iterator[Fields]:
@@ -111,8 +121,3 @@ class Peer:
             found = zip(rows.positions(), rows.epochs(), map(bytes, rows))
             outputs.update(rows=[describe_row(*row) for row in found], next=rows.next)
         return "rows" in outputs
-
-    def status(self) -> Fields:
-        """The report of `fablock status`, or an empty one if the region cannot be reached."""
-        report = run_command("status", "--json", "--sample", 0, self.region)
-        return dict(json.loads(report.stdout)) if report.returncode == 0 else {"domains": [], "peers": []}

@@ -4,24 +4,41 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.drills import commands, servers, stripes, tables
+from audit.drills import commands, python, rows, servers, stripes, tables
 from audit.drills.drill import Drill
 from audit.record import Recorder
 
 DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "short-pause": [commands.short_pause_costs_nothing],
-    "revocation": [tables.revocation_reaches_waiters, tables.revocation_can_be_final],
+    "revocation": [
+        tables.revocation_reaches_waiters,
+        tables.revocation_can_be_final,
+        tables.every_revocation_is_told,
+    ],
     "fencing": [tables.unfenced_host_keeps_its_domains],
     "limits": [tables.limits_are_refused],
     "old-tokens": [tables.tokens_are_never_guessed],
+    "threads": [tables.threads_take_turns],
+    "notice": [rows.repair_leaves_the_notice],
+    "damage": [rows.damaged_row_is_never_served],
+    "lines": [rows.each_line_lands_once],
+    "python": [
+        python.forgotten_guards_are_dirty,
+        python.interrupted_wait_holds_nothing,
+        python.busy_interpreter_lives,
+    ],
     "format": [commands.formatting_spares_or_revokes],
-    "run": [commands.command_ends_with_its_lock, commands.exit_statuses],
+    "run": [
+        commands.command_ends_with_its_lock,
+        commands.command_freezes_when_cut_off,
+        commands.exit_statuses,
+    ],
     "server-pause": [
         servers.pause_accuses_nobody,
         servers.deadlines_outlast_a_pause,
         stripes.other_stripes_go_on,
     ],
-    "durability": [servers.crash_loses_nothing],
+    "durability": [servers.crash_loses_nothing, servers.moved_disk_is_served],
     "refusals": [servers.strangers_are_refused, stripes.another_region_is_refused],
     "old-disk": [servers.copy_is_refused, servers.old_disk_is_refused],
     "restore": [servers.restore_goes_past_every_epoch, stripes.lost_stripe_is_restored],

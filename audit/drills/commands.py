@@ -4,31 +4,39 @@ import os
 import signal
 import subprocess
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit, visit_as_newcomer
+from audit.faults.link import Link
+from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
 
 # It prints its parent, which is the keeper, then itself, and a daemon that has left its session.
 JOB = "setsid sleep 120 > /dev/null & echo $PPID $$ $!; exec sleep 120"
 
 # Options and a command, then the exit status and whether the domain is left dirty. Each follows the last.
-ENDINGS: list[tuple[list[str], str, int, bool]] = [
-    ([], "no-such-program", 69, False),
-    ([], "false", 1, True),
-    ([], "true", 0, True),
-    (["--mark-clean"], "false", 1, True),
-    (["--mark-clean"], "true", 0, False),
+ENDINGS: list[tuple[list[str], list[str], int, bool]] = [
+    ([], ["no-such-program"], 69, False),
+    ([], ["false"], 1, True),
+    ([], ["true"], 0, True),
+    (["--mark-clean"], ["false"], 1, True),
+    (["--mark-clean"], ["true"], 0, False),
+    (["--mark-clean"], ["sh", "-c", "sleep 120 &"], 0, True),
 ]
 
 
-def is_running(pid: int) -> bool:
+def state(pid: int) -> str:
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
     except (FileNotFoundError, ProcessLookupError):
-        return False
+        return "X"
+
+
+def is_running(pid: int) -> bool:
+    return state(pid) not in "ZX"
 
 
 def interrupt_job(
@@ -72,6 +80,25 @@ def command_ends_with_its_lock(drill: Drill) -> None:
     drill.expect("stopped: exit status", status, 75)
 
 
+def command_freezes_when_cut_off(drill: Drill) -> None:
+    with Server(drill.region("cut-off", 2000)) as server, closing(Link([server.port])) as link:
+        words = command("run", url(link.ports), "job", "--", "sh", "-c", JOB)
+        with fablock.Table(url([server.port]), host="next") as table, subprocess.Popen(
+            words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+        ) as run:
+            assert run.stdout
+            _, *job = map(int, run.stdout.readline().split())
+            link.cut("up", "down")
+            with table.lock("job", PATIENCE) as guard:
+                awake = [pid for pid in job if state(pid) not in "TZX"]
+                drill.expect(
+                    "cut off: processes awake at the next grant, and dirty", [awake, guard.dirty], [[], True]
+                )
+            link.heal()
+            drill.expect("cut off: exit status", run.wait(PATIENCE), 75)
+            drill.expect("cut off: processes left at the end", sum(map(is_running, job)), 0)
+
+
 def exit_statuses(drill: Drill) -> None:
     region = drill.region("statuses", NEVER_DEAD_MS)
     with fablock.Table(region) as table:
@@ -79,7 +106,7 @@ def exit_statuses(drill: Drill) -> None:
             drill.expect("-n while it is held", visit_as_newcomer(region, "-n").returncode, 1)
             drill.expect("-w and -E", visit_as_newcomer(region, "-w", 0.05, "-E", 9).returncode, 9)
         for options, job, status, dirty in ENDINGS:
-            done = run_command("run", *options, region, "job", "--", job)
+            done = run_command("run", *options, region, "job", "--", *job)
             drill.expect(f"{options} {job}", [done.returncode, visit(table)[1]], [status, dirty])
 
 

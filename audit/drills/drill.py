@@ -23,14 +23,23 @@ def outcome(action: Callable[[], object]) -> object:
         return error_name(error)
 
 
-def eventually(action: Callable[[], object], patience: float = PATIENCE / 3) -> object:
+def eventually(
+    action: Callable[[], object],
+    patience: float = PATIENCE / 3,
+    passing: tuple[str, ...] = ("revoked", "unavailable", "refused", "timeout"),
+) -> object:
     """Repeats an action while the peer is rejoining or the server is away."""
     deadline = time.monotonic() + patience
-    while (result := outcome(action)) in ("revoked", "unavailable", "refused", "timeout"):
+    while (result := outcome(action)) in passing:
         if time.monotonic() > deadline:
             break
         time.sleep(0.02)
     return result
+
+
+def refusal(table: fablock.Table) -> object:
+    """Locks until the peer has found out that its server is wrong, or is granted the lock after all."""
+    return eventually(lambda: visit(table), passing=("revoked", "unavailable", "timeout"))
 
 
 def visit(table: fablock.Table, name: str = "job", timeout: float = 1.0) -> tuple[int, bool]:

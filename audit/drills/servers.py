@@ -10,7 +10,7 @@ from typing import cast
 
 import fablock
 
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit, visit_as_newcomer
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, refusal, visit, visit_as_newcomer
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk, url
 from audit.workload import PATIENCE, run_command
@@ -134,6 +134,15 @@ def copy_is_refused(drill: Drill) -> None:
         drill.expect("once restored", [int(epoch) > highest, dirty], [True, "1"])
 
 
+def moved_disk_is_served(drill: Drill) -> None:
+    with Server(drill.region("moved", DEAD_AFTER_MS)) as server:
+        run_command("append", url([server.port]), "rows", input="kept", check=True)
+        server.stop()
+        copy_disk(server.disk, copy := server.disk.with_name("moved-here.disk"))
+    with Server(copy, "--moved") as server:
+        drill.expect("rows on a moved disk", run_command("cat", url([server.port]), "rows").stdout, "kept")
+
+
 def old_disk_is_refused(drill: Drill) -> None:
     with server_with_backup(drill, "witnessed") as (server, backup), closing(Link([server.port])) as link:
         with fablock.Table(url(link.ports), join_timeout=5) as witness:
@@ -147,13 +156,12 @@ def old_disk_is_refused(drill: Drill) -> None:
                 server.start()
             link.reset()
             link.heal()
-            drill.expect(
-                "a peer that saw later state",
-                eventually(lambda: visit(witness), 2),
-                "refused",
-                "revoked",
-                "timeout",
-            )
+            drill.expect("a peer that saw later state", refusal(witness), "refused")
+        server.stop()
+        server.start()
+        drill.expect(
+            "a newcomer, once the server knows", visit_as_newcomer(url([server.port])).returncode, REFUSED
+        )
 
 
 def restore_goes_past_every_epoch(drill: Drill) -> None:

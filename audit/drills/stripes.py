@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import fablock
 
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, refusal, visit
 from audit.faults.server import Server, copy_disk, url
 from audit.workload import PATIENCE, run_command
 
@@ -39,7 +39,7 @@ def another_region_is_refused(drill: Drill) -> None:
         second.stop()
         second.start(drill.region("formatted-anew", NEVER_DEAD_MS, "--stripes", 2))
         drill.expect("a newcomer", outcome(lambda: fablock.Table(region, join_timeout=1).close()), "refused")
-        drill.expect("a peer", eventually(lambda: visit(table), 1), "refused", "revoked", "timeout")
+        drill.expect("a peer", refusal(table), "refused")
         second.stop()
         second.start()
         drill.expect("with the right disk back", eventually(lambda: visit(table)[0] > 1), True)

@@ -3,9 +3,10 @@
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import fablock
 
@@ -31,7 +32,29 @@ def limits_are_refused(drill: Drill) -> None:
         ]
         for error, action in steps:
             drill.expect(error, outcome(action), error)
-        drill.expect("nothing is lost", bytes(column.read().view()).decode(), "kept")
+        with column.domain.lock():
+            drill.expect("cat needs no seat or lock", run_command("cat", region, "n" * 48).stdout, "kept")
+            for look in ("status", "metrics", "check"):
+                drill.expect(f"nor does {look}", run_command(look, region).returncode, 0)
+
+
+def threads_take_turns(drill: Drill) -> None:
+    with fablock.Table(drill.region("threads", NEVER_DEAD_MS)) as table, ThreadPoolExecutor(4) as pool:
+        domain, arrivals = table.domain("job"), threading.Semaphore(0)
+
+        def take_turn() -> int:
+            arrivals.release()
+            with domain.lock(PATIENCE) as guard:
+                return guard.epoch
+
+        turns = []
+        with domain.lock():
+            for _ in range(4):
+                turns.append(pool.submit(take_turn))
+                arrivals.acquire()
+                time.sleep(0.5)  # Nothing outside the peer shows that a thread has joined its queue.
+        epochs = [turn.result() for turn in turns]
+        drill.expect("the threads' epochs, in order of arrival", epochs, sorted(set(epochs)))
 
 
 def tokens_are_never_guessed(drill: Drill) -> None:
@@ -71,8 +94,29 @@ def revocation_reaches_waiters(drill: Drill) -> None:
         waiter = pool.submit(outcome, lambda: visit(table, timeout=PATIENCE / 3)[1])
         time.sleep(0.1)
         run_command("revoke", region, table.identity[0], check=True)
-        drill.expect("a thread that waits behind its own peer's guard", waiter.result(), "revoked", True)
+        drill.expect("a thread that waits behind its own peer's guard", waiter.result(), "revoked")
         drill.expect("the guard", outcome(guard.check), "revoked")
+
+
+def every_revocation_is_told(drill: Drill) -> None:
+    """An append that the revocation was too late to stop must leave the news for the next."""
+    region = drill.region("told", NEVER_DEAD_MS)
+    with fablock.Table(region) as table, ThreadPoolExecutor() as pool:
+        column = table.column("rows", 1 << 24)
+
+        def append_until_after(revocation: Future[object]) -> None:
+            while not revocation.done():
+                column.append(b"row")
+                time.sleep(0)
+            column.append(b"row")
+
+        for _ in range(10):
+            with column.domain.lock() as guard:
+                guard.truncate()
+            revocation: Future[object] = pool.submit(run_command, "revoke", region, table.identity[0])
+            told = outcome(lambda: append_until_after(revocation))
+            drill.expect("appends across a revocation", told, "revoked", "unknown_outcome")
+            revocation.result()
 
 
 def unfenced_host_keeps_its_domains(drill: Drill) -> None:

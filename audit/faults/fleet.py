@@ -30,6 +30,7 @@ class Member:
     region: str
     process: subprocess.Popen[bytes] | None = None
     record: Path | None = None
+    sent: int = 0  # The signal with which the audit has ended it, if any.
 
     def has_joined(self) -> bool:
         if not (self.process and self.record and self.record.exists()):
@@ -82,6 +83,7 @@ class Fleet:
         with self._mutex:
             self.send(members, signal.SIGKILL)  # All at once, before waiting for any.
             for member in members:
+                member.sent = signal.SIGKILL
                 self._reap(member)
 
     def await_joined(self, members: list[Member]) -> None:
@@ -104,7 +106,7 @@ class Fleet:
                 await_condition(lambda: self._has_ended(chore), f"the {role} client")
             finally:
                 os.killpg(chore.pid, signal.SIGKILL)
-            if chore.wait() not in (-signal.SIGKILL, CANNOT_JOIN):
+            if self._note_exit(chore, role, host) not in (-signal.SIGKILL, CANNOT_JOIN):
                 break
         if chore.returncode != 0:
             raise RuntimeError(f"the {role} client ended with status {chore.returncode}")
@@ -116,6 +118,7 @@ class Fleet:
             with self._mutex:
                 for member in self.members:
                     if member.process:
+                        member.sent = signal.SIGTERM
                         os.kill(member.process.pid, signal.SIGTERM)
             await_condition(lambda: not any(m.process for m in self.members), "the clients to stop")
             self.members = []
@@ -127,11 +130,16 @@ class Fleet:
     def _reap(self, member: Member) -> None:
         if member.process:
             os.killpg(member.process.pid, signal.SIGKILL)  # A child of its may have been left stopped.
-            self._recorder.note("exit", role=member.role, status=member.process.wait())
+            self._note_exit(member.process, member.role, member.host, member.sent)
             member.process = None
+
+    def _note_exit(self, process: subprocess.Popen[bytes], role: str, host: str, sent: int = 0) -> int:
+        self._recorder.note("exit", role=role, host=host, pid=process.pid, sent=sent, status=process.wait())
+        return process.returncode
 
     def _start(self, member: Member) -> None:
         words = client_command(member.role, member.region, member.host, self._folder)
+        member.sent = 0
         member.record = Path(words[words.index("--record") + 1])
         member.process = subprocess.Popen(
             words + self._tuning * member.role.startswith("c+"),
@@ -144,8 +152,8 @@ class Fleet:
         while not self._closed.wait(0.02):
             with self._mutex:
                 for request in self._fences.iterdir():
-                    self._recorder.note("fault", kind="fence_host")
-                    self.kill(self.of_host(request.stem))
+                    with self._recorder.call("fault", kind="fence_host"):
+                        self.kill(self.of_host(request.stem))
                     request.unlink()
                 for member in self.members:
                     if member.process and self._has_ended(member.process):

@@ -9,7 +9,8 @@ from contextlib import suppress
 class Link:
     """A cut holds bytes back and delivers them when it heals, as TCP does, however late that is."""
 
-    def __init__(self, server_ports: list[int]) -> None:
+    def __init__(self, server_ports: list[int], round_trip: float = 0) -> None:
+        self._delay = round_trip / 2
         self._loop = asyncio.new_event_loop()
         self._flowing = {(port, way): asyncio.Event() for port in server_ports for way in ("up", "down")}
         self._connections: set[object] = set()  # The loop itself keeps no task alive.
@@ -77,7 +78,12 @@ class Link:
         with suppress(OSError):
             while data := await source.read(1 << 16):
                 await flowing.wait()
-                sink.write(data)
+                self._loop.call_later(self._delay, self._deliver, sink, data)
                 await sink.drain()
         await flowing.wait()
-        sink.close()
+        self._loop.call_later(self._delay, sink.close)
+
+    @staticmethod
+    def _deliver(sink: asyncio.StreamWriter, data: bytes) -> None:
+        if not sink.is_closing():
+            sink.write(data)

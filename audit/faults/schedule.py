@@ -1,4 +1,7 @@
-"""The faults. Each is a context manager, so that one can be in force while another strikes."""
+"""The faults. Each is a context manager, so that one can be in force while another strikes.
+
+Each gives the hosts whose surviving peers may lose their lives by it.
+"""
 
 import random
 import signal
@@ -14,6 +17,8 @@ from audit.faults.server import Server, copy_disk
 from audit.record import Recorder
 from audit.workload import run_command
 
+Hosts = list[str]
+
 
 @dataclass
 class World:
@@ -22,112 +27,115 @@ class World:
     recorder: Recorder
     dead_after: float
     servers: list[Server] = field(default_factory=list)
-    links: list[Link] = field(default_factory=list)
+    links: dict[str, Link] = field(default_factory=dict)
     empty_disk: Path | None = None
 
     def some_member(self) -> Member:
         return random.choice(self.fleet.members)
 
+    def hosts(self) -> Hosts:
+        return sorted({member.host for member in self.fleet.members})
+
     def some_host(self) -> list[Member]:
         return self.fleet.of_host(self.some_member().host)
 
 
-Fault = Callable[[World], AbstractContextManager[None]]
+Fault = Callable[[World], AbstractContextManager[Hosts]]
 
 
-def pausing(world: World, members: list[Member]) -> Iterator[None]:
+def pausing(world: World, members: list[Member]) -> Iterator[Hosts]:
     world.fleet.send(members, signal.SIGSTOP)
-    yield
+    yield [members[0].host]
     world.fleet.send(members, signal.SIGCONT)
 
 
 def cutting(
     world: World, *directions: str, reset: bool = False, only_port: int | None = None
-) -> Iterator[None]:
-    link = random.choice(world.links)
+) -> Iterator[Hosts]:
+    host, link = random.choice(list(world.links.items()))
     link.cut(*directions, only_port=only_port)
     if reset:
         time.sleep(0.02)
         link.reset()
-    yield
+    yield [host]
     link.heal()
 
 
 @contextmanager
-def kill_peer(world: World) -> Iterator[None]:
+def kill_peer(world: World) -> Iterator[Hosts]:
     world.fleet.kill([world.some_member()])
-    yield
+    yield []
 
 
 @contextmanager
-def kill_host(world: World) -> Iterator[None]:
+def kill_host(world: World) -> Iterator[Hosts]:
     with world.fleet.no_restarts():
         world.fleet.kill(world.some_host())
-        yield
+        yield []
 
 
 @contextmanager
-def kill_every_peer(world: World) -> Iterator[None]:
+def kill_every_peer(world: World) -> Iterator[Hosts]:
     world.fleet.kill(world.fleet.members)
-    yield
+    yield []
 
 
 @contextmanager
-def pause_peer(world: World) -> Iterator[None]:
+def pause_peer(world: World) -> Iterator[Hosts]:
     yield from pausing(world, [world.some_member()])
 
 
 @contextmanager
-def pause_host(world: World) -> Iterator[None]:
+def pause_host(world: World) -> Iterator[Hosts]:
     yield from pausing(world, world.some_host())
 
 
 @contextmanager
-def revoke_host(world: World) -> Iterator[None]:
+def revoke_host(world: World) -> Iterator[Hosts]:
     host = world.some_member().host
     run_command("revoke", "--host", host, "--of-host", host, "--wait", 1, world.region)
-    yield
+    yield [host]
 
 
 @contextmanager
-def cut_link(world: World) -> Iterator[None]:
+def cut_link(world: World) -> Iterator[Hosts]:
     yield from cutting(world, "up", "down")
 
 
 @contextmanager
-def cut_requests(world: World) -> Iterator[None]:
+def cut_requests(world: World) -> Iterator[Hosts]:
     yield from cutting(world, "up")
 
 
 @contextmanager
-def cut_replies(world: World) -> Iterator[None]:
+def cut_replies(world: World) -> Iterator[Hosts]:
     yield from cutting(world, "down")
 
 
 @contextmanager
-def cut_one_stripe(world: World) -> Iterator[None]:
+def cut_one_stripe(world: World) -> Iterator[Hosts]:
     yield from cutting(world, "up", "down", only_port=world.servers[-1].port)
 
 
 @contextmanager
-def reset_link(world: World) -> Iterator[None]:
+def reset_link(world: World) -> Iterator[Hosts]:
     """Either replies are lost, or requests arrive long after their connection has ended."""
     yield from cutting(world, random.choice(["up", "down"]), reset=True)
 
 
 @contextmanager
-def pause_server(world: World) -> Iterator[None]:
+def pause_server(world: World) -> Iterator[Hosts]:
     server = random.choice(world.servers)
     server.send(signal.SIGSTOP)
-    yield
+    yield world.hosts() if len(world.servers) > 1 else []  # A late write to one stripe bars the others.
     server.send(signal.SIGCONT)
 
 
 @contextmanager
-def kill_server(world: World) -> Iterator[None]:
+def kill_server(world: World) -> Iterator[Hosts]:
     server = random.choice(world.servers)
     server.stop()
-    yield
+    yield world.hosts()
     server.start()
 
 
@@ -138,7 +146,7 @@ def back_up(server: Server) -> Path:
     return backup
 
 
-def overwriting_disk(world: World, server: Server, content: Path) -> Iterator[None]:
+def overwriting_disk(world: World, server: Server, content: Path) -> Iterator[Hosts]:
     """The true content comes back afterwards, so anything that was confirmed meanwhile shows as lost.
 
     Only a peer that saw later state can tell such a disk from the true one, so no other is let near it.
@@ -151,14 +159,14 @@ def overwriting_disk(world: World, server: Server, content: Path) -> Iterator[No
         copy_disk(server.disk, truth := server.disk.with_suffix(".true"))
         copy_disk(content, server.disk)
         server.start()
-        yield
+        yield world.hosts()
         server.stop()
     copy_disk(truth, server.disk)
     server.start()
 
 
 @contextmanager
-def copied_disk(world: World) -> Iterator[None]:
+def copied_disk(world: World) -> Iterator[Hosts]:
     """The server is started on a backup, and new processes come and go meanwhile."""
     server = random.choice(world.servers)
     backup = back_up(server)
@@ -167,19 +175,19 @@ def copied_disk(world: World) -> Iterator[None]:
     world.fleet.kill(world.fleet.members)
     server.start(backup)
     time.sleep(0.2)
-    yield
+    yield world.hosts()
     server.stop()
     server.start()
 
 
 @contextmanager
-def old_disk(world: World) -> Iterator[None]:
+def old_disk(world: World) -> Iterator[Hosts]:
     server = random.choice(world.servers)
     yield from overwriting_disk(world, server, back_up(server))
 
 
 @contextmanager
-def empty_disk(world: World) -> Iterator[None]:
+def empty_disk(world: World) -> Iterator[Hosts]:
     assert world.empty_disk
     yield from overwriting_disk(world, random.choice(world.servers), world.empty_disk)
 
@@ -201,7 +209,8 @@ NETWORK_FAULTS: list[Fault] = [
 
 def strike(world: World, fault: Fault, *, second_fault: bool = True) -> None:
     """A fault lasts from well under to well over the time in which a peer is declared dead."""
-    with world.recorder.call("fault", kind=fault.__name__), fault(world):
+    with world.recorder.call("fault", kind=fault.__name__) as outputs, fault(world) as hosts:
+        outputs["hosts"] = hosts
         time.sleep(random.uniform(0.3, 2.5) * world.dead_after)
         if second_fault and random.random() < 0.4:
             strike(world, random.choice([kill_peer, pause_peer]), second_fault=False)

@@ -17,21 +17,9 @@ def copy_disk(source: Path, target: Path) -> None:
     subprocess.run(["cp", "--sparse=always", source, target], check=True)
 
 
-def format_region(path: Path, dead_after_ms: int, *options: object) -> None:
-    run_command(
-        "init",
-        path,
-        "--peers",
-        32,
-        "--domains",
-        64,
-        "--size",
-        "48M",
-        "--dead-after-ms",
-        dead_after_ms,
-        *options,
-        check=True,
-    )
+def format_region(path: Path, dead_after_ms: int, *options: object, domains: int = 64) -> None:
+    sizes = ["--peers", 32, "--domains", domains, "--size", f"{48 + domains // 64}M"]
+    run_command("init", path, *sizes, "--dead-after-ms", dead_after_ms, *options, check=True)
 
 
 class Server:

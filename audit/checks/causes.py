@@ -1,0 +1,93 @@
+"""Failures: that the manual has each of them, and that each has a cause."""
+
+import signal
+from collections.abc import Iterable
+
+from audit.checks.progress import LIMIT_WHEN_BUSY
+from audit.checks.verdict import Verdict
+from audit.record import SECOND, Call, Client, History
+from audit.workload import CANNOT_JOIN
+
+ALWAYS_POSSIBLE = {"ok", "lost", "unseen", "revoked"}
+POSSIBLE_WITH_SERVERS = {"unavailable", "refused"}
+ALSO_POSSIBLE = {
+    "lock": {"timeout", "busy", "deleted"},
+    "unlock_again": {"not_held"},
+    "open": {"timeout"},
+    "remove": {"timeout", "not_found"},
+    "append": {"timeout", "column_full", "unknown", "deleted", "killed"},
+    "settle": {"timeout", "truncated", "deleted", "killed"},
+    "bounds": {"timeout"},
+    "rows": {"timeout", "truncated"},
+}
+WRONG_DISKS = {"copied_disk", "old_disk", "empty_disk"}
+VICTIMS = {"sit", "hoard"}  # Clients that are there to be revoked.
+AFTERMATH = SECOND // 2  # A client may rest, reconnect and rejoin before it tells of a fault.
+AFTERMATH_OF_REFUSAL = 2 * SECOND  # A refused peer tries again about once a second.
+
+Span = tuple[int, int]
+
+
+def only_documented_errors(history: History, verdict: Verdict) -> None:
+    doomed = {call["row"] for call in history.calls("append") if "doomed" in call}
+    always = ALWAYS_POSSIBLE | (POSSIBLE_WITH_SERVERS if history.has_servers() else set())
+    for call in history.calls():
+        if call["result"] != "ok" and call["op"] != "drill":
+            documented = call["result"] in always or call["result"] in ALSO_POSSIBLE.get(call["op"], ())
+            misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
+            verdict.require(documented and not misplaced, "the manual has no such result", call)
+    for end in history.calls("exit"):
+        verdict.require(end["status"] in (0, CANNOT_JOIN, -signal.SIGKILL, -end["sent"]), "it crashed", end)
+
+
+def overlaps(spans: Iterable[Span], call: Call, aftermath: int) -> bool:
+    """A guard's calls can fail for anything since its grant."""
+    start = call.client.calls[call.get("guard", call["n"])]["start"]
+    return any(began <= call["end"] and start <= ended + aftermath for began, ended in spans)
+
+
+def silences(history: History, host: str, stalled: Iterable[Client]) -> list[Span]:
+    """When a fault could end the lives of a host's peers, or some clients were kept from running."""
+    faults = [
+        (call["start"], call["end"]) for call in history.calls("fault") if host in call.get("hosts", ())
+    ]
+    return faults + [stall for client in stalled for stall in client.stalls]
+
+
+def kills(history: History) -> list[tuple[Call, str, list[Client]]]:
+    """Each SIGKILL that the audit did not send, with the victim's host and whatever record it kept."""
+    commands = [
+        (call, call.client.host, [call.client]) for call in history.calls() if call["result"] == "killed"
+    ]
+    return commands + [
+        (end, end["host"], [client for client in history.clients if client.pid == end["pid"]])
+        for end in history.calls("exit")
+        if end["status"] == -signal.SIGKILL != -end["sent"]
+    ]
+
+
+def only_revocation_kills(history: History, verdict: Verdict) -> None:
+    """A victim cannot note the stall that ends it, so on a busy machine any client's stall stands for it."""
+    for call, host, victims in kills(history):
+        spans = silences(history, host, victims if verdict.quiet else history.clients)
+        explained = history.back_end() == "direct" and overlaps(spans, call, AFTERMATH)
+        verdict.require(explained, "it was killed, and no revocation on a direct region explains it", call)
+
+
+def failures_have_causes(history: History, verdict: Verdict) -> None:
+    """A busy machine can silence a peer or a server unnoticed, and between machines no fault is recorded."""
+    if history.back_end() is None:
+        return
+    disks = [(call["start"], call["end"]) for call in history.calls("fault") if call["kind"] in WRONG_DISKS]
+    aftermath = AFTERMATH_OF_REFUSAL if verdict.quiet else LIMIT_WHEN_BUSY
+    for client in history.clients:
+        silent = silences(history, client.host, [client])
+        for call in client.calls.values():
+            if call["result"] == "refused":
+                verdict.require(overlaps(disks, call, aftermath), "no server had a wrong disk", call)
+            elif (
+                call["result"] in ("revoked", "unavailable")
+                and verdict.quiet
+                and client.interface not in VICTIMS
+            ):
+                verdict.require(overlaps(silent, call, AFTERMATH), "no fault or stall explains it", call)
