@@ -1,6 +1,7 @@
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 #include "sim/device.hpp"
+#include "sim/outbox.hpp"
 #include "sim/path.hpp"
 
 namespace fablock::sim {
@@ -15,12 +16,13 @@ class SimulatedPool final : public detail::Pool {
 
   const detail::PoolSpec& spec() const override { return device_.spec(); }
   detail::Latency latency() const override {
-    return core_.options.stated_latency.value_or(detail::latency_of(spec().profile));
+    return process_.stated_latency().value_or(detail::latency_of(spec().profile));
   }
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call(one_line(), [&] { process_.attached({seat, life}); });
-    return make_fabric(core_, process_, Role::peer, {seat, life});
+    auto fabric = make_fabric(core_, process_, Role::peer, {seat, life});
+    return core_.options.outboxes ? with_outbox(core_, std::move(fabric)) : std::move(fabric);
   }
   std::unique_ptr<Fabric> observe() override { return make_fabric(core_, process_, Role::observer); }
   std::unique_ptr<Fabric> administer() override { return make_fabric(core_, process_, Role::administrator); }

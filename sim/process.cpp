@@ -9,7 +9,14 @@
 namespace fablock::sim {
 
 Process::Process(Core& core, std::uint32_t number, std::uint32_t host)
-    : core_(core), number_(number), host_(host), platform_(make_platform(core, *this)) {}
+    : core_(core), number_(number), host_(host), platform_(make_platform(core, *this)) {
+  state_latency(core.options.stated_latency);
+}
+
+void Process::state_latency(std::optional<detail::Latency> latency) {
+  stated_latency_ = latency;
+  ever_remote_ |= latency && latency->over_network();
+}
 
 std::shared_ptr<detail::Pool> Process::pool() { return make_pool(core_, *this); }
 

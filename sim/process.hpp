@@ -26,6 +26,10 @@ class Process {
   std::uint32_t host() const { return host_; }
   detail::Platform& platform() { return *platform_; }
   std::shared_ptr<detail::Pool> pool();
+  // What its pool says that reads cost from now on. It starts as in the World's options.
+  void state_latency(std::optional<detail::Latency> latency);
+  const std::optional<detail::Latency>& stated_latency() const { return stated_latency_; }
+  bool ever_remote() const { return ever_remote_; }
   // Joins the World's table.
   Result<Table> open(const OpenOptions& options = {});
   // The life that it attached as last.
@@ -105,6 +109,8 @@ class Process {
   const std::unique_ptr<detail::Platform> platform_;
   bool alive_ = true;
   bool paused_ = false;
+  std::optional<detail::Latency> stated_latency_;
+  bool ever_remote_ = false;
   std::uint64_t steps_ = 0;
   Duration library_time_{};
   Identity identity_;

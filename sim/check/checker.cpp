@@ -90,7 +90,9 @@ void Checker::announced(DomainIndex index) {
   const auto waiter = std::ranges::find(ledger.waiters, &world_.scheduler().current(), &Waiter::thread);
   if (waiter == ledger.waiters.end() || waiter->announced_at != kNever) return;
   waiter->announced_at = world_.now();
-  extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
+  waiter->horizon = attendance_.heard_until();
+  if (world_.options().outboxes) return;  // There a thread also carries out the accesses of others.
+ extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
 }
 
 void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant) {
@@ -130,14 +132,16 @@ void Checker::count_bypasses(DomainIndex index, const Waiter& winner) {
     }
     // Over a network a claim is decided by the batch that also begins its release, and returns only later.
     // A winner that has asked for no line since the announcement had sent that batch before it.
-    const bool decided_before = !std::exchange(waiter.passed, true) && world_.options().stated_latency &&
+    const bool decided_before = !std::exchange(waiter.passed, true) && winner.party.process->ever_remote() &&
                                 winner.announced_at == kNever &&
                                 winner.thread->requested_at < waiter.announced_at;
     waiter.bypasses += decided_before ? 0 : 1;
     extremes_.merge({.bypasses = waiter.bypasses, .bypasses_from_call = ++waiter.bypasses_from_call});
-    if (waiter.bypasses > seats_used_.size()) {
+    if (waiter.bypasses <= waiter.peers) continue;
+    waiter.peers = attendance_.seats_taken_since(waiter.horizon);
+    if (waiter.bypasses > waiter.peers) {
       fail(fmt::format("promise 5: {} was passed {} times on domain {}, among {} peers", waiter.party,
-                       waiter.bypasses, index, seats_used_.size()));
+                       waiter.bypasses, index, waiter.peers));
     }
   }
 }
@@ -207,6 +211,7 @@ void Checker::made_durable(const Party& party, DomainIndex index) {
 
 void Checker::note_revocation(Seat seat, const detail::Revocation& revocation) {
   any_life_ended_ = true;
+  attendance_.note_end(seat, revocation.life);
   disturbed_until(world_.now());
   if (revocation.cause == detail::Cause::left) {
     lost_seats_.erase(seat);
@@ -222,9 +227,7 @@ void Checker::note_revocation(Seat seat, const detail::Revocation& revocation) {
 }
 
 void Checker::note_landing(const Landing& landing) {
-  if (landing.line == detail::Layout::seat(landing.seat).beat()) {
-    seats_used_[landing.seat] = landing.life;
-  }
+  attendance_.note_landing(landing);
   if (orphans_.empty()) return;
   const auto orphan = orphans_.find(landing.line);
   if (orphan != orphans_.end() && record(orphan->second).holder_epoch() > ledgers_[orphan->second].epoch) {
@@ -247,7 +250,7 @@ std::optional<DomainIndex> Checker::abandoned_domain() {
     if (!ledger.owner) continue;
     const detail::Record now = record(index);
     if (now.owned && lost_seats_.contains(now.seat) &&
-        world_.revoked_through(now.seat) >= seats_used_[now.seat]) {
+        world_.revoked_through(now.seat) >= attendance_.life_in(now.seat)) {
       return index;
     }
   }

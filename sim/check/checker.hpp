@@ -12,7 +12,7 @@
 #include <map>
 #include <set>
 
-#include "sim/world.hpp"
+#include "sim/check/attendance.hpp"
 
 namespace fablock::sim {
 
@@ -81,6 +81,8 @@ class Checker {
     std::uint64_t accesses_at_call;
     Time deadline;
     Time announced_at = kNever;
+    Time horizon{};           // Peers whose departure had rung before this do not count towards its N.
+    std::uint64_t peers = 0;  // Its N, when that was last counted. It only grows.
     bool passed = false;
     std::uint64_t bypasses = 0;
     std::uint64_t bypasses_from_call = 0;
@@ -115,9 +117,9 @@ class Checker {
   World& world_;
   const std::unique_ptr<detail::Protocol> reporting_lock_;
   std::string report_;
+  Attendance attendance_{world_};
   std::map<DomainIndex, Ledger> ledgers_;
   std::map<Seat, Party> occupants_;         // The latest life to open a lock in each seat.
-  std::map<Seat, Life> seats_used_;         // The latest life to beat in each.
   std::map<Address, DomainIndex> orphans_;  // By the address of the record.
   std::set<Seat> lost_seats_;               // Their latest revocation was not a departure.
   Time calm_from_{};

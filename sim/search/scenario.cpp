@@ -70,6 +70,7 @@ const std::vector<Scenario>& order_scenarios() {
       {"three_lock", {seated({&C::lock}), seated({&C::lock}), seated({&C::lock})}},
       {"three_queue", {seated({&C::let_go}, {&C::keep}), seated({&C::lock}), seated({&C::ask_and_give_up})}},
       {"three_withdraw", {seated({&C::ask_and_give_up}), seated({&C::lock}), seated({&C::ask_and_give_up})}},
+      {"three_regular", {seated({&C::lock}, kRegular), seated({&C::lock}), seated({&C::try_lock})}},
       {"three_repair", {seated({&C::lock}), seated({&C::lock}), seated({}, {&C::keep, &C::die})}},
   };
   return scenarios;
@@ -81,20 +82,21 @@ const Scenario& find_scenario(const std::vector<Scenario>& scenarios, const std:
   return *found;
 }
 
-// The seed's low bits choose shared caches, cheap batches and a network's latency.
+// The seed's low bits choose shared caches, cheap batches, the remote peers and stripes.
 Setting Scenario::setting(const Trial& trial) const {
   const auto peers = static_cast<std::uint32_t>(parts.size());
   return {.world = {.seed = trial.seed,
                     .cache_lines = 512,  // In a small one, conflicts would write dirty lines back early.
                     .hazard_one_in = 8,
                     .longest_revocation = std::chrono::microseconds(2),
-                    .stated_latency = (trial.seed & 4U) != 0 ? std::optional(kRemote) : std::nullopt,
                     .timeline_events = trial.timeline_events},
           .format = {.peers = peers,
                      .dead_after = std::chrono::milliseconds(1),
-                     .profile = (trial.seed & 2U) != 0 ? Profile::overlapped : Profile::serial},
+                     .profile = (trial.seed & 2U) != 0 ? Profile::overlapped : Profile::serial,
+                     .stripes = (trial.seed & 16U) != 0 ? 2U : 1U},
           .peers = peers,
           .peers_per_host = 1 + static_cast<std::uint32_t>(trial.seed % 2),
+          .remote = static_cast<Remote>(trial.seed / 4 % 4),
           .plain_domains = plain_domains,
           .columns = columns,
           .passing_names = passing_names};

@@ -17,7 +17,7 @@ FormatOptions sized(const Setting& setting) {
   FormatOptions format = setting.format;
   format.peers = std::max(format.peers, setting.peers);
   format.domains = setting.plain_domains + setting.columns + std::max(setting.passing_names, 2U) - 1;
-  format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes;
+  format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
   return format;
 }
 
@@ -53,7 +53,11 @@ Stage::~Stage() {
 Client& Stage::restart(std::uint32_t peer) {
   // The dead one's threads may still be using its client, but the last of them frees its table.
   if (peers_[peer] != nullptr) peers_[peer]->leave();
-  peers_[peer] = &clients_.emplace_back(*this, world.start_process(peer / setting.peers_per_host));
+  Process& process = world.start_process(peer / setting.peers_per_host);
+  if (setting.remote == Remote::all || setting.remote == (peer % 2 == 1 ? Remote::odd : Remote::even)) {
+    process.state_latency(kRemote);
+  }
+  peers_[peer] = &clients_.emplace_back(*this, process);
   return *peers_[peer];
 }
 

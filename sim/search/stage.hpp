@@ -6,11 +6,15 @@
 
 namespace fablock::sim {
 
+// Which peers take the paths that the library has for a network.
+enum class Remote : std::uint8_t { none, all, odd, even };
+
 struct Setting {
   WorldOptions world;
   FormatOptions format;  // The number of domains and the size are worked out.
   std::uint32_t peers = 2;
   std::uint32_t peers_per_host = 1;
+  Remote remote = Remote::none;
   std::uint32_t plain_domains = 1;
   std::uint32_t columns = 0;
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.

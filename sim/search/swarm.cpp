@@ -26,7 +26,11 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   // A beat may have to read every seat, and must still be on time.
   setting.format.dead_after = std::max(one_of(chance, {2ms, 2ms, 8ms, 50ms}), std::min(peers / 2, 50U) * 1ms);
   setting.format.profile = one_of(chance, {Profile::serial, Profile::serial, Profile::overlapped});
-  if (chance.one_in(trial.scenario == "network" ? 1 : 5)) setting.world.stated_latency = kRemote;
+  if (chance.one_in(trial.scenario == "network" ? 1 : 3)) {
+    setting.remote = one_of(chance, {Remote::all, Remote::all, Remote::odd, Remote::even});
+ setting.world.outboxes = chance.one_in(2);
+  }
+  setting.format.stripes = one_of(chance, {1U, 1U, 2U, 3U});
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});
   setting.plain_domains = one_of(chance, {1U, 2U, 4U, std::min(2 * peers, 64U)});
@@ -78,6 +82,7 @@ class Swarm {
         faults_(draw_faults(chance_)),
         longest_rest_(one_of<Duration>(chance_, {0us, 4us, 20us, 100us}) * stage_.setting.peers),
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),
+        wavering_odds_(stage_.setting.remote == Remote::even ? one_of(chance_, {0U, 8U, 200U}) : 0),
         calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) * (trial.scenario == "all" ? 1 : 5)) {
     stage_.world.on_step([this](Process& process, const Step& step) { on_step(process, step); });
     stage_.world.on_mark(
@@ -132,6 +137,10 @@ class Swarm {
   void on_step(Process& process, const Step& step) {
     const bool counts = aim_ == Aim::at_any_step || (aim_ == Aim::at_write && step.kind != Step::read);
     if (counts && steps_to_wait_-- == 0) strike(process);
+    // The library measures a network's latency, so a peer may change paths at any step.
+    if (calls_left_ > 0 && chance_.one_in(wavering_odds_)) {
+      process.state_latency(process.stated_latency() ? std::nullopt : std::optional(kRemote));
+    }
     // A thread loses its core for a few of the others' accesses, most often between a store and its flush.
     if (calls_left_ > 0 && chance_.one_in(step.kind == Step::write ? hiccup_odds_ : 4 * hiccup_odds_)) {
       process.spend(Duration(chance_.below(kLongestHiccup.count()) >> chance_.below(4)));
@@ -163,6 +172,7 @@ class Swarm {
   const std::vector<Fault> faults_;
   const Duration longest_rest_;
   const std::uint64_t hiccup_odds_;
+  const std::uint64_t wavering_odds_;
   const unsigned calls_per_fault_;
   Aim aim_ = Aim::nowhere;
   std::uint64_t steps_to_wait_ = 0;

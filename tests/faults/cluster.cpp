@@ -133,6 +133,12 @@ std::uint64_t Cluster::marks(std::string_view branch) const {
   return found == marks_.end() ? 0 : found->second;
 }
 
+std::uint64_t Cluster::accesses(const Action& body) {
+  const std::uint64_t before = world.thread_accesses();
+  body();
+  return world.thread_accesses() - before;
+}
+
 Record Cluster::record(detail::DomainIndex index) {
   return detail::read_record(world.memory(), world.layout(), index);
 }

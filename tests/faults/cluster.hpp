@@ -35,6 +35,9 @@ MATCHER_P(FailsWith, code, "fails with " + std::string(name(code))) {
   return arg.is(code);
 }
 
+// Ends the message of a check that a test has reached the state that it is about.
+inline constexpr std::string_view kSceneNotSet = "the scene was not set";
+
 // For the names of parameterised tests.
 inline constexpr auto kByName = [](const auto& info) { return info.param.name; };
 
@@ -93,6 +96,9 @@ class Cluster {
   void await(const std::function<bool()>& done);
   void await_mark(std::string_view branch, std::uint64_t times = 1);
   std::uint64_t marks(std::string_view branch) const;
+
+  // Those that the calling thread makes in `body`.
+  std::uint64_t accesses(const Action& body);
 
   detail::DomainLines lines() const { return world.layout().domain(kDomainIndex); }
   Record record(detail::DomainIndex index = kDomainIndex);

@@ -22,9 +22,8 @@ class AmongPeers : public testing::TestWithParam<std::uint32_t> {
 };
 
 std::uint64_t accesses_to_lock(Cluster& cluster, const Peer& peer) {
-  const std::uint64_t before = cluster.world.thread_accesses();
-  const Guard guard = peer.lock();
-  return cluster.world.thread_accesses() - before;
+  Guard guard;
+  return cluster.accesses([&] { guard = peer.lock(); });
 }
 
 using Cost = AmongPeers;

@@ -43,7 +43,7 @@ TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
   const Domain wanted = neighbour.open()->domain("x").value();
   const Domain remote = repairer.open()->domain("x").value();
   ASSERT_LT(neighbour.identity().seat, repairer.identity().seat)
-      << "the cursor's round must start with the neighbour";
+      << "the scene was not set: the cursor's round must start with the neighbour";
   const detail::DomainLines lines = world.layout().domain(1);
   const Address slot = lines.slot(neighbour.identity().seat);
   ASSERT_TRUE(remote.lock(20us).is(Errc::timeout));  // It leaves the bell rung.
@@ -58,7 +58,7 @@ TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
     world.run_for(20us);
   });
   held.unlock().value();
-  ASSERT_TRUE(neighbour.paused());
+  ASSERT_TRUE(neighbour.paused()) << "the scene was not set";
   repairer.before_write(lines.record(), [&] {
     neighbour.resume();
     world.run_for(20us);

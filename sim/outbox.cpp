@@ -1,0 +1,107 @@
+#include "sim/outbox.hpp"
+
+namespace fablock::sim {
+namespace {
+
+using detail::Fabric;
+
+// What a life's threads have yet to send. They share it, as they share a connection.
+class Outbox {
+ public:
+  Outbox(Scheduler& scheduler, std::unique_ptr<Fabric> fabric)
+      : fabric(std::move(fabric)), scheduler_(scheduler) {}
+
+  void add(std::function<void()> access) { queue_.push_back(std::move(access)); }
+  bool stagnant() const { return !sending_ && !queue_.empty(); }
+
+  Result<> send() {
+    while (sending_) scheduler_.wait(behind_);
+    sending_ = true;
+    Result<> sent = detail::attempt([&] {
+      while (!queue_.empty()) {
+        for (const auto& access : std::exchange(queue_, {})) access();
+        fabric->fence();  // Another thread's own fence would not cover what this one has carried for it.
+      }
+    });
+    sending_ = false;
+    scheduler_.wake_all(behind_);
+    return sent;
+  }
+
+  const std::unique_ptr<Fabric> fabric;
+
+ private:
+  Scheduler& scheduler_;
+  std::vector<std::function<void()>> queue_;
+  bool sending_ = false;
+  Waiters behind_;
+};
+
+class QueueingFabric final : public Fabric {
+ public:
+  QueueingFabric(Core& core, std::unique_ptr<Fabric> fabric)
+      : scheduler_(core.scheduler),
+        round_trip_(core.options.round_trip),
+        outbox_(std::make_shared<Outbox>(scheduler_, std::move(fabric))),
+        fabric_(*outbox_->fabric) {}
+
+  void load(Address address, std::span<std::byte> into) override {
+    send();
+    fabric_.load(address, into);
+  }
+  void store(Address address, std::span<const std::byte> bytes) override {
+    queue([address, copy = std::vector(bytes.begin(), bytes.end())](Fabric& to) { to.store(address, copy); });
+  }
+  void flush(Address address, std::size_t size) override {
+    queue([=](Fabric& to) { to.flush(address, size); });
+  }
+  void invalidate(Address address, std::size_t size) override {
+    queue([=](Fabric& to) { to.invalidate(address, size); });
+  }
+  void fence() override {
+    queue([](Fabric& to) { to.fence(); });
+  }
+  void complete() override {
+    send();
+    fabric_.complete();
+  }
+  void secure(Address line) override {
+    send();
+    fabric_.secure(line);
+  }
+  void set_deadline(Time deadline) override { fabric_.set_deadline(deadline); }
+  void expedite() override {
+    complete();
+    expedited_ = &scheduler_.current();
+  }
+
+ private:
+  void queue(auto access) {
+    if (&scheduler_.current() == expedited_) return access(fabric_);
+    outbox_->add([access = std::move(access), &fabric = fabric_] { access(fabric); });
+  }
+
+  // The heartbeat has a connection of its own. It also sends off what an idle thread left, without waiting.
+  void send() {
+    if (&scheduler_.current() != expedited_) {
+      if (outbox_->stagnant()) scheduler_.sleep_until(scheduler_.now() + round_trip_);
+      outbox_->send().value();
+    } else if (outbox_->stagnant()) {
+      scheduler_.start("outbox", scheduler_.now(), [outbox = outbox_] { std::ignore = outbox->send(); });
+    }
+  }
+
+  Scheduler& scheduler_;
+  const Duration round_trip_;
+  const std::shared_ptr<Outbox> outbox_;
+  Fabric& fabric_;
+  const Thread* expedited_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<Fabric> with_outbox(Core& core, std::unique_ptr<Fabric> fabric) {
+  return std::make_unique<QueueingFabric>(core, std::move(fabric));
+}
+
+}  // namespace fablock::sim

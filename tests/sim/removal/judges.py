@@ -1,0 +1,109 @@
+"""The searches and scripted tests that may notice a removal, and how to run one under limits."""
+
+import re
+import signal
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+SEARCHER = "fablock-search"
+MEMORY_BYTES = 2 << 30
+# A script that fails like this has lost the step that it aims its fault at, which shows no harm.
+MISSED_AIM = re.compile("the fault never struck|the scene was not set")
+
+
+@dataclass(frozen=True)
+class Catch:
+    """A judge that fails again, as narrow as is known, and what it said."""
+
+    judge: "Judge"
+    finding: str
+
+
+@dataclass(frozen=True)
+class Judge:
+    program: str
+    arguments: str  # Of a search, or a filter of tests.
+    # Several times what it takes. Only a run that has stopped virtual time, or will not end, gets there.
+    cpu_seconds: int = 60
+
+    def __str__(self) -> str:
+        return f"{self.program} {self.arguments}"
+
+    def run(self, binary: Path) -> Catch | None:
+        return self.search(binary) if self.program == SEARCHER else self.test(binary)
+
+    def search(self, binary: Path) -> Catch | None:
+        status, output = self.run_capped(binary, *self.arguments.split(), "--jobs", "1", "--timeline", "0")
+        if status == 0:
+            return None
+        if status == -signal.SIGXCPU:
+            return Catch(self, "it hung")
+        if status > 1:
+            raise RuntimeError(f"{self}: {output}")
+        first, trial = output.splitlines()[0], output.split()[-1]
+        return Catch(self, f"{trial}: {first.partition(' us: ')[2] or first}")
+
+    def test(self, binary: Path) -> Catch | None:
+        status, output = self.run_capped(binary, f"--gtest_filter={self.arguments}")
+        for run in output.split("[ RUN      ] ")[1:]:
+            name, _, said = run.partition("\n")
+            if "[       OK ]" not in said and "[  SKIPPED ]" not in said and not MISSED_AIM.search(said):
+                finding = " ".join(said.partition("[  FAILED  ]")[0].split())[:300]
+                return Catch(Judge(self.program, name), finding or f"it ended with status {status}")
+        return None
+
+    def run_capped(self, binary: Path, *arguments: str) -> tuple[int, str]:
+        limits = f"--cpu={self.cpu_seconds}:{self.cpu_seconds + 1}", f"--as={MEMORY_BYTES}", "--core=0"
+        done = subprocess.run(
+            ["prlimit", *limits, binary, *arguments],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+        )
+        return done.returncode, done.stdout
+
+
+# The cheapest first, since the first to fail ends the test.
+QUICK = (
+    Judge(SEARCHER, "swarm --runs 40"),
+    Judge(SEARCHER, "cells --runs 300"),
+    Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
+    Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0 --seed 7"),
+    Judge(SEARCHER, "swarm --runs 300 --seed 1000 --calls 400"),
+    Judge(SEARCHER, "orders --scenario three_queue --preemptions 2 --faults 0"),
+    Judge(SEARCHER, "steps"),
+    Judge(SEARCHER, "swarm --runs 100 --seed 2000 --calls 3000 --mix locks"),
+    Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network"),
+    # Scenarios scripted on the simulator, for what no search does, such as damage.
+    Judge("sim_tests", "LongChain*"),
+    Judge("fault_tests", "Chain*:Dash*:Sight*"),
+    Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
+    Judge(
+        "fault_tests",
+        "Cell*:Counters*:Damage*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*",
+        120,
+    ),
+    Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
+    Judge("edge_tests", "AnotherThread*:Life*:SilentServer*"),
+    Judge("fabric_tests", "Direct.AHostSits*"),
+)
+DEEP = tuple(
+    Judge(SEARCHER, arguments, 600)
+    for arguments in (
+        "orders --scenario two_read --seed 9",
+        "steps --seed 6",
+        *(f"orders --peers 3 --preemptions 2 --faults 0 --seed {seed}" for seed in (1, 3, 7, 9)),
+        *(f"orders --peers 2 --preemptions 3 --faults 0 --seed {seed}" for seed in range(8, 12)),
+        "swarm --runs 500 --seed 3000 --peers 3 --calls 3000 --mix network",
+        "swarm --runs 3000 --seed 10000",
+        "steps --seed 3 --second-faults 6",
+    )
+)
+
+
+def parse_judge(text: str) -> Judge:
+    known = {str(judge): judge for judge in QUICK + DEEP}
+    program, _, arguments = text.partition(" ")
+    return known.get(text, Judge(program, arguments))
