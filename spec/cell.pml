@@ -7,6 +7,7 @@
  *   WORDS      in the line. The product has 8.
  *   WRITES     begun, in all
  *   CRASHES    of writers
+ *   UNSORTED   do without the symmetry of sort_halves()
  *   WITHOUT    a step to leave out
  */
 #define READING_TWICE 1       /* Accept mixed tags at the first look. */
@@ -19,20 +20,47 @@
 #define KEEP(step) (WITHOUT != step)
 
 #define HALF (WORDS / 2)
-#define ALL ((1 << WORDS) - 1)
 
-/* A tag is 2 * sequence + the half being filled. A body is the number of the write that it came from. */
-typedef Line { byte tag[WORDS], body[WORDS] }
+/* A tag is 2 * sequence + the half being filled. A body is the number of the write that it came from. A word
+ * is done once the write under way has stored it in the line, or the look under way has loaded it into the image. */
+typedef Line { byte tag[WORDS], body[WORDS]; bool done[WORDS] }
 Line line;
+Line image;  /* The reader's. */
 
 byte complete;  /* The last write whose every word has landed. */
 bit touched;    /* A word has landed since the reader began its look. */
-hidden byte i, newest, agree, current, value, whole;
+hidden byte i, j, spare, newest, agree, filled, current, value, whole;
 
-inline pick_word() {
+#define KEY(words, k) (words.tag[k] << 6 | words.body[k] << 1 | words.done[k])
+#define RANK(k) (KEY(line, k) << 12 | KEY(image, k))
+#define SWAP(field) spare = field[j]; field[j] = field[j - 1]; field[j - 1] = spare
+#define SWAP_DOWN(words) SWAP(words.tag); SWAP(words.body); SWAP(words.done)
+
+/* Nothing tells the words of one half apart, so states that differ only in their order count as one. */
+inline sort_halves() {
+#ifndef UNSORTED
+  for (i : 1 .. WORDS - 1) {
+    j = i;
+    do
+    :: j % HALF > 0 && RANK(j) < RANK(j - 1) -> SWAP_DOWN(line); SWAP_DOWN(image); j--
+    :: else -> break
+    od;
+    skip
+  }
+#endif
+  skip
+}
+
+inline pick_word(words) {
   select (at : 0 .. WORDS - 1);
-  do :: (done >> at) & 1 -> at = (at + 1) % WORDS :: else -> break od;
-  done = done | (1 << at)
+  do :: words.done[at] -> at = (at + 1) % WORDS :: else -> break od;
+  words.done[at] = 1;
+  count++
+}
+
+inline start_over(words) {
+  for (i : 0 .. WORDS - 1) { words.done[i] = 0 }
+  count = 0
 }
 
 /* Tags and decode(). */
@@ -43,11 +71,9 @@ inline judge(words) {
     agree = agree && words.tag[i] == words.tag[0];
     newest = (words.tag[i] > newest -> words.tag[i] : newest)
   }
-  if
-  :: !KEEP(WAITING_FOR_ALL_WORDS) && words.tag[(newest & 1) * HALF] == newest &&
-     words.tag[(newest & 1) * HALF + HALF - 1] == newest -> agree = 1
-  :: else
-  fi;
+  filled = 1;
+  for (i : 0 .. HALF - 1) { filled = filled && words.tag[(newest & 1) * HALF + i] == newest }
+  agree = agree || filled && !KEEP(WAITING_FOR_ALL_WORDS);
   current = (newest & 1) ^ !agree;
   value = words.body[current * HALF];
   whole = 1;
@@ -55,7 +81,7 @@ inline judge(words) {
 }
 
 active proctype writers() {
-  byte write, crashes, tag, done, at;
+  byte write, crashes, tag, count, at;
   bit kept;
 
 end:  /* Cell::post(). It starts from the line as it is, which the reader's last assertion justifies. */
@@ -70,37 +96,36 @@ end:  /* Cell::post(). It starts from the line as it is, which the reader's last
   }
 land:
   atomic {
-    pick_word();
+    pick_word(line);
     line.tag[at] = tag;
     line.body[at] = (at / HALF == kept -> line.body[at] : write);
     touched = 1;
     at = 0;
     if
-    :: done == ALL -> complete = write
-    :: done != ALL && crashes < CRASHES -> crashes++
-    :: done != ALL -> goto land
+    :: count == WORDS -> complete = write
+    :: count < WORDS && crashes < CRASHES -> crashes++
+    :: count < WORDS -> d_step { sort_halves() }; goto land
     fi;
-    done = 0; tag = 0; kept = 0;
+    d_step { start_over(line); sort_halves(); tag = 0; kept = 0 };
     goto end
   }
 }
 
 active proctype reader() {  /* Cell::try_load(), again and again. */
-  Line image;
-  byte floor, done, at;
+  byte floor, count, at;
   bit repeated;
 
   do
   :: atomic {
-       if :: done == 0 -> floor = complete; repeated = 1; touched = 0 :: else fi;
-       pick_word();
+       if :: count == 0 -> floor = complete; repeated = 1; touched = 0 :: else fi;
+       pick_word(image);
        d_step {
          repeated = repeated && image.tag[at] == line.tag[at] && image.body[at] == line.body[at];
          image.tag[at] = line.tag[at];
          image.body[at] = line.body[at];
          at = 0;
          if
-         :: done == ALL ->
+         :: count == WORDS ->
             judge(image);
             if
             :: agree || repeated || !KEEP(READING_TWICE) ->
@@ -111,9 +136,10 @@ active proctype reader() {  /* Cell::try_load(), again and again. */
                }
             :: else
             fi;
-            done = 0; floor = 0; repeated = 0
+            start_over(image); floor = 0; repeated = 0
          :: else
-         fi
+         fi;
+         sort_halves()
        }
      }
   od

@@ -2,6 +2,7 @@
  *
  * Each `atomic` block is one access to the fabric, and the local work that follows it. Labels are named after
  * the C++ functions. A peer may be revoked between any two blocks, and its seat may then get a new life.
+ * A label that starts with `and_` is inside a block, so that a mere decision to go there adds no state.
  *
  *   PEERS      seats: 2 or 3
  *   CALLS      calls of lock(), by all peers together
@@ -28,11 +29,13 @@ inline die() {
   }
 }
 
+inline age_bell(next) { bell_request = (HOLDER_EPOCH(next) == HOLDER_EPOCH(record) -> bell_request : 0) }
+
 /* The write lands whole, or else its writer dies halfway. To a reader, a write under way has not begun. */
 #define WRITE_RECORD(basis, next) \
   note_record_write(basis, next); \
   if \
-  :: d_step { copy(record, next); torn = 0; orphan_seat = 0; orphan_life = 0 } \
+  :: d_step { age_bell(next); copy(record, next); torn = 0; orphan_seat = 0; orphan_life = 0 } \
   :: !calm && kills < KILLS -> kills++; torn = 1; note_orphan(); die(); goto end_dead \
   fi
 
@@ -48,6 +51,7 @@ active [PEERS] proctype peer() {
   bit claim_won, door_is_mine;
   bit holder_died, writer_died, suspect_holds, suspect_repairs;
   byte other, other_life, door_seen, heir, heir_request, victim, victim_life;
+  byte turn_request, second, second_request;  /* Of move_cursor(). */
 
   {
     atomic { mine.life = 1; write_slot(); goto end_idle }
@@ -59,21 +63,23 @@ end_dead:
       mine.life = life[me];
       mine.request = (KEEP(INHERITING_REQUESTS) -> slot[me].request : 0);
       mine.inherited = !(torn && slot[me].life <= swept[me]) &&
-        (KEEP(INHERITING_DEATHS) && (MAY_HOLD(slot[me], me, record) || (slot[me].repairing && torn)) ||
+        (KEEP(INHERITING_DEATHS) && (KEEP(INHERITING_DASHES) || !slot[me].dashing) &&
+           (MAY_HOLD(slot[me], me, record) || (slot[me].repairing && torn)) ||
          KEEP(INHERITING_TWICE) && REPORTS_DEATH(slot[me], record));
       mine.epoch = (mine.inherited -> HOLDER_EPOCH(record) : 0)
     }
-    atomic { write_slot() }  /* sign_in() */
+    write_slot();  /* sign_in() */
 
 end_idle:
     if
-    :: atomic { !calm && calls < CALLS -> calls++; request = mine.request + 1; goto arrive }
+    :: atomic { !calm && calls < CALLS -> calls++; request = mine.request + 1; goto and_arrive }
     :: atomic { !calm && repairs < REPAIRS -> repairs++; copy(stuck, record); goto repair }
-    :: atomic { !calm && repairs < REPAIRS && ANY_UNSWEPT -> repairs++; goto sweep }
-    :: atomic { calm && timeout && ANY_UNSWEPT && NOBODY_WAITS -> count_calm_repair(); goto sweep }
+    :: atomic { !calm && repairs < REPAIRS && ANY_UNSWEPT -> repairs++; goto and_sweep }
+    :: atomic { calm && timeout && ANY_UNSWEPT && NOBODY_WAITS -> count_calm_repair(); goto and_sweep }
     fi;
 
 #include "lock/acquire.pml"
+#include "lock/dash.pml"
 #include "lock/release.pml"
 #include "lock/repair.pml"
 

@@ -4,7 +4,8 @@
 #define FAVOURITE_IS_IN \
   (MAY_HOLD(slot[seen.seat], seen.seat, seen) || REPORTS_DEATH(slot[seen.seat], seen))
 #define CLAIMING (won && !seen.owned)
-#define SLOT_IS_CURRENT (mine.waiting && mine.claiming == CLAIMING)
+#define LOST_DASH (mine.dashing && KEEP(LOSER_ENDING_ITS_DASH))
+#define SLOT_IS_CURRENT (mine.waiting && (CLAIMING || !mine.claiming && !LOST_DASH))
 #ifdef ANY_HEIR
 #define MUST_RING false
 #else
@@ -25,21 +26,23 @@
   mine.waiting = mine.waiting && KEEP(CLAIMING_KEEPING_WAITING); mine.epoch = HOLDER_EPOCH(seen)
 #define ENTER d_step { note_entry(); forget_call() }; goto inside
 
-arrive:
-    if
-    :: atomic {
-         seen.biased && claim_won ->
-         POST_CLAIMING;
-         if :: KEEP(FAVOURITE_SAYING_CLAIMING) -> write_slot() :: else fi;
-         door_is_mine = 0
-       }
+    atomic {
+      skip;
+and_arrive:
+      if
+      :: seen.biased && claim_won
+      :: !seen.biased -> claim = me; goto claim_unseen
+      :: !seen.biased -> goto and_look
+      :: forget_bias(); goto and_dash
+      fi;
+      POST_CLAIMING;
+      if :: KEEP(FAVOURITE_SAYING_CLAIMING) -> write_slot() :: else fi;
+      door_is_mine = 0
+    }
 come_back:
-       atomic {
-         if :: claim == me || !KEEP(FAVOURITE_READING_THE_CLAIM) -> ENTER :: else -> forget_bias(); goto look fi
-       }
-    :: atomic { !seen.biased -> claim = me; goto claim_unseen }
-    :: atomic { !seen.biased -> goto look }
-    fi;
+    atomic {
+      if :: claim == me || !KEEP(FAVOURITE_READING_THE_CLAIM) -> ENTER :: else -> forget_bias(); goto look fi
+    }
 
 claim_unseen:  /* The door and the record come in one batch, so in either order. */
     if
@@ -49,23 +52,28 @@ claim_unseen:  /* The door and the record come in one batch, so in either order.
          tried = !torn && !seen.owned;
          if
          :: tried && door_seen == OPEN_DOOR(seen) -> door_seen = 0; goto pass_door
-         :: else -> door_seen = 0; goto not_yet
+         :: else -> door_seen = 0; drop_claim(); goto not_yet
          fi
        }
     :: atomic {
          SEE_RECORD;
          tried = !torn && !seen.owned;
-         if :: tried -> goto read_door :: else -> goto not_yet fi
+         if :: tried -> goto read_door :: else -> drop_claim(); goto not_yet fi
        }
     fi;
 
 look:
     atomic {
+      skip;
+and_look:
       SEE_RECORD;
       if :: torn -> goto not_yet :: else fi;
       if
-      :: seen.owned -> claim_won = 0; door_is_mine = 0; if :: GRANTED -> ENTER :: else -> goto not_yet fi
+      :: seen.owned ->
+         claim_won = 0; door_is_mine = 0; drop_claim();
+         if :: GRANTED -> ENTER :: else -> goto not_yet fi
       :: !seen.owned && !tried -> tried = 1; goto try_splitter
+      :: !seen.owned && !tried -> goto dash
       :: !seen.owned && !tried -> tried = 1; goto not_yet  /* The filter. */
       :: !seen.owned && tried -> if :: won -> goto favourite_stays_out :: else -> goto not_yet fi
       fi
@@ -78,7 +86,7 @@ try_splitter:
     :: atomic { !KEEP(CLAIM_BEFORE_DOOR) && door != OPEN_DOOR(seen) -> goto not_yet }
     fi;
 read_door:
-    atomic { if :: door == OPEN_DOOR(seen) || !KEEP(READING_THE_DOOR) :: else -> goto not_yet fi }
+    atomic { if :: door == OPEN_DOOR(seen) || !KEEP(READING_THE_DOOR) :: else -> drop_claim(); goto not_yet fi }
 pass_door:  /* The two writes may share a fence, so they land in either order. */
     if
     :: atomic { POST_CLAIMING; if :: KEEP(SAYING_CLAIMING) -> write_slot() :: else fi }
@@ -104,29 +112,36 @@ favourite_stays_out:
 
 not_yet:
     if
+    :: atomic { mine.dashing && !mine.waiting && !won -> forget_bias(); tried = 0; goto and_dash }  /* Blind again. */
     :: atomic {  /* announce() */
          !SLOT_IS_CURRENT ->
-         mine.request = request; mine.waiting = 1; mine.claiming = CLAIMING; forget_slot_epoch(); write_slot();
+         mine.request = request; mine.waiting = 1;
+         if
+         :: CLAIMING && KEEP(CHALLENGER_KEEPING_ITS_DASH)
+         :: else -> mine.claiming = mine.claiming && CLAIMING; mine.dashing = mine.dashing && !LOST_DASH
+         fi;
+         forget_slot_epoch(); write_slot();
          goto not_yet
        }
     :: atomic {
          SLOT_IS_CURRENT && MUST_RING ->
-         if :: KEEP(RINGING) -> bell_epoch = HOLDER_EPOCH(seen); bell_seat = me; bell_request = request :: else fi;
+         bell_rung = KEEP(RINGING); bell_seat = me;
+         bell_request = (HOLDER_EPOCH(seen) == HOLDER_EPOCH(record) -> request : 0);
          rung = 1;
          note_announcement();
          goto not_yet
        }
-    :: atomic { SLOT_IS_CURRENT && !MUST_RING && NEWS -> goto look }
+    :: atomic { SLOT_IS_CURRENT && !MUST_RING && NEWS -> goto and_look }
     :: atomic {
          SLOT_IS_CURRENT && !MUST_RING && !calm && repairs < REPAIRS ->
-         repairs++; copy(stuck, seen); goto repair
+         repairs++; copy(stuck, seen); goto and_repair
        }
-    :: atomic { calm && timeout && !ACCOUNTED_FOR -> count_calm_repair(); copy(stuck, seen); goto repair }
+    :: atomic { calm && timeout && !ACCOUNTED_FOR -> count_calm_repair(); copy(stuck, seen); goto and_repair }
     :: atomic {  /* withdraw(). The rest of last_try() is like a repair and a call by an idle peer. */
          !calm && TIMEOUTS ->
          if
          :: mine.request == request && KEEP(WITHDRAWING) ->
-            mine.waiting = 0; mine.claiming = 0; forget_slot_epoch(); write_slot();
+            mine.waiting = 0; stop_claiming(); write_slot();
             mine.request = mine.request - !KEEP(NEW_REQUEST_AFTER_WITHDRAWAL)
          :: else
          fi;

@@ -3,14 +3,15 @@
 #define NOBODY 255
 
 typedef Record { byte epoch, seat, request, cursor; bit owned, dirty, biased }
-typedef Slot { byte life, request, epoch; bit waiting, claiming, inherited, repairing }
+typedef Slot { byte life, request, epoch; bit waiting, claiming, dashing, inherited, repairing }
 
 Record record;
 bit torn;                    /* The last writer of the record died halfway. Readers get the old value. */
 Slot slot[PEERS];
 byte claim = NOBODY;         /* A seat. The claim's epoch only feeds the filter, which here may say anything. */
 byte door;
-byte bell_epoch, bell_seat, bell_request;
+bit bell_rung;
+byte bell_seat, bell_request;  /* The request is 0 unless the ring is for the record's present holder. */
 
 byte life[PEERS] = 1, revoked[PEERS], swept[PEERS];
 byte calls, kills, repairs;
@@ -23,9 +24,11 @@ hidden Record repaired;
 #define HOLDER_EPOCH(r) (r.epoch + 1 - r.owned)
 #define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned)  /* Enough, since each write raises one (I6). */
 
+#define DASHES(s, at) (s.dashing && s.life > swept[at])  /* Slot::expire_dash() */
 #define MAY_HOLD(s, at, r) \
-  (r.owned -> r.seat == at && r.request == s.request && (s.waiting || s.claiming) \
-           : s.claiming && s.epoch == HOLDER_EPOCH(r))
+  (r.owned -> r.seat == at && r.request == s.request && \
+              (s.waiting || s.claiming || DASHES(s, at) && KEEP(DASH_HOLDING_ITS_COMMIT)) \
+           : DASHES(s, at) || s.claiming && s.epoch == HOLDER_EPOCH(r))
 #define REPORTS_DEATH(s, r) (s.inherited && s.epoch == HOLDER_EPOCH(r))
 
 #define LIVE(seat) (life[seat] > revoked[seat])
@@ -45,7 +48,7 @@ inline copy(to, from) {
 inline write_slot() {
   d_step {
     slot[me].life = mine.life; slot[me].request = mine.request; slot[me].epoch = mine.epoch;
-    slot[me].waiting = mine.waiting; slot[me].claiming = mine.claiming;
+    slot[me].waiting = mine.waiting; slot[me].claiming = mine.claiming; slot[me].dashing = mine.dashing;
     slot[me].inherited = mine.inherited; slot[me].repairing = mine.repairing
   }
 }
@@ -56,7 +59,8 @@ inline clear_record(r) {
 }
 inline clear_slot(s) {
   d_step {
-    s.life = 0; s.request = 0; s.epoch = 0; s.waiting = 0; s.claiming = 0; s.inherited = 0; s.repairing = 0
+    s.life = 0; s.request = 0; s.epoch = 0;
+    s.waiting = 0; s.claiming = 0; s.dashing = 0; s.inherited = 0; s.repairing = 0
   }
 }
 inline drop_claim() { claim = (claim == me && !claim_won -> NOBODY : claim) }
@@ -69,7 +73,10 @@ inline forget_bias() {
 inline forget_suspect() { other_life = 0; suspect_holds = 0; suspect_repairs = 0 }
 inline forget_repair() {
   d_step {
-    clear_record(stuck); forget_suspect(); holder_died = 0; writer_died = 0; other = 0; heir = 0; heir_request = 0
+    clear_record(stuck); forget_suspect(); holder_died = 0; writer_died = 0; other = 0; heir = 0; heir_request = 0;
+    second = 0; second_request = 0
   }
 }
 inline forget_slot_epoch() { mine.epoch = (mine.claiming || mine.inherited -> mine.epoch : 0) }
+
+inline stop_claiming() { mine.claiming = 0; mine.dashing = 0; forget_slot_epoch() }

@@ -1,18 +1,28 @@
 /* src/lock/release.cpp. `seen` is the record under which this peer is inside. */
 #define next stuck  /* The record that it will leave. A holder repairs nothing, so the variable is free. */
 
-/* Leaves `other` at the lowest live seat from `first` on that is not this peer's, or at PEERS. */
-#define NEXT_OTHER(first) \
-  other = first; \
-  do :: other < PEERS && (other == me || !LIVE(other)) -> other++ :: else -> break od
+/* Leaves `turn` at the lowest live seat from `first` on that is not this peer's, or at PEERS. */
+#define TURN_FROM(turn, first) \
+  turn = first; \
+  do :: turn < PEERS && (turn == me || !LIVE(turn)) -> turn++ :: else -> break od
+#define OTHER_SEAT_AFTER(seat) (seat + 1 + (seat + 1 == me))
+/* waiter_in(). A waiter whose life is revoked may not be known to be. */
+#define WAITER_IN(seat, its_request) \
+  if \
+  :: slot[seat].waiting -> its_request = slot[seat].request \
+  :: !WAITS(seat) \
+  fi
+#define CLEAR_BELL bell_rung = 0; bell_seat = 0; bell_request = 0
 /* A ring for this epoch may be trusted. Otherwise the ringer's slot is to be asked, which a request of NOBODY
  * stands for. A torn bell offers no heir. */
 #define READ_BELL \
   if \
-  :: bell_epoch == HOLDER_EPOCH(seen) && bell_seat != me -> heir = bell_seat; heir_request = bell_request \
-  :: bell_epoch > 0 && bell_seat != me -> heir = bell_seat; heir_request = NOBODY \
+  :: bell_rung && bell_request > 0 && bell_seat != me -> heir = bell_seat; heir_request = bell_request \
+  :: bell_rung && bell_seat != me -> heir = bell_seat; heir_request = NOBODY \
   :: skip \
   fi
+#define SLOT_GOES_FIRST (!KEEP(RECORD_BEFORE_SLOT) && mine.waiting || !KEEP(DASHING_UNTIL_RELEASED) && mine.dashing)
+#define SLOT_IS_BUSY (mine.waiting || mine.dashing && KEEP(WINNER_ENDING_ITS_DASH))
 
 inside:
     if
@@ -38,29 +48,47 @@ inside:
     fi;
 #else
     :: atomic {  /* choose_heir() */
-         NEXT_OTHER((seen.cursor == 0 -> PEERS : seen.cursor));
-         if :: other < PEERS -> goto take_turn :: else fi;
+         TURN_FROM(other, (seen.cursor == 0 -> PEERS : seen.cursor));
+         if :: other < PEERS -> goto move_cursor :: else fi;
          other = 0;
-         if :: bell_epoch == 0 -> goto free :: else fi;
+         if :: !bell_rung -> goto free :: else fi;
          READ_BELL;
          rung = 1  /* Here: the bell has been read. */
        }
     fi;
     atomic {
-      bell_epoch = 0; bell_seat = 0; bell_request = 0;
-      NEXT_OTHER(0);
+      if :: KEEP(CLEARING_THE_BELL_BEFORE_SLOTS) -> CLEAR_BELL :: else fi;
+      TURN_FROM(other, 0);
       if :: other == PEERS -> goto ask_bell :: else fi
     }
-take_turn:  /* A waiter whose life is revoked may not be known to be. */
-    atomic {
-      next.cursor = other + 1;
-      if
-      :: slot[other].waiting -> heir = other; heir_request = slot[other].request; other = 0; rung = 0; goto release
-      :: !slot[other].waiting || slot[other].life <= revoked[other]
-      fi
-    }
+move_cursor:  /* One slot, or over a network a batch, whose reads come in either order. */
+    if
+    :: atomic {
+         second == 0 && OTHER_SEAT_AFTER(other) < PEERS ->
+         TURN_FROM(second, other + 1);
+         if :: second < PEERS -> WAITER_IN(second, second_request) :: else -> second = 0 fi;
+         goto move_cursor
+       }
+    :: atomic {
+         WAITER_IN(other, turn_request);
+         if
+         :: turn_request == 0 && second > 0 -> other = second; turn_request = second_request
+         :: else
+         fi;
+         second = 0; second_request = 0;
+         next.cursor = (KEEP(STOPPING_THE_CURSOR_AT_THE_HEIR) -> other + 1 : PEERS);
+         if
+         :: turn_request > 0 ->
+            heir = other; heir_request = turn_request; turn_request = 0; other = 0; rung = 0; goto release
+         :: else
+         fi;
+         TURN_FROM(other, other + 1);
+         if :: other < PEERS -> goto move_cursor :: other = 0 fi
+       }
+    fi;
 ask_bell:
     atomic {
+      if :: rung && !KEEP(CLEARING_THE_BELL_BEFORE_SLOTS) -> CLEAR_BELL :: else fi;
       if :: !rung -> READ_BELL :: else fi;
       other = 0; rung = 0;
       if :: heir_request == 0 -> goto free :: heir_request == NOBODY :: else -> goto release fi
@@ -83,9 +111,9 @@ free:
     }
 release:
     if
-    :: atomic { !KEEP(RECORD_BEFORE_SLOT) && mine.waiting -> mine.waiting = 0; write_slot(); goto release }
+    :: atomic { SLOT_GOES_FIRST -> mine.waiting = 0; mine.dashing = 0; write_slot(); goto release }
     :: atomic {
-         KEEP(RECORD_BEFORE_SLOT) || !mine.waiting ->
+         !SLOT_GOES_FIRST ->
          next.owned = heir_request > 0;
          next.epoch = HOLDER_EPOCH(seen) + next.owned;
          next.seat = (next.owned -> heir : me);
@@ -98,11 +126,11 @@ release:
          if :: next.biased -> copy(seen, next) :: else -> forget_bias() fi;
          door_seen = (KEEP(DOOR_BEFORE_RECORD) || next.owned -> 0 : OPEN_DOOR(next));
          forget_repair();
-         if :: !mine.waiting && door_seen == 0 -> goto end_idle :: else fi
+         if :: !SLOT_IS_BUSY && door_seen == 0 -> goto end_idle :: else fi
        }
     fi;
     atomic {
       if :: door_seen > 0 -> door = door_seen; door_seen = 0 :: else fi;
-      if :: mine.waiting -> mine.waiting = 0; mine.claiming = 0; forget_slot_epoch(); write_slot() :: else fi;
+      if :: SLOT_IS_BUSY -> mine.waiting = 0; stop_claiming(); write_slot() :: else fi;
       goto end_idle
     }

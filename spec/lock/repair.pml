@@ -1,5 +1,5 @@
 /* src/lock/repair.cpp, and the sweep of census.cpp and sweeper.cpp for one dead life at a time. */
-#define SET_FLAG(flag) mine.claiming = 0; mine.repairing = flag; forget_slot_epoch(); write_slot()
+#define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
 #define CURSOR_AFTER(seat) 0
@@ -19,8 +19,9 @@
   (KEEP(SWEEP_HEEDING_INHERITED_DEATHS) && REPORTS_DEATH(slot[at], stuck) || \
    MAY_HOLD(slot[at], at, stuck) && slot[at].life <= revoked[at])
 
-sweep:
     atomic {
+      skip;
+and_sweep:
       if
       :: UNSWEPT(0) -> victim = 0
       :: UNSWEPT(1) -> victim = 1
@@ -39,10 +40,12 @@ sweep:
     }
     atomic { if :: ABANDONED_BY(victim) :: else -> goto record_swept fi }
 reclaim:
-    atomic { copy(stuck, record) }
+    copy(stuck, record);
 
 repair:
     atomic {
+      skip;
+and_repair:
       won = 0;
       holder_died = REPORTS_DEATH(mine, stuck);
       writer_died = holder_died;
@@ -87,7 +90,8 @@ ask_revoked:
       if
       :: other_life <= revoked[other] && KEEP(REPAIR_IGNORING_THE_DEAD) ||
          suspect_holds && !KEEP(REPAIR_HEEDING_HOLDERS) ->
-         holder_died = holder_died || (suspect_holds && other_life <= revoked[other]);
+         holder_died = holder_died ||
+           suspect_holds && other_life <= revoked[other] && (KEEP(DEAD_DASH_MEANING_DIRTY) || !slot[other].dashing);
          writer_died = writer_died || other_life > swept[other];
          forget_suspect(); NEXT_SEAT; goto scan
       :: else ->
