@@ -92,7 +92,7 @@ void Checker::announced(DomainIndex index) {
   waiter->announced_at = world_.now();
   waiter->horizon = attendance_.heard_until();
   if (world_.options().outboxes) return;  // There a thread also carries out the accesses of others.
- extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
+  extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
 }
 
 void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant) {

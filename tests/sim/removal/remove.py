@@ -56,7 +56,7 @@ class Build:
             if ROOT / removal.path not in included_by(source):
                 continue
             objects.append(str(scratch / f"{len(objects)}.o"))
-            flags = command[1 : command.index("-o")]
+            flags = command[1:command.index("-o")]
             copy = changed if source == ROOT / removal.path else source
             flags = [f"-I{scratch}/src", *flags, "-O1", "-w"]
             self.run([command[0], *flags, "-o", objects[-1], "-c", str(copy)])
@@ -68,7 +68,7 @@ class Build:
         steps = subprocess.check_output(["ninja", "-t", "commands", target], cwd=self.folder, text=True)
         link = shlex.split(steps.splitlines()[-1].split("&&")[1])
         output = link.index("-o")
-        self.run([link[0], *objects, *link[1 : output + 1], str(scratch / target), *link[output + 2 :]])
+        self.run([link[0], *objects, *link[1:output + 1], str(scratch / target), *link[output + 2:]])
         return scratch / target
 
     def program(self, target: str) -> Path:
