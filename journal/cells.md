@@ -25,6 +25,7 @@ unfinished write for a finished one. So each half carries 16 bits of checksum ov
 *Damage looks like tearing.* One damaged tag makes a whole line look torn, and a reader would go back to the older half:
 an epoch granted twice. More tag bits would only make that rarer. Instead nobody enters on a torn record, and a repairer
 accepts one only if its scan finds a revoked life that could have been writing. Otherwise the domain is `corrupt`.
+Even then it [allows for the newer write](damage.md#damage-that-a-death-explains).
 
 For the same reason creating a domain writes every slot. That costs one access a seat, once. If zeros meant "idle", a
 zeroed line would hide a holder that had entered on its slot.

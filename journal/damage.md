@@ -39,8 +39,50 @@ These were weighed on paper, and only the last was built.
 The first timer for a lasting tear had a bug of its own, which a simulator test found: it never forgot, so nine short
 tears during one long hold added up to a false `corrupt`.
 
+## Damage that a death explains
+
+At first a tear was simply believed if a peer that could have been writing had just died, and the manual said so. That
+broke the rule that damage never gives two owners. The same sweep of damage, run with the last writer or the holder dead
+and the sweepers stalled, failed 10 of its first 15 tests at one flipped bit:
+
+| Damage | What happened |
+|---|---|
+| The record, after its last writer died | The repair went back a step, and granted beside the live winner of the newer record: **two owners** |
+| The same, with that winner dead too | Its epoch was granted again |
+| A dead holder's slot | The next owner was told clean. After a dead favourite, it also got the same epoch |
+
+A live heir passed at first, by luck: it was the first waiter, so the repair granted it the same request again. A
+seating in which the repairer comes first was added.
+
+The hard case is that heir. It writes nothing when it enters, so "the writer died halfway and the heir waits" and "the
+write landed, the heir entered, and one word went back" are the same bytes. No witness in memory can tell them apart.
+
+| Option | Verdict |
+|---|---|
+| Roll forward when the newer half is whole | Not when the damage is in that half. And readers without the lock have acted on the older half: a column could drop a row that its decider then commits |
+| The door, the claim and the bell as witnesses | Anyone overwrites them, and a hand-over touches none |
+| Call it `corrupt` when a slot shows a later epoch | A neighbour can see a record in a shared cache that then never lands, so a plain crash would give `corrupt` |
+| The heir writes its slot on entering | One more access on every hand-over |
+| Waiters withdraw while the record is torn | They lose their turns |
+| **Waiters say `outside`, and the repairer waits for all of them** | Chosen. It costs nothing until a record stays torn |
+
+Only the last was built. Its price is that a paused waiter holds up the repair of a torn record until it is revoked.
+
+Three details came from thinking it through:
+
+- The slots are read a second time, after the record is known to stay torn. In one scan, a waiter's `outside` could be
+  from an earlier tear that its writer went on to finish.
+- The mending is a write of its own. If it also granted, damage to *that* write would show the old torn record again, and
+  the next repair would skip to the very same epoch.
+- A creator's last write of the catalogue's record says which indices have lock lines. Turned back, it let the next
+  creation wipe a live domain's lock. That write, and the new stamp of a reused index, are now made twice.
+
+The extra write changed the simulator's random seating, and a test of repairs failed. It had passed only because its
+repairer sat in seat 0, which is the seat that a blank door names. A repairer now signs the door that it shuts.
+
 ## What is left
 
-Damage that looks exactly like a torn write by a peer that has just died is believed. In the record, between that death
-and its sweep, it can turn back one write. In the dead holder's own slot it can hide the death. Telling these apart
-needs a checksum in every word, and the record uses all 184 bits of its cell.
+If the write that damage turns back had committed a row, the row is dropped, and the next owner is told dirty. The bytes
+are those of a writer that died just before its commit, in which case the row must not be assumed: it may have been an
+abandoned draft. Keeping it needs every commit written twice, which is one more access on each append, or a
+checksum in every word, and the record uses all 184 bits of its cell.

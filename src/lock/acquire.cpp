@@ -44,8 +44,9 @@ class RelayLock::Contender {
       if (seen_ != before) {
         pace.moved();
         start_waiting();
-      } else if (out_of_patience() && stuck()) {
-        repair(&pace);
+      } else if (out_of_patience()) {
+        if (board_.record_torn()) say_outside(true);
+        if (stuck()) repair(&pace);
       }
     }
     return last_try();
@@ -56,7 +57,7 @@ class RelayLock::Contender {
     splitter_.abandon();
     Slot slot = board_.mine();
     if (slot.request != request_) return;
-    slot.waiting = false;
+    slot.waiting = slot.outside = false;
     slot.stop_claiming();
     ++request_;
     board_.post_slot(slot);
@@ -105,7 +106,7 @@ class RelayLock::Contender {
     return board_.batches_are_cheap() || seen_.cursor != 0 || habits_.crowded(member_, seen_.epoch, now());
   }
 
-  // False if the record is in the middle of a write.
+  // False if the record is in the middle of a write, or must be read again.
   bool look() {
     board_.request_record();
     if (remote_) {
@@ -118,7 +119,16 @@ class RelayLock::Contender {
     if (!record) return false;
     seen_ = *record;
     require_room();
-    return !board_.record_torn();
+    return !board_.record_torn() && !say_outside(false);
+  }
+
+  // A torn record is mended only once every waiter has said that it is not inside (I9). False if nothing
+  // changed.
+  bool say_outside(bool outside) {
+    Slot slot = board_.mine();
+    if (std::exchange(slot.outside, outside) == outside) return false;
+    board_.write_slot(slot);
+    return true;
   }
 
   // A record caught changing is most often just being freed.

@@ -7,7 +7,8 @@ namespace fablock::detail {
 // The old slot may be the only proof that its life died inside the domain, so that much is carried on (I4).
 Record Board::inherit_slot() {
   auto old = unpack<Slot>(my_slot_.load(fabric()));
-  old.expire_dash(member_.roster.state(me()).swept);
+  old.torn = my_slot_.torn();
+  old.expire(member_.roster.state(me()).swept);
   const Record record = load_record();
   // A swept life has left no write of the record unfinished, so its death must not explain a tear.
   const bool damaged = record_torn() && member_.roster.known_swept(me(), old.life);

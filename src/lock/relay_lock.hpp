@@ -1,5 +1,5 @@
 // The lock. A free domain is won through Lamport's splitter, a held one is handed from owner to waiter, and
-// only when neither happens does anybody scan the slots. docs/protocol.md has the invariants I1 to I8.
+// only when neither happens does anybody scan the slots. docs/protocol.md has the invariants I1 to I9.
 #pragma once
 
 #include "lock/board.hpp"

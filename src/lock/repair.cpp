@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lock/torn_record.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -49,8 +50,10 @@ Repair::Repair(Board& board, const Record& stuck)
   board_.mark("repair.began");
   set_flag(true);
   // After these two writes, only a peer whose slot already says "claiming" can still enter (I1).
-  if (!stuck_.owned) board_.write_door(Sign::blank());
-  board_.write_claim(Sign::repair(stuck_.holder_epoch(), board_.me()));
+  // A latecomer overwrites the claim, so the door too says whom to ask.
+  const Sign mine = Sign::repair(stuck_.holder_epoch(), board_.me());
+  if (!stuck_.owned) board_.write_door(mine);
+  board_.write_claim(mine);
 
   seats_ = roster_.present_seats();
   if (stuck_.owned && !std::ranges::binary_search(seats_, stuck_.seat)) {
@@ -137,7 +140,9 @@ bool Repair::finish() {
   if (board_.record_torn()) {
     // Damage to a tag looks like a torn write, and would turn the record back a step.
     if (!writer_died_) fail(Errc::corrupt, "the domain's record is torn, and nobody died writing it");
-    board_.mark("repair.torn_record");
+    const std::optional<Record> mended = mend_record(board_, stuck_, seats_);
+    if (!mended) return false;
+    stuck_ = *mended;
   }
 
   board_.mark(holder_died_ ? "repair.dead_holder" : "repair.no_holder");

@@ -35,7 +35,7 @@ class Repair {
 
   Board& board_;
   Roster& roster_;
-  const Record stuck_;
+  Record stuck_;
   std::vector<Seat> seats_;
   std::optional<Heir> heir_;
   bool holder_died_;

@@ -15,11 +15,13 @@ struct Slot {
   Epoch epoch = 0;
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
   bool dashing = false;          // The life may enter whichever free record stands.
+  bool outside = false;  // The life waits, and will clear this and read the record again before it enters.
   // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
   bool torn = false;
 
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
+    if (torn) return !record.owned || record.seat == seat;
     if (record.owned)
       return record.seat == seat && record.request == request && (waiting || claiming || dashing);
     return dashing || (claiming && epoch == record.holder_epoch());
@@ -27,8 +29,10 @@ struct Slot {
   bool reports_death(const Record& record) const { return inherited && epoch == record.holder_epoch(); }
 
   void stop_claiming() { claiming = dashing = false; }
-  // A dash names no epoch, so a dead life's would stand for ever. It ends with that life's sweep.
-  void expire_dash(Life swept) { dashing = dashing && life > swept; }
+  // A dash or a tear names no epoch, so a dead life's would stand for ever. They end with that life's sweep.
+  void expire(Life swept) {
+    if (life <= swept) dashing = torn = false;
+  }
 
   static void fields(auto& self, auto&& field) {
     field(self.life, 32);
@@ -40,6 +44,7 @@ struct Slot {
     field(self.epoch, kEpochBits);
     field(self.since_beat, 32);
     field(self.dashing, 1);
+    field(self.outside, 1);
   }
 };
 
@@ -48,7 +53,7 @@ inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, S
   Cell cell(layout.domain(index).slot(seat), layout.salt());
   auto slot = unpack<Slot>(cell.load(fabric));
   slot.torn = cell.torn();
-  slot.expire_dash(swept);
+  slot.expire(swept);
   return slot;
 }
 

@@ -112,7 +112,6 @@ bool Splitter::favourite_stays_out(const Record& biased) {
   board_.mark("lock.challenged_bias");
   const Slot favourite = board_.read_slot(biased.seat);
   if (favourite.may_hold(biased.seat, biased) || favourite.reports_death(biased)) return false;
-  if (favourite.torn && !board_.member().roster.ask_revoked(biased.seat, favourite.life)) return false;
   return board_.read_record() == biased && !board_.record_torn();
 }
 

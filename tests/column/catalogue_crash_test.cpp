@@ -1,3 +1,4 @@
+#include "fabric/access.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -43,6 +44,40 @@ TEST(CatalogueCrash, ACreatorKilledAtAnyStepLeavesOneEmptyDomainOrNone) {
       EXPECT_FALSE(column.append(bytes("first")).dirty);
       EXPECT_THAT(rows_unlocked(column), ElementsAre("first"));
       expect_nothing_lost(scene, survivor);
+      return struck;
+    });
+  }
+}
+
+// Damage to a tag turns the record back by one write, and the creator's death makes that credible.
+void turn_back(Scene& scene, detail::DomainIndex index) {
+  const detail::Address address = scene.world.layout().domain(index).record();
+  detail::Line line = detail::read_line(scene.world.memory(), address);
+  line[0] -= std::uint64_t{3} << 56;
+  detail::write_line(scene.world.memory(), address, line);
+}
+
+TEST(CatalogueCrash, ADomainOutlastsItsCreatorsLastWriteOfARecord) {
+  for (const bool reuses_an_index : {false, true}) {
+    at_every_step([&](std::uint64_t step) {
+      Scene scene;
+      Peer& victim = scene.join();
+      const Peer& survivor = scene.join();
+      furnish(survivor);
+      if (!reuses_an_index) survivor.column("filler");
+      const auto strike = [&] {
+        victim.process.kill(sim::Fate::lost);
+        if (const auto entry = detail::find_domain(scene.world.memory(), scene.world.layout(), "new")) {
+          turn_back(scene, reuses_an_index ? entry->index : detail::kCatalogueIndex);
+        }
+        victim.process.revoke();
+      };
+      const bool struck =
+          scene.interrupt(victim, step, strike, [&] { std::ignore = victim.table.domain("new", kPage); });
+      const Column column = survivor.column("new");
+      const Receipt first = column.append(bytes("first"));
+      if (first.is(Errc::corrupt) || survivor.table.domain("next", kPage).is(Errc::corrupt)) return struck;
+      EXPECT_EQ(rows_locked(column), Texts{"first"});
       return struck;
     });
   }

@@ -34,17 +34,31 @@ std::vector<Damage> all_damage() {
 }
 
 struct Scene {
-  Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms}};
+  std::uint64_t seed = 1;
+  Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms, .world = {.seed = seed}}};
   const Peer &ann = cluster.join(), &bob = cluster.join(), &eve = cluster.join();
   const Domain elsewhere = eve.table.domain("elsewhere").value();
   Guard held{};                     // Ann's.
   std::optional<Asking> waiting{};  // Bob's.
 
   // The domain's lock lines: the record, the claim, the door, the bell and the slots.
-  static constexpr std::size_t kLines = 7;
   Address line(std::size_t number) const {
     return number < 4 ? cluster.lines().record() + number * detail::kLineBytes
                       : cluster.lines().slot(number - 4);
+  }
+
+  // Nobody sweeps, so the death stays fresh enough to explain a tear.
+  void crash_unswept(const Peer& victim) {
+    for (const Peer* peer : {&ann, &bob, &eve}) cluster.stall_sweeper(*peer);
+    cluster.crash(victim);
+  }
+
+  // Ann gets the domain by a grant from that peer.
+  void hand_to_ann(const Peer& releaser) {
+    Guard first = releaser.lock();
+    Asking asking = cluster.queue(ann);
+    first.unlock().value();
+    held = asking.get().value();
   }
 
   void spoil(Address address, const Damage& damage) {
@@ -57,6 +71,7 @@ struct Scene {
 struct State {
   const char* name;
   void (*reach)(Scene&);
+  std::uint64_t seed = 1;  // It decides who sits where.
 };
 
 constexpr std::array kStates{
@@ -68,13 +83,7 @@ constexpr std::array kStates{
             for (int turn = 0; turn < 2; ++turn) scene.ann.lock();
             scene.held = scene.ann.lock();
           }},
-    State{"HeldByAGrant",
-          [](Scene& scene) {
-            Guard first = scene.eve.lock();
-            Asking asking = scene.cluster.queue(scene.ann);
-            first.unlock().value();
-            scene.held = asking.get().value();
-          }},
+    State{"HeldByAGrant", [](Scene& scene) { scene.hand_to_ann(scene.eve); }},
     State{"HeldByItsFavourite",
           [](Scene& scene) {
             scene.cluster.make_favourite(scene.ann);
@@ -98,19 +107,27 @@ void expect_grant_or_named_error(const Result<Guard>& result) {
   }
 }
 
+// `trial(scene, strike)` chooses the moment.
 template <class Trial>
-void with_every_damage(const State& state, Trial&& trial) {
-  for (std::size_t line = 0; line < Scene::kLines; ++line) {
+void with_every_damage(const State& state, std::initializer_list<std::size_t> lines, Trial&& trial) {
+  for (const std::size_t line : lines) {
     for (const Damage& damage : all_damage()) {
       SCOPED_TRACE(detail::text("line ", line, ", ", damage.name));
       if (testing::Test::HasFailure()) return;
-      Scene scene;
+      Scene scene{state.seed};
       state.reach(scene);
-      scene.spoil(scene.line(line), damage);
-      trial(scene);
+      trial(scene, [&] { scene.spoil(scene.line(line), damage); });
       EXPECT_TRUE(scene.elsewhere.lock(1s));
     }
   }
+}
+
+template <class Trial>
+void with_every_damage(const State& state, Trial&& trial) {
+  with_every_damage(state, {0, 1, 2, 3, 4, 5, 6}, [&](Scene& scene, const Action& strike) {
+    strike();
+    trial(scene);
+  });
 }
 
 class DamageWhile : public testing::TestWithParam<State> {};
@@ -127,6 +144,92 @@ TEST_P(DamageWhile, IsNamedOrHarmless) {
       expect_grant_or_named_error(peer->domain.lock(1s));
     }
   });
+}
+
+// In each, Ann is inside, and Bob wrote the record last or may seem to have.
+constexpr std::array kAfterBob{
+    State{"AfterAGrant", [](Scene& scene) { scene.hand_to_ann(scene.bob); }},
+    State{"AfterAGrantThatPassedEve",
+          [](Scene& scene) {
+            ASSERT_LT(scene.eve.seat(), scene.ann.seat());  // Or a repair would only grant to Ann again.
+            scene.hand_to_ann(scene.bob);
+          },
+          2},
+    State{"AfterARelease",
+          [](Scene& scene) {
+            scene.bob.lock();
+            scene.held = scene.ann.lock();
+          }},
+    State{"AfterAChallenge",
+          [](Scene& scene) {
+            scene.cluster.make_favourite(scene.bob);
+            scene.held = scene.ann.lock();
+          }},
+    State{"AsTheFavourite",
+          [](Scene& scene) {
+            scene.bob.lock();
+            scene.cluster.make_favourite(scene.ann);
+            scene.held = scene.ann.lock();
+          }},
+    State{"AfterARepair",
+          [](Scene& scene) {
+            const Guard lost = scene.bob.lock();
+            scene.crash_unswept(scene.bob);
+            scene.held = scene.ann.lock();
+            scene.held.mark_clean();
+          }},
+    State{"AfterAMending",
+          [](Scene& scene) {
+            scene.bob.lock();
+            scene.crash_unswept(scene.bob);
+            scene.spoil(scene.line(0), {"", [](Line& line) { line[0] -= std::uint64_t{3} << 56; }});
+            scene.held = scene.ann.lock();
+            ASSERT_EQ(scene.cluster.marks("repair.torn_record"), 1);
+          }},
+};
+
+class DamageThatADeathCouldExplain : public testing::TestWithParam<State> {};
+
+TEST_P(DamageThatADeathCouldExplain, AdmitsNobodyBesideALiveHolder) {
+  with_every_damage(GetParam(), {0}, [](Scene& scene, const Action& strike) {
+    scene.crash_unswept(scene.bob);
+    strike();
+    EXPECT_FALSE(scene.eve.domain.try_lock());
+    EXPECT_FALSE(scene.eve.domain.lock(300us));
+    EXPECT_TRUE(scene.held.unlock());
+    EXPECT_TRUE(scene.eve.domain.lock(1s));
+  });
+}
+
+void expect_to_hear_of_anns_death(const Scene& scene, const Result<Guard>& next) {
+  expect_grant_or_named_error(next);
+  if (!next) return;
+  EXPECT_TRUE(next->dirty());
+  EXPECT_GT(next->epoch(), scene.held.epoch());
+}
+
+TEST_P(DamageThatADeathCouldExplain, HidesNoDeathAndRepeatsNoEpoch) {
+  with_every_damage(GetParam(), {0, 4, 5, 6}, [](Scene& scene, const Action& strike) {
+    scene.crash_unswept(scene.bob);
+    scene.cluster.crash(scene.ann);
+    strike();
+    expect_to_hear_of_anns_death(scene, scene.eve.domain.lock(1s));
+  });
+}
+
+TEST_P(DamageThatADeathCouldExplain, IsNotLostOnTheSweepOrOnTheSeatsNextLife) {
+  for (const bool successor : {false, true}) {
+    with_every_damage(GetParam(), {4, 5, 6}, [&](Scene& scene, const Action& strike) {
+      strike();
+      if (successor) scene.crash_unswept(scene.bob);
+      scene.cluster.crash(scene.ann);
+      for (int seat = 0; successor && seat < 2; ++seat) {
+        std::ignore = detail::attempt([&] { scene.cluster.join(); });
+      }
+      scene.cluster.world.run_for(30ms);
+      expect_to_hear_of_anns_death(scene, scene.eve.domain.lock(1s));
+    });
+  }
 }
 
 // The slot of a life that has gone may still say "claiming", and a record turned back would agree with it.
@@ -158,6 +261,7 @@ TEST(Damage, ToASlotDoesNotHideAHoldersDeathOnceItIsOverwritten) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, DamageWhile, testing::ValuesIn(kStates), kByName);
+INSTANTIATE_TEST_SUITE_P(, DamageThatADeathCouldExplain, testing::ValuesIn(kAfterBob), kByName);
 
 }  // namespace
 }  // namespace fablock::test

@@ -168,14 +168,16 @@ TEST(Repair, ByManyWaitersAtOnceDoesNotLivelock) {
 
 // Each flag raised in vain would be one more for the repairer to wait out.
 TEST(Repair, IsNotBegunWhileAnotherIsSeenToBeUnderWay) {
-  Cluster cluster;
-  const std::vector<Peer*> peers = orphan_the_domain(cluster, 3);
-  pause_in_repair(cluster, *peers[0]);
-  const Asking slow = peers[0]->ask();
-  cluster.await([&] { return peers[0]->process.paused(); });
-  auto one = peers[1]->take_turns(1, 1ms), other = peers[2]->take_turns(20, 50us);
-  EXPECT_EQ(one.get() + other.get(), 0);
-  EXPECT_EQ(cluster.marks("repair.began"), 1U);
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {  // It decides who sits where.
+    Cluster cluster({.world = {.seed = seed}});
+    const std::vector<Peer*> peers = orphan_the_domain(cluster, 3);
+    pause_in_repair(cluster, *peers[0]);
+    const Asking slow = peers[0]->ask();
+    cluster.await([&] { return peers[0]->process.paused(); });
+    auto one = peers[1]->take_turns(1, 1ms), other = peers[2]->take_turns(20, 50us);
+    EXPECT_EQ(one.get() + other.get(), 0);
+    EXPECT_EQ(cluster.marks("repair.began"), 1U);
+  }
 }
 
 TEST(Repair, IsDoneEvenByCallersWithShortDeadlines) {

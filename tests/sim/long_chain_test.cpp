@@ -33,8 +33,9 @@ TEST(LongChain, AGrantToASweptWaiterIsReclaimedThoughItsGiverLeavesAtOnce) {
   }
 }
 
-TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
-  World world({.hazard_one_in = 0});
+// The cursor's round must start with the neighbour, and the seed decides who sits where.
+void grant_on_an_unflushed_request(std::uint64_t seed, int& scenes) {
+  World world({.seed = seed, .hazard_one_in = 0});
   Checker checker(world, {.peers = 3, .domains = 1});
   Process& giver = world.start_process(0);
   Guard held = giver.open()->domain("x")->lock().value();
@@ -42,8 +43,8 @@ TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
   Process& repairer = world.start_process(1);
   const Domain wanted = neighbour.open()->domain("x").value();
   const Domain remote = repairer.open()->domain("x").value();
-  ASSERT_LT(neighbour.identity().seat, repairer.identity().seat)
-      << "the scene was not set: the cursor's round must start with the neighbour";
+  if (neighbour.identity().seat > repairer.identity().seat) return;
+  ++scenes;
   const detail::DomainLines lines = world.layout().domain(1);
   const Address slot = lines.slot(neighbour.identity().seat);
   ASSERT_TRUE(remote.lock(20us).is(Errc::timeout));  // It leaves the bell rung.
@@ -66,6 +67,12 @@ TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
 
   EXPECT_TRUE(remote.try_lock().is(Errc::busy));
   EXPECT_EQ(checker.report(), "");
+}
+
+TEST(LongChain, AGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
+  int scenes = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) grant_on_an_unflushed_request(seed, scenes);
+  EXPECT_GT(scenes, 0);
 }
 
 TEST(LongChain, ALifeRevokedInsideAReadDoesNotTakeItsSuccessorsGrant) {

@@ -7,6 +7,10 @@
 namespace fablock::detail {
 namespace {
 
+// Damage can turn a record back by one write if its writer has just died, and a domain must not depend on
+// that one.
+constexpr int kWritesToOutlastDamage = 2;
+
 Hold acquire(LockTable& locks, DomainIndex index, Time deadline) {
   const ScopedDeadline bounded(locks.member().fabric, deadline);
   std::optional<Hold> hold = locks.acquire(locks.open(index), deadline);
@@ -84,14 +88,18 @@ void open_indices(LockTable& locks, Hold& catalogue, const DomainEntry& entry, E
     post_word(member.fabric, state_line(member.layout, index), to_word(EntryState{}));
   }
   member.fabric.fence();
-  catalogue.commit({.value = entry.index, .stamp = catalogue.grant().cargo.stamp});
+  for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+    catalogue.commit({.value = entry.index, .stamp = catalogue.grant().cargo.stamp});
+  }
 }
 
 // Stale handles may still be using this lock, so its record changes only through a grant.
 void renew_index(LockTable& locks, const DomainEntry& entry, Epoch floor, Time deadline) {
   locks.member().platform.mark("catalogue.index_reused", entry.index);
-  Hold hold = acquire(locks, entry.index, deadline);
-  hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {.stamp = entry.stamp()}});
+  for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+    Hold hold = acquire(locks, entry.index, deadline);
+    hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {.stamp = entry.stamp()}});
+  }
 }
 
 DomainEntry add_domain(LockTable& locks, Hold& catalogue, DomainEntry entry, Time deadline) {
