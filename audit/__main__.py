@@ -31,7 +31,7 @@ def parse() -> argparse.Namespace:
         choices=FAULTS,
         default=FAULTS,
         metavar="FAULT",
-        help=f"some of: {', '.join(FAULTS)}",
+        help=f"none, or some of: {', '.join(FAULTS)}",
     )
     parser.add_argument(
         "--seconds", type=float, default=0, help="repeat the faults for this long in each part"
@@ -111,7 +111,7 @@ def main() -> int:
     records.mkdir(parents=True, exist_ok=True)
     report = Report(given.quiet_machine)
     if given.step == "load":
-        run_load(given.region, given.host, given.clients, records, given.seconds, tuning)
+        run_load(given.region, given.host, given.clients, records, given.faults, given.seconds, tuning)
     elif given.step == "check":
         history = History(records)
         report.judge("machines", history, under_load(history))

@@ -52,7 +52,7 @@ OF_LOCKS = [
     Promise("dirty", locks.dirty_is_told, doctor.hide_a_death),
     Promise("clean", locks.clean_is_told, doctor.raise_a_false_alarm),
     Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim")),
-    Promise("sweep", progress.domains_are_swept, doctor.delay("sweep")),
+    Promise("sweep", progress.domains_are_swept, changing("sweep", {"result": "ok"}, at_most=3600 * SECOND)),
     Promise("fairness", progress.waiters_are_served, doctor.starve_a_waiter),
     Promise("deadlines", progress.deadlines_are_kept, doctor.delay("lock")),
     Promise("waits", progress.commands_wait_as_told, changing("append", WAITED, result="unknown", end=0)),

@@ -9,7 +9,7 @@ from pathlib import Path
 from audit.faults import schedule
 from audit.faults.fleet import Fleet, Member
 from audit.faults.link import Link
-from audit.faults.schedule import World, strike
+from audit.faults.schedule import Fault, World, strike
 from audit.faults.server import Server, copy_disk, format_region, url
 from audit.record import Recorder
 from audit.workload import SPARE_DOMAINS, STEADY_HOST
@@ -78,14 +78,17 @@ def build_world(scenario: Scenario, folder: Path, tuning: list[str], stack: Exit
     return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, links, path)
 
 
+def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
+    return [fault for fault in faults if fault.__name__ in wanted]
+
+
 def run_scenario(
     scenario: Scenario, folder: Path, wanted: list[str], seconds: float, tuning: list[str]
 ) -> None:
     """Every fault strikes once, and then again in rounds until `seconds` have passed."""
     with ExitStack() as stack:
         world = build_world(scenario, folder, tuning, stack)
-        possible = schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.servers else [])
-        faults = [fault for fault in possible if fault.__name__ in wanted]
+        faults = among(schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.servers else []), wanted)
         end = time.monotonic() + seconds
         while True:
             for fault in random.sample(faults, len(faults)):
@@ -104,16 +107,24 @@ def run_scenario(
 
 
 def run_load(
-    region: str, host: str, roles: list[str], folder: Path, seconds: float, tuning: list[str]
+    region: str,
+    host: str,
+    roles: list[str],
+    folder: Path,
+    wanted: list[str],
+    seconds: float,
+    tuning: list[str],
 ) -> None:
     """One machine's share of an audit across several. Faults beyond its own peers must come from outside."""
     recorder = Recorder(folder / f"conductor-{time.time_ns()}.jsonl", "conductor", host)
     with Fleet([Member(host, role, region) for role in roles], folder, recorder, tuning) as fleet:
         world = World(region, fleet, recorder, dead_after=0.2)
+        faults = among([schedule.kill_peer, schedule.pause_peer, schedule.pause_host], wanted)
         end = time.monotonic() + seconds
         while time.monotonic() < end:
             time.sleep(random.uniform(0, 6))
-            strike(world, random.choice([schedule.kill_peer, schedule.pause_peer, schedule.pause_host]))
+            if faults:
+                strike(world, random.choice(faults))
         fleet.stop()
 
 

@@ -68,11 +68,10 @@ def domains_are_reclaimed(history: History, verdict: Verdict) -> None:
 
 def domains_are_swept(history: History, verdict: Verdict) -> None:
     """The true time lies between two bounds, and the upper one is judged."""
-    sweeps = [(call["end"] - call["start"], call) for call in history.calls("sweep") if call.ok]
-    for at_most, call in sorted(sweeps, key=itemgetter(0)):
-        verdict.worst = f"{call['held']} domains in {call['at_least'] / 1e6:.0f} to {at_most / 1e6:.0f} ms"
-        in_time = at_most <= reclaim_limit(verdict)
-        verdict.require(in_time and call["dirty"] == call["held"], f"late or clean: {verdict.worst}", call)
+    for call in sorted((call for call in history.calls("sweep") if call.ok), key=itemgetter("at_most")):
+        verdict.worst = f"{call['held']} in {call['at_least'] / 1e6:.0f} to {call['at_most'] / 1e6:.0f} ms"
+        verdict.require(call["at_most"] <= reclaim_limit(verdict), f"it took too long: {verdict.worst}", call)
+        verdict.require(call["dirty"] == call["held"] > 0, "some were freed as clean", call)
 
 
 def deadlines_are_kept(history: History, verdict: Verdict) -> None:

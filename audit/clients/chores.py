@@ -2,7 +2,6 @@
 
 import json
 import re
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -28,9 +27,7 @@ def prepare(peer: Peer) -> None:
 def insist(peer: Peer, name: str, timeout: float | None) -> Grant:
     while True:
         with suppress(fablock.errors.Revoked):
-            if grant := peer.lock(peer.table.find(name), timeout):
-                return grant
-        time.sleep(0.001)
+            return peer.insist(peer.table.find(name), timeout)
 
 
 def last_tokens(folder: Path) -> list[tuple[str, str]]:

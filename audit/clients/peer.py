@@ -2,6 +2,7 @@
 
 import json
 import random
+import time
 from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -61,6 +62,11 @@ class Peer:
             guard = domain.try_lock() if timeout is None else domain.lock(timeout)
             outputs.update(epoch=guard.epoch, dirty=guard.dirty)
             grant = Grant(guard, outputs["n"])
+        return grant
+
+    def insist(self, domain: fablock.Domain, timeout: float | None) -> Grant:
+        while not (grant := self.lock(domain, timeout)):
+            time.sleep(0.001)
         return grant
 
     def read(self, grant: Grant) -> None:

@@ -9,11 +9,10 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 import fablock
@@ -21,7 +20,7 @@ import fablock
 from audit.clients.chores import insist
 from audit.clients.peer import Peer, status
 from audit.record import SECOND, Fields, Recorder
-from audit.workload import IDLE, KEPT, LEDGERS, client_command, run_command
+from audit.workload import IDLE, KEPT, LEDGERS, client_command, command, run_command
 
 REVOKED_ALREADY = 66
 
@@ -58,13 +57,15 @@ def hoard(peer: Peer) -> None:
 
     identity = peer.table.identity
     with ThreadPoolExecutor(4) as pool:
-        guards = list(pool.map(hold, [domain["name"] for domain in idle_domains(peer.region)]))
+        guards = list(
+            pool.map(hold, [domain["name"] for domain in idle_domains(status(peer.region, "--all"))])
+        )
     await_revocation(peer.table, identity)
     guards.clear()
 
 
-def idle_domains(region: str) -> list[Fields]:
-    return [domain for domain in status(region, "--all")["domains"] if domain["name"].startswith(IDLE)]
+def idle_domains(report: Fields) -> list[Fields]:
+    return [domain for domain in report["domains"] if domain["name"].startswith(IDLE)]
 
 
 @dataclass
@@ -104,6 +105,7 @@ def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Holde
 
 def reclaim(peer: Peer, folder: Path) -> None:
     """Takes the domains of a holder that an operator revokes, and then of one that the others must detect."""
+    domains = [peer.table.find(name) for name in KEPT]
     for detection in (0, status(peer.region)["dead_after_ms"] * SECOND // 1000):
         with holder_in("sit", peer.region, peer.host, folder) as holder, ThreadPoolExecutor(
             len(KEPT)
@@ -112,7 +114,7 @@ def reclaim(peer: Peer, folder: Path) -> None:
                 holder.stop()
                 if not detection:
                     holder.revoke()
-                grants = list(pool.map(partial(insist, peer), KEPT, [None, 1.0] * len(KEPT)))
+                grants = list(pool.map(peer.insist, domains, [None, 1.0] * len(KEPT)))
             for grant in grants:
                 peer.work(grant)
                 peer.unlock(grant)
@@ -121,18 +123,34 @@ def reclaim(peer: Peer, folder: Path) -> None:
             peer.unlock(grant)
 
 
+def looks(region: str) -> Generator[tuple[int, int, list[Fields]], None, None]:
+    """The idle domains that are held or dirty, again and again, with two times that enclose each look."""
+    with subprocess.Popen(
+        command("top", "--json", "--interval", 0.001, region), stdout=subprocess.PIPE
+    ) as top:
+        assert top.stdout
+        try:
+            before = time.monotonic_ns()
+            for line in top.stdout:
+                after = time.monotonic_ns()
+                yield before, after, idle_domains(json.loads(line))
+                before = after
+        finally:
+            top.kill()
+
+
 def sweep(region: str, host: str, recorder: Recorder, folder: Path) -> None:
     """Watches domains that nobody asks for. It takes no seat, so it can run beside a server and not help."""
-    with holder_in("hoard", region, host, folder) as holder, recorder.call("sweep") as outputs:
-        holder.stop()
-        holder.revoke()
-        revoked = unfinished = time.monotonic_ns()
-        while True:
+    with holder_in("hoard", region, host, folder) as holder, closing(looks(region)) as watch:
+        held = len(next(watch)[2])
+        with recorder.call("sweep", held=held) as outputs:
             began = time.monotonic_ns()
-            domains = idle_domains(region)
-            if domains and all(domain["state"] == "free" for domain in domains):
-                break
-            unfinished = began
-        outputs.update(
-            at_least=unfinished - revoked, held=len(domains), dirty=sum(domain["dirty"] for domain in domains)
-        )
+            holder.stop()
+            holder.revoke()
+            revoked = unfinished = time.monotonic_ns()
+            before, after, domains = next(watch)
+            while any(domain["state"] != "free" for domain in domains):
+                unfinished = max(before, revoked)
+                before, after, domains = next(watch)
+            dirty = sum(domain["dirty"] for domain in domains)
+            outputs.update(at_least=unfinished - revoked, at_most=after - began, dirty=dirty)
