@@ -66,11 +66,11 @@ class Control final : public Protocol {
     }
     return locks;
   }
-  std::vector<DomainIndex> find_abandoned(Member& /*member*/, std::span<const DomainIndex> /*domains*/,
-                                          std::span<const Seat> /*dead_seats*/) const override {
+  std::vector<Suspect> find_abandoned(Member& /*member*/, std::span<const DomainIndex> /*domains*/,
+                                      std::span<const Seat> /*seats*/, Look /*look*/) const override {
     return {};
   }
-  std::size_t reclaim(std::span<DomainLock* const> /*locks*/) const override { return 0; }
+  std::size_t reclaim(std::span<const Abandoned> /*domains*/) const override { return 0; }
 
  private:
   const Protocol& real_ = default_protocol();

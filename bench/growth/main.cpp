@@ -75,7 +75,7 @@ class Growth {
 
   void create_domains() {
     sim::Process& process = world_.start_process();
-    const Table& table = seated_.emplace_back(&process, process.open().value()).table;
+    const Table& table = seated_.emplace_back(Seated{&process, process.open().value()}).table;
     report_["create_accesses"] =
         median_accesses(domains_, [&](std::uint32_t i) { table.domain(name(i)).value(); });
   }

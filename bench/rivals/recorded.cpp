@@ -88,20 +88,21 @@ std::vector<std::unique_ptr<DomainLock>> RivalProtocol::open(Member& member,
   return locks;
 }
 
-std::vector<DomainIndex> RivalProtocol::find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                                       std::span<const Seat> /*dead_seats*/) const {
-  std::vector<DomainIndex> abandoned;
+std::vector<Suspect> RivalProtocol::find_abandoned(Member& member, std::span<const DomainIndex> domains,
+                                                   std::span<const Seat> /*seats*/, Look /*look*/) const {
+  std::vector<Suspect> abandoned;
   for (const DomainIndex index : domains) {
-    if (owner_is_dead(member, read_record(member.fabric, member.layout, index))) abandoned.push_back(index);
+    const Record record = read_record(member.fabric, member.layout, index);
+    if (owner_is_dead(member, record)) abandoned.push_back({index, record});
   }
   return abandoned;
 }
 
-std::size_t RivalProtocol::reclaim(std::span<DomainLock* const> locks) const {
+std::size_t RivalProtocol::reclaim(std::span<const Abandoned> domains) const {
   std::size_t freed = 0;
-  for (DomainLock* lock : locks) {
-    if (const auto grant = lock->acquire(Time::min())) {
-      lock->release(*grant);
+  for (const Abandoned& domain : domains) {
+    if (const auto grant = domain.lock->acquire(Time::min())) {
+      domain.lock->release(*grant);
       ++freed;
     }
   }

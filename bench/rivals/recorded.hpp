@@ -18,10 +18,11 @@ class RivalProtocol : public detail::Protocol {
                        const detail::Record& record) const override;
   std::vector<std::unique_ptr<detail::DomainLock>> open(
       detail::Member& member, std::span<const detail::DomainIndex> domains) const override;
-  std::vector<detail::DomainIndex> find_abandoned(detail::Member& member,
-                                                  std::span<const detail::DomainIndex> domains,
-                                                  std::span<const detail::Seat> dead_seats) const override;
-  std::size_t reclaim(std::span<detail::DomainLock* const> locks) const override;
+  std::vector<detail::Suspect> find_abandoned(detail::Member& member,
+                                              std::span<const detail::DomainIndex> domains,
+                                              std::span<const detail::Seat> seats,
+                                              detail::Look look) const override;
+  std::size_t reclaim(std::span<const detail::Abandoned> domains) const override;
 
  protected:
   virtual std::unique_ptr<detail::DomainLock> open_one(detail::Member& member,

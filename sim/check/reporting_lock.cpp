@@ -74,14 +74,15 @@ class ReportingProtocol final : public detail::Protocol {
     return locks;
   }
 
-  std::vector<DomainIndex> find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                          std::span<const Seat> dead_seats) const override {
-    return lock_.find_abandoned(member, domains, dead_seats);
+  std::vector<detail::Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
+                                              std::span<const Seat> seats, detail::Look look) const override {
+    return lock_.find_abandoned(member, domains, seats, look);
   }
 
-  std::size_t reclaim(std::span<DomainLock* const> locks) const override {
-    std::vector<DomainLock*> inner;
-    for (DomainLock* lock : locks) inner.push_back(static_cast<ReportingLock*>(lock)->inner());
+  std::size_t reclaim(std::span<const detail::Abandoned> domains) const override {
+    std::vector<detail::Abandoned> inner;
+    for (const auto& [lock, record] : domains)
+      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record});
     return lock_.reclaim(inner);
   }
 

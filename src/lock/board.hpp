@@ -50,6 +50,7 @@ class Board {
   }
 
   void request_slot(Seat seat) const { request_line(fabric(), lines_.slot(seat)); }
+  void request_slots(std::span<const Seat> seats) const { detail::request_slots(fabric(), lines_, seats); }
   Slot load_slot(Seat seat);
   // Before a grant to that seat: a repairer must never find a grant whose request it cannot see (I2).
   void secure_slot(Seat seat) const { fabric().secure(lines_.slot(seat)); }

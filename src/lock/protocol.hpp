@@ -37,6 +37,23 @@ class DomainLock {
   virtual bool handed_to_the_dead() const { return false; }
 };
 
+// A domain that a revoked life may hold, or that was granted to nobody.
+struct Suspect {
+  DomainIndex index = 0;
+  Record record{};
+  bool attended = false;  // A live peer may hold it or is repairing it, so a repair would fail.
+};
+
+struct Abandoned {
+  DomainLock* lock;
+  Record record;  // The one that made it a suspect.
+};
+
+enum class Look {
+  quick,    // Need not notice that a suspect is attended.
+  thorough  // Reads every slot that it is asked to.
+};
+
 class Protocol {
  public:
   virtual ~Protocol() = default;
@@ -49,11 +66,11 @@ class Protocol {
   virtual std::vector<std::unique_ptr<DomainLock>> open(Member& member,
                                                         std::span<const DomainIndex> domains) const = 0;
 
-  // Those of `domains` that a revoked life may hold, or that were granted to nobody.
-  virtual std::vector<DomainIndex> find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                                  std::span<const Seat> dead_seats) const = 0;
-  // Tries once to free each from its revoked holder, without waiting for anybody. Says how many it freed.
-  virtual std::size_t reclaim(std::span<DomainLock* const> locks) const = 0;
+  // Judges by the slots of `seats`, among which are all that are revoked and not yet swept.
+  virtual std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
+                                              std::span<const Seat> seats, Look look) const = 0;
+  // Tries once to free each, without waiting for anybody. Says how many have now moved on from their record.
+  virtual std::size_t reclaim(std::span<const Abandoned> domains) const = 0;
 };
 
 // The library's own lock.

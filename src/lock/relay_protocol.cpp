@@ -18,6 +18,14 @@ bool abandoned(const Roster& roster, const Census& census) {
   return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
 }
 
+bool attended(const Roster& roster, const Census& census) {
+  const auto live = [&](const SeatedSlot& at) { return !roster.known_revoked(at.seat, at.slot.life); };
+  const auto inside = [&](const SeatedSlot& at) {
+    return live(at) && at.slot.may_hold(at.seat, census.record);
+  };
+  return std::ranges::any_of(census.holders, inside) || std::ranges::any_of(census.repairers, live);
+}
+
 class RelayProtocol final : public Protocol {
  public:
   // Slots are written too, so that zeros in one are damage and never "idle".
@@ -48,39 +56,55 @@ class RelayProtocol final : public Protocol {
     return locks;
   }
 
-  std::vector<DomainIndex> find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                          std::span<const Seat> dead_seats) const override {
-    std::vector<DomainIndex> found;
-    const Swept swept = [&](Seat seat) { return member.roster.state(seat).swept; };
-    for (const Census& census : take_census(member.fabric, member.layout, domains, dead_seats, swept)) {
-      if (abandoned(member.roster, census)) found.push_back(census.index);
+  std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
+                                      std::span<const Seat> seats, Look look) const override {
+    const Roster& roster = member.roster;
+    const Swept swept = [&](Seat seat) { return roster.state(seat).swept; };
+    const Enough enough = [&](const Census& so_far) {
+      return look == Look::quick && abandoned(roster, so_far);
+    };
+    std::vector<Suspect> found;
+    for (const Census& census :
+         take_census(member.fabric, member.layout, domains, seats, swept, Depth::usual, enough)) {
+      // The swept mark must not outlast a neighbour's repair that only this host has seen (I4).
+      member.fabric.secure(member.layout.domain(census.index).record());
+      if (abandoned(roster, census)) found.push_back({census.index, census.record, attended(roster, census)});
     }
     return found;
   }
 
-  std::size_t reclaim(std::span<DomainLock* const> locks) const override {
-    if (locks.empty()) return 0;
-    std::vector<Board*> boards;
-    for (DomainLock* lock : locks) boards.push_back(&static_cast<RelayLock*>(lock)->board());
-    const std::size_t repaired = repair_together(boards);
-    boards.front()->complete();
-    return repaired;
+  std::size_t reclaim(std::span<const Abandoned> domains) const override {
+    if (domains.empty()) return 0;
+    const std::size_t moved = repair_together(domains);
+    board_of(domains.front()).complete();
+    return moved;
   }
 
  private:
-  static std::size_t repair_together(std::span<Board* const> boards) {
-    for (const Board* board : boards) board->request_record();
-    boards.front()->fence();
-    std::vector<Record> records;
-    for (Board* board : boards) records.push_back(board->load_record());
+  static Board& board_of(const Abandoned& domain) { return static_cast<RelayLock*>(domain.lock)->board(); }
+
+  static std::size_t repair_together(std::span<const Abandoned> domains) {
+    for (const Abandoned& domain : domains) board_of(domain).request_record();
+    board_of(domains.front()).fence();
+    std::vector<Abandoned> stuck;
+    for (const Abandoned& domain : domains) {
+      if (board_of(domain).load_record() == domain.record) {
+        stuck.push_back(domain);
+      } else {
+        board_of(domain).secure_record();
+        board_of(domain).mark("sweep.record_moved");
+      }
+    }
 
     std::deque<Repair> repairs;
-    for (std::size_t i = 0; i < boards.size(); ++i) repairs.emplace_back(*boards[i], records[i]);
+    for (const Abandoned& domain : stuck)
+      repairs.emplace_back(board_of(domain), domain.record, Repair::kInBatch);
     std::vector<Repair*> unopposed;
     for (Repair& repair : repairs) {
       if (repair.scan(nullptr)) unopposed.push_back(&repair);
     }
-    return std::ranges::count_if(unopposed, [](Repair* repair) { return repair->finish(); });
+    const auto repaired = std::ranges::count_if(unopposed, [](Repair* repair) { return repair->finish(); });
+    return domains.size() - stuck.size() + repaired;
   }
 };
 

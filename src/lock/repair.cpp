@@ -13,7 +13,7 @@ bool any_slot_accounts_for(Board& board, const Record& record) {
   Roster& roster = board.member().roster;
   std::vector<Seat> seats = roster.present_seats();
   std::erase(seats, board.me());
-  for (const Seat seat : seats) board.request_slot(seat);
+  board.request_slots(seats);
   board.fence();
   return std::ranges::any_of(seats, [&](Seat seat) {
     const Result<Slot> slot = attempt([&] { return board.load_slot(seat); });
@@ -41,10 +41,11 @@ bool accounted_for(Board& board, const Record& record, Seat& likely) {
   return accounts(board.read_claim().seat());
 }
 
-Repair::Repair(Board& board, const Record& stuck)
+Repair::Repair(Board& board, const Record& stuck, Company company)
     : board_(board),
       roster_(board.member().roster),
       stuck_(stuck),
+      company_(company),
       holder_died_(board.mine().reports_death(stuck)),
       writer_died_(holder_died_) {
   board_.mark("repair.began");
@@ -59,9 +60,7 @@ Repair::Repair(Board& board, const Record& stuck)
   if (stuck_.owned && !std::ranges::binary_search(seats_, stuck_.seat)) {
     seats_.insert(std::ranges::lower_bound(seats_, stuck_.seat), stuck_.seat);
   }
-  for (const Seat seat : seats_) {
-    if (seat != board_.me()) board_.request_slot(seat);
-  }
+  board_.request_slots(seats_);
   board_.fence();
 }
 
@@ -95,13 +94,13 @@ bool Repair::pass(Seat seat, Pace* pace) {
   for (Slot slot = board_.load_slot(seat);; slot = board_.read_slot(seat)) {
     if (slot.reports_death(stuck_)) holder_died_ = writer_died_ = true;
     // A damaged slot can read as torn, and so as it was before its life entered (I2).
-    if (slot.torn && !roster_.ask_revoked(seat, slot.life)) return false;
+    if (slot.torn && !revoked(seat, slot.life)) return false;
     const bool may_hold = slot.may_hold(seat, stuck_);
     if (!may_hold && !slot.repairing) {
       if (!roster_.known_revoked(seat, slot.life)) consider(seat, slot);
       return true;
     }
-    if (roster_.ask_revoked(seat, slot.life)) {
+    if (revoked(seat, slot.life)) {
       holder_died_ |= may_hold;
       writer_died_ |= !roster_.known_swept(seat, slot.life);
       return true;
@@ -117,6 +116,10 @@ bool Repair::pass(Seat seat, Pace* pace) {
     board_.mark("repair.waited_out");
     if (board_.read_record() != stuck_ || !pace->pause()) return false;
   }
+}
+
+bool Repair::revoked(Seat seat, Life life) {
+  return company_ == kInBatch ? roster_.known_revoked(seat, life) : roster_.ask_revoked(seat, life);
 }
 
 // The heir is the first waiter from the cursor on, going round (I5). Seats come in rising order.

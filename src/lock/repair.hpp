@@ -16,7 +16,10 @@ bool accounted_for(Board& board, const Record& record, Seat& likely);
 // slot and then reads every other (I6).
 class Repair {
  public:
-  Repair(Board& board, const Record& stuck);
+  // One of a batch goes by the roster alone. To ask the control plane would cost a round trip each time.
+  enum Company { kAlone, kInBatch };
+
+  Repair(Board& board, const Record& stuck, Company company = kAlone);
   Repair(const Repair&) = delete;
   ~Repair();
 
@@ -30,12 +33,14 @@ class Repair {
 
  private:
   bool pass(Seat seat, Pace* pace);
+  bool revoked(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
   void set_flag(bool repairing);
 
   Board& board_;
   Roster& roster_;
   Record stuck_;
+  const Company company_;
   std::vector<Seat> seats_;
   std::optional<Heir> heir_;
   bool holder_died_;

@@ -48,6 +48,16 @@ struct Slot {
   }
 };
 
+// Neighbouring seats go as one range, which is much cheaper for a word server than its lines one by one.
+inline void request_slots(Fabric& fabric, const DomainLines& lines, std::span<const Seat> seats) {
+  while (!seats.empty()) {
+    std::size_t run = 1;
+    while (run < seats.size() && seats[run] == seats.front() + run) ++run;
+    fabric.invalidate(lines.slot(seats.front()), run * kLineBytes);
+    seats = seats.subspan(run);
+  }
+}
+
 // The seat's lives up to `swept` are known to hold nothing.
 inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat, Life swept) {
   Cell cell(layout.domain(index).slot(seat), layout.salt());

@@ -1,0 +1,80 @@
+#include "lock/reclaimer.hpp"
+
+#include <algorithm>
+
+#include "fabric/access.hpp"
+#include "membership/patience.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
+// takes.
+std::size_t batch_size(const Member& member) {
+  if (!member.pool.latency().over_network()) return 1;
+  return std::max<std::size_t>(64, (1U << 16) / (member.roster.present_seats().size() + 8));
+}
+
+}  // namespace
+
+Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, Look look) {
+  const std::vector<Seat> seats = seats_to_read(look);
+  const std::size_t size = batch_size(member_);
+  Suspects left;
+  while (!domains.empty()) {
+    if (stopping_ != 0) fail(Errc::timeout, "the sweep was stopped");
+    const auto batch = domains.first(std::min(domains.size(), size));
+    std::ranges::copy(reclaim_batch(batch, seats, look), std::back_inserter(left));
+    domains = domains.subspan(batch.size());
+  }
+  std::ranges::sort(left, {}, &Suspect::index);
+  return left;
+}
+
+std::vector<Seat> Reclaimer::seats_to_read(Look look) const {
+  std::vector<Seat> seats = member_.roster.present_seats();
+  if (look == Look::quick)
+    std::erase_if(seats, [&](Seat seat) { return !member_.roster.state(seat).needs_sweep(); });
+  return seats;
+}
+
+Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> seats,
+                                  Look look) try {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  const Suspects suspects = locks_.protocol().find_abandoned(member_, domains, seats, look);
+  return suspects.empty() || repair(suspects) ? Suspects{} : suspects;
+} catch (const Error& error) {
+  if (error.code() != Errc::corrupt) throw;
+  // Nobody can repair a damaged domain, and it must not hold up the others.
+  member_.platform.mark("sweep.met_damage", domains.front());
+  if (domains.size() == 1) {
+    // But a slot mends when it is next written, and a repair after that must still find the dead seat (I4).
+    const auto record = attempt([&] { return read_record(member_.fabric, member_.layout, domains.front()); });
+    return record.is(Errc::corrupt) ? Suspects{} : Suspects{{domains.front(), *record}};
+  }
+  Suspects left = reclaim_batch(domains.first(domains.size() / 2), seats, look);
+  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), seats, look),
+                    std::back_inserter(left));
+  return left;
+}
+
+bool Reclaimer::repair(const Suspects& suspects) {
+  Suspects unattended = suspects;
+  std::erase_if(unattended, [](const Suspect& suspect) { return suspect.attended; });
+  Domains domains;
+  for (const Suspect& suspect : unattended) domains.push_back(suspect.index);
+  const std::vector<LocalLock*> opened = locks_.open(domains);
+
+  // Where one of this peer's own threads is inside, that thread does the repair.
+  std::vector<Passage> passages;
+  std::vector<Abandoned> idle;
+  for (std::size_t i = 0; i < opened.size(); ++i) {
+    if (!opened[i]->gate.try_enter()) continue;
+    passages.emplace_back(opened[i]->gate, member_.platform);
+    idle.push_back({opened[i]->lock.get(), unattended[i].record});
+  }
+  return locks_.protocol().reclaim(idle) == suspects.size();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,31 @@
+// One try at freeing some domains from revoked lives, in batches.
+#pragma once
+
+#include "lock/lock_table.hpp"
+
+namespace fablock::detail {
+
+using Domains = std::vector<DomainIndex>;
+using Suspects = std::vector<Suspect>;
+
+class Reclaimer {
+ public:
+  Reclaimer(LockTable& locks, const std::atomic<std::uint32_t>& stopping)
+      : locks_(locks), member_(locks.member()), stopping_(stopping) {}
+
+  // Gives the domains that a life revoked before the call may still hold, in order. Throws Errc::timeout if
+  // it is stopped before it has seen them all.
+  Suspects reclaim(std::span<const DomainIndex> domains, Look look);
+
+ private:
+  std::vector<Seat> seats_to_read(Look look) const;
+  Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> seats, Look look);
+  // False if any may still be abandoned.
+  bool repair(const Suspects& suspects);
+
+  LockTable& locks_;
+  Member& member_;
+  const std::atomic<std::uint32_t>& stopping_;
+};
+
+}  // namespace fablock::detail

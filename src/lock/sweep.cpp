@@ -1,0 +1,143 @@
+#include "lock/sweep.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fabric/access.hpp"
+#include "membership/patience.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::milliseconds kTurnLength{15};
+constexpr std::chrono::milliseconds kFirstRetry{1};
+
+// Twice as many survivors have had their turn after each kTurnLength, so that even the last of 1,024 has time
+// left. Over a network the first waits too, or it would meet the others still at their shares.
+Duration wait_for_turn(const Member& member, std::uint32_t rank) {
+  const bool waits_for_shares = member.pool.latency().over_network() && member.roster.live_count() > 1;
+  const double turns = std::log2(rank + 1) + (waits_for_shares ? 1 : 0);
+  return std::chrono::duration_cast<Duration>(turns * kTurnLength);
+}
+
+}  // namespace
+
+Sweep::Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stopping)
+    : locks_(locks),
+      member_(locks.member()),
+      part_(part),
+      reclaimer_(locks, stopping),
+      cleared_(member_.layout.seats()) {}
+
+Time Sweep::advance() {
+  if (note_deaths()) {
+    retry_after_ = {};
+    const std::uint32_t survivors = member_.roster.live_count();
+    if (survivors > 1) reclaimer_.reclaim(share(rank(), survivors), Look::quick);
+  }
+  const bool clear = retry();
+  if (member_.platform.now() >= next_turn()) pass_over_all();
+  return clear && leftovers().empty() ? next_turn() : std::min(next_turn(), back_off());
+}
+
+// True if there are new ones.
+bool Sweep::note_deaths() {
+  const Roster& roster = member_.roster;
+  std::erase_if(deaths_, [&](const Death& death) { return roster.known_swept(death.seat, death.life); });
+  const std::size_t known = deaths_.size();
+  const Time turn = member_.platform.now() + wait_for_turn(member_, rank());
+  for (const Seat seat : roster.present_seats()) {
+    const SeatState state = roster.state(seat);
+    const auto same = [&](const Death& death) { return death.seat == seat && death.life == state.revoked; };
+    if (state.needs_sweep() && std::ranges::none_of(deaths_, same))
+      deaths_.push_back({seat, state.revoked, turn});
+  }
+  return deaths_.size() > known;
+}
+
+std::uint32_t Sweep::rank() const {
+  std::uint32_t lower = 0;
+  for (Seat seat = 0; seat < member_.seat; ++seat) lower += member_.roster.state(seat).live() ? 1 : 0;
+  return lower;
+}
+
+Time Sweep::next_turn() const {
+  Time next = kNever;
+  for (const Death& death : deaths_) {
+    if (!death.leftovers && !member_.roster.known_swept(death.seat, death.life))
+      next = std::min(next, death.turn);
+  }
+  return next;
+}
+
+Domains Sweep::share(std::uint32_t number, std::uint32_t shares) const {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  // If the count is damaged, every domain is tried; those never made then read as damaged, and are skipped.
+  const auto catalogue =
+      attempt([&] { return read_record(member_.fabric, member_.layout, kCatalogueIndex); });
+  const std::uint64_t last =
+      catalogue.is(Errc::corrupt) ? member_.layout.geometry().domains : catalogue->cargo.value;
+  Domains domains;
+  for (DomainIndex index = number * part_.count + part_.number; index <= last; index += shares * part_.count)
+    domains.push_back(index);
+  return domains;
+}
+
+Domains Sweep::leftovers() const {
+  Domains domains;
+  for (const Death& death : deaths_) {
+    if (!death.leftovers) continue;
+    for (const Suspect& suspect : *death.leftovers) domains.push_back(suspect.index);
+  }
+  return domains;
+}
+
+// It serves every death known when it starts, whether or not that death's turn has come.
+void Sweep::pass_over_all() {
+  Domains domains = share(0, 1);
+  // So that survivors whose turns overlap seldom meet.
+  const auto start = static_cast<std::ptrdiff_t>(member_.platform.random() % (domains.size() + 1));
+  std::rotate(domains.begin(), domains.begin() + start, domains.end());
+  const Suspects found = reclaimer_.reclaim(domains, Look::quick);
+  for (Death& death : deaths_) {
+    if (!death.leftovers) death.leftovers = found;
+  }
+  keep_only(found);
+}
+
+// False if something is left.
+bool Sweep::retry() {
+  // A releaser that stalled may have granted to the victim after every sweep had passed.
+  Domains domains = locks_.handed_to_the_dead();
+  std::erase_if(domains, [&](DomainIndex index) { return index % part_.count != part_.number; });
+  std::ranges::copy(leftovers(), std::back_inserter(domains));
+  std::ranges::sort(domains);
+  domains.erase(std::unique(domains.begin(), domains.end()), domains.end());
+  const Suspects found = reclaimer_.reclaim(domains, Look::thorough);
+  keep_only(found);
+  return found.empty();
+}
+
+// A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
+// has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
+void Sweep::keep_only(const Suspects& found) {
+  const auto settled = [&](const Suspect& suspect) {
+    const auto again = std::ranges::lower_bound(found, suspect.index, {}, &Suspect::index);
+    return again == found.end() || again->index != suspect.index || again->record != suspect.record;
+  };
+  for (Death& death : deaths_) {
+    if (!death.leftovers) continue;
+    std::erase_if(*death.leftovers, settled);
+    if (death.leftovers->empty()) cleared_[death.seat] = std::max(cleared(death.seat), death.life);
+  }
+}
+
+// The random part keeps two sweepers from giving way to each other for ever.
+Time Sweep::back_off() {
+  retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, kLongestRetry);
+  const Duration half = retry_after_ / 2;
+  return member_.platform.now() + half + Duration(member_.platform.random() % half.count());
+}
+
+}  // namespace fablock::detail

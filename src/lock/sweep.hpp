@@ -1,0 +1,55 @@
+// When one survivor goes over which domains of one part of the table.
+#pragma once
+
+#include "lock/reclaimer.hpp"
+
+namespace fablock::detail {
+
+// The domains whose index leaves `number` when divided by `count`.
+struct Part {
+  std::uint32_t number = 0;
+  std::uint32_t count = 1;
+};
+
+// After a death, every survivor sweeps its own share at once. Some of them may be dead, paused or rejoining,
+// so then they take turns to pass over the whole part, until one of them has cleared it. Each death has its
+// own turn and its own leftovers, so a later one never puts it off.
+class Sweep {
+ public:
+  static constexpr std::chrono::milliseconds kLongestRetry{64};
+
+  Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stopping);
+
+  // Does what is due, and says when more will be.
+  Time advance();
+  // The seat's lives up to this one hold nothing in this part. Any thread may ask.
+  Life cleared(Seat seat) const { return cleared_[seat]; }
+
+ private:
+  struct Death {
+    Seat seat;
+    Life life;
+    Time turn;
+    std::optional<Suspects> leftovers{};  // Of the pass over the whole part, once that is done.
+  };
+
+  bool note_deaths();
+  std::uint32_t rank() const;
+  Time next_turn() const;
+  Domains share(std::uint32_t number, std::uint32_t shares) const;
+  Domains leftovers() const;
+  void pass_over_all();
+  bool retry();
+  void keep_only(const Suspects& found);
+  Time back_off();
+
+  LockTable& locks_;
+  Member& member_;
+  const Part part_;
+  Reclaimer reclaimer_;
+  std::vector<Death> deaths_;
+  std::vector<std::atomic<Life>> cleared_;
+  Duration retry_after_{};
+};
+
+}  // namespace fablock::detail
