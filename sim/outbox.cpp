@@ -1,5 +1,7 @@
 #include "sim/outbox.hpp"
 
+#include "fabric/access.hpp"
+
 namespace fablock::sim {
 namespace {
 
@@ -68,6 +70,14 @@ class QueueingFabric final : public Fabric {
   void secure(Address line) override {
     send();
     fabric_.secure(line);
+  }
+  detail::LateLine read_later(Address line) override {
+    const auto found = std::make_shared<detail::Line>();
+    queue([line, found](Fabric& to) { *found = detail::read_line(to, line); });
+    return [this, found] {
+      complete();
+      return *found;
+    };
   }
   void set_deadline(Time deadline) override { fabric_.set_deadline(deadline); }
   void expedite() override {

@@ -24,6 +24,7 @@ DECISION_FILES = (
     "src/lock/splitter.cpp",
     "src/lock/release.cpp",
     "src/lock/repair.cpp",
+    "src/lock/torn_record.cpp",
 )
 
 VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request|post|write|ring|secure)"
@@ -36,7 +37,7 @@ FRESH_READ = re.compile(
 )
 EARLY_EXIT = re.compile(r"\s*(?:\{\s*(?:board_\.mark\([^;]*;\s*)?)?(?:return|continue)\b")
 # A definition starts in the first column, or in a class and with a return type.
-FUNCTION = re.compile(r"^(?:(?: {2})?(?!return)\w[^=;(\n]* )?([\w:~]+)\([^;{]*\)[^;{]*\{", re.MULTILINE)
+FUNCTION = re.compile(r"^(?:(?: {2})?(?!return)[\w[][^=;(\n]* )?([\w:~]+)\([^;{]*\)[^;{]*\{", re.MULTILINE)
 COMMENT = re.compile(r"//.*")
 
 

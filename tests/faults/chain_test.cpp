@@ -1,0 +1,107 @@
+// Chains of chances that end in two owners if one step is missing, and are too long for the searches.
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+// Bob wins the splitter while the favourite is on its way in. By the time that it has backed out he has begun
+// a repair, and so his slot no longer says "claiming".
+TEST(Chain, AChallengerThatBeganARepairDoesNotEnterOnItsEarlierWin) {
+  Trio trio;
+  const Address claim = trio.lines().claim();
+  sim::Process &favourite = trio.eve.process, &challenger = trio.bob.process, &repairer = trio.ann.process;
+  trio.make_favourite(trio.eve);
+  favourite.before_read(claim, [&] { favourite.pause(); });
+  const Asking brief = trio.eve.ask(0us);
+  trio.await([&] { return favourite.paused(); });
+
+  const Asking challenge = trio.queue(trio.bob);
+  std::optional<Asking> rival;
+  challenger.before_read(claim, [&] {
+    favourite.resume();
+    trio.await([&] { return brief.done(); });
+    challenger.before_write(claim, [&] {
+      trio.spoil(trio.lines().door());
+      repairer.before_read(trio.slot(trio.bob), [&] { repairer.pause(); });
+      rival.emplace(trio.ann.ask());
+      trio.await([&] { return repairer.paused(); });
+    });
+  });
+  trio.world.run_for(1ms);
+  ASSERT_GT(trio.marks("repair.gave_way"), 0U) << kSceneNotSet;
+  repairer.resume();
+  trio.world.run_for(1ms);
+  EXPECT_NE(challenge.done(), rival->done());
+}
+
+// A favourite leaves the door open, so the record before its hand-over looks as if it could be entered.
+TEST(Chain, AFavouriteDoesNotComeBackInOnARecordThatDamageHasTurnedBack) {
+  for (unsigned word = 0; word < 8; ++word) {
+    for (unsigned tag_bit = 56; tag_bit < 64; ++tag_bit) {
+      Trio trio;
+      trio.make_favourite(trio.ann);
+      const Guard held = trio.hand_to(trio.bob, trio.ann);
+      detail::Line line = detail::read_line(trio.world.memory(), trio.lines().record());
+      line[word] ^= 1ULL << tag_bit;
+      detail::write_line(trio.world.memory(), trio.lines().record(), line);
+      EXPECT_FALSE(trio.ann.domain.try_lock());
+    }
+  }
+}
+
+TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {
+  Trio trio;
+  trio.make_favourite(trio.ann);
+  const Peer& newcomer = trio.join();
+  const Guard held = trio.ann.lock();
+  detail::write_word(trio.world.memory(), trio.lines().claim(), 0);
+  EXPECT_FALSE(newcomer.domain.try_lock());
+}
+
+// The repairer's list of seats is older than its writes, which wait to travel with its first read. The
+// door stands for any reason to repair a domain that can still be entered, such as a dead claimer's slot.
+TEST(Chain, ARepairerDoesNotMissAJoinerThatEnteredBeforeItsWritesLanded) {
+  Cluster cluster({.world = {.hazard_one_in = 0, .outboxes = true}});
+  const Peer& repairer = cluster.join();
+  const Address door = cluster.lines().door();
+  const std::uint64_t open = detail::read_word(cluster.world.memory(), door);
+  detail::write_word(cluster.world.memory(), door, 0);
+  Guard held;
+  repairer.process.at_mark("repair.began", [&] {
+    repairer.process.before_write(cluster.lines().slot(repairer.seat()), [&] {
+      detail::write_word(cluster.world.memory(), door, open);
+      held = cluster.join().lock();
+    });
+  });
+  EXPECT_THAT(repairer.domain.try_lock(), FailsWith(Errc::busy));
+  EXPECT_TRUE(held.held()) << kSceneNotSet;
+}
+
+TEST(Chain, ARepairersGrantOnANeighboursUnflushedRequestIsNotRepairedAway) {
+  Cluster cluster({.world = kSteady});
+  const Peer &repairer = cluster.join(0), &neighbour = cluster.join(0), &far = cluster.join(1);
+  const Peer& victim = cluster.join(2);
+  for (const Peer* peer : {&repairer, &neighbour, &far}) cluster.stall_sweeper(*peer);
+  const Guard dead = victim.lock();
+  cluster.crash(victim);
+
+  const Address slot = cluster.lines().slot(neighbour.seat());
+  std::optional<Asking> waiting;
+  repairer.process.before_read(slot, [&] {
+    neighbour.process.before_write(slot, [&] {
+      neighbour.process.at_step(
+          0, [&] { neighbour.process.pause(); }, "task");
+    });
+    waiting.emplace(neighbour.ask());
+    cluster.await([&] { return neighbour.process.paused(); });
+  });
+  ASSERT_FALSE(repairer.domain.try_lock()) << kSceneNotSet;
+  far.process.before_write(cluster.lines().record(), [&] {
+    neighbour.process.resume();
+    cluster.world.run_for(20us);
+  });
+  EXPECT_THAT(far.domain.try_lock(), FailsWith(Errc::busy));
+}
+
+}  // namespace
+}  // namespace fablock::test

@@ -1,0 +1,67 @@
+// What spares the peers a sweep, a collision for a seat, or a wait for silence.
+#include "membership/seats.hpp"
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Layout;
+
+TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
+  Trio trio;
+  trio.crash(trio.eve);
+  trio.world.run_for(200ms);
+  EXPECT_EQ(trio.marks("sweep.finished"), 1U);
+}
+
+TEST(ShortcutAmongPeers, OneThatLeavesIsNeitherSweptNorWatchedAnyMore) {
+  Trio trio;
+  sim::Process& leaver = trio.world.start_process();
+  leaver.open().value();
+  trio.world.run_for(7ms);
+  const Meter meter(trio, trio.ann), other(trio, trio.bob), third(trio, trio.eve);
+  trio.world.run_for(200ms);
+  const Address beat = Layout::seat(leaver.identity().seat).beat();
+  EXPECT_EQ(meter.reads(beat) + other.reads(beat) + third.reads(beat), 0);
+  EXPECT_EQ(trio.marks("sweep.finished"), 0U);
+}
+
+TEST(ShortcutAmongPeers, ANeighboursExitIsSeenWithoutWaitingForSilenceAndToldToAll) {
+  Cluster cluster({.seats = 3, .world = kSteady});
+  const Peer &watcher = cluster.join(0), &far = cluster.join(1);
+  cluster.stall_sweeper(watcher);
+  for (int life = 0; life < 2; ++life) {
+    const Peer& neighbour = cluster.join(0);
+    cluster.stall_sweeper(neighbour);
+    cluster.world.run_for(100ms);
+    const Meter meter(cluster, far);
+    neighbour.process.kill();
+    cluster.world.run_for(10ms);
+    EXPECT_EQ(cluster.world.revoked_through(neighbour.seat()), neighbour.process.identity().life);
+    EXPECT_GT(meter.reads(Layout::seat(neighbour.seat()).swept()), 0) << "it has not read the seats again";
+  }
+}
+
+TEST(ShortcutAmongPeers, ALateJoinerDoesNotSpoilASeatThatIsAllButWon) {
+  Cluster cluster({.seats = 1, .world = kSteady});
+  cluster.crash(cluster.join(0));  // It leaves the seat's door in the late joiner's cache.
+  sim::Process &late = cluster.world.start_process(0), &early = cluster.world.start_process(1);
+  cluster.world.on_step([&](sim::Process& process, const sim::Step& step) {
+    if (&process == &late && late.identity().life != 0 && step.address == Layout::header() &&
+        !early.steps()) {
+      late.pause();
+    }
+  });
+  const auto refused = late.async([&] { return late.open(); });
+  cluster.await([&] { return late.paused(); });
+  early.before_read(Layout::seat(0).claim(), [&] {
+    late.resume();
+    cluster.await_mark("join.lost_seat");
+  });
+  auto seated = early.async([&] { return early.open(); });
+  cluster.world.run_for(10ms);
+  EXPECT_TRUE(seated.done() && seated.get());
+}
+
+}  // namespace
+}  // namespace fablock::test

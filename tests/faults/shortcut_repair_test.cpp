@@ -1,0 +1,102 @@
+// A repair reads every peer's slot, so waiters use hints to do without one, and cut short one that is in
+// vain.
+#include "fablock/column.hpp"
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+TEST(ShortcutPastRepair, TheDoorShowsAWinnerWhoseClaimIsOverwritten) {
+  Trio trio;
+  trio.crowd();  // So the waiter leaves the claim alone, and its cache knows only an older door.
+  const Guard held = trio.ann.lock();
+  trio.spoil(trio.lines().claim(), held.epoch());
+  EXPECT_THAT(trio.bob.domain.lock(1ms), FailsWith(Errc::timeout));
+  EXPECT_EQ(trio.repairs(), 0U);
+}
+
+TEST(ShortcutPastRepair, AHolderThatNoHintShowsCostsOneShortRepair) {
+  Trio trio;
+  const Guard held = trio.eve.lock();
+  trio.spoil(trio.lines().door());
+  const Meter meter(trio, trio.ann);
+  EXPECT_THAT(trio.ann.domain.lock(1ms), FailsWith(Errc::timeout));
+  EXPECT_EQ(trio.repairs(), 1U);
+  EXPECT_LT(10 * meter.reads(trio.slot(trio.eve)), meter.reads(trio.lines().record()));
+}
+
+// Ann waits for a holder that has died. Bob, in a higher seat, has stopped at the last write of his repair.
+class ShortcutBehindARepairer : public testing::Test, public Trio {
+ protected:
+  ShortcutBehindARepairer() {
+    stall_sweepers();
+    dead = eve.lock();
+    append(dead, {}).value();  // So that the record names it, and the cursor stays at rest.
+    waiting.emplace(queue(ann));
+
+    ann.process.before_read(slot(eve), [&] { ann.process.pause(); });
+    await([&] { return ann.process.paused(); });
+    crash(eve);
+    bob.process.before_write(lines().record(), [&] { bob.process.pause(); });
+    repairing.emplace(bob.ask());
+    await([&] { return bob.process.paused(); });
+  }
+
+  Guard dead;
+  std::optional<Asking> waiting, repairing;
+};
+
+TEST_F(ShortcutBehindARepairer, TheClaimShowsItSoThatNoSecondRepairBegins) {
+  ann.process.resume();
+  world.run_for(1ms);
+  EXPECT_EQ(repairs(), 1U);
+}
+
+TEST_F(ShortcutBehindARepairer, ASecondRepairEndsAsSoonAsTheRecordMoves) {
+  spoil(lines().claim());
+  ann.process.resume();
+  await_mark("repair.waited_out", 2);
+  bob.process.before_write(slot(bob), [&] { bob.process.pause(); });
+  bob.process.resume();
+  world.run_for(1ms);
+  ASSERT_TRUE(granted_to(ann)) << kSceneNotSet;
+  EXPECT_TRUE(waiting->done());
+}
+
+TEST(ShortcutPastRepair, AGrantToAWithdrawnRequestIsNotTakenForALaterOnes) {
+  Trio trio;
+  trio.stall_sweepers();
+  Guard held = trio.ann.lock();
+  Asking brief = trio.queue(trio.bob, 20us);
+  trio.ann.process.before_write(trio.lines().record(), [&] { ASSERT_FALSE(brief.get()) << kSceneNotSet; });
+  held.unlock().value();
+  const Asking doomed = trio.queue(trio.bob);
+  trio.crash(trio.bob);
+  EXPECT_FALSE(trio.eve.lock().dirty());
+}
+
+TEST(ShortcutPastRepair, ASweepThatAWaiterOvertookLeavesTheDoorOpen) {
+  Trio trio;
+  const Guard dead = trio.eve.lock();
+  trio.stall_sweeper(trio.ann);
+  trio.bob.process.before_read(trio.slot(trio.eve), [&] { trio.ann.lock(); });
+  trio.crash(trio.eve);
+  trio.world.run_for(100ms);
+  ASSERT_GT(trio.repairs(), 1U) << kSceneNotSet;
+  const std::uint64_t before = trio.repairs();
+  trio.ann.lock();
+  EXPECT_EQ(trio.repairs(), before);
+}
+
+TEST(ShortcutPastRepair, ASweepsWritesDoNotWaitForTheNextBeat) {
+  Trio trio({.world = {.hazard_one_in = 0, .outboxes = true}});
+  trio.stall_sweeper(trio.ann);
+  const Guard dead = trio.eve.lock();
+  trio.crash(trio.eve);
+  trio.await_mark("repair.dead_holder");
+  trio.world.run_for(200us);
+  EXPECT_GT(trio.record().epoch, dead.epoch());
+}
+
+}  // namespace
+}  // namespace fablock::test

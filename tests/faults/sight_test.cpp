@@ -1,0 +1,122 @@
+// What a read may report: nothing stale, nothing that a crash can take back, and nothing of a later owner's.
+#include "column/ring.hpp"
+#include "membership/seats.hpp"
+#include "region/header.hpp"
+#include "table/assemble.hpp"
+#include "table/catalogue/lines.hpp"
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Fabric;
+using detail::Layout;
+using detail::Line;
+
+const Bytes kRow = std::as_bytes(std::span("row"));
+
+// Two processes of one host, which use the layers under the table directly.
+class Sight : public testing::Test, public Cluster {
+ protected:
+  Sight() : Cluster({.world = kSteady}) {}
+
+  // The neighbour stores the line just too late for the reader's invalidation to write it back.
+  void store_during_the_next_read(Address line, const Line& words) {
+    reader.before_read(line, [=, this] { neighbour->store(line, std::as_bytes(std::span(words))); });
+  }
+  Line in_memory(Address line) { return detail::read_line(memory, line); }
+
+  const Layout& layout = world.layout();
+  Fabric& memory = world.memory();
+  const Peer& peer = join(1);
+  const detail::DomainEntry entry = detail::find_domain(memory, layout, kDomainName).value();
+  const Seat spare = (peer.seat() + 1) % layout.seats();
+  sim::Process& reader = world.start_process(0);
+  const std::unique_ptr<Fabric> fabric = reader.pool()->attach(spare, 1);
+  const std::unique_ptr<Fabric> neighbour = world.start_process(0).pool()->attach(spare, 1);
+};
+
+TEST_F(Sight, OfANeighboursUnflushedDeletionMakesItOutlastTheirHost) {
+  const detail::EntryState deleted{.generation = entry.generation};
+  store_during_the_next_read(state_line(layout, entry.index), {detail::to_word(deleted)});
+  ASSERT_FALSE(still_exists(*fabric, layout, entry)) << kSceneNotSet;
+  EXPECT_FALSE(still_exists(memory, layout, entry));
+}
+
+TEST_F(Sight, OfANeighboursUnflushedTruncationMakesItOutlastTheirHost) {
+  store_during_the_next_read(head_line(layout, entry.index), {7});
+  ASSERT_EQ((detail::Ring{*fabric, layout, entry}.read_head()), 7U) << kSceneNotSet;
+  EXPECT_EQ((detail::Ring{memory, layout, entry}.read_head()), 7U);
+}
+
+TEST_F(Sight, OfANeighboursUnflushedRecordMakesItOutlastTheirHost) {
+  const Line before = in_memory(lines().record());
+  peer.lock();
+  store_during_the_next_read(lines().record(), in_memory(lines().record()));
+  detail::write_line(memory, lines().record(), before);
+  ASSERT_EQ(read_record(*fabric, layout, kDomainIndex).epoch, 1U) << kSceneNotSet;
+  EXPECT_EQ(record().epoch, 1U);
+}
+
+TEST_F(Sight, OfABeatIsNeverTheOneBefore) {
+  for (std::uint32_t count = 1; count <= 2; ++count) {
+    detail::write_beat(memory, spare, {1, count});
+    EXPECT_EQ(detail::read_beats(*fabric, std::array{spare}).front().count, count);
+  }
+}
+
+TEST_F(Sight, OfTheRosterBellIsChangedByTheTimeThatARingReturns) {
+  const Line before = in_memory(Layout::roster_bell());
+  ring_roster_bell(reader.platform(), *fabric);
+  EXPECT_NE(in_memory(Layout::roster_bell()), before);
+}
+
+TEST_F(Sight, OfTheHeaderIsNeverAnEarlierTables) {
+  const detail::PoolSpec spec = reader.pool()->spec();
+  detail::Geometry geometry = read_layout(*fabric, spec).geometry();
+  ++geometry.table_id;
+  write_header(memory, geometry);
+  EXPECT_EQ(read_layout(*fabric, spec).geometry(), geometry);
+}
+
+TEST_F(Sight, OfATableWhoseFormattingWasCutShortIsRefused) {
+  reader.before_write(Layout::seat(peer.seat()).door(), [&] { reader.kill(Fate::lost); });
+  std::ignore = detail::attempt([&] { format_table(*reader.pool(), layout, detail::default_protocol()); });
+  EXPECT_THAT(world.start_process().open(), FailsWith(Errc::bad_region));
+}
+
+TEST_F(Sight, OfAColumnLacksTheRowsOnceATruncationHasReturned) {
+  Guard guard = peer.lock();
+  append(guard, kRow).value();
+  truncate(guard).value();
+  EXPECT_GT((detail::Ring{memory, layout, entry}.read_head()), 0U);
+}
+
+TEST_F(Sight, OfADraftThatAnotherThreadCommittedIsWhole) {
+  Guard guard = peer.lock();
+  Draft draft(guard, kRow);
+  peer.process.async([&] { draft.commit().value(); }).get();
+  EXPECT_TRUE(Column(join(2).domain).read());
+}
+
+TEST_F(Sight, OfRowsIsDeniedToAnOwnerThatWasRevokedDuringTheRead) {
+  Column(peer.domain).append(kRow).value();
+  const Peer& owner = join(2);
+  Guard guard = owner.lock();
+  owner.process.before_read(entry.extent.address, [&] { revoke(owner); });
+  EXPECT_THAT(read_rows(guard), FailsWith(Errc::revoked));
+}
+
+TEST_F(Sight, OfAHoldsAgeLeavesOutTheWaitForIt) {
+  const Peer& waiter = join(2);
+  Guard held = peer.lock();
+  Asking asking = queue(waiter);
+  world.run_for(200ms);
+  held.unlock().value();
+  const Guard guard = asking.get().value();
+  const detail::Beat beat = detail::read_beats(memory, std::array{waiter.seat()}).front();
+  EXPECT_LE(beat.count - load_slot(memory, layout, kDomainIndex, waiter.seat(), 0).since_beat, 1U);
+}
+
+}  // namespace
+}  // namespace fablock::test
