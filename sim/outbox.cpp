@@ -19,12 +19,15 @@ class Outbox {
   Result<> send() {
     while (sending_) scheduler_.wait(behind_);
     sending_ = true;
+    // Whatever has been queued lands, even if its thread has stopped waiting for it.
+    const Time deadline = std::exchange(scheduler_.current().pool_deadline, kNever);
     Result<> sent = detail::attempt([&] {
       while (!queue_.empty()) {
         for (const auto& access : std::exchange(queue_, {})) access();
         fabric->fence();  // Another thread's own fence would not cover what this one has carried for it.
       }
     });
+    scheduler_.current().pool_deadline = deadline;
     sending_ = false;
     scheduler_.wake_all(behind_);
     return sent;
