@@ -82,7 +82,7 @@ TEST(ShortcutPastRepair, ASweepThatAWaiterOvertookLeavesTheDoorOpen) {
   trio.bob.process.before_read(trio.slot(trio.eve), [&] { trio.ann.lock(); });
   trio.crash(trio.eve);
   trio.world.run_for(100ms);
-  ASSERT_GT(trio.repairs(), 1U) << kSceneNotSet;
+  ASSERT_GT(trio.record().epoch, dead.epoch()) << kSceneNotSet;
   const std::uint64_t before = trio.repairs();
   trio.ann.lock();
   EXPECT_EQ(trio.repairs(), before);
