@@ -49,6 +49,7 @@ OF_LOCKS = [
     Promise("revoked-writes", ledger.revoked_writes_never_land, doctor.land_a_late_write),
     Promise("epochs", locks.epochs_rise, doctor.lower_an_epoch),
     Promise("visibility", ledger.owners_see_every_write, doctor.serve_a_stale_read),
+    Promise("zeros", ledger.new_domains_are_blank, doctor.show_old_bytes),
     Promise("dirty", locks.dirty_is_told, doctor.hide_a_death),
     Promise("clean", locks.clean_is_told, doctor.raise_a_false_alarm),
     Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim")),

@@ -82,6 +82,11 @@ class Client:
     stalls: list[tuple[int, int]] = field(default_factory=list)
     calls: dict[int, "Call"] = field(default_factory=dict)
 
+    def made_calls_between(self, start: int, end: int) -> bool:
+        """Whether its record, from the first call to the last, reaches into that time."""
+        calls = self.calls.values()
+        return bool(calls and next(iter(calls))["start"] <= end and start <= next(reversed(calls))["start"])
+
 
 class Call(dict[str, Any]):
     """A call's arguments and outputs. One that never returned has the result "lost", and ends at NEVER."""

@@ -44,6 +44,13 @@ def serve_a_stale_read(history: History) -> Forgeries:
             yield second.call, {"words": first.call["words"]}
 
 
+def show_old_bytes(history: History) -> Forgeries:
+    for grant in history.grants()["scratch/0"]:
+        for call in grant.under:
+            if call["op"] == "read" and call.ok:
+                yield call, {"words": [-1]}
+
+
 def hide_a_death(history: History) -> Forgeries:
     for earlier, later in locks.successions(history):
         if locks.unlock_of(earlier) is None or any(
@@ -95,7 +102,7 @@ def kill_a_command(history: History) -> Forgeries:
 
 
 def starve_a_waiter(history: History) -> Forgeries:
-    for look, served, _ in progress.waits(history):
+    for look, served in progress.waits(history):
         if (
             sum(
                 call["domain"] == LEDGERS[0] and call["start"] < look["end"] and call["end"] > look["start"]

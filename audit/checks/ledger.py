@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from audit.checks.verdict import Verdict
+from audit.checks.verdict import HighWater, Verdict
 from audit.record import Call, History
 from audit.workload import BLOCK_WORDS
 
@@ -16,9 +16,13 @@ class Reading:
     surprises: list[tuple[int, Call | None]]  # Each word that cannot be there, and the write with its stamp.
 
 
+def stamps(grants: list[Call]) -> dict[int, Call]:
+    return {call["stamp"]: call for grant in grants for call in grant.under if call["op"] == "write"}
+
+
 def replay(grants: list[Call], *, recreated: bool) -> Iterator[Reading]:
-    writes = {call["stamp"]: call for grant in grants for call in grant.under if call["op"] == "write"}
-    known: list[int | None] = [None] * BLOCK_WORDS
+    writes = stamps(grants)
+    known: list[int | None] = [0] * BLOCK_WORDS
     doubtful: set[tuple[int, int]] = set()  # Words that a failed write may have reached, until the next read.
     failed_write = False
     for grant in grants:
@@ -61,6 +65,24 @@ def revoked_writes_never_land(history: History, verdict: Verdict) -> None:
         late = [write for _, write in reading.surprises if write is not None and not write.ok]
         if late or reading.after_failed_write:
             verdict.require(not late, "a failed write landed late", reading.call, *late[:1])
+
+
+def new_domains_are_blank(history: History, verdict: Verdict) -> None:
+    """Scratch domains reuse each other's space, and show only zeros and what was written since a deletion."""
+    removals = HighWater((call["domain"], call["start"], call) for call in history.calls("remove") if call.ok)
+    for domain, grants in history.grants().items():
+        if not domain.startswith("scratch/"):
+            continue
+        writes = stamps(grants)
+        for read in (call for grant in grants for call in grant.under if call["op"] == "read" and call.ok):
+            removed, _ = removals.before(domain, read) or (0, None)
+            old = {
+                word
+                for word in set(read["words"]) - {0}
+                if word not in writes
+                or (writes[word].client.machine == read.client.machine and writes[word]["end"] < removed)
+            }
+            verdict.require(not old, f"{old} were left by another domain", read)
 
 
 def owners_see_every_write(history: History, verdict: Verdict) -> None:

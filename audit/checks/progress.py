@@ -12,10 +12,11 @@ RECLAIM_LIMIT = SECOND // 4
 LATENESS_LIMIT = SECOND // 10
 LATENESS_LIMIT_WITH_SERVERS = SECOND * 3 // 10  # A silent word server is given up to 250 ms.
 LIMIT_WHEN_BUSY = 20 * SECOND
+LASTING_PEERS = {"c++", "c", "python"}
 
 
-def waits(history: History) -> list[tuple[Call, Call, int]]:
-    """Each look at the queue, a waiter's grant after it, and the number of peers that were live meanwhile.
+def waits(history: History) -> list[tuple[Call, Call]]:
+    """Each look at the queue, with a waiter's grant after it.
 
     The waiter's call is known by the clock, so only waiters on the holder's own machine are followed.
     """
@@ -34,22 +35,33 @@ def waits(history: History) -> list[tuple[Call, Call, int]]:
             # A call that gave up may have been the one that was seen.
             held = look.client.calls[look["guard"]]["epoch"]
             if calls and all(call.ok and call["epoch"] > held for call in calls):
-                found.append((look, min(calls, key=itemgetter("epoch")), len(look["peers"])))
+                found.append((look, min(calls, key=itemgetter("epoch"))))
     return found
+
+
+def live_peers(history: History, look: Call, served: Call, passers: list[Call]) -> int:
+    """Those that the look found, and those that it missed because they came or went during the wait."""
+    busy = [
+        client
+        for client in history.clients
+        if client.interface in LASTING_PEERS
+        and client.machine == served.client.machine
+        and client.made_calls_between(served["start"], served["end"])
+    ]
+    missed = {(client.host, client.pid) for client in busy + [call.client for call in passers]}
+    return len(missed | {(host, pid) for host, pid in look["peers"]})
 
 
 def waiters_are_served(history: History, verdict: Verdict) -> None:
     grants = history.grants()[LEDGERS[0]]
     epochs = [grant["epoch"] for grant in grants]
     most = 0
-    for look, served, peers in waits(history):
+    for look, served in waits(history):
         held = look.client.calls[look["guard"]]["epoch"]
         first, end = bisect_right(epochs, held), bisect_left(epochs, served["epoch"])
         passers = grants[first:end]
-        newcomers = {
-            call.client for call in passers if [call.client.host, call.client.pid] not in look["peers"]
-        }
-        verdict.require(len(passers) <= peers + len(newcomers), f"passed {len(passers)} times", look, served)
+        peers = live_peers(history, look, served, passers)
+        verdict.require(len(passers) <= peers, f"passed {len(passers)} times", look, served)
         most = max(most, len(passers))
     verdict.worst = f"{most} grants"
 

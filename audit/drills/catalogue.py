@@ -18,6 +18,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "fencing": [tables.unfenced_host_keeps_its_domains],
     "limits": [tables.limits_are_refused],
     "old-tokens": [tables.tokens_are_never_guessed],
+    "blank": [tables.new_domains_read_as_zeros],
     "threads": [tables.threads_take_turns],
     "notice": [rows.repair_leaves_the_notice],
     "damage": [rows.damaged_row_is_never_served],

@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit
+from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
 
 
@@ -77,6 +78,24 @@ def tokens_are_never_guessed(drill: Drill) -> None:
         drill.expect("rows in a new domain of that name", len(successor.read()), 0)
         drill.expect("after a deletion", outcome(lambda: table.settle(last)), "deleted")
         drill.expect("a reader of the old domain", outcome(lambda: len(column.read())), "deleted")
+
+
+def new_domains_read_as_zeros(drill: Drill) -> None:
+    """A write at the far end skips all that the last domain in that place held."""
+    size = 1 << 21
+    with Server(drill.region("zeros-served", NEVER_DEAD_MS)) as server:
+        direct = drill.region("zeros-direct", NEVER_DEAD_MS, "--fabric", "direct")
+        for region in (drill.region("zeros", NEVER_DEAD_MS), direct, url([server.port])):
+            with fablock.Table(str(region)) as table:
+                for turn in range(2):
+                    with table.domain("job", size).lock() as guard:
+                        before = guard.read(0, size).count(0)
+                        guard.write(size - 3, b"x")
+                        drill.expect(
+                            f"{region}, turn {turn}", [before, guard.read(0, size).count(0)], [size, size - 1]
+                        )
+                        guard.write(0, b"x" * size)
+                    table.remove("job")
 
 
 def revocation_can_be_final(drill: Drill) -> None:
