@@ -15,6 +15,8 @@ constexpr int kPatience = 30;
 constexpr int kClaimersPatience = 4;
 constexpr int kRemoteClaimersPatience = 2;  // A winner needs only one more round trip to release.
 constexpr int kClaimersQuestions = 3;
+// How many slots come with each look of a waiter over a network.
+constexpr int kTurnsAhead = 8;
 
 }  // namespace
 
@@ -64,6 +66,12 @@ class RelayLock::Contender {
     board_.complete();
   }
 
+  // Once run() has entered.
+  Foresight foresight() const {
+    if (seen_.owned) return {.turns_end = seen_.cursor == board_.me() + 1 ? turns_end_ : 0};
+    return {.bell = board_.mine().dashing && !seen_.biased};
+  }
+
  private:
   // The first try, by the cheapest path that the domain's traffic allows.
   bool arrive() {
@@ -93,6 +101,7 @@ class RelayLock::Contender {
   }
 
   bool dash() {
+    turns_end_ = 0;
     const std::optional<Record> met = splitter_.dash(request_);
     if (!met) return false;
     seen_ = *met;
@@ -108,14 +117,7 @@ class RelayLock::Contender {
 
   // False if the record is in the middle of a write, or must be read again.
   bool look() {
-    board_.request_record();
-    if (remote_) {
-      board_.request_door();
-    } else if (board_.batches_are_cheap()) {
-      board_.request_claim();
-    }
-    board_.fence();
-    const std::optional<Record> record = board_.try_load_record();
+    const std::optional<Record> record = remote_ ? fetch_over_network() : fetch();
     if (!record) return false;
     seen_ = *record;
     require_room();
@@ -129,6 +131,24 @@ class RelayLock::Contender {
     if (std::exchange(slot.outside, outside) == outside) return false;
     board_.write_slot(slot);
     return true;
+  }
+
+  std::optional<Record> fetch() {
+    board_.request_record();
+    if (board_.batches_are_cheap()) board_.request_claim();
+    board_.fence();
+    return board_.try_load_record();
+  }
+
+  // During hand-overs it also asks for the slots that this life would look at first if it were the heir. They
+  // must not be older than the record, or a waiter could lose its turn (I5).
+  std::optional<Record> fetch_over_network() {
+    const LateLine record = board_.read_record_later();
+    board_.request_door();
+    const bool queueing = board_.mine().waiting && seen_.owned;
+    turns_end_ = queueing ? board_.request_turns(board_.me() + 1, kTurnsAhead) : 0;
+    board_.fence();
+    return board_.look_at_record(record());
   }
 
   // A record caught changing is most often just being freed.
@@ -216,6 +236,7 @@ class RelayLock::Contender {
   Request request_;
   Record seen_;
   Epoch rung_for_ = 0;
+  Seat turns_end_ = 0;
   Time asked_at_{};
   int early_questions_ = 0;
   Seat obstacle_ = kNoSeat;
@@ -239,7 +260,7 @@ std::optional<Grant> RelayLock::acquire(Time deadline) {
   board_.restart_slot_age();
   record_ = **entered;
   by_splitter_ = !record_.owned;
-  bell_came_with_entry_ = by_splitter_ && !record_.biased && board_.mine().dashing;
+  foresight_ = contender.foresight();
   entered_at_ = member.platform.now();
   habits_.visited(record_.holder_epoch(), entered_at_);
   return Grant{record_.holder_epoch(), record_.dirty, record_.cargo};

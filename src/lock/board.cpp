@@ -43,6 +43,14 @@ std::optional<Seat> Board::turn_from(Seat cursor) const {
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;
 }
 
+Seat Board::request_turns(Seat cursor, int count) const {
+  for (std::optional<Seat> turn; count > 0 && (turn = turn_from(cursor)); --count) {
+    request_slot(*turn);
+    cursor = *turn + 1;
+  }
+  return cursor;
+}
+
 void Board::remember_heir(const std::optional<Heir>& heir) {
   last_heir_ = heir ? std::uint64_t{heir->seat} << 32 | heir->life : 0;
   if (!handed_to_the_dead()) return;

@@ -99,6 +99,8 @@ class Board {
 
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
+  // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
+  Seat request_turns(Seat cursor, int count) const;
 
   // Whoever grants must see to an heir that turns out dead, since every sweep may have passed already.
   void remember_heir(const std::optional<Heir>& heir);

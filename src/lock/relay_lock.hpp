@@ -30,8 +30,15 @@ class RelayLock final : public DomainLock {
  private:
   class Contender;
 
+  // What was read over a network just after the record that let this life in. A prompt release uses it, and
+  // saves a round trip.
+  struct Foresight {
+    bool bell = false;
+    Seat turns_end = 0;  // The slots from the cursor up to here.
+  };
+
   std::optional<Heir> choose_heir(Seat& cursor, bool& contested);
-  std::optional<Heir> move_cursor(Seat& cursor, Seat first);
+  std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
   bool held_long() const;
@@ -41,10 +48,9 @@ class RelayLock final : public DomainLock {
   Splitter splitter_{board_};
   Record record_;  // As this life found it on entering, or left it since.
   Habits habits_;
+  Foresight foresight_;
   Time entered_at_{};
   bool by_splitter_ = false;
-  bool bell_came_with_entry_ =
-      false;  // It was read just after a dash let this life in, and serves a prompt release.
 };
 
 }  // namespace fablock::detail

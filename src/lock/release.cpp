@@ -7,7 +7,7 @@ namespace {
 // After a hold of this many accesses, a waiter may well have given up or died since it rang.
 constexpr int kLongHoldInAccesses = 40;
 // How many slots a releaser reads over a network, where they cost one round trip together.
-constexpr std::size_t kRemoteStride = 64;
+constexpr int kRemoteStride = 64;
 
 }  // namespace
 
@@ -58,35 +58,34 @@ void RelayLock::release(const Grant& outcome) {
 // The cursor gives the bound, and the bell gives speed. The cursor rests at 0 until the bell has rung; then
 // the bell is cleared and the cursor makes one whole round, at least a seat at each release (I5).
 std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
-  std::optional<Seat> turn = cursor == 0 ? std::nullopt : board_.turn_from(cursor);
+  const Foresight known = held_for(0.5) ? Foresight{} : foresight_;
+  if (const auto waiter = move_cursor(cursor, known.turns_end)) return waiter;
+
+  const bool resting = cursor == 0 || !board_.turn_from(cursor);
   std::optional<Bell> bell;
-  if (turn || !bell_came_with_entry_ || held_for(0.5)) board_.request_bell();
-  if (!turn) {
+  if (!resting || !known.bell) board_.request_bell();
+  if (resting) {
     cursor = 0;
     board_.fence();
     bell = board_.load_bell();
     if (!bell->rung()) return std::nullopt;
     board_.write_bell(Bell());
-    turn = board_.turn_from(0);
   }
-  if (const auto waiter = turn ? move_cursor(cursor, *turn) : std::nullopt) return waiter;
+  const Seat turns_end = board_.request_turns(cursor, board_.over_network() ? kRemoteStride : 1);
+  board_.fence();
+  if (const auto waiter = move_cursor(cursor, turns_end)) return waiter;
+
   if (!bell) bell = board_.batches_are_cheap() ? board_.load_bell() : board_.read_bell();
   contested = bell->rung_lately(record_.holder_epoch()) || held_long();
   return answer(*bell);
 }
 
-// Goes past the live seat `first`, and over a network on to the first waiter.
-std::optional<Heir> RelayLock::move_cursor(Seat& cursor, Seat first) {
-  const std::size_t stride = board_.over_network() ? kRemoteStride : 1;
-  std::array<Seat, kRemoteStride> seats;
-  std::size_t count = 0;
-  for (std::optional<Seat> turn = first; turn && count < stride; turn = board_.turn_from(*turn + 1)) {
-    board_.request_slot(seats[count++] = *turn);
-  }
-  board_.fence();
-  for (const Seat seat : std::span(seats).first(count)) {
-    cursor = seat + 1;
-    if (const auto waiter = waiter_in(seat)) return waiter;
+// Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.
+std::optional<Heir> RelayLock::move_cursor(Seat& cursor, Seat end) {
+  while (cursor < end) {
+    const Seat turn = board_.turn_from(cursor).value_or(end);
+    cursor = std::min(turn + 1, end);
+    if (const auto waiter = turn < end ? waiter_in(turn) : std::nullopt) return waiter;
   }
   return std::nullopt;
 }
