@@ -29,6 +29,7 @@ class Scenario:
     servers: int = 0
     init_options: tuple[str, ...] = ()
     serve_options: tuple[str, ...] = ()
+    proxied: bool = True  # Only a link through a proxy can be cut, but the proxy slows the load.
     idle_domains: int = 64
     round_trip_ms: float = 0
 
@@ -43,6 +44,7 @@ SCENARIOS = [
     Scenario("one-server", 100, servers=1),
     Scenario("three-servers", 100, servers=3),
     Scenario("memory-servers", 50, servers=2, serve_options=("--memory", "--interleave")),
+    Scenario("near-server", 50, servers=1, serve_options=("--memory", "--interleave"), proxied=False),
 ]
 
 
@@ -65,7 +67,7 @@ def build_world(scenario: Scenario, folder: Path, tuning: list[str], stack: Exit
     links = {
         host: stack.enter_context(closing(Link(ports, scenario.round_trip_ms / 1000)))
         for host in ROLES
-        if servers and (host != STEADY_HOST or scenario.round_trip_ms)
+        if servers and scenario.proxied and (host != STEADY_HOST or scenario.round_trip_ms)
     }
     reached_by = {host: url(links[host].ports) if host in links else region for host in ROLES}
 
@@ -88,7 +90,7 @@ def run_scenario(
     """Every fault strikes once, and then again in rounds until `seconds` have passed."""
     with ExitStack() as stack:
         world = build_world(scenario, folder, tuning, stack)
-        faults = among(schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.servers else []), wanted)
+        faults = among(schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.links else []), wanted)
         end = time.monotonic() + seconds
         while True:
             for fault in random.sample(faults, len(faults)):
