@@ -17,6 +17,8 @@ constexpr int kRemoteClaimersPatience = 2;  // A winner needs only one more roun
 constexpr int kClaimersQuestions = 3;
 // How many slots come with each look of a waiter over a network.
 constexpr int kTurnsAhead = 8;
+// How many accesses, besides its scans, a repairer needs to see a lower flag and give way.
+constexpr int kBriefRepair = 8;
 
 }  // namespace
 
@@ -81,7 +83,8 @@ class RelayLock::Contender {
       return splitter_.come_back(seen_, request_) || (look_twice() && wins(seen_ == left));
     }
     splitter_.reset();
-    if (board_.batches_are_cheap() && !habits_.crowded(member_, std::nullopt, now())) {
+    if (board_.batches_are_cheap() && habits_.may_claim_unseen() &&
+        !habits_.crowded(member_, std::nullopt, now())) {
       splitter_.claim_unseen(seen_.holder_epoch());
       if (look() && !seen_.owned) return wins();
       splitter_.reset();
@@ -94,7 +97,7 @@ class RelayLock::Contender {
   // both the cost of a ring.
   bool arrive_over_network() {
     splitter_.reset();
-    if (!habits_.may_dash_unseen()) return look_twice() && wins();
+    if (!habits_.may_claim_unseen()) return look_twice() && wins();
     if (dash()) return true;
     const bool lone_holder = !seen_.owned && !seen_.biased && !board_.load_bell().rung();
     return lone_holder && !member_.platform.expired(deadline_) && dash();
@@ -209,12 +212,22 @@ class RelayLock::Contender {
     return repaired;
   }
 
+  // If callers with no time all gave way to each other, a crowd of them would never get a repair done. So the
+  // lowest waits for as long as the others need to see its flag.
+  bool repair_briefly() {
+    const Latency latency = member_.pool.latency();
+    const Duration scan =
+        kBriefRepair * latency.first_line + 2 * member_.roster.live_count() * latency.next_line;
+    Pace pace(member_, now() + scan);
+    return repair(&pace);
+  }
+
   // Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
   std::optional<Record> last_try() {
     withdraw();
     if (look_twice() && wins()) return seen_;
     withdraw();
-    if (stuck() && repair(nullptr) && look() && wins()) return seen_;
+    if (stuck() && repair_briefly() && look() && wins()) return seen_;
     board_.mark("lock.gave_up");
     return std::nullopt;
   }

@@ -20,10 +20,10 @@ class Habits {
     turned_away_ = false;
   }
 
-  // A dash holds up repairs while it lasts. So callers that keep failing must look before they dash, or
-  // together they could keep a dead holder's domain from being reclaimed.
+  // A dash holds up repairs while it lasts, and any claim hides a repairer from the next. So callers that
+  // keep failing must look first, or together they could keep a dead holder's domain from being reclaimed.
   void turned_away() { turned_away_ = true; }
-  bool may_dash_unseen() const { return !turned_away_; }
+  bool may_claim_unseen() const { return !turned_away_; }
 
   // Whether this life comes back so steadily that others should pay to ask it first.
   bool deserves_bias() const { return streak_ == kStreakForBias; }

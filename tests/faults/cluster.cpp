@@ -18,6 +18,15 @@ sim::Task<int> Peer::take_turns(int turns, Duration timeout) const {
   });
 }
 
+sim::Task<void> Peer::pester(Duration timeout) const {
+  return process.async([this, timeout] {
+    for (;; process.sleep_for(300ns)) {
+      const Result<Guard> guard = domain.lock(timeout);
+      EXPECT_TRUE(!guard || guard->dirty());
+    }
+  });
+}
+
 Cluster::Cluster(const ClusterOptions& options)
     : world(options.world),
       checker(world, {.peers = options.seats,

@@ -55,6 +55,8 @@ struct Peer {
   }
   // Locks and unlocks on a thread of its own. It gives the number of turns whose call did not time out.
   sim::Task<int> take_turns(int turns, Duration timeout = 1s) const;
+  // Calls for ever on a thread of its own, for a domain that must be dirty whenever it is granted.
+  sim::Task<void> pester(Duration timeout) const;
 };
 
 struct ClusterOptions {

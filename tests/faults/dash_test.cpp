@@ -15,14 +15,6 @@ ClusterOptions across(Duration round_trip, std::uint32_t seats, std::uint64_t se
                     .round_trip = round_trip}};
 }
 
-// Calls for ever, and never marks the domain clean.
-void pester(const Peer& peer, Duration timeout) {
-  for (;; peer.process.sleep_for(1us)) {
-    const Result<Guard> guard = peer.domain.lock(timeout);
-    EXPECT_TRUE(!guard || guard->dirty());
-  }
-}
-
 void await_reclaim_from(Cluster& cluster, const Peer& victim) {
   cluster.crash(victim);
   cluster.checker.await_reclaim();
@@ -39,7 +31,7 @@ TEST(Dash, ByManyThatKeepTryingLeavesADeadHoldersDomainToBeReclaimed) {
         const Guard dead = victim.lock();
         std::vector<sim::Task<void>> callers;
         for (const Peer* peer : peers) {
-          callers.push_back(peer->process.async([=] { pester(*peer, timeout); }));
+          callers.push_back(peer->pester(timeout));
           cluster.world.run_for(Duration(cluster.world.random(round_trip.count() / 4)));
         }
         await_reclaim_from(cluster, victim);

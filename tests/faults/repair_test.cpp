@@ -1,4 +1,5 @@
 // Recovery that races other recoveries, restarts, joiners and deadlines.
+#include "fablock/column.hpp"
 #include "tests/faults/cluster.hpp"
 
 namespace fablock::test {
@@ -184,6 +185,24 @@ TEST(Repair, IsDoneEvenByCallersWithShortDeadlines) {
   for (const Duration timeout : {0us, 1us, 5us, 12us}) {
     Cluster cluster;
     EXPECT_TRUE(orphan_the_domain(cluster, 1).front()->domain.lock(timeout)->dirty());
+  }
+}
+
+// None of them has time to wait for another, and their own sweepers cannot get a turn.
+TEST(Repair, IsDoneInTimeByACrowdThatOnlyEverTries) {
+  for (const Profile profile : {Profile::serial, Profile::overlapped}) {
+    const std::uint32_t crowd = kSanitized ? 16 : 256;
+    Cluster cluster({.seats = crowd + 8, .dead_after = 400ms, .profile = profile});
+    const Peer& victim = cluster.join();
+    const std::vector<Peer*> peers = cluster.join_at_once(crowd, 14us);
+    Guard dead = victim.lock();
+    append(dead, {}).value();  // So that the record names its owner, and the door is no hint.
+    std::vector<sim::Task<void>> callers;
+    callers.reserve(crowd);
+    for (const Peer* peer : peers) callers.push_back(peer->pester(0us));
+    cluster.world.run_for(50us);
+    cluster.crash(victim);
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.record().epoch > dead.epoch(); }, 20ms));
   }
 }
 
