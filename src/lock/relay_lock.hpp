@@ -2,11 +2,8 @@
 // only when neither happens does anybody scan the slots. docs/protocol.md has the invariants I1 to I9.
 #pragma once
 
-#include "lock/board.hpp"
-#include "lock/habits.hpp"
-#include "lock/pace.hpp"
+#include "lock/contender.hpp"
 #include "lock/protocol.hpp"
-#include "lock/splitter.hpp"
 
 namespace fablock::detail {
 
@@ -28,15 +25,7 @@ class RelayLock final : public DomainLock {
   bool handed_to_the_dead() const override { return board_.handed_to_the_dead(); }
 
  private:
-  class Contender;
-
-  // What was read over a network just after the record that let this life in. A prompt release uses it, and
-  // saves a round trip.
-  struct Foresight {
-    bool bell = false;
-    Seat turns_end = 0;  // The slots from the cursor up to here.
-  };
-
+  std::optional<Grant> contend(Contender&& contender);
   std::optional<Heir> choose_heir(Seat& cursor, bool& contested);
   std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);

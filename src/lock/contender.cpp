@@ -1,0 +1,144 @@
+#include "lock/contender.hpp"
+
+#include "lock/repair.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Below the fields' limits by enough for the repairs and grants that may be under way.
+constexpr Epoch kLastEpoch = low_bits(kEpochBits) - Epoch{4} * kMaxPeers;
+constexpr Request kLastRequest = low_bits(kRequestBits) - 8;
+
+// How many accesses long the record may stand still before a waiter asks why.
+constexpr int kPatience = 30;
+constexpr int kClaimersQuestions = 3;
+// How many accesses, besides its scans, a repairer needs to see a lower flag and give way.
+constexpr int kBriefRepair = 8;
+
+}  // namespace
+
+std::optional<Record> Contender::run() {
+  require_room();
+  if (arrive()) return seen_;
+  Pace pace(member_, deadline_);
+  start_waiting();
+  while (!member_.platform.expired(deadline_)) {
+    if (!announce()) pace.pause();
+    const Record before = seen_;
+    if (look() && wins()) return seen_;
+    if (seen_ != before) {
+      pace.moved();
+      start_waiting();
+    } else if (out_of_patience()) {
+      if (board_.record_torn()) say_outside(true);
+      if (stuck()) repair(&pace);
+    }
+  }
+  return last_try();
+}
+
+void Contender::withdraw() {
+  splitter_.abandon();
+  Slot slot = board_.mine();
+  if (slot.request != request_) return;
+  slot.waiting = slot.outside = false;
+  slot.stop_claiming();
+  ++request_;
+  board_.post_slot(slot);
+  board_.complete();
+}
+
+bool Contender::look() {
+  const std::optional<Record> record = fetch();
+  if (!record) return false;
+  see(*record);
+  return !board_.record_torn() && !say_outside(false);
+}
+
+void Contender::see(const Record& record) {
+  seen_ = record;
+  require_room();
+}
+
+// Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.
+bool Contender::announce() {
+  Slot slot = board_.mine();
+  const bool first = !slot.waiting;
+  const bool lost = (slot.claiming || slot.dashing) && !splitter_.won(seen_);
+  if (first || lost) {
+    slot.request = request_;
+    slot.waiting = true;
+    if (lost) slot.stop_claiming();
+    board_.write_slot(slot);
+  }
+  if (!first && rung_for_ == seen_.holder_epoch()) return false;
+  rung_for_ = seen_.holder_epoch();
+  board_.write_bell({rung_for_, {board_.me(), request_}});
+  if (first) {
+    board_.complete();
+    board_.mark("lock.announced");
+  }
+  return true;
+}
+
+// A torn record is mended only once every waiter has said that it is not inside (I9). False if nothing
+// changed.
+bool Contender::say_outside(bool outside) {
+  Slot slot = board_.mine();
+  if (std::exchange(slot.outside, outside) == outside) return false;
+  board_.write_slot(slot);
+  return true;
+}
+
+void Contender::start_waiting() {
+  asked_at_ = now();
+  early_questions_ = splitter_.claimed(seen_) ? kClaimersQuestions : 0;
+}
+
+bool Contender::out_of_patience() {
+  const int patience = early_questions_ > 0 ? claimers_patience() : kPatience;
+  if (now() - asked_at_ < patience * member_.pool.latency().first_line) return false;
+  asked_at_ = now();
+  if (early_questions_ == 0) return true;
+  --early_questions_;
+  return board_.read_claim().seat() == board_.me();
+}
+
+bool Contender::stuck() { return !accounted_for(board_, seen_, obstacle_) && board_.read_record() == seen_; }
+
+bool Contender::repair(Pace* pace) {
+  splitter_.abandon();
+  Repair repair(board_, seen_);
+  const bool repaired = repair.scan(pace) && repair.finish();
+  obstacle_ = repair.obstacle();
+  return repaired;
+}
+
+// If callers with no time all gave way to each other, a crowd of them would never get a repair done. So the
+// lowest waits for as long as the others need to see its flag.
+bool Contender::repair_briefly() {
+  const Latency latency = member_.pool.latency();
+  const Duration scan =
+      kBriefRepair * latency.first_line + 2 * member_.roster.live_count() * latency.next_line;
+  Pace pace(member_, now() + scan);
+  return repair(&pace);
+}
+
+// Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
+std::optional<Record> Contender::last_try() {
+  withdraw();
+  if (look_twice() && wins()) return seen_;
+  withdraw();
+  if (stuck() && repair_briefly() && look() && wins()) return seen_;
+  board_.mark("lock.gave_up");
+  return std::nullopt;
+}
+
+void Contender::require_room() const {
+  if (seen_.epoch >= kLastEpoch) fail(Errc::exhausted, "the domain's epochs are used up");
+  if (request_ >= kLastRequest)
+    fail(Errc::exhausted, "this seat's request numbers for the domain are used up");
+}
+
+}  // namespace fablock::detail
