@@ -12,10 +12,15 @@
  *   BYPASS     also count the grants that pass each waiter (I5)
  *   PROGRESS   also let the faults stop, after which every call must return and every orphan be reclaimed
  *   ANY_HEIR   drop the cursor and the bell, and let a grant go to any waiter or to a withdrawn request
+ *   TORN_SLOTS also let a life die halfway through a write of its slot
+ *   DAMAGE     also, once, make the record's last write look torn (I9). It implies ANY_HEIR
  *   WITHOUT    a step from lock/steps.pml to leave out
  */
 #ifndef TIMEOUTS
 #define TIMEOUTS 1
+#endif
+#ifdef DAMAGE
+#define ANY_HEIR
 #endif
 #include "lock/steps.pml"
 #include "lock/lines.pml"
@@ -29,15 +34,28 @@ inline die() {
   }
 }
 
-inline age_bell(next) { bell_request = (HOLDER_EPOCH(next) == HOLDER_EPOCH(record) -> bell_request : 0) }
+inline land(next) {
+#ifdef DAMAGE
+  if :: struck -> clear_record(previous) :: else -> copy(previous, record) fi;
+#endif
+  bell_request = (HOLDER_EPOCH(next) == HOLDER_EPOCH(record) -> bell_request : 0);
+  copy(record, next);
+  torn = 0; orphan_seat = 0; orphan_life = 0
+}
 
 /* The write lands whole, or else its writer dies halfway. To a reader, a write under way has not begun. */
 #define WRITE_RECORD(basis, next) \
   note_record_write(basis, next); \
   if \
-  :: d_step { age_bell(next); copy(record, next); torn = 0; orphan_seat = 0; orphan_life = 0 } \
+  :: d_step { land(next) } \
   :: !calm && kills < KILLS -> kills++; torn = 1; note_orphan(); die(); goto end_dead \
   fi
+
+#ifdef TORN_SLOTS
+#define TEAR_SLOT if :: slot[me].torn = 1 :: skip fi
+#else
+#define TEAR_SLOT skip
+#endif
 
 chan revoke[PEERS] = [0] of { bit }
 
@@ -82,8 +100,9 @@ end_idle:
 #include "lock/dash.pml"
 #include "lock/release.pml"
 #include "lock/repair.pml"
+#include "lock/mend.pml"
 
-  } unless atomic { revoke[me] ? _; die(); goto end_dead }
+  } unless atomic { revoke[me] ? _; TEAR_SLOT; die(); goto end_dead }
 }
 
 active proctype faults() {
@@ -98,6 +117,13 @@ end:
        :: else -> seat = 0
        fi
      }
+#ifdef DAMAGE
+  :: d_step {
+       !struck && !torn && record.epoch > 0 ->
+       copy(repaired, record); copy(record, previous); copy(previous, repaired);
+       struck = 1; torn = 1
+     }
+#endif
 #ifdef PROGRESS
   :: !calm -> calm = 1
 #endif

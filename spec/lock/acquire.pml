@@ -13,7 +13,8 @@
 #endif
 /* A waiter blocks instead of polling a record that has nothing new for it. */
 #define NEWS \
-  (!SAME(record, seen) || (!torn && (GRANTED || (!seen.owned && !tried) || (won && !FAVOURITE_IS_IN))))
+  (!SAME(record, seen) || \
+   (!torn && (mine.outside || GRANTED || (!seen.owned && !tried) || (won && !FAVOURITE_IS_IN))))
 #define ACCOUNTS(at) \
   (at != me && slot[at].life > revoked[at] && (MAY_HOLD(slot[at], at, seen) || slot[at].repairing))
 #define ACCOUNTED_FOR (ACCOUNTS(0) || ACCOUNTS(1) || ACCOUNTS(PEERS - 1))
@@ -67,7 +68,11 @@ look:
       skip;
 and_look:
       SEE_RECORD;
-      if :: torn -> goto not_yet :: else fi;
+      if
+      :: torn -> goto not_yet
+      :: !torn && mine.outside && KEEP(RECORD_AFTER_OUTSIDE) -> goto say_not_outside
+      :: else
+      fi;
       if
       :: seen.owned ->
          claim_won = 0; door_is_mine = 0; drop_claim();
@@ -78,6 +83,9 @@ and_look:
       :: !seen.owned && tried -> if :: won -> goto favourite_stays_out :: else -> goto not_yet fi
       fi
     }
+
+say_not_outside:
+    atomic { mine.outside = 0; write_slot(); goto not_yet }
 
 try_splitter:
     if
@@ -131,6 +139,10 @@ not_yet:
          note_announcement();
          goto not_yet
        }
+    :: atomic {
+         SLOT_IS_CURRENT && !MUST_RING && (torn || struck) && !mine.outside && KEEP(SAYING_OUTSIDE) ->
+         mine.outside = 1; write_slot(); goto not_yet
+       }
     :: atomic { SLOT_IS_CURRENT && !MUST_RING && NEWS -> goto and_look }
     :: atomic {
          SLOT_IS_CURRENT && !MUST_RING && !calm && repairs < REPAIRS ->
@@ -141,7 +153,7 @@ not_yet:
          !calm && TIMEOUTS ->
          if
          :: mine.request == request && KEEP(WITHDRAWING) ->
-            mine.waiting = 0; stop_claiming(); write_slot();
+            mine.waiting = 0; mine.outside = 0; stop_claiming(); write_slot();
             mine.request = mine.request - !KEEP(NEW_REQUEST_AFTER_WITHDRAWAL)
          :: else
          fi;

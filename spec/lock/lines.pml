@@ -3,10 +3,11 @@
 #define NOBODY 255
 
 typedef Record { byte epoch, seat, request, cursor; bit owned, dirty, biased }
-typedef Slot { byte life, request, epoch; bit waiting, claiming, dashing, inherited, repairing }
+typedef Slot { byte life, request, epoch; bit waiting, claiming, dashing, inherited, repairing, outside, torn }
 
 Record record;
 bit torn;                    /* The last writer of the record died halfway. Readers get the old value. */
+Record previous;             /* With DAMAGE: what the last write replaced, or once it has struck, what it hides. */
 Slot slot[PEERS];
 byte claim = NOBODY;         /* A seat. The claim's epoch only feeds the filter, which here may say anything. */
 byte door;
@@ -15,7 +16,7 @@ byte bell_seat, bell_request;  /* The request is 0 unless the ring is for the re
 
 byte life[PEERS] = 1, revoked[PEERS], swept[PEERS];
 byte calls, kills, repairs;
-bit calm;
+bit calm, struck;
 hidden byte scratch;
 hidden Record repaired;
 
@@ -24,11 +25,13 @@ hidden Record repaired;
 #define HOLDER_EPOCH(r) (r.epoch + 1 - r.owned)
 #define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned)  /* Enough, since each write raises one (I6). */
 
-#define DASHES(s, at) (s.dashing && s.life > swept[at])  /* Slot::expire_dash() */
+#define DASHES(s, at) (s.dashing && s.life > swept[at])  /* Slot::expire() */
+#define TORN(s, at) (s.torn && s.life > swept[at])
+#define NAMED(s, at, r) \
+  (r.request == s.request && (s.waiting || s.claiming || DASHES(s, at) && KEEP(DASH_HOLDING_ITS_COMMIT)))
 #define MAY_HOLD(s, at, r) \
-  (r.owned -> r.seat == at && r.request == s.request && \
-              (s.waiting || s.claiming || DASHES(s, at) && KEEP(DASH_HOLDING_ITS_COMMIT)) \
-           : DASHES(s, at) || s.claiming && s.epoch == HOLDER_EPOCH(r))
+  (r.owned -> r.seat == at && (TORN(s, at) || NAMED(s, at, r)) \
+           : TORN(s, at) || DASHES(s, at) || s.claiming && s.epoch == HOLDER_EPOCH(r))
 #define REPORTS_DEATH(s, r) (s.inherited && s.epoch == HOLDER_EPOCH(r))
 
 #define LIVE(seat) (life[seat] > revoked[seat])
@@ -49,7 +52,8 @@ inline write_slot() {
   d_step {
     slot[me].life = mine.life; slot[me].request = mine.request; slot[me].epoch = mine.epoch;
     slot[me].waiting = mine.waiting; slot[me].claiming = mine.claiming; slot[me].dashing = mine.dashing;
-    slot[me].inherited = mine.inherited; slot[me].repairing = mine.repairing
+    slot[me].inherited = mine.inherited; slot[me].repairing = mine.repairing;
+    slot[me].outside = mine.outside; slot[me].torn = 0
   }
 }
 
@@ -60,7 +64,7 @@ inline clear_record(r) {
 inline clear_slot(s) {
   d_step {
     s.life = 0; s.request = 0; s.epoch = 0;
-    s.waiting = 0; s.claiming = 0; s.dashing = 0; s.inherited = 0; s.repairing = 0
+    s.waiting = 0; s.claiming = 0; s.dashing = 0; s.inherited = 0; s.repairing = 0; s.outside = 0
   }
 }
 inline drop_claim() { claim = (claim == me && !claim_won -> NOBODY : claim) }

@@ -39,10 +39,12 @@ inline note_death() {
 }
 
 /* A writer has seen the last write, so writers take turns, and the epoch never falls (I6). */
-inline note_record_write(basis, next) { assert(SAME(record, basis) && next.epoch >= record.epoch) }
+inline note_record_write(basis, next) {
+  assert((SAME(record, basis) || struck && torn && SAME(previous, basis)) && next.epoch >= record.epoch)
+}
 
 /* From here on repairs skip the seat, so what it left must have been repaired (I4). */
-inline note_swept() { assert(orphan_life == 0 || orphan_seat != victim || orphan_life > victim_life) }
+inline note_swept() { assert(struck || orphan_life == 0 || orphan_seat != victim || orphan_life > victim_life) }
 
 /* Once calm, a repair starts only when nothing else can move, and a sweep only when nobody waits. More than a
  * few of them are a livelock. */

@@ -1,4 +1,4 @@
-/* src/lock/repair.cpp, and the sweep of census.cpp and sweeper.cpp for one dead life at a time. */
+/* src/lock/repair.cpp, and the sweep of census.cpp and sweep.cpp for one dead life at a time. */
 #define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
@@ -39,8 +39,8 @@ and_sweep:
       fi
     }
     atomic { if :: ABANDONED_BY(victim) :: else -> goto record_swept fi }
-reclaim:
-    copy(stuck, record);
+reclaim:  /* A record that has moved since is clear of the victim. */
+    atomic { if :: SAME(record, stuck) && KEEP(SWEEP_SEEING_THE_RECORD_MOVE) :: else -> goto record_swept fi }
 
 repair:
     atomic {
@@ -81,6 +81,12 @@ scan:
          :: SAME(record, stuck) || !KEEP(REPAIR_READING_THE_RECORD_AGAIN)
          :: !SAME(record, stuck) || !calm -> forget_repair(); goto gave_up  /* Or a peer has joined. */
          fi;
+         assert(!torn || writer_died || struck);  /* No false report of damage. */
+         if
+         :: torn && !writer_died -> forget_repair(); goto gave_up
+         :: torn && writer_died && KEEP(MENDING) -> holder_died = 0; writer_died = 0; goto mend
+         :: else -> writer_died = 0
+         fi;
          if :: heir_request > 0 -> goto write_repaired :: else -> goto finish fi
        }
     fi;
@@ -110,7 +116,6 @@ finish:
     door = SIGN(HOLDER_EPOCH(stuck) + KEEP(REPAIR_SKIPPING_AN_EPOCH), me);
 write_repaired:
     atomic {
-      assert(!torn || writer_died);  /* Otherwise the code would report damage. */
       repaired.epoch = HOLDER_EPOCH(stuck) + KEEP(REPAIR_SKIPPING_AN_EPOCH);
       repaired.dirty = stuck.dirty || holder_died && KEEP(REPAIR_SETTING_DIRTY);
       repaired.owned = heir_request > 0;
