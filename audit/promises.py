@@ -64,9 +64,13 @@ OF_LOCKS = [
     Promise("recovery", progress.nothing_stays_stuck, changing("finish", {"result": "ok"}, result="lost")),
     Promise("errors", causes.only_documented_errors, changing("lock", {"result": "ok"}, result="corrupt")),
     Promise("kills", causes.only_revocation_kills, doctor.kill_a_command),
+]
+
+# Between machines the faults come from outside, and are not in the record.
+OF_FAULTS = [
     Promise(
         "causes", causes.failures_have_causes, changing("lock", {"result": "ok"}, result="refused", end=0)
-    ),
+    )
 ]
 
 OF_COLUMNS = [
@@ -86,4 +90,5 @@ OF_COLUMNS = [
 
 def under_load(history: History) -> list[Promise]:
     """Columns can be judged only once their last rows have been read. Otherwise "recovery" fails."""
-    return OF_LOCKS + (OF_COLUMNS if any(call.ok for call in history.calls("finish")) else [])
+    finished = any(call.ok for call in history.calls("finish"))
+    return OF_LOCKS + OF_FAULTS * bool(history.back_end()) + OF_COLUMNS * finished

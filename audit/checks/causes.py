@@ -75,9 +75,7 @@ def only_revocation_kills(history: History, verdict: Verdict) -> None:
 
 
 def failures_have_causes(history: History, verdict: Verdict) -> None:
-    """A busy machine can silence a peer or a server unnoticed, and between machines no fault is recorded."""
-    if history.back_end() is None:
-        return
+    """A busy machine can silence a peer or a server unnoticed, so there only refusals are judged."""
     disks = [(call["start"], call["end"]) for call in history.calls("fault") if call["kind"] in WRONG_DISKS]
     aftermath = AFTERMATH_OF_REFUSAL if verdict.quiet else LIMIT_WHEN_BUSY
     for client in history.clients:

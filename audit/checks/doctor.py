@@ -102,16 +102,9 @@ def kill_a_command(history: History) -> Forgeries:
 
 
 def starve_a_waiter(history: History) -> Forgeries:
-    for look, served in progress.waits(history):
-        if (
-            sum(
-                call["domain"] == LEDGERS[0] and call["start"] < look["end"] and call["end"] > look["start"]
-                for call in served.client.calls.values()
-                if call["op"] == "lock"
-            )
-            == 1
-        ):
-            yield served, {"epoch": 2**48}
+    """The last waiter is made to have been seen before the first grant."""
+    for look, _ in sorted(progress.waits(history), key=lambda wait: -int(wait[1]["epoch"])):
+        yield look.client.calls[look["guard"]], {"epoch": 0}
 
 
 def delay(operation: str) -> Doctor:
