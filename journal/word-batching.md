@@ -117,12 +117,4 @@ In the runs on quiet machines, a machine with round trips of 2.0 ms or less most
 one near 2.8 ms had several hundred. So a steady 2 ms would be near the target, but probably not inside it. That
 needs fewer trips, and not other timers.
 
-## Why Zipf 0.99 is far from 400,000 a second
-
-The hottest domain gets 10.8% of the appends. A hand-over takes the record's write and the heir's next look, about
-two round trips, so that domain sees some 400 grants a second. Threads of a peer share a grant, but only those
-that are already waiting. At low rates that is one row for each grant, and the domain is full at about 3,500
-appends a second overall. Beyond that, all 64 peers queue for it, the batches grow towards 32 rows and the rate
-climbs, but every wait is a whole round of 64 hand-overs. A p99 of 100 ms with 64 peers queued needs a hand-over
-in 1.5 ms, which is less than one round trip. Reaching it would take a holder that appends other peers' rows for
-them, which is another design.
+[dash.md](dash.md) takes that step, and also has the hot domain's limit.

@@ -168,6 +168,17 @@ TEST_P(FabricContract, OfTwoThatWriteAndThenReadOneSeesTheOther) {
   }
 }
 
+TEST_P(FabricContract, ALateReadIsFreshAndComesBeforeTheThreadsLaterWrites) {
+  for (std::uint64_t round = 1; round <= 50; ++round) {
+    publish_word(*bob_, 0, round);
+    const LateLine before = ann_->read_later(0);
+    write_word(*ann_, 0, 100 + round);
+    const LateLine after = ann_->read_later(0);
+    ASSERT_EQ(after()[0], 100 + round);
+    ASSERT_EQ(before()[0], round);
+  }
+}
+
 TEST_P(FabricContract, ManyThreadsMayShareOneFabric) {
   std::vector<std::unique_ptr<Activity>> threads;
   for (Address line = 0; line < 4 * kLineBytes; line += kLineBytes) {

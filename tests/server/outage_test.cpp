@@ -189,7 +189,7 @@ TEST_P(Outage, DoesNotKeepAPeerFromLeavingOrAJoinerFromGivingUp) {
 INSTANTIATE_TEST_SUITE_P(Stripes, Outage, testing::Values(0, 1));
 
 // A release that comes late reads the bell again, so on a busy machine an append may take one more.
-TEST(RoundTrips, AnIdleAcquireTakesAtMostThreeAndAPromptReleaseOne) {
+TEST(RoundTrips, AnIdleAcquireTakesOneAndAPromptReleaseAnother) {
   const Served served;
   Proxy proxy(served.address(), 2ms);
   const std::array tables{served.table(), Table::open(proxy.url()).value()};
@@ -207,10 +207,9 @@ TEST(RoundTrips, AnIdleAcquireTakesAtMostThreeAndAPromptReleaseOne) {
     columns[1].append(std::as_bytes(std::span(row))).value();
     appends.insert(word::round_trips() - before);
   }
-  // A domain that changes hands this often gets a look at the claim first, which is one more.
-  EXPECT_LE(*acquires.rbegin(), 3);
-  EXPECT_LE(*appends.begin(), 4);
-  EXPECT_LE(*appends.rbegin(), 5);
+  EXPECT_EQ(*acquires.rbegin(), 1);
+  EXPECT_EQ(*appends.begin(), 2);
+  EXPECT_LE(*appends.rbegin(), 3);
 }
 
 TEST(TryLock, WorksOverALinkThoughItsDeadlineIsAlreadyOver) {

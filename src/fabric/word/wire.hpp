@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little, "messages are copied a
 using Bytes = std::vector<std::byte>;
 using View = std::span<const std::byte>;
 
-inline constexpr std::uint32_t kWireVersion = 1;
+inline constexpr std::uint32_t kWireVersion = 2;
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::size_t kWordBytes = 8;
 // The most that one run may read, and the most that its accesses may take up in a message.

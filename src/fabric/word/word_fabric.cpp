@@ -211,7 +211,7 @@ Link::Place WordFabric::queue(Thread& thread, const Access& access) {
   Lane& to = lane(thread, thread.last_stripe);
   Outstanding& outstanding = thread.stripes[thread.last_stripe];
   const std::lock_guard lock(to.mutex);
-  const Link::Place place = to.link->add(access);
+  Link::Place place = to.link->add(access);
   outstanding.newest = place.run;
   if (access.written == nullptr) {
     thread.owes_trip = true;
