@@ -64,7 +64,8 @@ class SimulatedPlatform final : public detail::Platform {
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override {
     return std::make_unique<LibraryThread>(core_, process_, process_.spawn(name, std::move(body)));
   }
-  std::unique_ptr<Activity> watch_exit(detail::ProcessId process, std::function<void()> on_exit) override {
+  std::unique_ptr<Activity> watch_exit(detail::ProcessId process, std::uint32_t /*lifeline*/,
+                                       std::function<void()> on_exit) override {
     if (process.number < core_.exited.size() && !core_.exited[process.number]) {
       return std::make_unique<ExitWatch>(core_, Core::ExitWatch{process.number, std::move(on_exit)});
     }

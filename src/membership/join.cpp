@@ -44,7 +44,7 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, Life lif
     return nullptr;
   }
   const Result<> announced = attempt([&] {
-    const Occupant me{life, platform.process(), applicant.host, platform.thread_number()};
+    const Occupant me{life, platform.process(), applicant.host, platform.lifeline()};
     write_occupant(*fabric, applicant.layout, seat, me);
     write_beat(*fabric, seat, {life, 0});
     ring_roster_bell(platform, *fabric);

@@ -24,7 +24,7 @@ Life load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
   return word == swept_word(layout, static_cast<Life>(word)) ? static_cast<Life>(word) : 0;
 }
 
-enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndThread = 6, kChecksum };
+enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndLifeline = 6, kChecksum };
 
 std::uint64_t checksum(const Layout& layout, const Line& line) {
   return hash(std::span(line).first(kChecksum), layout.salt());
@@ -37,7 +37,7 @@ std::optional<Occupant> load_occupant(Fabric& fabric, const Layout& layout, Seat
   return Occupant{static_cast<Life>(line[kLifeAndProcess] >> 32),
                   {line[kKernel], static_cast<std::uint32_t>(line[kLifeAndProcess])},
                   {host, strnlen(host, Occupant::kMaxHostLength)},
-                  static_cast<std::uint32_t>(line[kHostAndThread] >> 32)};
+                  static_cast<std::uint32_t>(line[kHostAndLifeline] >> 32)};
 }
 
 }  // namespace
@@ -64,7 +64,7 @@ void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occup
   Line line{};
   line[kLifeAndProcess] = std::uint64_t{occupant.life} << 32 | occupant.process.number;
   line[kKernel] = occupant.process.kernel;
-  line[kHostAndThread] = std::uint64_t{occupant.thread} << 32;
+  line[kHostAndLifeline] = std::uint64_t{occupant.lifeline} << 32;
   occupant.host.copy(reinterpret_cast<char*>(&line[kHost]), Occupant::kMaxHostLength);
   line[kChecksum] = checksum(layout, line);
   write_line(fabric, Layout::seat(seat).identity(), line);

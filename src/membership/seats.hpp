@@ -27,7 +27,7 @@ struct Occupant {
   Life life = 0;
   ProcessId process{};
   std::string host;
-  std::uint32_t thread = 0;  // The one that beats.
+  std::uint32_t lifeline = 0;  // Of the thread that beats.
 };
 
 void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant);

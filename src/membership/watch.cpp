@@ -65,7 +65,7 @@ void SilenceWatch::adjust_width(std::span<const Seat> seats) {
 
 void ExitWatch::look() {
   if (target_ != kNoSeat && !member_.roster.known_revoked(target_, target_life_) &&
-      (exited_.ticket() != exits_before_ || dying_())) {
+      exited_.ticket() != exits_before_) {
     member_.platform.mark("watch.saw_exit", target_);
     revoke(member_, target_, target_life_, Cause::exited);
   }
@@ -89,7 +89,7 @@ void ExitWatch::meet_newcomers() {
     const bool nearby = other->host == me->host && other->process.kernel == me->process.kernel &&
                         other->process != me->process;
     neighbours_[seats[i]] = {other->life, nearby ? std::optional(other->process) : std::nullopt,
-                             other->thread};
+                             other->lifeline};
   }
 }
 
@@ -100,11 +100,10 @@ void ExitWatch::choose_target() {
     if (!neighbour.process || member_.roster.known_revoked(seat, neighbour.life)) continue;
     if (seat == target_ && neighbour.life == target_life_) return;
     watching_.reset();
-    dying_ = member_.platform.watch_thread(*neighbour.process, neighbour.thread);
     target_ = seat;
     target_life_ = neighbour.life;
     exits_before_ = exited_.ticket();
-    watching_ = member_.platform.watch_exit(*neighbour.process, [this] {
+    watching_ = member_.platform.watch_exit(*neighbour.process, neighbour.lifeline, [this] {
       exited_.raise();
       wake_.raise();
     });

@@ -42,7 +42,7 @@ class ExitWatch {
   struct Neighbour {
     Life life = 0;
     std::optional<ProcessId> process;  // Empty if that life is on another host.
-    std::uint32_t thread = 0;
+    std::uint32_t lifeline = 0;
   };
 
   void meet_newcomers();
@@ -56,7 +56,6 @@ class ExitWatch {
   Life target_life_ = 0;
   Signal exited_{member_.platform};
   std::uint32_t exits_before_ = 0;
-  std::function<bool()> dying_;
   std::unique_ptr<Activity> watching_;
 };
 

@@ -48,14 +48,12 @@ class Platform {
   virtual void wake(const std::atomic<std::uint32_t>* word) = 0;
 
   virtual std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) = 0;
-  // Calls `on_exit`, on any thread, once that process of this kernel has exited. `on_exit` must not block.
-  virtual std::unique_ptr<Activity> watch_exit(ProcessId process, std::function<void()> on_exit) = 0;
-  // Gives a cheap test of whether that thread has begun to die. The exit is reported only once the process's
-  // mappings are gone, which takes milliseconds or more.
-  virtual std::function<bool()> watch_thread(ProcessId /*process*/, std::uint32_t /*thread*/) {
-    return [] { return false; };
-  }
-  virtual std::uint32_t thread_number() { return 0; }
+  // A number by which other processes of this kernel can hear of the calling thread's end, or 0.
+  virtual std::uint32_t lifeline() { return 0; }
+  // Calls `on_exit`, on any thread, once that process of this kernel has exited, or sooner if the thread that
+  // gave `lifeline` has ended. `on_exit` must not block.
+  virtual std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
+                                               std::function<void()> on_exit) = 0;
 
   // Cheap, and different in a forked child.
   virtual ProcessId process() = 0;

@@ -1,13 +1,11 @@
 #include "platform/system.hpp"
 
-#include <fcntl.h>
 #include <linux/futex.h>
-#include <poll.h>
 #include <pthread.h>
-#include <sys/eventfd.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <climits>
@@ -15,10 +13,11 @@
 #include <fstream>
 #include <thread>
 
-#include "platform/descriptor.hpp"
+#include "platform/exit_watch.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/interruption.hpp"
+#include "platform/lifeline.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -46,28 +45,6 @@ class Thread : public Activity {
 
  private:
   std::jthread thread_;
-};
-
-class ProcessWatch : public Activity {
- public:
-  ProcessWatch(Descriptor process, std::function<void()> on_exit)
-      : process_(std::move(process)), thread_("fablock-exit", [this, on_exit = std::move(on_exit)] {
-          std::array<pollfd, 2> events{{{process_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
-          while (poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
-          if (events[0].revents != 0) on_exit();
-        }) {}
-  ~ProcessWatch() override { eventfd_write(stop_.get(), 1); }
-
- private:
-  static Descriptor new_event() {
-    Descriptor event(eventfd(0, EFD_CLOEXEC));
-    if (!event) fail_errno("eventfd");
-    return event;
-  }
-
-  Descriptor process_;
-  Descriptor stop_ = new_event();
-  Thread thread_;
 };
 
 std::string read_boot() {
@@ -125,28 +102,15 @@ std::unique_ptr<Activity> SystemPlatform::start_thread(std::string_view name, st
   return std::make_unique<Thread>(name, std::move(body));
 }
 
-std::unique_ptr<Activity> SystemPlatform::watch_exit(ProcessId process, std::function<void()> on_exit) {
-  Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.number, 0)));
-  if (!handle) {
-    if (errno == ESRCH) on_exit();
-    return std::make_unique<Activity>();
-  }
+std::uint32_t SystemPlatform::lifeline() { return hold_lifeline(); }
+
+std::unique_ptr<Activity> SystemPlatform::watch_exit(ProcessId process, std::uint32_t lifeline,
+                                                     std::function<void()> on_exit) {
   // With no descriptor or thread to spare, the process's silence still tells.
-  auto watch = attempt([&] { return std::make_unique<ProcessWatch>(std::move(handle), std::move(on_exit)); });
+  auto watch = attempt([&] { return start_exit_watch(*this, process, lifeline, on_exit); });
   if (watch) return *std::move(watch);
   return std::make_unique<Activity>();
 }
-
-// A dying thread lets go of its address space first of all, and from then on reports a size of 0.
-std::function<bool()> SystemPlatform::watch_thread(ProcessId process, std::uint32_t thread) {
-  const std::string path = text("/proc/", process.number, "/task/", thread, "/statm");
-  return [sizes = std::make_shared<Descriptor>(open(path.c_str(), O_RDONLY | O_CLOEXEC))] {
-    char first = 0;
-    return pread(sizes->get(), &first, 1, 0) < 0 ? errno == ESRCH : first == '0';
-  };
-}
-
-std::uint32_t SystemPlatform::thread_number() { return gettid(); }
 
 ProcessId SystemPlatform::process() {
   static ProcessId current = [] {

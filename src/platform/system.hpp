@@ -16,9 +16,9 @@ class SystemPlatform : public Platform {
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void wake(const std::atomic<std::uint32_t>* word) override;
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override;
-  std::unique_ptr<Activity> watch_exit(ProcessId process, std::function<void()> on_exit) override;
-  std::function<bool()> watch_thread(ProcessId process, std::uint32_t thread) override;
-  std::uint32_t thread_number() override;
+  std::uint32_t lifeline() override;
+  std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
+                                       std::function<void()> on_exit) override;
   ProcessId process() override;
   std::string host_name() override;
   std::uint64_t random() override;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail {
+
+// Platform::watch_exit() on Linux: by the lifeline where this process can reach it, and otherwise by a pidfd.
+std::unique_ptr<Activity> start_exit_watch(Platform& platform, ProcessId process, std::uint32_t lifeline,
+                                           const std::function<void()>& on_exit);
+
+}  // namespace fablock::detail
