@@ -27,6 +27,7 @@ std::optional<Grant> RelayLock::contend(Contender&& contender) {
   record_ = **entered;
   by_splitter_ = !record_.owned;
   foresight_ = contender.foresight();
+  successor_ = contender.successor();
   entered_at_ = board_.member().platform.now();
   habits_.visited(record_.holder_epoch(), entered_at_);
   return Grant{record_.holder_epoch(), record_.dirty, record_.cargo};

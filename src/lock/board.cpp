@@ -38,6 +38,13 @@ void Board::limit_tear(TearWatch& watch, std::uint64_t version, Address line) co
        " of the region is damaged: it has stayed half written");
 }
 
+std::optional<Heir> Board::live_ringer(const Bell& bell) const {
+  const std::optional<Heir> ringer = bell.ringer();
+  if (!ringer || ringer->seat == me() || ringer->seat >= member_.layout.seats()) return std::nullopt;
+  const SeatState state = member_.roster.state(ringer->seat);
+  return state.live() ? std::optional(Heir{ringer->seat, ringer->request, state.life}) : std::nullopt;
+}
+
 std::optional<Seat> Board::turn_from(Seat cursor) const {
   const std::optional<Seat> seat = member_.roster.next_live(cursor);
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;

@@ -28,6 +28,9 @@ class Board {
     return 4 * latency.next_line < latency.first_line;
   }
   bool over_network() const { return member_.pool.latency().over_network(); }
+  bool longer_ago(Time time, double accesses) const {
+    return member_.platform.now() - time > accesses * member_.pool.latency().first_line;
+  }
   void mark(std::string_view branch) const { member_.platform.mark(branch, index_); }
 
   void request_record() const { record_.request(fabric()); }
@@ -97,6 +100,8 @@ class Board {
   Bell read_bell() const { return Bell(read_line(fabric(), lines_.bell())); }
   void write_bell(const Bell& bell) const { write_line(fabric(), lines_.bell(), bell.line()); }
 
+  // The other live peer that the bell names, if any.
+  std::optional<Heir> live_ringer(const Bell& bell) const;
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.

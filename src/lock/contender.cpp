@@ -57,6 +57,7 @@ bool Contender::look() {
 }
 
 void Contender::see(const Record& record) {
+  if (record != seen_) successor_.follow(seen_, record);
   seen_ = record;
   require_room();
 }
@@ -73,6 +74,7 @@ bool Contender::announce() {
     board_.write_slot(slot);
   }
   if (!first && rung_for_ == seen_.holder_epoch()) return false;
+  successor_.listen(seen_);
   rung_for_ = seen_.holder_epoch();
   board_.write_bell({rung_for_, {board_.me(), request_}});
   if (first) {

@@ -4,6 +4,7 @@
 #include "lock/habits.hpp"
 #include "lock/pace.hpp"
 #include "lock/splitter.hpp"
+#include "lock/successor.hpp"
 
 namespace fablock::detail {
 
@@ -33,6 +34,7 @@ class Contender {
   void withdraw();
   // Once run() has entered.
   virtual Foresight foresight() const { return {}; }
+  std::optional<Heir> successor() const { return successor_.heir(); }
 
  protected:
   // The first try. True if it entered.
@@ -73,6 +75,7 @@ class Contender {
   std::optional<Record> last_try();
   void require_room() const;
 
+  Successor successor_{board_};
   Epoch rung_for_ = 0;
   Time asked_at_{};
   int early_questions_ = 0;

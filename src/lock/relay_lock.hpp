@@ -30,14 +30,15 @@ class RelayLock final : public DomainLock {
   std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
-  bool held_long() const;
-  bool held_for(double accesses) const;
+  bool held_long() const { return held_for(kLongHoldInAccesses); }
+  bool held_for(double accesses) const { return board_.longer_ago(entered_at_, accesses); }
 
   Board board_;
   Splitter splitter_{board_};
   Record record_;  // As this life found it on entering, or left it since.
   Habits habits_;
   Foresight foresight_;
+  std::optional<Heir> successor_;
   Time entered_at_{};
   bool by_splitter_ = false;
 };

@@ -4,8 +4,6 @@
 namespace fablock::detail {
 namespace {
 
-// After a hold of this many accesses, a waiter may well have given up or died since it rang.
-constexpr int kLongHoldInAccesses = 40;
 // How many slots a releaser reads over a network, where they cost one round trip together.
 constexpr int kRemoteStride = 64;
 
@@ -74,6 +72,7 @@ std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
   const Seat turns_end = board_.request_turns(cursor, board_.over_network() ? kRemoteStride : 1);
   board_.fence();
   if (const auto waiter = move_cursor(cursor, turns_end)) return waiter;
+  if (successor_ && !held_long()) return successor_;
 
   if (!bell) bell = board_.batches_are_cheap() ? board_.load_bell() : board_.read_bell();
   contested = bell->rung_lately(record_.holder_epoch()) || held_long();
@@ -108,23 +107,12 @@ std::optional<Heir> RelayLock::waiter_in(Seat seat) {
 // A grant to a ringer that has gone is safe, but costs a repair. So a ring in doubt is checked against its
 // slot.
 std::optional<Heir> RelayLock::answer(const Bell& bell) {
-  const std::optional<Heir> ringer = bell.rung_lately(record_.holder_epoch()) ? bell.ringer() : std::nullopt;
-  if (!ringer || ringer->seat == board_.me() || ringer->seat >= board_.member().layout.seats())
-    return std::nullopt;
-  const SeatState state = board_.member().roster.state(ringer->seat);
-  if (bell.rung_for(record_.holder_epoch()) && state.live() && !held_long()) {
-    return Heir{ringer->seat, ringer->request, state.life};
-  }
+  const Epoch epoch = record_.holder_epoch();
+  const std::optional<Heir> ringer = bell.rung_lately(epoch) ? board_.live_ringer(bell) : std::nullopt;
+  if (!ringer || (bell.rung_for(epoch) && !held_long())) return ringer;
   board_.request_slot(ringer->seat);
   board_.fence();
   return waiter_in(ringer->seat);
-}
-
-bool RelayLock::held_long() const { return held_for(kLongHoldInAccesses); }
-
-bool RelayLock::held_for(double accesses) const {
-  const Member& member = board_.member();
-  return member.platform.now() - entered_at_ > accesses * member.pool.latency().first_line;
 }
 
 }  // namespace fablock::detail
