@@ -40,7 +40,7 @@ class Habits {
 
  private:
   static constexpr unsigned kStreakForBias = 4;
-  static constexpr int kTailWeight = 32;
+  static constexpr int kTailWeight = 64;
 
   Epoch last_epoch_;
   Time last_visit_;
