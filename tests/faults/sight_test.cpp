@@ -50,18 +50,26 @@ TEST_F(Sight, OfANeighboursUnflushedTruncationMakesItOutlastTheirHost) {
 }
 
 TEST_F(Sight, OfANeighboursUnflushedRecordMakesItOutlastTheirHost) {
-  const Line before = in_memory(lines().record());
-  peer.lock();
-  store_during_the_next_read(lines().record(), in_memory(lines().record()));
-  detail::write_line(memory, lines().record(), before);
-  ASSERT_EQ(read_record(*fabric, layout, kDomainIndex).epoch, 1U) << kSceneNotSet;
-  EXPECT_EQ(record().epoch, 1U);
+  const Address line = layout.domain(detail::kCatalogueIndex).record();
+  const Line before = in_memory(line);
+  peer.table.domain("second").value();
+  store_during_the_next_read(line, in_memory(line));
+  detail::write_line(memory, line, before);
+  ASSERT_EQ(highest_index(*fabric, layout), 2U) << kSceneNotSet;
+  EXPECT_EQ(highest_index(memory, layout), 2U);
 }
 
 TEST_F(Sight, OfABeatIsNeverTheOneBefore) {
   for (std::uint32_t count = 1; count <= 2; ++count) {
     detail::write_beat(memory, spare, {1, count});
     EXPECT_EQ(detail::read_beats(*fabric, std::array{spare}).front().count, count);
+  }
+}
+
+TEST_F(Sight, OfASeatsOccupantIsNeverTheOneBefore) {
+  for (detail::Life life = 1; life <= 2; ++life) {
+    write_occupant(memory, layout, spare, {.life = life, .host = "here"});
+    EXPECT_EQ(read_occupants(*fabric, layout, std::array{spare}).front().value().life, life);
   }
 }
 
@@ -79,10 +87,20 @@ TEST_F(Sight, OfTheHeaderIsNeverAnEarlierTables) {
   EXPECT_EQ(read_layout(*fabric, spec).geometry(), geometry);
 }
 
-TEST_F(Sight, OfATableWhoseFormattingWasCutShortIsRefused) {
-  reader.before_write(Layout::seat(peer.seat()).door(), [&] { reader.kill(Fate::lost); });
-  std::ignore = detail::attempt([&] { format_table(*reader.pool(), layout, detail::default_protocol()); });
-  EXPECT_THAT(world.start_process().open(), FailsWith(Errc::bad_region));
+TEST(SightOfATable, WhoseFormattingHasOverwrittenAnyLineIsRefused) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    sim::World world({.seed = seed, .hazard_one_in = 2});
+    world.format({.peers = 2, .domains = 1});
+    sim::Process& formatter = world.start_process();
+    bool overwritten = false;
+    world.on_landing([&](const sim::Landing& landing) { overwritten |= landing.line != Layout::header(); });
+    world.on_step([&](sim::Process& /*process*/, const sim::Step& /*step*/) {
+      if (overwritten) formatter.kill(Fate::lost);
+    });
+    std::ignore =
+        detail::attempt([&] { format_table(*formatter.pool(), world.layout(), detail::default_protocol()); });
+    EXPECT_THAT(world.start_process().open(), FailsWith(Errc::bad_region));
+  }
 }
 
 TEST_F(Sight, OfAColumnLacksTheRowsOnceATruncationHasReturned) {

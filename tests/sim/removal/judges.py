@@ -54,7 +54,7 @@ class Judge:
         return None
 
     def run_capped(self, binary: Path, *arguments: str) -> tuple[int, str]:
-        limits = f"--cpu={self.cpu_seconds}:{self.cpu_seconds + 1}", f"--as={MEMORY_BYTES}", "--core=0"
+        limits = f"--cpu={self.cpu_seconds}:{self.cpu_seconds + 1}", f"--data={MEMORY_BYTES}", "--core=0"
         done = subprocess.run(
             ["prlimit", *limits, binary, *arguments],
             stdout=subprocess.PIPE,
@@ -68,6 +68,8 @@ class Judge:
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
+    Judge("fault_tests", "Chain*:Sight*"),
+    Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0 --seed 7"),
@@ -78,11 +80,9 @@ QUICK = (
     Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network"),
     # Scenarios scripted on the simulator, for what no search does, such as damage.
     Judge("sim_tests", "LongChain*"),
-    Judge("fault_tests", "Chain*:Dash*:Sight*"),
-    Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(
         "fault_tests",
-        "Cell*:Counters*:Damage*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*",
+        "Cell*:Counters*:Damage*:Dash*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*",
         120,
     ),
     Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
