@@ -20,17 +20,30 @@ class Outbox {
     while (sending_) scheduler_.wait(behind_);
     sending_ = true;
     // Whatever has been queued lands, even if its thread has stopped waiting for it.
-    const Time deadline = std::exchange(scheduler_.current().pool_deadline, kNever);
+    Thread& sender = scheduler_.current();
+    const Time deadline = std::exchange(sender.pool_deadline, kNever);
+    const Time requested_at = sender.requested_at;
     Result<> sent = detail::attempt([&] {
       while (!queue_.empty()) {
         for (const auto& access : std::exchange(queue_, {})) access();
-        fabric->fence();  // Another thread's own fence would not cover what this one has carried for it.
+        fetch();  // Another thread's own fence would not cover what this one has carried for it.
       }
     });
-    scheduler_.current().pool_deadline = deadline;
+    sender.pool_deadline = deadline;
+    sender.requested_at = requested_at;  // What it has carried for other threads was not its own request.
     sending_ = false;
     scheduler_.wake_all(behind_);
     return sent;
+  }
+
+  void request(Address address, std::size_t size) {
+    fabric->invalidate(address, size);
+    if (size == detail::kLineBytes) requested_.push_back(address);
+  }
+  // A server reads when it is asked, and not when the answer is looked at.
+  void fetch() {
+    fabric->fence();
+    for (const Address line : std::exchange(requested_, {})) detail::load_line(*fabric, line);
   }
 
   const std::unique_ptr<Fabric> fabric;
@@ -38,6 +51,7 @@ class Outbox {
  private:
   Scheduler& scheduler_;
   std::vector<std::function<void()>> queue_;
+  std::vector<Address> requested_;
   bool sending_ = false;
   Waiters behind_;
 };
@@ -61,10 +75,13 @@ class QueueingFabric final : public Fabric {
     queue([=](Fabric& to) { to.flush(address, size); });
   }
   void invalidate(Address address, std::size_t size) override {
-    queue([=](Fabric& to) { to.invalidate(address, size); });
+    if (expedited()) return fabric_.invalidate(address, size);
+    scheduler_.current().requested_at = scheduler_.now();
+    outbox_->add([=, &outbox = *outbox_] { outbox.request(address, size); });
   }
   void fence() override {
-    queue([](Fabric& to) { to.fence(); });
+    if (expedited()) return fabric_.fence();
+    outbox_->add([&outbox = *outbox_] { outbox.fetch(); });
   }
   void complete() override {
     send();
@@ -75,6 +92,7 @@ class QueueingFabric final : public Fabric {
     fabric_.secure(line);
   }
   detail::LateLine read_later(Address line) override {
+    scheduler_.current().requested_at = scheduler_.now();
     const auto found = std::make_shared<detail::Line>();
     queue([line, found](Fabric& to) { *found = detail::read_line(to, line); });
     return [this, found] {
@@ -89,14 +107,16 @@ class QueueingFabric final : public Fabric {
   }
 
  private:
+  bool expedited() const { return &scheduler_.current() == expedited_; }
+
   void queue(auto access) {
-    if (&scheduler_.current() == expedited_) return access(fabric_);
+    if (expedited()) return access(fabric_);
     outbox_->add([access = std::move(access), &fabric = fabric_] { access(fabric); });
   }
 
   // The heartbeat has a connection of its own. It also sends off what an idle thread left, without waiting.
   void send() {
-    if (&scheduler_.current() != expedited_) {
+    if (!expedited()) {
       if (outbox_->stagnant()) scheduler_.sleep_until(scheduler_.now() + round_trip_);
       outbox_->send().value();
     } else if (outbox_->stagnant()) {

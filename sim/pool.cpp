@@ -21,6 +21,7 @@ class SimulatedPool final : public detail::Pool {
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call(one_line(), [&] { process_.attached({seat, life}); });
+    if (seat < core_.options.foreign_seats) return nullptr;
     auto fabric = make_fabric(core_, process_, Role::peer, {seat, life});
     return core_.options.outboxes ? with_outbox(core_, std::move(fabric)) : std::move(fabric);
   }

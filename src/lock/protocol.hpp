@@ -27,7 +27,7 @@ class DomainLock {
 
   // Empty once the deadline has passed, leaving no claim behind. A deadline already past still gets one try.
   virtual std::optional<Grant> acquire(Time deadline) = 0;
-  // Makes `cargo` durable, and keeps the lock.
+  // Makes `cargo` durable, and keeps the lock. Writes that `cargo` speaks for must have been fenced.
   virtual void commit(Cargo cargo) = 0;
   // Makes `cargo` and `dirty` durable, and gives the lock up. The next epoch is above `epoch`, which is at
   // least the grant's.

@@ -28,12 +28,12 @@ bool attended(const Roster& roster, const Census& census) {
 
 class RelayProtocol final : public Protocol {
  public:
-  // Slots are written too, so that zeros in one are damage and never "idle".
+  // Slots are written too, so that zeros in one are damage and never "idle". The claim may stay garbage,
+  // since the first caller overwrites it unseen.
   void post_new_domain(Fabric& fabric, const Layout& layout, DomainIndex index,
                        const Record& record) const override {
     const DomainLines lines = layout.domain(index);
     Cell(lines.record(), layout.salt()).post_first(fabric, pack(record));
-    post_word(fabric, lines.claim(), Sign::blank().word());
     post_word(fabric, lines.door(), Sign::open_door(record).word());
     post_line(fabric, lines.bell(), Bell().line());
     for (Seat seat = 0; seat < layout.seats(); ++seat) {

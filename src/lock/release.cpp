@@ -16,7 +16,6 @@ void RelayLock::commit(Cargo cargo) {
   record_.seat = board_.me();
   record_.request = board_.mine().request;
   record_.cargo = cargo;
-  board_.fence();
   board_.write_record(record_);
   board_.complete();
 }

@@ -68,5 +68,11 @@ TEST(Seats, AreWatchedByAFewPeersEachWhateverTheirNumber) {
   cluster.world.shut_down();
 }
 
+TEST(Seats, OfOtherHostsArePassedOver) {
+  Cluster cluster({.seats = 8, .world = {.foreign_seats = 6}});
+  for (const Peer* peer : cluster.join_many(2)) EXPECT_GE(peer->seat(), 6U);
+  EXPECT_THAT(cluster.world.start_process().open(), FailsWith(Errc::no_seat));
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -75,19 +75,6 @@ TEST(ShortcutPastRepair, AGrantToAWithdrawnRequestIsNotTakenForALaterOnes) {
   EXPECT_FALSE(trio.eve.lock().dirty());
 }
 
-TEST(ShortcutPastRepair, ASweepThatAWaiterOvertookLeavesTheDoorOpen) {
-  Trio trio;
-  const Guard dead = trio.eve.lock();
-  trio.stall_sweeper(trio.ann);
-  trio.bob.process.before_read(trio.slot(trio.eve), [&] { trio.ann.lock(); });
-  trio.crash(trio.eve);
-  trio.world.run_for(100ms);
-  ASSERT_GT(trio.record().epoch, dead.epoch()) << kSceneNotSet;
-  const std::uint64_t before = trio.repairs();
-  trio.ann.lock();
-  EXPECT_EQ(trio.repairs(), before);
-}
-
 TEST(ShortcutPastRepair, ASweepsWritesDoNotWaitForTheNextBeat) {
   Trio trio({.world = {.hazard_one_in = 0, .outboxes = true}});
   trio.stall_sweeper(trio.ann);

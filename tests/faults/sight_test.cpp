@@ -59,6 +59,42 @@ TEST_F(Sight, OfANeighboursUnflushedRecordMakesItOutlastTheirHost) {
   EXPECT_EQ(highest_index(memory, layout), 2U);
 }
 
+// The sweep of a life that has found the domain abandoned, though another peer has since been through it.
+class SightOfASweep : public Sight {
+ protected:
+  SightOfASweep() { peer.lock(); }
+
+  void hide_the_move_in_the_neighbours_cache() {
+    store_during_the_next_read(lines().record(), in_memory(lines().record()));
+    detail::write_line(memory, lines().record(), line_before);
+  }
+
+  const detail::Protocol& protocol = detail::default_protocol();
+  const std::shared_ptr<detail::Pool> pool = reader.pool();
+  detail::Member member{reader.platform(), *pool, layout, pool->attach(spare, 1), spare, 1};
+  const std::unique_ptr<detail::DomainLock> lock =
+      std::move(protocol.open(member, std::array{kDomainIndex})[0]);
+  const std::array<detail::Abandoned, 1> suspects{{{lock.get(), record()}}};
+  const Line line_before = in_memory(lines().record());
+};
+
+TEST_F(SightOfASweep, IsFreshEnoughToLeaveAloneARecordThatHasMoved) {
+  protocol.reclaim(suspects);
+  EXPECT_EQ(marks("repair.began"), 0U);
+}
+
+TEST_F(SightOfASweep, MakesAMoveThatItFindsInItsCensusOutlastTheHost) {
+  hide_the_move_in_the_neighbours_cache();
+  protocol.find_abandoned(member, std::array{kDomainIndex}, {}, detail::Look::quick);
+  EXPECT_NE(record(), suspects[0].record);
+}
+
+TEST_F(SightOfASweep, MakesAMoveThatSparesItARepairOutlastTheHost) {
+  hide_the_move_in_the_neighbours_cache();
+  protocol.reclaim(suspects);
+  EXPECT_NE(record(), suspects[0].record);
+}
+
 TEST_F(Sight, OfABeatIsNeverTheOneBefore) {
   for (std::uint32_t count = 1; count <= 2; ++count) {
     detail::write_beat(memory, spare, {1, count});

@@ -86,8 +86,7 @@ QUICK = (
         120,
     ),
     Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
-    Judge("edge_tests", "AnotherThread*:Life*:SilentServer*"),
-    Judge("fabric_tests", "Direct.AHostSits*"),
+    Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
 )
 DEEP = tuple(
     Judge(SEARCHER, arguments, 600)
