@@ -14,7 +14,8 @@ class Outbox {
       : fabric(std::move(fabric)), scheduler_(scheduler) {}
 
   void add(std::function<void()> access) { queue_.push_back(std::move(access)); }
-  bool stagnant() const { return !sending_ && !queue_.empty(); }
+  bool empty() const { return queue_.empty(); }
+  bool stagnant() const { return !sending_ && !empty(); }
 
   Result<> send() {
     while (sending_) scheduler_.wait(behind_);
@@ -81,7 +82,7 @@ class QueueingFabric final : public Fabric {
   }
   void fence() override {
     if (expedited()) return fabric_.fence();
-    outbox_->add([&outbox = *outbox_] { outbox.fetch(); });
+    if (!outbox_->empty()) outbox_->add([&outbox = *outbox_] { outbox.fetch(); });
   }
   void complete() override {
     send();

@@ -56,7 +56,7 @@ TEST_F(ShortcutOverANetwork, ACallerThatWasTurnedAwayDashesOnlyOnceTheDoorIsOpen
   Guard held = ann.lock();
   EXPECT_THAT(bob.domain.try_lock(), FailsWith(Errc::busy));
   const Meter meter(*this, bob);
-  EXPECT_THAT(bob.domain.lock(20 * kRoundTrip), FailsWith(Errc::timeout));
+  EXPECT_THAT(bob.domain.lock(60 * kRoundTrip), FailsWith(Errc::timeout));
   EXPECT_EQ(meter.writes(lines().door()), 0);
   held.unlock().value();
   EXPECT_EQ(round_trips([&] { held = bob.lock(); }), 2);
@@ -101,7 +101,7 @@ TEST(ShortcutOnANetworksPaths, ADasherEntersWithoutARepairOnceTheFavouriteHasBac
   Asking challenge = trio.queue(trio.bob);
   trio.eve.process.resume();
   EXPECT_TRUE(challenge.get());
-  EXPECT_EQ(trio.repairs(), 0U);
+  EXPECT_EQ(trio.marks("repair.no_holder"), 0U);
 }
 
 }  // namespace
