@@ -39,8 +39,6 @@ back. Only a server that falls silent for 2 s between that read and the release 
 ## Left as they are
 
 - `settle` cannot answer once the row's place has been reused. Answering would need a record of every commit.
-- A commit to several columns over TCP releases them one after another. One batch would need the lock to split its
-  release into a read and a write across domains.
 - Creating or deleting a domain waits for a silent server once it has begun, whatever its deadline.
 
 ## Tests that had been thinned

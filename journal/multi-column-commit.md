@@ -60,7 +60,16 @@ used a different seed for each step, which renumbers the steps, so "every step" 
 shim happened to fetch the record early at the only step that mattered. They now run every step under each of
 twelve seeds, and all 19 removals have been seen to fail.
 
-## Left open
+## Round trips
 
-Over a word server each of the records costs a round trip, one after another, since an unlock waits for its own
-write.
+Over a word server each column first cost two round trips: its release read the bell, and then waited for its own write.
+Neither wait is needed. The bells are now requested together, and come back with the decision. The other columns' writes
+need only land *before* the decider's last one, which a fence ensures, so only that one is awaited. A fence costs a round
+trip between stripes, so the columns go stripe by stripe. The `CommitTrips` tests count these for 32 columns:
+
+| Round trips to write and | One stripe, before | After | Four stripes, before | After |
+|---|---|---|---|---|
+| commit | 33 | 2 | 34 | at most 7 |
+| commit and unlock | 65 | 2 | 66 | 7 |
+
+The locks are still taken one after another. Dashing at all of them at once would need a way to back out of the ones won.

@@ -37,6 +37,11 @@ std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
 // The decider is held longest, so it is the column that has had the fewest grants.
 Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(guards, {}, &Guard::epoch); }
 
+std::uint32_t stripe_of(const Guard& guard) {
+  const Holding& holding = holding_of(guard);
+  return holding.peer().layout().stripe_of(holding.entry().index);
+}
+
 Position store_row(Owner& owner, Bytes row, DomainIndex decider) {
   ++owner.memory.drafts;
   owner.memory.drafted_in = owner.grant().epoch;
@@ -74,10 +79,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const Bytes list = std::as_bytes(std::span(promises).first(count));
   decider.ring.publish(decider.tail(), decider.store(end, {.promises = true}, list));
   // A fence orders only this thread's accesses across stripes, and another thread may commit.
-  const auto stripe = [&](const Guard& guard) {
-    return decider.ring.layout.stripe_of(holding_of(guard).entry().index);
-  };
-  if (std::ranges::count(guards, stripe(guards[lead]), stripe) != std::ssize(guards))
+  if (std::ranges::count(guards, stripe_of(guards[lead]), stripe_of) != std::ssize(guards))
     decider.ring.fabric.complete();
 }
 
@@ -113,14 +115,28 @@ bool follow_decision(Guard& guard, bool unlock) {
   return bool(attempt([&] { holding.hold().commit(cargo); }));
 }
 
+// Going from one stripe to another costs a round trip, so each stripe's columns go together, the decider's
+// last.
+bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock) {
+  std::array<Guard*, kMaxColumnsPerRow> all;
+  std::ranges::transform(guards, all.begin(), [](Guard& guard) { return &guard; });
+  const auto order = std::span(all).first(guards.size());
+  const std::uint32_t last = stripe_of(decider);
+  std::ranges::sort(order, {}, [&](Guard* guard) { return std::pair(stripe_of(*guard) - last - 1, guard); });
+  bool kept = true;
+  for (Guard* guard : order) {
+    if (guard == &decider) continue;
+    // The decider's next write is fenced after this one, so it lands only if this one has.
+    holding_of(*guard).hold().skip_next_wait();
+    if (!follow_decision(*guard, unlock)) kept = false;
+  }
+  return kept;
+}
+
 // Fails only if the decider's commit does. After that, the row is in every column whatever else goes wrong.
 Result<> commit_together(std::span<Guard> guards, Guard& decider, bool unlock) {
   if (Result<> decided = commit_draft(decider, false, kPromising); !decided) return decided;
-  bool kept = true;
-  for (Guard& guard : guards) {
-    if (&guard != &decider && !follow_decision(guard, unlock)) kept = false;
-  }
-  if (kept) follow_decision(decider, unlock);
+  if (follow_in_every_column(guards, decider, unlock)) follow_decision(decider, unlock);
   return {};
 }
 
@@ -178,6 +194,8 @@ void Draft::decide(bool unlock) {
     if (serial_of(guards_) != serial_) {
       fail(Errc::invalid_argument, "the draft's column has been written or unlocked since it was made");
     }
+    if (!unlock || guards_.size() == 1) return;
+    for (const Guard& guard : guards_) holding_of(guard).hold().prepare_release();
   });
   if (receipt_.error) return;
 

@@ -35,6 +35,9 @@ class Hold {
   void commit(Cargo cargo);
   // The hold is over even if this throws, and then so is the life.
   void release(const Grant& outcome);
+  // See DomainLock.
+  void prepare_release() { local_->lock->prepare_release(); }
+  void skip_next_wait() { local_->lock->skip_next_wait(); }
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 

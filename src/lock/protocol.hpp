@@ -33,6 +33,12 @@ class DomainLock {
   // least the grant's.
   virtual void release(const Grant& outcome) = 0;
 
+  // These let the commits of several domains share round trips. The first starts the reads of a release that
+  // is about to follow. After the second, the next commit or release only fences its writes, and a later one
+  // of the same thread makes them durable.
+  virtual void prepare_release() {}
+  virtual void skip_next_wait() {}
+
   // Whether the last release went to a life that is now known to be revoked. Any thread may ask.
   virtual bool handed_to_the_dead() const { return false; }
 };

@@ -22,6 +22,8 @@ class RelayLock final : public DomainLock {
   std::optional<Grant> acquire(Time deadline) override;
   void commit(Cargo cargo) override;
   void release(const Grant& outcome) override;
+  void prepare_release() override;
+  void skip_next_wait() override { skips_wait_ = true; }
   bool handed_to_the_dead() const override { return board_.handed_to_the_dead(); }
 
  private:
@@ -30,6 +32,7 @@ class RelayLock final : public DomainLock {
   std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
+  void finish_writes();
   bool held_long() const { return held_for(kLongHoldInAccesses); }
   bool held_for(double accesses) const { return board_.longer_ago(entered_at_, accesses); }
 
@@ -41,6 +44,8 @@ class RelayLock final : public DomainLock {
   std::optional<Heir> successor_;
   Time entered_at_{};
   bool by_splitter_ = false;
+  bool bell_requested_ = false;
+  bool skips_wait_ = false;
 };
 
 }  // namespace fablock::detail

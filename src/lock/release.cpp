@@ -17,7 +17,17 @@ void RelayLock::commit(Cargo cargo) {
   record_.request = board_.mine().request;
   record_.cargo = cargo;
   board_.write_record(record_);
+  finish_writes();
+}
+
+void RelayLock::finish_writes() {
+  if (std::exchange(skips_wait_, false)) return board_.fence();
   board_.complete();
+}
+
+void RelayLock::prepare_release() {
+  bell_requested_ = board_.over_network();
+  if (bell_requested_) board_.request_bell();
 }
 
 void RelayLock::release(const Grant& outcome) {
@@ -48,7 +58,7 @@ void RelayLock::release(const Grant& outcome) {
     slot.stop_claiming();
     board_.post_slot(slot);
   }
-  board_.complete();
+  finish_writes();
   board_.remember_heir(heir);
 }
 
@@ -60,7 +70,8 @@ std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
 
   const bool resting = cursor == 0 || !board_.turn_from(cursor);
   std::optional<Bell> bell;
-  if (!resting || !known.bell) board_.request_bell();
+  const bool has_bell = std::exchange(bell_requested_, false) || known.bell;
+  if (!resting || !has_bell) board_.request_bell();
   if (resting) {
     cursor = 0;
     board_.fence();

@@ -67,5 +67,37 @@ TEST(ServedColumn, ARowSpansStripesAndTravelsWithItsCommit) {
       ElementsAre("row"));
 }
 
+class CommitTrips : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(CommitTrips, GrowWithTheStripesAndNotWithTheColumns) {
+  const std::uint32_t stripes = GetParam();
+  FormatOptions options = small_table();
+  options.domains = 64;
+  options.stripes = stripes;
+  const TemporaryRegion region(options);
+  const detail::word::LocalServers servers({.region = region.path(), .memory = true, .threads = 2});
+  const Table table = Table::open(servers.url()).value();
+  std::vector<Domain> domains;
+  domains.reserve(32);
+  for (int number = 0; number < 32; ++number) domains.push_back(*table.domain(detail::text("c", number)));
+
+  std::vector<Guard> guards = lock_all(domains).value();
+  for (const bool unlock : {false, true}) {
+    const std::uint64_t before = detail::word::round_trips();
+    Draft draft(guards, bytes(unlock ? "second" : "first"));
+    EXPECT_TRUE(unlock ? draft.commit_and_unlock() : draft.commit());
+    EXPECT_LE(detail::word::round_trips() - before, stripes == 1 ? 2 : stripes + 3);
+  }
+  const Table other = Table::open(servers.url()).value();
+  for (const Domain& domain : domains) {
+    Guard guard = other.find(domain.name())->try_lock().value();
+    EXPECT_FALSE(guard.dirty());
+    EXPECT_THAT(read_to_the_end([&](const Range& range) { return read_rows(guard, range); }),
+                ElementsAre("first", "second"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Stripes, CommitTrips, testing::Values(1, 4));
+
 }  // namespace
 }  // namespace fablock::test

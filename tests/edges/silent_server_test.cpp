@@ -43,6 +43,45 @@ TEST(SilentServer, DoesNotKeepLockAllPastItsDeadlineAndWhatItTookIsGivenBackClea
   EXPECT_TRUE(bystander.check());
 }
 
+// Nobody waits for the other column's write, so only its order keeps the decider from forgetting the promise.
+TEST(SilentServer, ThatLosesAnyWriteOfARowForTwoStripesLeavesItInBothOrNeither) {
+  for (int stores = 0;; ++stores) {
+    TwoStripes net;
+    Rig rig;
+    Countdown countdown;
+    std::promise<void> cut;
+    rig.before_store = [&] {
+      if (!countdown.strikes()) return;
+      net.second.cut(Proxy::kToServer);
+      cut.set_value();
+    };
+    const Table table = rig.open(net.url).value();
+    const std::array domains{table.domain("far").value(), table.domain("decider").value()};
+    domains[0].lock().value();
+    std::vector<Guard> guards = lock_all(domains).value();
+    auto call = in_background([&] {
+      Draft draft(guards, bytes("row"));
+      countdown.arm(stores);
+      const Receipt receipt = draft.commit_and_unlock();
+      if (!countdown.disarm()) cut.set_value();
+      return receipt.outcome;
+    });
+    cut.get_future().wait();
+    call.wait_for(20ms);  // Time for a write that is out of order to land.
+    net.second.reset();
+    const Outcome outcome = call.get();
+    if (!countdown.disarm()) break;
+
+    const Table other = net.served.table();
+    const auto rows = [&](std::string_view name) {
+      Guard guard = other.find(name)->lock(60s).value();
+      return read_rows(guard)->rows.size();
+    };
+    EXPECT_EQ(rows("far"), rows("decider")) << "after " << stores << " stores";
+    EXPECT_TRUE(outcome != Outcome::committed || rows("far") == 1);
+  }
+}
+
 TEST(SilentServer, DoesNotFailALockThatHasNoDeadline) {
   TwoStripes net;
   Guard held = net.served.table().domain("orders")->lock().value();
