@@ -5,7 +5,8 @@
 //
 // Revocation. A peer that stays silent for the region's `dead_after` is revoked. Calls in progress, or else
 // the next call, fail with Errc::revoked, and its guards fail for ever. The Table rejoins by itself as a new
-// life, and its Domain handles keep working.
+// life, and its Domain handles keep working. A life that is revoked while it is still joining goes
+// unreported.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once

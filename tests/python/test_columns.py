@@ -85,6 +85,8 @@ def test_an_append_that_a_revocation_cuts_short_gives_a_token_that_settles_it(ta
     column, expected, token = table.column("a", size=2**27), [], None
     with ThreadPoolExecutor() as pool:
         while token is None:
+            expected.append(b"%d" % len(expected))
+            column.append(expected[-1])  # Only a life that has served a call is sure to be missed.
             revocation = pool.submit(revoke, table)
             try:
                 for row in (b"%d" % number for number in itertools.count(len(expected))):
