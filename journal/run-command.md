@@ -36,7 +36,7 @@ Details that took thought:
 - `/proc/PID/task/TID/children` was the plan for walking the tree. The development kernel does not have it, so
   the walk reads every `/proc/PID/stat`.
 
-## What is left, measured
+## Overlaps, measured
 
 `bench/command/overlap.py` has a grandchild write to a file without pause, strikes, and counts the trials in
 which it still wrote after the next owner had. Mapped region, 50 ms dead-after, 100 trials each, on a 32-core
@@ -49,10 +49,21 @@ VM with a load average of about 20:
 | SIGKILL to the keeper | 0 | 0 |
 | `fablock revoke` | 0 | 98 |
 
-The last row is the real limit. A revocation from outside hands the lock on faster than a keeper that looks
-every 2 ms can kill. The 0 beside it comes from a pause: a `run` that had to wait and is told dirty sleeps up to
-50 ms before it starts its command. The library does not pause, since its writes are fenced and reclaiming
-quickly is a promise. Having `revoke` ask the keeper first would help on one machine only, and was not built.
+A revocation from outside hands the lock on faster than a keeper that looks every 2 ms can kill. The 0 beside the 98
+comes from a pause: a `run` that had to wait and is told dirty sleeps up to 50 ms before it starts its command. The
+library does not pause, since its writes are fenced and reclaiming quickly is a promise.
+
+## Asking the keeper first
+
+Having `revoke` ask the keeper was first dismissed, because a signal reaches one machine only. But the keeper already
+goes to the region every 2 ms, and that trip can carry a read. A seat's claim line is idle during a life, and a late
+write to it is harmless by design, so it holds the request and the format is unchanged. The keeper kills its tree and
+then revokes itself. Measured as above, at a load average of 40, with `append` as the next owner: 99 overlaps in 100
+trials before, and 0 after.
+
+A keeper that does not answer in a second is revoked anyway, since ending a stuck peer is what `revoke` is for. That,
+and a keeper starved for the dead-after time, is what remains, and only the epoch can fence it. A keeper that is still
+waiting for its lock does not read the request, so revoking one takes the whole second.
 
 ## What the tests found
 

@@ -80,8 +80,9 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
     if (receipt.outcome == Outcome::unknown) {
       const auto settled = across_lives([&] { return settle(table, receipt.token, deadline); });
       if (!settled) {
-        fail(Errc::system, "the row may or may not be in the column (token ", receipt.token.to_string(),
-             "): ", settled.error().what());
+        fail(Errc::system,
+             "the row may or may not be in the column (`fablock settle` tells, given the token ",
+             receipt.token.to_string(), "): ", settled.error().what());
       }
       receipt.outcome = *settled;
     }
@@ -111,7 +112,8 @@ int append(const AppendArguments& arguments) {
       print_json({{"position", done.position},
                   {"bytes", row->size()},
                   {"epoch", done.epoch},
-                  {"dirty", done.dirty}});
+                  {"dirty", done.dirty},
+                  {"token", done.token.to_string()}});
     }
     row = input.next_row();
     deadline = deadline_after(arguments.patience);

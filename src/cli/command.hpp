@@ -21,6 +21,7 @@ Action declare_serve(CLI::App& command);
 Action declare_restore(CLI::App& command);
 Action declare_cluster(CLI::App& command);
 Action declare_append(CLI::App& command);
+Action declare_settle(CLI::App& command);
 Action declare_cat(CLI::App& command);
 Action declare_truncate(CLI::App& command);
 Action declare_rm(CLI::App& command);

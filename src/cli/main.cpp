@@ -16,6 +16,7 @@ struct Subcommand {
 constexpr std::array kSubcommands{
     Subcommand{"init", "Format a region", declare_init},
     Subcommand{"append", "Append standard input to a column", declare_append},
+    Subcommand{"settle", "Find out whether an append that was cut short went in", declare_settle},
     Subcommand{"cat", "Print a column's rows", declare_cat},
     Subcommand{"truncate", "Drop a column's rows", declare_truncate},
     Subcommand{"rm", "Delete a domain", declare_rm},

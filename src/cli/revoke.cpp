@@ -5,6 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/report_json.hpp"
+#include "cli/run/eviction.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
 
@@ -20,6 +21,7 @@ struct RevokeArguments {
   std::optional<std::string> host;
   std::optional<std::uint32_t> pid;
   Duration patience = std::chrono::seconds(10);
+  Duration grace = std::chrono::seconds(1);
   bool json = false;
 };
 
@@ -47,11 +49,35 @@ std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wan
   return victims;
 }
 
+bool is_revoked(Pool& pool, const Who& victim) { return pool.revoked_through(victim.seat) >= victim.life; }
+
+bool runs_a_command(const Who& victim) { return victim.occupant && is_keeper(victim.occupant->process); }
+
+void evict_keepers(const Region& region, std::span<const Who> victims) {
+  const std::unique_ptr<Fabric> fabric = region.pool->administer();
+  for (const Who& victim : victims) {
+    if (runs_a_command(victim)) post_eviction(*fabric, region.layout, victim.seat, victim.life);
+  }
+  fabric->complete();
+}
+
 // It names the life that was seen, so whoever takes the seat next is safe.
-bool revoke_once(Pool& pool, const Who& victim) {
-  if (pool.revoked_through(victim.seat) < victim.life)
-    pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
-  return pool.revoked_through(victim.seat) >= victim.life;
+void revoke_all(const Region& region, std::span<const Who> victims, Duration grace, Duration patience) {
+  Pool& pool = *region.pool;
+  const bool asking = grace > Duration::zero() && std::ranges::any_of(victims, runs_a_command);
+  if (asking) evict_keepers(region, victims);
+  const Time grace_ends = Time::clock::now() + (asking ? grace : Duration::zero());
+  for (;;) {
+    const Time now = Time::clock::now();
+    const auto done = [&](const Who& victim) {
+      if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim))) {
+        pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
+      }
+      return is_revoked(pool, victim);
+    };
+    if (std::ranges::count_if(victims, done) == std::ssize(victims) || now >= grace_ends + patience) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
 }
 
 int revoke(const RevokeArguments& arguments) {
@@ -59,16 +85,12 @@ int revoke(const RevokeArguments& arguments) {
     fail(Errc::invalid_argument, "say whom to revoke: SEAT, --of-host or --pid");
   const Region region(arguments.region.path, arguments.region.options);
   const std::vector<Who> victims = choose_victims(region, arguments);
-  const auto done = [&](const Who& victim) { return revoke_once(*region.pool, victim); };
-  const Time deadline = Time::clock::now() + arguments.patience;
-  while (std::ranges::count_if(victims, done) < std::ssize(victims) && Time::clock::now() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  }
+  revoke_all(region, victims, arguments.grace, arguments.patience);
 
   int status = EX_OK;
   Json report = Json::array();
   for (const Who& victim : victims) {
-    const bool complete = region.pool->revoked_through(victim.seat) >= victim.life;
+    const bool complete = is_revoked(*region.pool, victim);
     const std::string obstacle = complete ? "" : region.pool->revocation_obstacle(victim.seat);
     if (!complete) status = EX_TEMPFAIL;
     report.push_back(to_json(victim));
@@ -96,6 +118,8 @@ Action declare_revoke(CLI::App& command) {
   command.add_option("--pid", arguments->pid, "The peers of this process")->check(at_most(UINT32_MAX));
   add_seconds(command, "-w,--wait", arguments->patience,
               "How long to wait for the revocation to complete (default: 10)");
+  add_seconds(command, "--grace", arguments->grace,
+              "How long a `fablock run` first gets to end its command (default: 1)");
   add_json_flag(command, arguments->json);
   add_examples(command,
                {"fablock revoke /dev/shm/pool 3", "fablock revoke --of-host worker-17 tcp://127.0.0.1:7411",

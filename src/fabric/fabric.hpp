@@ -132,7 +132,8 @@ class Pool {
   virtual std::unique_ptr<Fabric> attach(Seat seat, Life life) = 0;
   // Access with no seat, which cannot store and is charged nothing.
   virtual std::unique_ptr<Fabric> observe() = 0;
-  // Access with no seat, which nothing revokes. Only for writing a table that no peer can be using.
+  // Access with no seat, which nothing revokes. Only for writing a table that no peer can be using,
+  // or a line on which a late write is harmless.
   virtual std::unique_ptr<Fabric> administer() = 0;
 
   // The first stretch of a range of one stripe's data that may hold anything but zeros. It may stop short of

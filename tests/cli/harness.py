@@ -9,7 +9,8 @@ import time
 FABLOCK = os.environ.get("FABLOCK", str(pathlib.Path(__file__).parents[2] / "build/bin/fablock"))
 PATIENCE = 60  # Seconds. Only a hang reaches it.
 
-EX_USAGE, EX_DATAERR, EX_NOINPUT, EX_UNAVAILABLE, EX_CANTCREAT, EX_TEMPFAIL = 64, 65, 66, 69, 73, 75
+EX_USAGE, EX_DATAERR, EX_NOINPUT, EX_UNAVAILABLE = 64, 65, 66, 69
+EX_OSERR, EX_CANTCREAT, EX_TEMPFAIL = 71, 73, 75
 
 
 def fablock(*arguments, stdin=b"", status=0):

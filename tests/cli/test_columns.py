@@ -1,13 +1,15 @@
-"""append, cat, truncate and rm."""
+"""append, settle, cat, truncate and rm."""
 import base64
 import json
 import random
+import re
 import signal
 import subprocess
 
 import pytest
 
-from harness import EX_CANTCREAT, EX_NOINPUT, EX_TEMPFAIL, EX_USAGE, FABLOCK, PATIENCE, fablock
+from harness import EX_CANTCREAT, EX_NOINPUT, EX_OSERR, EX_TEMPFAIL, EX_USAGE, FABLOCK, PATIENCE, fablock
+from relay import Relay
 
 
 def json_lines(done):
@@ -45,6 +47,39 @@ def test_concurrent_appenders_lose_nothing_even_when_they_are_revoked(region):
     assert [appender.communicate(timeout=PATIENCE)[1] for appender in appenders] == [b""] * 3
     landed = rows(region, "events")
     assert [[row for row in landed if row.startswith(b"%d " % who)] for who in range(3)] == sent
+
+
+@pytest.mark.parametrize("delivered", [False, True])
+def test_an_append_whose_link_breaks_in_its_commit_gives_a_token_that_settles_it(regions, delivered):
+    region = regions(served=True)
+    relay = Relay(region.name, b"the row in doubt", delivered)
+    appender = region.start("append", "--lines", "--json", "-w", 2, relay.url, "events")
+    appender.stdin.write(b"first\n")
+    appender.stdout.readline()
+    complaint = appender.communicate(b"the row in doubt\n", timeout=PATIENCE)[1]
+    assert appender.returncode == EX_OSERR, complaint
+    fablock("revoke", "--pid", appender.pid, region, status=None)  # Nobody would, for two minutes.
+
+    token = re.search(rb"token ([0-9a-f-]+)", complaint)[1].decode()
+    verdict = fablock("settle", region, token, status=None)
+    landed = len(rows(region, "events")) == 2
+    assert verdict.returncode == (0 if landed else 1)
+    assert verdict.stdout == (b"committed\n" if landed else b"not committed\n")
+    assert delivered or not landed
+
+
+def test_a_token_is_settled_only_by_its_own_table_and_while_its_column_exists(region, regions):
+    receipt = json_lines(fablock("append", "--lines", "--json", region, "events", stdin=b"a\nb\n"))[1]
+    token = receipt["token"]
+    verdict = json_lines(fablock("settle", "--json", region, token))
+    assert verdict == [{"committed": True, "position": receipt["position"]}]
+    assert b"five hexadecimal" in fablock("settle", region, "nonsense", status=EX_USAGE).stderr
+    assert b"not from this table" in fablock("settle", regions(), token, status=EX_USAGE).stderr
+    holder = region.hold("events")
+    fablock("settle", "-w", "0.05", region, token, status=EX_TEMPFAIL)
+    holder.communicate(timeout=PATIENCE)
+    fablock("rm", region, "events")
+    fablock("settle", region, token, status=EX_NOINPUT)
 
 
 def test_cat_takes_no_lock_and_no_seat(regions, served):

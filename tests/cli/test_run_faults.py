@@ -1,5 +1,6 @@
 """The command does not outlive the lock, whatever happens to `fablock run`."""
 import os
+import select
 import signal
 
 import pytest
@@ -31,6 +32,15 @@ def kill_keeper(holder):
 
 def stop_run(holder):
     holder.send_signal(signal.SIGSTOP)
+
+
+def stop_both(holder):
+    """The front goes first, or it would continue the keeper."""
+    keeper = keeper_of(holder)
+    for pid in holder.pid, keeper:
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: state(pid) == "T")
+    return keeper
 
 
 def stop_process_group(holder):
@@ -82,9 +92,42 @@ def test_the_command_itself_dies_even_if_both_other_processes_are_killed_togethe
     eventually(lambda: gone(holder.numbers[0]))
 
 
-def test_a_revocation_ends_every_process(region):
+def test_a_revocation_waits_for_a_slow_keeper_to_end_every_process_before_the_next_grant(region):
     holder = region.hold("job", FAMILY)
-    fablock("revoke", region, region.seat_of(holder))
+    heir = region.start("append", "--lines", "--json", region, "job")
+    heir.stdin.write(b"row\n")
+    eventually(lambda: region.domain("job")["waiters"])
+    keeper = stop_both(holder)
+    revoker = region.start("revoke", "--grace", PATIENCE, "--pid", holder.pid, region)
+    assert not select.select([heir.stdout], [], [], 0.5)[0]
+    os.kill(keeper, signal.SIGCONT)
+    assert b'"dirty":true' in heir.stdout.readline()
+    assert all(map(gone, holder.numbers))
+    assert revoker.wait(PATIENCE) == 0
+
+
+def test_a_keeper_that_does_not_answer_is_revoked_after_the_grace(region):
+    holder = region.hold("job", FAMILY)
+    stop_both(holder)
+    fablock("revoke", "--grace", "0.05", "--pid", holder.pid, region)
+    assert region.dirty("job")
+    holder.send_signal(signal.SIGCONT)
+    assert holder.wait(PATIENCE) == EX_TEMPFAIL
+    assert all(map(gone, holder.numbers))
+
+
+def test_a_waiting_run_that_is_revoked_goes_on_waiting(region):
+    holder = region.hold("job")
+    waiter = region.queue("job", "echo", "ran")
+    fablock("revoke", "--grace", "0.05", "--pid", waiter.pid, region)
+    holder.communicate(timeout=PATIENCE)
+    assert waiter.communicate(timeout=PATIENCE)[0] == b"ran\n"
+
+
+@pytest.mark.parametrize("grace", [0, PATIENCE])
+def test_a_revocation_ends_every_process(region, grace):
+    holder = region.hold("job", FAMILY)
+    fablock("revoke", "--grace", grace, region, region.seat_of(holder))
     assert b"lost the lock on job" in holder.communicate(timeout=PATIENCE)[1]
     assert holder.returncode == EX_TEMPFAIL
     assert all(map(gone, holder.numbers))

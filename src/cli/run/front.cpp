@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
 #include "cli/run/process_tree.hpp"
 #include "cli/signals.hpp"
@@ -47,9 +48,10 @@ int run_front(const Job& job) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) detail::fail_errno("pipe");
   detail::Descriptor notices(ends[1]);
-  const Front front{.process = {detail::system_platform().random(), static_cast<std::uint32_t>(getpid())},
-                    .notices = detail::Descriptor(ends[0]),
-                    .original_mask = detail::block_signals()};
+  const Front front{
+      .process = {keeper_kernel(detail::system_platform().random()), static_cast<std::uint32_t>(getpid())},
+      .notices = detail::Descriptor(ends[0]),
+      .original_mask = detail::block_signals()};
   std::signal(SIGCHLD, SIG_DFL);  // If it came ignored, exit statuses would be thrown away.
   adopt_orphans();
   ProcessTree tree = ProcessTree::of_future_children();

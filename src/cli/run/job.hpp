@@ -6,7 +6,8 @@
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
-// keeper is killed, the front ends the command and only then revokes the keeper's life.
+// keeper is killed, the front ends the command and only then revokes the keeper's life. `fablock revoke` asks
+// the keeper to do the same: see eviction.hpp.
 #pragma once
 
 #include <csignal>

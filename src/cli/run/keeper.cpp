@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
 #include "cli/run/supervisor.hpp"
 #include "fabric/locate.hpp"
@@ -55,7 +56,7 @@ class Keeper {
     supervisor_.start(guard->epoch(), guard->dirty(), dead_after());
     for (;;) {
       if (const std::optional<Ending> ending = supervisor_.wait_for_ending()) return release(*guard, *ending);
-      if (const Result<> held = confirm(*guard); !held) return lost(held.error());
+      if (const Result<> held = confirm(*guard); !held) return lost(*guard, held.error());
     }
   }
 
@@ -86,9 +87,14 @@ class Keeper {
 
   Result<> confirm(Guard& guard) {
     const detail::Time asked = Clock::now();
-    Result<> held = guard.check();
-    if (held) supervisor_.confirm(asked);
-    return held;
+    const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
+    const Result<bool> evicted =
+        detail::attempt([&] { return is_evicted(member.fabric, member.layout, member.seat, member.life); });
+    if (!evicted) return evicted.error();
+    evicted_ = *evicted;
+    if (evicted_) return Error(Errc::revoked, "an operator revoked this peer");
+    supervisor_.confirm(asked);
+    return {};
   }
 
   int release(Guard& guard, const Ending& ending) {
@@ -97,7 +103,7 @@ class Keeper {
     } else if (ending.executed) {
       guard.mark_dirty();
     }
-    if (const Result<> unlocked = guard.unlock(); !unlocked) return lost(unlocked.error());
+    if (const Result<> unlocked = guard.unlock(); !unlocked) return lost(guard, unlocked.error());
     if (ending.cut_short) {
       fmt::print(stderr, "fablock: killed the processes that the command left running, so {} is dirty\n",
                  job_.domain);
@@ -105,8 +111,10 @@ class Keeper {
     return ending.status;
   }
 
-  int lost(const Error& error) {
+  int lost(Guard& guard, const Error& error) {
     supervisor_.dismiss();
+    guard.mark_dirty();
+    if (evicted_) give_up_seat(job_, front_.process, detail::Cause::by_operator);
     report_loss(job_, error.what());
     return EX_TEMPFAIL;
   }
@@ -117,6 +125,7 @@ class Keeper {
   const detail::Time deadline_;
   KeeperPlatform platform_;
   const Table table_;
+  bool evicted_ = false;
 };
 
 }  // namespace
@@ -150,7 +159,8 @@ void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause
     const inspect::Region region(job.region.path, job.region.options);
     for (const inspect::SeatView& seat : inspect::view_seats(region)) {
       if (!seat.occupant || seat.occupant->process != process || !seat.is_live(seat.occupant->life)) continue;
-      region.pool->revoke(seat.seat, {seat.occupant->life, seat.seat, cause});
+      const detail::Seat by = cause == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
+      region.pool->revoke(seat.seat, {seat.occupant->life, by, cause});
     }
   });
 }

@@ -1,0 +1,46 @@
+#include <sysexits.h>
+
+#include "cli/command.hpp"
+#include "cli/output.hpp"
+#include "cli/retry.hpp"
+#include "fablock/column.hpp"
+
+namespace fablock::cli {
+namespace {
+
+constexpr int kNotCommittedStatus = 1;
+
+struct SettleArguments {
+  RegionArguments region;
+  std::string token;
+  Patience patience;
+  bool json = false;
+};
+
+int settle(const SettleArguments& arguments) {
+  const Token token = Token::parse(arguments.token).value();
+  const Deadline deadline = deadline_after(arguments.patience);
+  const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  const bool committed =
+      across_lives([&] { return fablock::settle(table, token, deadline); }).value() == Outcome::committed;
+  if (arguments.json) {
+    print_json({{"committed", committed}, {"position", committed ? Json(token.position) : Json()}});
+  } else {
+    print(committed ? "committed\n" : "not committed\n");
+  }
+  return committed ? EX_OK : kNotCommittedStatus;
+}
+
+}  // namespace
+
+Action declare_settle(CLI::App& command) {
+  const auto arguments = std::make_shared<SettleArguments>();
+  add_region(command, arguments->region);
+  command.add_option("TOKEN", arguments->token, "What an append gave when it could not tell")->required();
+  add_patience(command, arguments->patience);
+  add_json_flag(command, arguments->json);
+  add_examples(command, {"fablock settle tcp://127.0.0.1:7411 5f0c9d2e41b7a863-1-1-2a-40"});
+  return [arguments] { return settle(*arguments); };
+}
+
+}  // namespace fablock::cli
