@@ -18,6 +18,9 @@ std::vector<std::string> lock_names() {
 
 Locks::Locks(const Settings& settings, decltype(RivalSetting::fetch_and_add) fetch_and_add)
     : host_words_(rival_words(hosts(settings), settings.domains)) {
+  if (!settings.faults.empty() && (settings.lock == "ticket" || settings.lock == "home")) {
+    detail::fail(Errc::invalid_argument, "--lock ", settings.lock, " cannot recover from --faults");
+  }
   RivalSetting rival{.profile = settings.profile,
                      .domains = settings.domains,
                      .hosts = hosts(settings),

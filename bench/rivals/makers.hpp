@@ -10,5 +10,6 @@ std::unique_ptr<detail::Protocol> make_triangle(const RivalSetting& setting);
 std::unique_ptr<detail::Protocol> make_request(const RivalSetting& setting);
 std::unique_ptr<detail::Protocol> make_tuned(const RivalSetting& setting);
 std::unique_ptr<detail::Protocol> make_ticket(const RivalSetting& setting);
+std::unique_ptr<detail::Protocol> make_home(const RivalSetting& setting);
 
 }  // namespace fablock::bench

@@ -14,13 +14,13 @@ constexpr auto kRivals = std::to_array<Rival>({{"bakery", make_bakery},
                                                {"triangle", make_triangle},
                                                {"request", make_request},
                                                {"tuned", make_tuned},
-                                               {"ticket", make_ticket}});
+                                               {"ticket", make_ticket},
+                                               {"home", make_home}});
 
 }  // namespace
 
 std::vector<std::string_view> rival_names() {
   std::vector<std::string_view> names;
-  names.reserve(kRivals.size());
   names.reserve(kRivals.size());
   for (const Rival& rival : kRivals) names.push_back(rival.name);
   return names;

@@ -20,6 +20,8 @@ struct RivalSetting {
   std::span<std::atomic<std::uint64_t>> words{};
   // Adds to a word of the region in one access, and gives its old value. Only a simulator has it.
   std::function<std::uint64_t(detail::Address, std::uint64_t)> fetch_and_add{};
+
+  bool simulated() const { return static_cast<bool>(fetch_and_add); }
 };
 
 inline std::size_t rival_words(std::uint32_t hosts, std::uint32_t domains) {

@@ -67,7 +67,7 @@ class Ticket : public RivalProtocol {
 }  // namespace
 
 std::unique_ptr<Protocol> make_ticket(const RivalSetting& setting) {
-  if (!setting.fetch_and_add) fail(Errc::invalid_argument, "the ticket lock runs only in the simulator");
+  if (!setting.simulated()) fail(Errc::invalid_argument, "the ticket lock runs only in the simulator");
   return std::make_unique<Ticket>(setting);
 }
 

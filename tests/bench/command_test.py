@@ -21,7 +21,7 @@ def test_the_report_has_every_promised_key(bench):
     assert f"{report['requests']} appends verified, 0 violations" in bench.run(SMALL).stdout
 
 
-@pytest.mark.parametrize("lock", "fablock bakery tournament triangle request tuned ticket".split())
+@pytest.mark.parametrize("lock", "fablock bakery tournament triangle request tuned ticket home".split())
 def test_every_append_under_a_real_lock_is_verified(bench, lock):
     report = bench.report(SMALL, "--lock", lock)
     assert report["appends_verified"] == report["requests"] > 1500
@@ -101,6 +101,8 @@ def test_the_history_has_every_call(bench, tmp_path):
     ("--peers 2 --domains 2 --history /nowhere/history", "cannot write the history"),
     ("--fabric shm --directory /nowhere", "cannot make a folder in /nowhere"),
     ("--fabric shm --lock ticket", "simulator"),
+    ("--fabric shm --lock home", "simulator"),
+    ("--lock home --faults kill", "cannot recover"),
     ("--prepare", "need --fabric tcp://"),
 ])
 def test_bad_input_is_refused_by_name(bench, flags, cause):
