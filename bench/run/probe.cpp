@@ -71,11 +71,20 @@ std::unique_ptr<detail::Fabric> ProbedPool::attach(detail::Seat seat, detail::Li
   return fabric ? std::make_unique<ProbedFabric>(std::move(fabric)) : nullptr;
 }
 
-void ProbedPool::revoke(detail::Seat seat, detail::Revocation revocation) {
+void ProbedPool::note_request(detail::Seat seat, detail::Revocation revocation) {
   count(1);
   seats_[seat].asked_at = std::chrono::steady_clock::now();
   seats_[seat].asked = revocation.life;
+}
+
+void ProbedPool::revoke(detail::Seat seat, detail::Revocation revocation) {
+  note_request(seat, revocation);
   pool_->revoke(seat, revocation);
+}
+
+void ProbedPool::post_revocation(detail::Seat seat, detail::Revocation revocation) {
+  note_request(seat, revocation);
+  pool_->post_revocation(seat, revocation);
 }
 
 // A revocation is dated from its revoker's last request, which errs on the side of a longer recovery.

@@ -21,6 +21,7 @@ class ProbedPool final : public detail::Pool {
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }
   void revoke(detail::Seat seat, detail::Revocation revocation) override;
+  void post_revocation(detail::Seat seat, detail::Revocation revocation) override;
   void read_revocations(detail::Seat first, std::span<detail::Revocation> into) override;
   std::string revocation_obstacle(detail::Seat seat) override { return pool_->revocation_obstacle(seat); }
 
@@ -30,6 +31,8 @@ class ProbedPool final : public detail::Pool {
     std::atomic<detail::Life> asked;  // This process's last request, and when it made it.
     std::atomic<Time> asked_at;
   };
+
+  void note_request(detail::Seat seat, detail::Revocation revocation);
 
   std::shared_ptr<detail::Pool> pool_;
   Witness& witness_;

@@ -143,6 +143,8 @@ class Pool {
   // Ends the seat's lives up to `revocation.life`. Idempotent. It may return before the revocation is
   // complete, and then needs calling again until read_revocations() shows it.
   virtual void revoke(Seat seat, Revocation revocation) = 0;
+  // The same, but it waits for no answer, so that several revocations can travel together.
+  virtual void post_revocation(Seat seat, Revocation revocation) { revoke(seat, revocation); }
   // The completed revocations of seats `first` onward: no write of those lives can land any more.
   virtual void read_revocations(Seat first, std::span<Revocation> into) = 0;
   // Why a revocation of this seat has not completed, for an operator. Empty if none is held up.

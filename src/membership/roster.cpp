@@ -34,17 +34,30 @@ std::uint32_t Roster::live_count() const { return live_count_; }
 bool Roster::known_revoked(Seat seat, Life life) const { return seats_.at(seat).revoked >= life; }
 
 bool Roster::ask_revoked(Seat seat, Life life) {
-  if (known_revoked(seat, life)) return true;
-  const Result<Life> revoked = attempt([&] { return pool_.revoked_through(seat); });
-  if (revoked.is(Errc::unavailable) || *revoked < life) return false;
-  update(seat, {.life = *revoked, .revoked = *revoked});
-  changed.raise();
-  return true;
+  if (!known_revoked(seat, life)) ask_about(seat, seat);
+  return known_revoked(seat, life);
+}
+
+void Roster::ask_about(Seat first, Seat last) {
+  std::vector<Revocation> revocations(last - first + 1);
+  const Result<> answer = attempt([&] { pool_.read_revocations(first, revocations); });
+  if (answer.is(Errc::unavailable)) return;
+  answer.value();
+  bool news = false;
+  for (Seat seat = first; seat <= last; ++seat) {
+    const Life life = revocations[seat - first].life;
+    if (known_revoked(seat, life)) continue;
+    update(seat, {.life = life, .revoked = life});
+    news = true;
+  }
+  if (news) changed.raise();
 }
 
 void Roster::update(Seat seat, const SeatState& seen) {
   const std::lock_guard lock(updating_);
   const SeatState before = state(seat);
+  if (seen.revoked > before.revoked) lives_revoked_ += seen.revoked - before.revoked;
+  if (seen.swept > before.swept) lives_swept_ += seen.swept - before.swept;
   Entry& entry = seats_[seat];
   if (seen.life > before.life) entry.life = seen.life;
   if (seen.revoked > before.revoked) entry.revoked = seen.revoked;

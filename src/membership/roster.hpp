@@ -35,11 +35,16 @@ class Roster {
   std::optional<Seat> next_live(Seat first) const;
   std::vector<Seat> present_seats() const;
   std::uint32_t live_count() const;
+  // Over all the seats. Each grows before state() shows why.
+  std::uint64_t lives_revoked() const { return lives_revoked_; }
+  std::uint64_t lives_swept() const { return lives_swept_; }
 
   // True only if the revocation is complete. The first may lag; the second asks the control plane,
   // and takes no answer for a no.
   bool known_revoked(Seat seat, Life life) const;
   bool ask_revoked(Seat seat, Life life);
+  // Learns of every completed revocation of the seats from `first` to `last`, with one question.
+  void ask_about(Seat first, Seat last);
   bool known_swept(Seat seat, Life life) const { return state(seat).swept >= life; }
 
   // Merges in newer knowledge, without raising `changed`.
@@ -56,6 +61,7 @@ class Roster {
   Pool& pool_;
   std::vector<Entry> seats_;
   std::atomic<std::uint32_t> live_count_{0};
+  std::atomic<std::uint64_t> lives_revoked_{0}, lives_swept_{0};
   std::mutex updating_;
 };
 

@@ -1,20 +1,6 @@
 #include "membership/watch.hpp"
 
 namespace fablock::detail {
-namespace {
-
-// If this peer dies before it rings, the victim's other watchers still find it silent.
-void spread_if_revoked(Member& member, Seat seat, Life life) {
-  if (member.roster.ask_revoked(seat, life)) ring_roster_bell(member.platform, member.fabric);
-}
-
-void revoke(Member& member, Seat seat, Life life, Cause cause) {
-  member.platform.mark("watch.revoking", seat);
-  member.pool.revoke(seat, {life, member.seat, cause});
-  spread_if_revoked(member, seat, life);
-}
-
-}  // namespace
 
 std::vector<Seat> SilenceWatch::watched_seats() const {
   std::vector<Seat> seats;
@@ -43,14 +29,38 @@ void SilenceWatch::look() {
   }
   silences_ = std::move(silences);
   adjust_width(seats);
+  revoke_the_dead();
+  spread_revocations();
+}
 
+// Dozens may be dead at once, and this thread must go on beating. So it waits only for the last.
+void SilenceWatch::revoke_the_dead() {
+  auto left = std::ranges::count_if(silences_, [](const auto& watched) { return watched.second.dead(); });
   for (const auto& [seat, silence] : silences_) {
-    if (silence.dead()) {
-      revoke(member_, seat, silence.life(), Cause::silent);
-    } else if (silence.late()) {
-      spread_if_revoked(member_, seat, silence.life());  // An operator, having no seat, cannot ring.
+    if (!silence.dead()) continue;
+    member_.platform.mark("watch.revoking", seat);
+    const Revocation revocation{silence.life(), member_.seat, Cause::silent};
+    if (--left > 0) {
+      member_.pool.post_revocation(seat, revocation);
+    } else {
+      member_.pool.revoke(seat, revocation);
     }
   }
+}
+
+// A late seat may have been revoked by an operator, who cannot ring for want of a seat. If this peer dies
+// before it rings, the victim's other watchers still find it silent.
+void SilenceWatch::spread_revocations() {
+  std::vector<Seat> late;
+  for (const auto& [seat, silence] : silences_) {
+    if (silence.late()) late.push_back(seat);
+  }
+  if (late.empty()) return;
+  member_.roster.ask_about(late.front(), late.back());
+  const auto revoked = [&](Seat seat) {
+    return member_.roster.known_revoked(seat, silences_.at(seat).life());
+  };
+  if (std::ranges::any_of(late, revoked)) ring_roster_bell(member_.platform, member_.fabric);
 }
 
 void SilenceWatch::adjust_width(std::span<const Seat> seats) {
@@ -67,7 +77,9 @@ void ExitWatch::look() {
   if (target_ != kNoSeat && !member_.roster.known_revoked(target_, target_life_) &&
       exited_.ticket() != exits_before_) {
     member_.platform.mark("watch.saw_exit", target_);
-    revoke(member_, target_, target_life_, Cause::exited);
+    member_.platform.mark("watch.revoking", target_);
+    member_.pool.revoke(target_, {target_life_, member_.seat, Cause::exited});
+    if (member_.roster.ask_revoked(target_, target_life_)) ring_roster_bell(member_.platform, member_.fabric);
   }
   const std::uint32_t ticket = member_.roster.changed.ticket();
   if (ticket == roster_ticket_) return;

@@ -22,6 +22,8 @@ class SilenceWatch {
 
   std::vector<Seat> watched_seats() const;
   void adjust_width(std::span<const Seat> seats);
+  void revoke_the_dead();
+  void spread_revocations();
 
   Member& member_;
   std::size_t width_ = kLeastWidth;

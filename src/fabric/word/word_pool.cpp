@@ -90,8 +90,7 @@ AddressRange WordPool::next_written(AddressRange within) {
 }
 
 void WordPool::revoke(Seat seat, Revocation revocation) {
-  spec_.require_seats(seat);
-  if (revoked_[seat] >= revocation.life || !start_revoking(seat, revocation)) return;
+  if (!start_revoking(seat, revocation)) return;
   // A short wait saves most callers a second call. A long one would hold up a heartbeat.
   const Time until = system_platform().now() + 5ms + 4 * remote_.round_trip();
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
@@ -102,8 +101,10 @@ void WordPool::revoke(Seat seat, Revocation revocation) {
   }
 }
 
-// False if it is under way already. If the last try was refused, this says so, and the next call tries again.
+// False if it is done or under way. If the last try was refused, this says so, and the next call tries again.
 bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
+  spec_.require_seats(seat);
+  if (revoked_[seat] >= revocation.life) return false;
   const std::lock_guard lock(mutex_);
   Revoking& revoking = revoking_[seat];
   if (revoking.life >= revocation.life) {

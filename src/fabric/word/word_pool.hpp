@@ -22,6 +22,7 @@ class WordPool : public Pool {
   std::unique_ptr<Fabric> administer() override;
   AddressRange next_written(AddressRange within) override;
   void revoke(Seat seat, Revocation revocation) override;
+  void post_revocation(Seat seat, Revocation revocation) override { start_revoking(seat, revocation); }
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
 
