@@ -85,6 +85,7 @@ void play_faults(const Peers& peers, const Settings& settings, Stopwatch& stopwa
   const std::jthread cutter([&] {
     for (std::uint32_t i = 0; i < settings.victims; ++i) {
       peers[i]->cut_off();
+      victims[i].cut = Clock::now();
       std::this_thread::sleep_for(std::chrono::milliseconds(settings.gap_ms));
     }
   });
@@ -103,12 +104,14 @@ void play_faults(const Peers& peers, const Settings& settings, Stopwatch& stopwa
   watch_until([](const Victim& victim) { return victim.reclaimed && victim.swept; });
 }
 
-std::string median_and_worst(const std::vector<Victim>& victims, std::optional<Time> Victim::*end) {
+using Moment = std::optional<Time> Victim::*;
+
+std::string median_and_worst(const std::vector<Victim>& victims, Moment start, Moment end) {
   std::vector<std::chrono::duration<double, std::milli>> times;
   times.reserve(victims.size());
-  for (const Victim& victim : victims) times.emplace_back(*(victim.*end) - *victim.revoked);
+  for (const Victim& victim : victims) times.emplace_back(*(victim.*end) - *(victim.*start));
   std::ranges::sort(times);
-  return fmt::format("median {:.0f}, worst {:.0f} ms", times[times.size() / 2].count(), times.back().count());
+  return fmt::format("{:.0f}/{:.0f}", times[times.size() / 2].count(), times.back().count());
 }
 
 void measure(const std::string& url, const Settings& settings) {
@@ -117,8 +120,10 @@ void measure(const std::string& url, const Settings& settings) {
   Stopwatch stopwatch(url);
   start_traffic(peers, settings);
   play_faults(peers, settings, stopwatch, victims);
-  fmt::print("revocation to all reclaimed: {}; to marked as swept: {}\n",
-             median_and_worst(victims, &Victim::reclaimed), median_and_worst(victims, &Victim::swept));
+  fmt::print("median/worst ms: {} from cut to revoked, then {} to all reclaimed and {} to marked as swept\n",
+             median_and_worst(victims, &Victim::cut, &Victim::revoked),
+             median_and_worst(victims, &Victim::revoked, &Victim::reclaimed),
+             median_and_worst(victims, &Victim::revoked, &Victim::swept));
   std::fflush(stdout);
   for (const auto& peer : peers) peer->stop_working();
 }

@@ -11,7 +11,7 @@ namespace fablock::bench {
 struct Victim {
   Identity identity;
   std::vector<detail::DomainIndex> held{};  // Those not yet seen reclaimed.
-  std::optional<detail::Time> revoked{}, reclaimed{}, swept{};
+  std::optional<detail::Time> cut{}, revoked{}, reclaimed{}, swept{};
 };
 
 class Stopwatch {

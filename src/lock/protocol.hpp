@@ -47,7 +47,8 @@ class DomainLock {
 struct Suspect {
   DomainIndex index = 0;
   Record record{};
-  bool attended = false;  // A live peer may hold it or is repairing it, so a repair would fail.
+  bool attended = false;        // A live peer may hold it or is repairing it, so a repair would fail.
+  std::vector<Seat> holders{};  // The only seats that may hold it. Empty if that is not known.
 };
 
 struct Abandoned {

@@ -33,6 +33,7 @@ class RelayLock final : public DomainLock {
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
   void finish_writes();
+  bool rings_stand() const;
   bool held_long() const { return held_for(kLongHoldInAccesses); }
   bool held_for(double accesses) const { return board_.longer_ago(entered_at_, accesses); }
 
@@ -43,6 +44,7 @@ class RelayLock final : public DomainLock {
   Foresight foresight_;
   std::optional<Heir> successor_;
   Time entered_at_{};
+  std::uint64_t revoked_before_rings_ = 0;  // The roster's count at this life's last release.
   bool by_splitter_ = false;
   bool bell_requested_ = false;
   bool skips_wait_ = false;

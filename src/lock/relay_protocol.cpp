@@ -18,12 +18,16 @@ bool abandoned(const Roster& roster, const Census& census) {
   return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
 }
 
-bool attended(const Roster& roster, const Census& census) {
+Suspect suspect(const Roster& roster, const Census& census, Look look) {
   const auto live = [&](const SeatedSlot& at) { return !roster.known_revoked(at.seat, at.slot.life); };
-  const auto inside = [&](const SeatedSlot& at) {
-    return live(at) && at.slot.may_hold(at.seat, census.record);
-  };
-  return std::ranges::any_of(census.holders, inside) || std::ranges::any_of(census.repairers, live);
+  Suspect suspect{census.index, census.record, std::ranges::any_of(census.repairers, live)};
+  // Whoever tore the record need not be among its holders.
+  const bool all_known = look == Look::thorough && !census.torn && census.damage.empty();
+  for (const SeatedSlot& holder : census.holders) {
+    suspect.attended |= live(holder) && holder.slot.may_hold(holder.seat, census.record);
+    if (all_known) suspect.holders.push_back(holder.seat);
+  }
+  return suspect;
 }
 
 class RelayProtocol final : public Protocol {
@@ -68,7 +72,7 @@ class RelayProtocol final : public Protocol {
          take_census(member.fabric, member.layout, domains, seats, swept, Depth::usual, enough)) {
       // The swept mark must not outlast a neighbour's repair that only this host has seen (I4).
       member.fabric.secure(member.layout.domain(census.index).record());
-      if (abandoned(roster, census)) found.push_back({census.index, census.record, attended(roster, census)});
+      if (abandoned(roster, census)) found.push_back(suspect(roster, census, look));
     }
     return found;
   }

@@ -50,6 +50,7 @@ void RelayLock::release(const Grant& outcome) {
     next.biased = by_splitter_ && habits_.deserves_bias() && !board_.over_network();
   }
   record_ = next;
+  revoked_before_rings_ = board_.member().roster.lives_revoked();
   board_.write_record(next);
 
   // Only now, since the slot is what keeps repairers out (I2).
@@ -82,7 +83,7 @@ std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
   const Seat turns_end = board_.request_turns(cursor, board_.over_network() ? kRemoteStride : 1);
   board_.fence();
   if (const auto waiter = move_cursor(cursor, turns_end)) return waiter;
-  if (successor_ && !held_long()) return successor_;
+  if (successor_ && rings_stand()) return successor_;
 
   if (!bell) bell = board_.batches_are_cheap() ? board_.load_bell() : board_.read_bell();
   contested = bell->rung_lately(record_.holder_epoch()) || held_long();
@@ -119,10 +120,16 @@ std::optional<Heir> RelayLock::waiter_in(Seat seat) {
 std::optional<Heir> RelayLock::answer(const Bell& bell) {
   const Epoch epoch = record_.holder_epoch();
   const std::optional<Heir> ringer = bell.rung_lately(epoch) ? board_.live_ringer(bell) : std::nullopt;
-  if (!ringer || (bell.rung_for(epoch) && !held_long())) return ringer;
+  if (!ringer || (bell.rung_for(epoch) && rings_stand())) return ringer;
   board_.request_slot(ringer->seat);
   board_.fence();
   return waiter_in(ringer->seat);
+}
+
+// A ring names no life. After a death it may be from a seat's last life and be taken for the present one's,
+// and then nobody would follow up the grant.
+bool RelayLock::rings_stand() const {
+  return !held_long() && board_.member().roster.lives_revoked() == revoked_before_rings_;
 }
 
 }  // namespace fablock::detail

@@ -1,24 +1,23 @@
 #include "lock/sweep.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "fabric/access.hpp"
 #include "membership/patience.hpp"
+#include "membership/seats.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
 
-constexpr std::chrono::milliseconds kTurnLength{15};
 constexpr std::chrono::milliseconds kFirstRetry{1};
 
-// Twice as many survivors have had their turn after each kTurnLength, so that even the last of 1,024 has time
-// left. Over a network the first waits too, or it would meet the others still at their shares.
-Duration wait_for_turn(const Member& member, std::uint32_t rank) {
-  const bool waits_for_shares = member.pool.latency().over_network() && member.roster.live_count() > 1;
-  const double turns = std::log2(rank + 1) + (waits_for_shares ? 1 : 0);
-  return std::chrono::duration_cast<Duration>(turns * kTurnLength);
+// A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
+// has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
+bool still_held(const Suspect& before, Seat dead, const Suspects& found) {
+  const auto now = std::ranges::lower_bound(found, before.index, {}, &Suspect::index);
+  if (now == found.end() || now->index != before.index || now->record != before.record) return false;
+  return now->holders.empty() || std::ranges::count(now->holders, dead) > 0;
 }
 
 }  // namespace
@@ -37,8 +36,10 @@ Time Sweep::advance() {
     if (survivors > 1) reclaimer_.reclaim(share(rank(), survivors), Look::quick);
   }
   const bool clear = retry();
-  if (member_.platform.now() >= next_turn()) pass_over_all();
-  return clear && leftovers().empty() ? next_turn() : std::min(next_turn(), back_off());
+  if (needs_a_pass() && baton_.held()) pass_over_all();
+  const Time due = clear && leftovers().empty() ? kNever : back_off();
+  if (!needs_a_pass()) return due;
+  return std::min(due, member_.platform.now() + beat_interval(member_.layout, member_.pool));
 }
 
 // True if there are new ones.
@@ -46,12 +47,10 @@ bool Sweep::note_deaths() {
   const Roster& roster = member_.roster;
   std::erase_if(deaths_, [&](const Death& death) { return roster.known_swept(death.seat, death.life); });
   const std::size_t known = deaths_.size();
-  const Time turn = member_.platform.now() + wait_for_turn(member_, rank());
   for (const Seat seat : roster.present_seats()) {
     const SeatState state = roster.state(seat);
     const auto same = [&](const Death& death) { return death.seat == seat && death.life == state.revoked; };
-    if (state.needs_sweep() && std::ranges::none_of(deaths_, same))
-      deaths_.push_back({seat, state.revoked, turn});
+    if (state.needs_sweep() && std::ranges::none_of(deaths_, same)) deaths_.push_back({seat, state.revoked});
   }
   return deaths_.size() > known;
 }
@@ -62,13 +61,10 @@ std::uint32_t Sweep::rank() const {
   return lower;
 }
 
-Time Sweep::next_turn() const {
-  Time next = kNever;
-  for (const Death& death : deaths_) {
-    if (!death.leftovers && !member_.roster.known_swept(death.seat, death.life))
-      next = std::min(next, death.turn);
-  }
-  return next;
+bool Sweep::needs_a_pass() const {
+  return std::ranges::any_of(deaths_, [&](const Death& death) {
+    return !death.leftovers && !member_.roster.known_swept(death.seat, death.life);
+  });
 }
 
 Domains Sweep::share(std::uint32_t number, std::uint32_t shares) const {
@@ -93,7 +89,6 @@ Domains Sweep::leftovers() const {
   return domains;
 }
 
-// It serves every death known when it starts, whether or not that death's turn has come.
 void Sweep::pass_over_all() {
   Domains domains = share(0, 1);
   // So that survivors whose turns overlap seldom meet.
@@ -119,16 +114,11 @@ bool Sweep::retry() {
   return found.empty();
 }
 
-// A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
-// has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
 void Sweep::keep_only(const Suspects& found) {
-  const auto settled = [&](const Suspect& suspect) {
-    const auto again = std::ranges::lower_bound(found, suspect.index, {}, &Suspect::index);
-    return again == found.end() || again->index != suspect.index || again->record != suspect.record;
-  };
   for (Death& death : deaths_) {
     if (!death.leftovers) continue;
-    std::erase_if(*death.leftovers, settled);
+    std::erase_if(*death.leftovers,
+                  [&](const Suspect& left) { return !still_held(left, death.seat, found); });
     if (death.leftovers->empty()) cleared_[death.seat] = std::max(cleared(death.seat), death.life);
   }
 }

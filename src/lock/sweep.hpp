@@ -1,6 +1,7 @@
 // When one survivor goes over which domains of one part of the table.
 #pragma once
 
+#include "lock/baton.hpp"
 #include "lock/reclaimer.hpp"
 
 namespace fablock::detail {
@@ -12,8 +13,8 @@ struct Part {
 };
 
 // After a death, every survivor sweeps its own share at once. Some of them may be dead, paused or rejoining,
-// so then they take turns to pass over the whole part, until one of them has cleared it. Each death has its
-// own turn and its own leftovers, so a later one never puts it off.
+// so whoever has the baton then passes over the whole part. Each death keeps its own leftovers from that
+// pass, so a later one never puts it off.
 class Sweep {
  public:
   static constexpr std::chrono::milliseconds kLongestRetry{64};
@@ -29,13 +30,12 @@ class Sweep {
   struct Death {
     Seat seat;
     Life life;
-    Time turn;
     std::optional<Suspects> leftovers{};  // Of the pass over the whole part, once that is done.
   };
 
   bool note_deaths();
   std::uint32_t rank() const;
-  Time next_turn() const;
+  bool needs_a_pass() const;
   Domains share(std::uint32_t number, std::uint32_t shares) const;
   Domains leftovers() const;
   void pass_over_all();
@@ -47,6 +47,7 @@ class Sweep {
   Member& member_;
   const Part part_;
   Reclaimer reclaimer_;
+  Baton baton_{member_};
   std::vector<Death> deaths_;
   std::vector<std::atomic<Life>> cleared_;
   Duration retry_after_{};

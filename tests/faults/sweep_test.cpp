@@ -1,0 +1,213 @@
+// The sweep keeps promise 4 with nobody waiting, when many die and when its own sweepers fail.
+#include "membership/seats.hpp"
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr Duration kLimit = sim::Checker::kReclaimLimit;
+
+// The beats and the batches of a network.
+constexpr sim::WorldOptions kSlowLinks{.stated_latency = detail::Latency{2ms, 30ns}};
+
+// Peers in order of seat, of which the first holds every domain but the one that all have open.
+class Crowd : public Cluster {
+ public:
+  explicit Crowd(const ClusterOptions& options) : Cluster(options), peers(join_many(options.seats)) {
+    for (std::uint32_t number = 1; number < options.domains; ++number)
+      held.push_back(peers.front()->table.domain(detail::text("d", number))->lock().value());
+  }
+
+  bool swept(const Peer& peer) {
+    const Identity life = peer.process.identity();
+    return read_seats(world.memory(), *observer_.pool(), world.layout())[life.seat].swept >= life.life;
+  }
+  // Not by the checker's clock, which starts again at every fault.
+  bool reclaimed_within(Duration limit) {
+    detail::DomainIndex next = kDomainIndex + 1;
+    const auto all_dirty = [&] {
+      while (next <= held.size() + 1 && record(next).dirty) ++next;
+      return next > held.size() + 1;
+    };
+    return world.run_until(all_dirty, limit);
+  }
+  // Counts the steps of that kind that threads of that name take from now on.
+  std::shared_ptr<int> count(sim::Step::Kind kind, std::string_view thread) {
+    auto steps = std::make_shared<int>(0);
+    world.on_step([=, this](sim::Process&, const sim::Step& step) {
+      if (step.kind == kind && world.scheduler().current().name == thread) ++*steps;
+    });
+    return steps;
+  }
+
+  const std::vector<Peer*> peers;
+  std::vector<Guard> held;
+
+ private:
+  sim::Process& observer_ = world.start_process();
+};
+
+TEST(Sweep, IsDoneInTimeByTheLastSeatIfNoOtherSweeperRuns) {
+  for (const sim::WorldOptions& world : {sim::WorldOptions{}, kSlowLinks}) {
+    Crowd crowd({.seats = 32, .domains = 256, .profile = Profile::overlapped, .world = world});
+    for (const Peer* peer : std::span(crowd.peers).first(31)) crowd.stall_sweeper(*peer);
+    crowd.crash(*crowd.peers.front());
+    EXPECT_TRUE(crowd.reclaimed_within(kLimit));
+  }
+}
+
+TEST(Sweep, IsNotPutOffByDeathsThatKeepComing) {
+  Crowd crowd({.seats = 48, .domains = 256});
+  for (const Peer* peer : std::span(crowd.peers).first(40)) crowd.stall_sweeper(*peer);
+  for (const Peer* peer : std::span(crowd.peers).first(25)) {
+    crowd.crash(*peer);
+    crowd.world.run_for(kLimit / 25);
+  }
+  EXPECT_TRUE(crowd.reclaimed_within(0ms));
+  EXPECT_TRUE(crowd.swept(*crowd.peers.front()));
+}
+
+TEST(Sweep, IsTakenOverInTimeFromAPeerThatStopsWithTheBaton) {
+  for (const sim::WorldOptions& world : {sim::WorldOptions{}, kSlowLinks}) {
+    Crowd crowd({.seats = 8, .domains = 256, .profile = Profile::overlapped, .world = world});
+    crowd.stall_sweeper(*crowd.peers[1]);
+    // As if that peer had made the last bid, and then stopped.
+    detail::write_word(crowd.world.memory(), crowd.world.layout().baton(),
+                       1U << detail::kSeatBits | crowd.peers[1]->seat());
+    crowd.crash(*crowd.peers.front());
+    EXPECT_FALSE(crowd.reclaimed_within(kLimit / 5));
+    EXPECT_TRUE(crowd.reclaimed_within(kLimit - kLimit / 5));
+  }
+}
+
+TEST(Sweep, ThatIsSlowDoesNotBringEverySurvivorIn) {
+  Crowd crowd({.seats = 32, .domains = 64, .profile = Profile::overlapped, .world = kSlowLinks});
+  int looks = 0;
+  for (const Peer* peer : crowd.peers) {
+    peer->process.before_read(crowd.lines().record(), [&looks, peer] {
+      ++looks;
+      peer->process.sleep_for(150ms);
+    });
+  }
+  crowd.crash(*crowd.peers.front());
+  crowd.await_mark("sweep.finished");
+  EXPECT_LE(looks, 4);  // A share, and a pass for each turn.
+}
+
+// Over a network each question is a round trip, during which the whole batch is shut.
+TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
+  Crowd crowd({.seats = 3, .domains = 256, .profile = Profile::overlapped, .world = kSlowLinks});
+  const auto questions = crowd.count(sim::Step::control, "fablock-sweep");
+  int meetings = 0;
+  crowd.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
+    meetings += branch == "repair.gave_way" ? 1 : 0;
+  });
+  sim::Process& slow = crowd.peers[1]->process;
+  slow.at_mark("repair.dead_holder", [&] { slow.sleep_for(100ms); });
+  crowd.crash(*crowd.peers.front());
+  EXPECT_TRUE(crowd.reclaimed_within(kLimit));
+  EXPECT_GT(meetings, 0);
+  EXPECT_EQ(*questions, 0);
+}
+
+TEST(Sweep, ByALoneSurvivorOfDozensIsInTime) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  Crowd crowd({.seats = 64, .domains = 4096});
+  for (const Peer* peer : std::span(crowd.peers).first(63)) peer->process.kill();
+  for (const Peer* peer : std::span(crowd.peers).first(63)) peer->process.revoke();
+  crowd.world.run_for(crowd.world.options().longest_revocation);
+  crowd.revoke(*crowd.peers.front());
+  EXPECT_TRUE(crowd.reclaimed_within(kLimit));
+}
+
+TEST(Sweep, ByALoneSurvivorOfALargeTableIsInTime) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  Crowd crowd({.seats = 2, .domains = 40'000});
+  crowd.crash(*crowd.peers.front());
+  EXPECT_TRUE(crowd.reclaimed_within(kLimit));
+}
+
+void die_in_a_dash(Cluster& cluster, const Peer& peer) {
+  peer.process.before_write(cluster.lines().door(), [&] { peer.process.kill(); });
+  const Asking doomed = peer.ask();
+  cluster.await([&] { return !peer.process.alive(); });
+  cluster.revoke(peer);
+}
+
+TEST(Sweep, LeavesALiveHolderAloneAndMarksOtherDeathsWhileADeadDashIsInDoubt) {
+  Crowd crowd({.seats = 4, .domains = 1, .world = kSteadyNetwork});
+  const Peer &holder = *crowd.peers[0], &dasher = *crowd.peers[1], &other = *crowd.peers[2];
+  const Guard lasting = holder.lock();
+  die_in_a_dash(crowd, dasher);
+  crowd.crash(other);
+  crowd.world.run_for(kLimit);
+  EXPECT_TRUE(crowd.swept(other));
+  EXPECT_FALSE(crowd.swept(dasher));
+
+  const std::uint64_t repairs = crowd.marks("repair.began");
+  crowd.world.run_for(1s);
+  EXPECT_EQ(crowd.marks("repair.began"), repairs);
+}
+
+TEST(Sweep, MarksADeadDashOnADomainThatIsAlwaysHeldAndLeavesItClean) {
+  Crowd crowd({.seats = 3, .domains = 1, .world = kSteadyNetwork});
+  const Peer &holder = *crowd.peers[0], &dasher = *crowd.peers[1];
+  Guard held = holder.lock();
+  die_in_a_dash(crowd, dasher);
+  for (const auto end = crowd.world.now() + kLimit; crowd.world.now() < end && !crowd.swept(dasher);) {
+    crowd.world.run_for(20ms);
+    held.unlock().value();
+    held = holder.lock();
+    EXPECT_FALSE(held.dirty());
+  }
+  EXPECT_TRUE(crowd.swept(dasher));
+}
+
+// The neighbour's store is in the host's cache alone, where the sweeper sees it.
+TEST(Sweep, DoesNotMarkALifeOnTheStrengthOfARepairThatAPowerLossUndoes) {
+  Cluster cluster({.world = kSteady});
+  const Peer &victim = cluster.join(0), &neighbour = cluster.join(1), &sweeper = cluster.join(1);
+  const Peer& stranger = cluster.join(2);
+  for (const Peer* peer : {&neighbour, &stranger}) cluster.stall_sweeper(*peer);
+  const Guard dead = victim.lock();
+  sweeper.process.before_read(cluster.lines().record(), [&] {
+    neighbour.process.before_write(cluster.lines().record(), [&] {
+      neighbour.process.at_step(
+          0, [&] { neighbour.process.pause(); }, "repair");
+    });
+    neighbour.process.spawn("repair", [&] { std::ignore = neighbour.domain.lock(1s); });
+    cluster.await([&] { return neighbour.process.paused(); });
+  });
+  cluster.crash(victim);
+  cluster.await_mark("sweep.finished");
+  cluster.world.kill_host(1);
+  EXPECT_TRUE(cluster.record().dirty);
+}
+
+TEST(Sweep, NeedNotFollowAGrantToADeadRingerWhoseSeatHasANewLife) {
+  Trio trio({.seats = 3, .world = kSteady});
+  Guard held = trio.eve.lock();
+  auto turn = trio.ann.take_turns(1);
+  trio.await_mark("lock.announced");
+  trio.ann.process.before_read(trio.lines().record(), [&] {
+    held.unlock().value();
+    const Asking doomed = trio.queue(trio.bob);
+    trio.crash(trio.bob);
+    trio.join();
+    trio.await_mark("sweep.finished");
+  });
+  EXPECT_EQ(turn.get(), 1);
+  EXPECT_FALSE(trio.record().owned);
+}
+
+TEST(Sweep, IsPrecededByOneQuestionABeatHoweverManyPeersAreLate) {
+  Crowd crowd({.seats = 32, .domains = 1, .dead_after = 480ms});
+  for (const Peer* peer : std::span(crowd.peers).first(31)) peer->process.kill();
+  crowd.world.run_for(300ms);
+  const auto questions = crowd.count(sim::Step::control, "fablock-beat");
+  crowd.world.run_for(10 * beat_interval(crowd.world.layout(), *crowd.peers.back()->process.pool()));
+  EXPECT_THAT(*questions, testing::AllOf(testing::Ge(9), testing::Le(11)));
+}
+
+}  // namespace
+}  // namespace fablock::test
