@@ -24,8 +24,15 @@ The count alone would still fill a file: one write at the far end must clear all
 pool which stretches are not holes (`SEEK_DATA`), and zeroes those through its own fabric. The question is only a hint
 about the past, so it needs no fence.
 
-The count is of blank lines, not of used ones, so that the zero in regions written before it means "read what is there".
+A word of zeros, as in regions written before the count, means "read what is there".
 It has a checksum, since a flipped bit would otherwise hide data and let the next write erase it.
+
+## Rows and plain bytes in one domain
+
+The manual also warned against mixing the two, and nothing stopped it: `fablock append` with a wrong name wrote its row
+over a domain's plain data. The count now tells that a domain has plain data, and the tail that it has rows, so each
+refuses the other. Reading the count before a column's first row would have added a round trip to every cold append. It is
+read when the domain is opened, and trusted if the grant has the very next epoch.
 
 ## What it costs
 

@@ -1,5 +1,5 @@
-// Append-only columns of rows. A column takes the whole extent of one domain, so do not mix it with
-// Guard::write(). docs/columns.md is the manual.
+// Append-only columns of rows. A column takes the whole extent of one domain, so it and Guard::write()
+// refuse each other's domains with Errc::invalid_argument. docs/columns.md is the manual.
 //
 // Commits. A committed row is in the column once and intact. A row whose writer crashed is there whole or not
 // at all, and a row for several columns is in all of them or in none.

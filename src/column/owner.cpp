@@ -39,6 +39,10 @@ void Owner::repair(Time deadline) {
 void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
   if (size > kMaxRowBytes)
     fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", size);
+  if (tail() == 0 && holding_.blank().was_written(grant().epoch)) {
+    fail(Errc::invalid_argument, "domain '", ring.entry.name,
+         "' holds plain data, which a row would overwrite");
+  }
   const Position end = at + frame_lines(size) + spare_lines;
   if (end > kMaxPosition)
     fail(Errc::exhausted, "the column '", ring.entry.name, "' has used all its positions");

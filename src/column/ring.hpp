@@ -11,7 +11,6 @@ namespace fablock::detail {
 inline constexpr std::uint64_t kPromising = kPassedOver >> 1;
 inline constexpr Position kMaxPosition = kPromising - 1;
 
-inline Position tail_of(const Cargo& cargo) { return cargo.value & kMaxPosition; }
 inline bool is_promising(const Cargo& cargo) { return (cargo.value & kPromising) != 0; }
 
 // The first row that has not been dropped. The owner writes it, before it reuses any space.

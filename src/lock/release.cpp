@@ -67,11 +67,11 @@ void RelayLock::release(const Grant& outcome) {
 // the bell is cleared and the cursor makes one whole round, at least a seat at each release (I5).
 std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
   const Foresight known = held_for(0.5) ? Foresight{} : foresight_;
+  const bool has_bell = std::exchange(bell_requested_, false) || known.bell;
   if (const auto waiter = move_cursor(cursor, known.turns_end)) return waiter;
 
   const bool resting = cursor == 0 || !board_.turn_from(cursor);
   std::optional<Bell> bell;
-  const bool has_bell = std::exchange(bell_requested_, false) || known.bell;
   if (!resting || !has_bell) board_.request_bell();
   if (resting) {
     cursor = 0;

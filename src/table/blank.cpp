@@ -8,7 +8,8 @@
 namespace fablock::detail {
 namespace {
 
-constexpr unsigned kCountBits = 40;  // A checksum fills the word.
+constexpr unsigned kCountBits = 40;                         // A checksum fills the word.
+constexpr std::uint64_t kCounted = std::uint64_t{1} << 63;  // A word of zeros is no count: nothing is blank.
 
 // Clearing ahead by a share of what is in use lets a run of small writes move the count only now and then.
 constexpr std::uint64_t kShareAhead = 8;
@@ -19,11 +20,9 @@ constexpr std::array<std::byte, 16 << 10> kZeros{};
 std::uint64_t round_down(std::uint64_t offset) { return offset / kLineBytes * kLineBytes; }
 std::uint64_t round_up(std::uint64_t offset) { return round_down(offset + kLineBytes - 1); }
 
-// Zero means that nothing is blank.
 std::uint64_t encode(const Layout& layout, const DomainEntry& entry, std::uint64_t start) {
   const std::uint64_t count = (round_up(entry.extent.size) - start) / kLineBytes;
-  if (count == 0) return 0;
-  return count | hash(std::span(&count, 1), layout.salt() + entry.index) << kCountBits;
+  return count | hash(std::span(&count, 1), layout.salt() + entry.index) << kCountBits | kCounted;
 }
 
 }  // namespace
@@ -37,10 +36,26 @@ void post_all_blank(Fabric& fabric, const Layout& layout, const DomainEntry& ent
 std::uint64_t decode_blank_start(const Layout& layout, const DomainEntry& entry, const Line& line) {
   const std::uint64_t word = line[kBlankWord];
   const std::uint64_t start = round_up(entry.extent.size) - (word & low_bits(kCountBits)) * kLineBytes;
-  if (word != encode(layout, entry, start)) {
+  if (word != 0 && word != encode(layout, entry, start)) {
     fail(Errc::corrupt, "the count of unwritten lines of domain '", entry.name, "' is damaged");
   }
   return start;
+}
+
+void Blank::request() const { request_line(member_.fabric, blank_line(member_.layout, entry_.index)); }
+
+void Blank::load(Epoch next) {
+  line_ = load_line(member_.fabric, blank_line(member_.layout, entry_.index));
+  fresh_in_ = next;
+}
+
+bool Blank::was_written(Epoch grant) {
+  if (grant != fresh_in_) {
+    request();
+    member_.fabric.fence();
+    load(grant);
+  }
+  return line_[kBlankWord] != 0 && decode_blank_start(member_.layout, entry_, line_) != 0;
 }
 
 std::uint64_t Blank::in_use(std::uint64_t end) {

@@ -23,6 +23,12 @@ class Blank {
  public:
   Blank(const Member& member, const DomainEntry& entry) : member_(member), entry_(entry) {}
 
+  // For any thread, before the first grant. What it reads holds until epoch `next` has been granted.
+  void request() const;
+  void load(Epoch next);
+
+  // Whether Guard::write() has ever been used. A domain from before the count never says so.
+  bool was_written(Epoch grant);
   // How much of the extent's first `end` bytes is not blank. It reads nothing if all are known not to be.
   std::uint64_t in_use(std::uint64_t end);
   // Before a write that reaches the blank part: zeroes what the write will skip, and a little after it.
@@ -39,6 +45,7 @@ class Blank {
   const DomainEntry& entry_;
   std::uint64_t start_ = 0;  // It only grows, so this is at worst too low.
   Line line_{};
+  Epoch fresh_in_ = 0;  // The grant in which `line_` is known to be current.
 };
 
 }  // namespace fablock::detail

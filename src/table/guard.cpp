@@ -29,10 +29,13 @@ Address locate(const Holding& holding, std::uint64_t offset, std::size_t size) {
   return extent.address + offset;
 }
 
-// How many of those bytes come before the blank part. A column writes its extent by itself, so it has none.
+std::uint64_t row_bytes(Holding& holding) { return tail_of(holding.hold().grant().cargo) * kLineBytes; }
+
+// How many of those bytes come before the part that nobody has written.
 std::size_t in_use(Holding& holding, std::uint64_t offset, std::size_t size) {
-  if ((holding.hold().grant().cargo.value & ~detail::kPassedOver) != 0) return size;
-  return std::max(holding.blank().in_use(offset + size), offset) - offset;
+  const std::uint64_t end = offset + size;
+  const std::uint64_t rows = row_bytes(holding);
+  return std::max(rows != 0 ? std::min(rows, end) : holding.blank().in_use(end), offset) - offset;
 }
 
 }  // namespace
@@ -106,6 +109,11 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
   return holding_->call([&] {
     const Address address = locate(*holding_, offset, bytes.size());
     if (bytes.empty()) return;
+    if (row_bytes(*holding_) != 0) {
+      holding_->fabric().complete();  // A revoked guard says that first.
+      detail::fail(Errc::invalid_argument, "domain '", holding_->entry().name,
+                   "' is a column, and a plain write would damage its rows");
+    }
     Fabric& fabric = holding_->fabric();
     const bool reaches_blank = in_use(*holding_, offset, bytes.size()) < bytes.size();
     const std::uint64_t cleared =

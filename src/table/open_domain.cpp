@@ -9,9 +9,12 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
     : peer_(std::move(peer)),
       tenure_(std::move(tenure)),
       entry_(std::move(entry)),
-      local_(tenure_->locks.open(entry_->index)),
-      existed_at_(read_record(fabric(), tenure_->member->layout, entry_->index).epoch) {
+      local_(tenure_->locks.open(entry_->index)) {
+  const Record record = read_record(fabric(), tenure_->member->layout, entry_->index);
+  existed_at_ = record.epoch;
+  blank_.request();  // So that a column's first row need not wait for it.
   if (!still_exists(fabric(), tenure_->member->layout, *entry_)) fail_deleted();
+  blank_.load(record.holder_epoch());
 }
 
 bool Holding::acquire(Time deadline) {

@@ -50,7 +50,7 @@ class Holding {
   std::shared_ptr<const DomainEntry> entry_;
   LocalLock& local_;
   std::optional<Hold> hold_;
-  Epoch existed_at_;
+  Epoch existed_at_ = 0;
   Blank blank_{*tenure_->member, *entry_};
 };
 

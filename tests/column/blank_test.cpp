@@ -95,12 +95,32 @@ TEST(Blank, ADamagedCountIsNamedAndClearsNothing) {
   EXPECT_EQ(read_text(domain, 0, 200), pattern(200));
 }
 
-TEST(Blank, APlainWriteBeyondAColumnsRowsDoesNotClearThem) {
+TEST(Blank, AColumnRefusesAPlainWriteAndShowsNothingPastItsRows) {
   Scene scene;
   const Column column = scene.join().column("x");
   column.append(bytes("row")).value();
-  column.domain().lock()->write(kPage - 4, bytes("note")).value();
+  for (const std::uint64_t offset : {std::uint64_t{0}, kPage - 4}) {
+    EXPECT_TRUE(column.domain().lock()->write(offset, bytes("note")).is(Errc::invalid_argument));
+  }
   EXPECT_EQ(rows_locked(column), Texts{"row"});
+  EXPECT_EQ(read_text(column.domain(), 64, 100), std::string(100, '\0'));
+}
+
+TEST(Blank, ADomainWithPlainDataRefusesARowFromAnyHandle) {
+  for (const std::size_t size : {std::uint64_t{5}, kPage}) {
+    Scene scene;
+    const Column early = scene.join().column("x");
+    const Column own = scene.join().column("x");
+    Guard guard = own.domain().lock().value();
+    const Column during = scene.join().column("x");
+    guard.write(0, bytes(pattern(size))).value();
+    EXPECT_TRUE(append(guard, bytes("row")).is(Errc::invalid_argument));
+    guard.unlock().value();
+    for (const Column& column : {during, early, own, scene.join().column("x")}) {
+      EXPECT_TRUE(column.append(bytes("row")).is(Errc::invalid_argument));
+    }
+    EXPECT_EQ(read_text(own.domain(), 0, size), pattern(size));
+  }
 }
 
 }  // namespace

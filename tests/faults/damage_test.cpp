@@ -34,9 +34,10 @@ std::vector<Damage> all_damage() {
 }
 
 struct Scene {
-  std::uint64_t seed = 1;
-  Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms, .world = {.seed = seed}}};
-  const Peer &ann = cluster.join(), &bob = cluster.join(), &eve = cluster.join();
+  bool ann_sits_last = false;
+  Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms}};
+  const std::vector<Peer*> seated = cluster.join_many(3);
+  const Peer &ann = *seated[ann_sits_last ? 2 : 0], &eve = *seated[1], &bob = *seated[ann_sits_last ? 0 : 2];
   const Domain elsewhere = eve.table.domain("elsewhere").value();
   Guard held{};                     // Ann's.
   std::optional<Asking> waiting{};  // Bob's.
@@ -71,7 +72,7 @@ struct Scene {
 struct State {
   const char* name;
   void (*reach)(Scene&);
-  std::uint64_t seed = 1;  // It decides who sits where.
+  bool ann_sits_last = false;
 };
 
 constexpr std::array kStates{
@@ -114,7 +115,7 @@ void with_every_damage(const State& state, std::initializer_list<std::size_t> li
     for (const Damage& damage : all_damage()) {
       SCOPED_TRACE(detail::text("line ", line, ", ", damage.name));
       if (testing::Test::HasFailure()) return;
-      Scene scene{state.seed};
+      Scene scene{state.ann_sits_last};
       state.reach(scene);
       trial(scene, [&] { scene.spoil(scene.line(line), damage); });
       EXPECT_TRUE(scene.elsewhere.lock(1s));
@@ -154,7 +155,7 @@ constexpr std::array kAfterBob{
             ASSERT_LT(scene.eve.seat(), scene.ann.seat());  // Or a repair would only grant to Ann again.
             scene.hand_to_ann(scene.bob);
           },
-          2},
+          true},
     State{"AfterARelease",
           [](Scene& scene) {
             scene.bob.lock();
