@@ -1,5 +1,5 @@
-/* src/lock/acquire.cpp and splitter.cpp. Wherever the code picks a path by its habits or a clock, the
- * model takes them all. */
+/* src/lock/contender.cpp, its two subclasses and splitter.cpp. Wherever the code picks a path by its habits or a
+ * clock, the model takes them all. */
 #define GRANTED (seen.owned && seen.seat == me && seen.request == request)
 #define FAVOURITE_IS_IN \
   (MAY_HOLD(slot[seen.seat], seen.seat, seen) || REPORTS_DEATH(slot[seen.seat], seen))

@@ -6,6 +6,8 @@
   turn = first; \
   do :: turn < PEERS && (turn == me || !LIVE(turn)) -> turn++ :: else -> break od
 #define OTHER_SEAT_AFTER(seat) (seat + 1 + (seat + 1 == me))
+/* An heir may have read these slots as it entered. If they end the round, the same release begins the next. */
+#define FORESEEN (seen.owned && seen.cursor == me + 1 && !rung)
 /* waiter_in(). A waiter whose life is revoked may not be known to be. */
 #define WAITER_IN(seat, its_request) \
   if \
@@ -49,13 +51,18 @@ inside:
 #else
     :: atomic {  /* choose_heir() */
          TURN_FROM(other, (seen.cursor == 0 -> PEERS : seen.cursor));
-         if :: other < PEERS -> goto move_cursor :: else fi;
-         other = 0;
-         if :: !bell_rung -> goto free :: else fi;
-         READ_BELL;
-         rung = 1  /* Here: the bell has been read. */
+         if :: other < PEERS -> goto move_cursor :: else -> goto and_rest fi
        }
     fi;
+rest:
+    atomic {
+      skip;
+and_rest:
+      other = 0; next.cursor = 0;
+      if :: !bell_rung -> goto free :: else fi;
+      READ_BELL;
+      rung = 1  /* Here: the bell has been read. */
+    }
     atomic {
       if :: KEEP(CLEARING_THE_BELL_BEFORE_SLOTS) -> CLEAR_BELL :: else fi;
       TURN_FROM(other, 0);
@@ -83,7 +90,11 @@ move_cursor:  /* One slot, or over a network a batch, whose reads come in either
          :: else
          fi;
          TURN_FROM(other, other + 1);
-         if :: other < PEERS -> goto move_cursor :: other = 0 fi
+         if
+         :: other < PEERS -> goto move_cursor
+         :: other == PEERS && FORESEEN -> goto rest
+         :: other = 0
+         fi
        }
     fi;
 ask_bell:

@@ -102,7 +102,7 @@ ask_revoked:
          forget_suspect(); NEXT_SEAT; goto scan
       :: else ->
          if
-         :: !suspect_holds && other > me && request > 0 -> forget_suspect()
+         :: !suspect_holds && other > me && victim_life == 0 -> forget_suspect()
          :: suspect_holds || other < me || request == 0 -> forget_repair(); goto gave_up
          fi
       fi
