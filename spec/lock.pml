@@ -12,6 +12,7 @@
  *   BYPASS     also count the grants that pass each waiter (I5)
  *   PROGRESS   also let the faults stop, after which every call must return and every orphan be reclaimed
  *   ANY_HEIR   drop the cursor and the bell, and let a grant go to any waiter or to a withdrawn request
+ *   OLD_RINGS  also let a release that had waited answer a ring of any age
  *   TORN_SLOTS also let a life die halfway through a write of its slot
  *   DAMAGE     also, once, make the record's last write look torn (I9). It implies ANY_HEIR
  *   WITHOUT    a step from lock/steps.pml to leave out

@@ -100,7 +100,18 @@ move_cursor:  /* One slot, or over a network a batch, whose reads come in either
 ask_bell:
     atomic {
       if :: rung && !KEEP(CLEARING_THE_BELL_BEFORE_SLOTS) -> CLEAR_BELL :: else fi;
-      if :: !rung -> READ_BELL :: else fi;
+      if
+      :: !rung -> READ_BELL
+      :: rung
+#ifdef OLD_RINGS
+      :: mine.waiting ->  /* Successor: any request that another seat has ever made. */
+         select (heir : 0 .. PEERS - 1);
+         heir = (heir == me -> (me + 1) % PEERS : heir);
+         heir_request = slot[heir].request;
+         do :: heir_request > 1 -> heir_request-- :: break od;
+         heir = (heir_request > 0 -> heir : 0)
+#endif
+      fi;
       other = 0; rung = 0;
       if :: heir_request == 0 -> goto free :: heir_request == NOBODY :: else -> goto release fi
     }
