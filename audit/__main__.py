@@ -55,6 +55,7 @@ def parse() -> argparse.Namespace:
         ("load", "run clients for --seconds"),
         ("reclaim", "time the taking of a revoked holder's domains"),
         ("sweep", "time the sweep of those that nobody asks for; run it on the servers' machine"),
+        ("snapshot", "freeze the server, which runs here, to see how far a sweep has come"),
         ("finish", "read everything, once the load has stopped"),
     ]:
         step = steps.add_parser(name, help=purpose)
@@ -66,6 +67,10 @@ def parse() -> argparse.Namespace:
                 choices=["c++", "c", "python", "command"],
                 default=["c++", "c++", "c", "python", "command"],
             )
+        if name == "snapshot":
+            step.add_argument("pid", help="the process that serves every stripe")
+            step.add_argument("file", help="the file that it serves")
+            step.add_argument("--after-ms", type=int, default=240, help="from stopping the holder")
     steps.add_parser("check", help="judge every machine's records, gathered in one folder")
     given = parser.parse_args()
     if given.step and not given.records:
@@ -115,6 +120,9 @@ def main() -> int:
     elif given.step == "check":
         history = History(records)
         report.judge("machines", history, under_load(history))
+    elif given.step == "snapshot":
+        options = ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
+        run_chore(given.step, given.region, given.host, records, *options)
     elif given.step:
         run_chore(given.step, given.region, given.host, records)
     else:

@@ -73,6 +73,10 @@ OF_FAULTS = [
     )
 ]
 
+OF_SNAPSHOTS = [
+    Promise("snapshots", progress.snapshots_show_no_holder, changing("snapshot", {"result": "ok"}, freed=0))
+]
+
 OF_COLUMNS = [
     Promise("committed", columns.committed_rows_are_there, changing("append", COMMITTED, row="vanished")),
     Promise(
@@ -91,4 +95,9 @@ OF_COLUMNS = [
 def under_load(history: History) -> list[Promise]:
     """Columns can be judged only once their last rows have been read. Otherwise "recovery" fails."""
     finished = any(call.ok for call in history.calls("finish"))
-    return OF_LOCKS + OF_FAULTS * bool(history.back_end()) + OF_COLUMNS * finished
+    return (
+        OF_LOCKS
+        + OF_FAULTS * bool(history.back_end())
+        + OF_SNAPSHOTS * bool(history.calls("snapshot"))
+        + OF_COLUMNS * finished
+    )

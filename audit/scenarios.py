@@ -130,7 +130,7 @@ def run_load(
         fleet.stop()
 
 
-def run_chore(role: str, region: str, host: str, folder: Path) -> None:
+def run_chore(role: str, region: str, host: str, folder: Path, *options: str) -> None:
     recorder = Recorder(folder / f"conductor-{time.time_ns()}.jsonl", "conductor", host)
     with Fleet([], folder, recorder, []) as fleet:
-        fleet.chore(role, region, host)
+        fleet.chore(role, region, host, *options)

@@ -33,6 +33,14 @@ def run_command(*words: object, **options: Any) -> subprocess.CompletedProcess[s
     return subprocess.run(command(*words), capture_output=True, text=True, timeout=PATIENCE, **options)
 
 
+def state(pid: int) -> str:
+    """The kernel's letter for a process or thread: T if it is stopped, and Z or X if it has ended."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "X"
+
+
 def client_command(role: str, region: str, host: str, folder: Path) -> list[str]:
     """Starts a client with a new record in `folder`."""
     record = folder / f"{host}-{uuid.uuid4().hex[:8]}.jsonl"

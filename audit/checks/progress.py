@@ -86,6 +86,16 @@ def domains_are_swept(history: History, verdict: Verdict) -> None:
         verdict.require(call["dirty"] == call["held"] > 0, "some were freed as clean", call)
 
 
+def snapshots_show_no_holder(history: History, verdict: Verdict) -> None:
+    snapshots = [call for call in history.calls("snapshot") if call.ok]
+    for call in snapshots:
+        in_time = call["after"] <= reclaim_limit(verdict)
+        verdict.require(
+            in_time and call["freed"] == call["held"] > 0, "they were not all freed in time", call
+        )
+    verdict.worst = f"after {max((call['after'] for call in snapshots), default=0) / 1e6:.0f} ms at most"
+
+
 def deadlines_are_kept(history: History, verdict: Verdict) -> None:
     quiet_limit = LATENESS_LIMIT_WITH_SERVERS if history.has_servers() else LATENESS_LIMIT
     limit = quiet_limit if verdict.quiet else LIMIT_WHEN_BUSY

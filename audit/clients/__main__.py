@@ -11,6 +11,7 @@ from audit.clients import chores, reclaim
 from audit.clients.command import CommandUser
 from audit.clients.load import python_load
 from audit.clients.peer import Peer
+from audit.clients.snapshot import LocalServer
 from audit.record import Recorder, error_name
 from audit.workload import CANNOT_JOIN
 
@@ -21,6 +22,7 @@ def main() -> int:
     parser.add_argument("region")
     parser.add_argument("--record", type=Path, required=True)
     parser.add_argument("--host", required=True)
+    parser.add_argument("--snapshot", nargs=3, metavar=("PID", "FILE", "SECONDS"))
     given = parser.parse_args()
 
     recorder = Recorder(given.record, given.role, given.host)
@@ -30,6 +32,11 @@ def main() -> int:
         return 0
     if given.role == "sweep":
         reclaim.sweep(given.region, given.host, recorder, given.record.parent)
+        return 0
+    if given.role == "snapshot":
+        pid, file, delay = given.snapshot
+        server = LocalServer(int(pid), Path(file))
+        reclaim.snapshot(given.region, given.host, recorder, given.record.parent, server, float(delay))
         return 0
     roles: dict[str, Callable[[Peer], None]] = {
         "python": python_load,

@@ -19,6 +19,7 @@ import fablock
 
 from audit.clients.chores import insist
 from audit.clients.peer import Peer, status
+from audit.clients.snapshot import LocalServer
 from audit.record import SECOND, Fields, Recorder
 from audit.workload import IDLE, KEPT, LEDGERS, client_command, command, run_command
 
@@ -154,3 +155,18 @@ def sweep(region: str, host: str, recorder: Recorder, folder: Path) -> None:
                 before, after, domains = next(watch)
             dirty = sum(domain["dirty"] for domain in domains)
             outputs.update(at_least=unfinished - revoked, at_most=after - began, dirty=dirty)
+
+
+def snapshot(
+    region: str, host: str, recorder: Recorder, folder: Path, server: LocalServer, delay: float
+) -> None:
+    """The same question for one moment. Nothing looks before then, so nothing slows the sweep."""
+    with holder_in("hoard", region, host, folder) as holder:
+        with recorder.call("snapshot", held=len(idle_domains(status(region)))) as outputs:
+            began = time.monotonic_ns()
+            holder.stop()
+            holder.revoke()
+            time.sleep(max(0, delay - (time.monotonic_ns() - began) / SECOND))
+            stopped, report = server.snapshot()
+            freed = sum(domain["state"] == "free" and domain["dirty"] for domain in idle_domains(report))
+            outputs.update(after=stopped - began, freed=freed)

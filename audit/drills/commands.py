@@ -12,7 +12,7 @@ import fablock
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit, visit_as_newcomer
 from audit.faults.link import Link
 from audit.faults.server import Server, url
-from audit.workload import PATIENCE, command, run_command
+from audit.workload import PATIENCE, command, run_command, state
 
 # It prints its parent, which is the keeper, then itself, and a daemon that has left its session.
 JOB = "setsid sleep 120 > /dev/null & echo $PPID $$ $!; exec sleep 120"
@@ -26,13 +26,6 @@ ENDINGS: list[tuple[list[str], list[str], int, bool]] = [
     (["--mark-clean"], ["true"], 0, False),
     (["--mark-clean"], ["sh", "-c", "sleep 120 &"], 0, True),
 ]
-
-
-def state(pid: int) -> str:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
-    except (FileNotFoundError, ProcessLookupError):
-        return "X"
 
 
 def is_running(pid: int) -> bool:

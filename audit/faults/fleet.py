@@ -97,10 +97,10 @@ class Fleet:
         yield
         self._restarting = True
 
-    def chore(self, role: str, region: str, host: str = STEADY_HOST) -> None:
+    def chore(self, role: str, region: str, host: str = STEADY_HOST, *options: str) -> None:
         """Runs a client to its end. On a direct region one that stalls is killed, and so begins again."""
         for _ in range(10):
-            words = client_command(role, region, host, self._folder)
+            words = [*client_command(role, region, host, self._folder), *options]
             chore = subprocess.Popen(words, stderr=self._log, env=self._environment, start_new_session=True)
             try:
                 await_condition(lambda: self._has_ended(chore), f"the {role} client")
