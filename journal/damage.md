@@ -51,8 +51,8 @@ and the sweepers stalled, failed 10 of its first 15 tests at one flipped bit:
 | The same, with that winner dead too | Its epoch was granted again |
 | A dead holder's slot | The next owner was told clean. After a dead favourite, it also got the same epoch |
 
-A live heir passed at first, by luck: it was the first waiter, so the repair granted it the same request again. A
-seating in which the repairer comes first was added.
+A live heir passed at first, by luck: it was the first waiter, so the repair granted it the same request again. Taking
+eight steps out of the finished fix, one at a time, showed that and three more gaps in the tests. Each removal now fails one.
 
 The hard case is that heir. It writes nothing when it enters, so "the writer died halfway and the heir waits" and "the
 write landed, the heir entered, and one word went back" are the same bytes. No witness in memory can tell them apart.

@@ -1,4 +1,5 @@
 // A damaged lock line gives a named error on its own domain, or does no harm. It never gives two owners.
+#include "fablock/column.hpp"
 #include "fabric/access.hpp"
 #include "tests/faults/cluster.hpp"
 
@@ -33,6 +34,11 @@ std::vector<Damage> all_damage() {
   return all;
 }
 
+// Gives one word the tag of the write before.
+Damage turn_back() {
+  return {"", [](Line& line) { line[0] -= std::uint64_t{3} << 56; }};
+}
+
 struct Scene {
   bool ann_sits_last = false;
   Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms}};
@@ -49,9 +55,9 @@ struct Scene {
   }
 
   // Nobody sweeps, so the death stays fresh enough to explain a tear.
-  void crash_unswept(const Peer& victim) {
+  void crash_unswept(const Peer& victim, Fate fate = Fate::any) {
     for (const Peer* peer : {&ann, &bob, &eve}) cluster.stall_sweeper(*peer);
-    cluster.crash(victim);
+    cluster.crash(victim, fate);
   }
 
   // Ann gets the domain by a grant from that peer.
@@ -179,11 +185,23 @@ constexpr std::array kAfterBob{
             scene.held = scene.ann.lock();
             scene.held.mark_clean();
           }},
+    State{"AfterARepairersLastWrite",
+          [](Scene& scene) {
+            scene.spoil(scene.line(2), all_damage().front());  // With the door shut, Bob must repair.
+            sim::Process& bob = scene.bob.process;
+            bob.before_write(scene.line(0), [&scene, &bob] {
+              bob.before_write(scene.cluster.lines().slot(scene.bob.seat()), [&bob] { bob.pause(); });
+            });
+            const auto repairing = bob.async([&scene] { return scene.bob.domain.try_lock(); });
+            scene.cluster.await([&] { return bob.paused(); });
+            scene.crash_unswept(scene.bob, Fate::lost);
+            scene.held = scene.ann.lock();
+          }},
     State{"AfterAMending",
           [](Scene& scene) {
             scene.bob.lock();
             scene.crash_unswept(scene.bob);
-            scene.spoil(scene.line(0), {"", [](Line& line) { line[0] -= std::uint64_t{3} << 56; }});
+            scene.spoil(scene.line(0), turn_back());
             scene.held = scene.ann.lock();
             ASSERT_EQ(scene.cluster.marks("repair.torn_record"), 1);
           }},
@@ -195,8 +213,8 @@ TEST_P(DamageThatADeathCouldExplain, AdmitsNobodyBesideALiveHolder) {
   with_every_damage(GetParam(), {0}, [](Scene& scene, const Action& strike) {
     scene.crash_unswept(scene.bob);
     strike();
-    EXPECT_FALSE(scene.eve.domain.try_lock());
     EXPECT_FALSE(scene.eve.domain.lock(300us));
+    EXPECT_FALSE(scene.eve.domain.try_lock());
     EXPECT_TRUE(scene.held.unlock());
     EXPECT_TRUE(scene.eve.domain.lock(1s));
   });
@@ -213,6 +231,7 @@ TEST_P(DamageThatADeathCouldExplain, HidesNoDeathAndRepeatsNoEpoch) {
   with_every_damage(GetParam(), {0, 4, 5, 6}, [](Scene& scene, const Action& strike) {
     scene.crash_unswept(scene.bob);
     scene.cluster.crash(scene.ann);
+    scene.cluster.world.run_for(10ms);  // Until Eve has heard, she would grant to Ann once more.
     strike();
     expect_to_hear_of_anns_death(scene, scene.eve.domain.lock(1s));
   });
@@ -231,6 +250,65 @@ TEST_P(DamageThatADeathCouldExplain, IsNotLostOnTheSweepOrOnTheSeatsNextLife) {
       expect_to_hear_of_anns_death(scene, scene.eve.domain.lock(1s));
     });
   }
+}
+
+// The checker judges. Ann has read the free record whole, and Eve then finds the owned one before it.
+TEST(Damage, AtAnyStepOfAClaimLetsOnlyOneOfTwoIn) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene;
+    Guard bobs = scene.bob.lock();
+    append(bobs, {}).value();  // The commit makes the record owned.
+    bobs.unlock().value();
+    scene.crash_unswept(scene.bob);
+    Result<Guard> anns = Guard(), eves = Guard();
+    const auto strike = [&] {
+      scene.spoil(scene.line(0), turn_back());
+      eves = scene.eve.domain.lock(300us);
+    };
+    const bool struck =
+        scene.cluster.interrupt(scene.ann.process, step, strike, [&] { anns = scene.ann.domain.lock(2ms); });
+    EXPECT_NE(bool(anns), struck && eves);
+    return struck;
+  });
+}
+
+TEST(Damage, ThatItsHolderOverwritesAtAnyStepOfARepairLosesNoneOfItsRows) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene;
+    scene.hand_to_ann(scene.bob);
+    scene.crash_unswept(scene.bob);
+    scene.spoil(scene.line(0), turn_back());
+    const auto leave = [&] { Draft(scene.held, Bytes{}).commit_and_unlock().value(); };
+    if (!scene.cluster.interrupt(scene.eve.process, step, leave,
+                                 [&] { std::ignore = scene.eve.domain.try_lock(); }))
+      return false;
+    Guard next = scene.eve.lock();
+    EXPECT_EQ(read_rows(next)->rows.size(), 1U);
+    return true;
+  });
+}
+
+TEST(Damage, JustAfterARealTearKeepsOutAnHeirThatHadSaidItWasOutside) {
+  Scene scene{.ann_sits_last = true};
+  Guard bobs = scene.bob.lock();
+  Asking anns = scene.cluster.queue(scene.ann, 5ms);
+  scene.ann.process.pause();
+  bobs.unlock().value();
+  const Line granted = detail::read_line(scene.cluster.world.memory(), scene.line(0));
+  scene.spoil(scene.line(0), turn_back());  // As if Bob were still writing.
+  scene.ann.process.resume();
+  scene.cluster.world.run_for(200us);
+
+  // She reads the grant, and stalls.
+  scene.ann.process.before_write(scene.cluster.lines().slot(scene.ann.seat()),
+                                 [&] { scene.ann.process.pause(); });
+  detail::write_line(scene.cluster.world.memory(), scene.line(0), granted);
+  scene.cluster.await([&] { return scene.ann.process.paused(); });
+  scene.crash_unswept(scene.bob);
+  scene.spoil(scene.line(0), turn_back());
+  const Guard eves = scene.eve.lock();
+  scene.ann.process.resume();
+  EXPECT_THAT(anns.get(), FailsWith(Errc::timeout));
 }
 
 // The slot of a life that has gone may still say "claiming", and a record turned back would agree with it.
