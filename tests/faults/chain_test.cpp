@@ -36,17 +36,57 @@ TEST(Chain, AChallengerThatBeganARepairDoesNotEnterOnItsEarlierWin) {
 
 // A favourite leaves the door open, so the record before its hand-over looks as if it could be entered.
 TEST(Chain, AFavouriteDoesNotComeBackInOnARecordThatDamageHasTurnedBack) {
-  for (unsigned word = 0; word < 8; ++word) {
-    for (unsigned tag_bit = 56; tag_bit < 64; ++tag_bit) {
-      Trio trio;
-      trio.make_favourite(trio.ann);
-      const Guard held = trio.hand_to(trio.bob, trio.ann);
-      detail::Line line = detail::read_line(trio.world.memory(), trio.lines().record());
-      line[word] ^= 1ULL << tag_bit;
-      detail::write_line(trio.world.memory(), trio.lines().record(), line);
-      EXPECT_FALSE(trio.ann.domain.try_lock());
-    }
+  for (const bool remote : {false, true}) {
+    Trio trio;
+    trio.make_favourite(trio.ann);
+    const Guard held = trio.hand_to(trio.bob, trio.ann);
+    trio.turn_back(trio.lines().record());
+    if (remote) trio.ann.process.state_latency(kSteadyNetwork.stated_latency);
+    EXPECT_FALSE(trio.ann.domain.try_lock());
   }
+}
+
+TEST(Chain, ARepairerWhoseFlagDamageHasTurnedBackIsStillAlone) {
+  Trio trio;
+  trio.stall_sweepers();
+  const Guard dead = trio.hand_to(trio.eve, trio.bob);
+  trio.crash(trio.eve);
+  trio.bob.process.before_write(trio.lines().record(), [&] {
+    trio.turn_back(trio.slot(trio.bob));
+    EXPECT_FALSE(trio.ann.domain.try_lock());
+  });
+  EXPECT_TRUE(trio.bob.domain.try_lock());
+}
+
+// Eve dies just after freeing the record, and damage then hides that write. Ann has seen it, and takes some
+// steps of the splitter between Bob's scan and his mending. She takes the rest afterwards.
+TEST(Chain, AMendingStopsOrFindsAClaimerOfTheHiddenRecordAtAnyStep) {
+  at_every_step([](std::uint64_t step) {
+    Trio trio;
+    sim::Process& claimer = trio.ann.process;
+    trio.stall_sweepers();
+    Guard dead = trio.hand_to(trio.eve, trio.bob);
+    trio.eve.process.before_write(trio.slot(trio.eve), [&] { trio.crash(trio.eve); });
+    std::ignore = dead.unlock();
+    claimer.before_write(trio.lines().claim(), [&] { claimer.pause(); });
+    const Asking claiming = trio.ann.ask(0us);
+    trio.await([&] { return claimer.paused(); });
+    trio.turn_back(trio.lines().record());
+
+    bool struck = false;
+    const auto stop = [&] { struck = true, claimer.pause(); };
+    claimer.at_step(step, stop, "task");
+    trio.bob.process.before_write(trio.lines().door(), [&] {
+      claimer.resume();
+      trio.await([&] { return struck || claiming.done(); });
+    });
+    const Asking mending = trio.bob.ask();
+    trio.world.run_for(1ms);
+    claimer.resume();
+    trio.world.run_for(1ms);
+    EXPECT_GT(trio.marks("repair.torn_record") + trio.marks("repair.tear_in_doubt"), 0U) << kSceneNotSet;
+    return struck;
+  });
 }
 
 TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {

@@ -14,6 +14,19 @@ TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
   EXPECT_EQ(trio.marks("sweep.finished"), 1U);
 }
 
+TEST(ShortcutAmongPeers, ASweptSeatIsLeftOutOfEveryonesRepairsWithinTwoBeats) {
+  Trio trio;
+  trio.stall_sweeper(trio.bob);
+  trio.ann.process.before_write(Layout::seat(trio.eve.seat()).swept(), [&] { trio.world.run_for(10ms); });
+  trio.crash(trio.eve);
+  trio.await_mark("sweep.finished");
+  trio.world.run_for(7ms);
+  trio.spoil(trio.lines().door());
+  const Meter meter(trio, trio.bob);
+  trio.bob.lock();
+  EXPECT_EQ(meter.reads(trio.slot(trio.eve)), 0);
+}
+
 TEST(ShortcutAmongPeers, OneThatLeavesIsNeitherSweptNorWatchedAnyMore) {
   Trio trio;
   sim::Process& leaver = trio.world.start_process();

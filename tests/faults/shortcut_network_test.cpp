@@ -10,7 +10,8 @@ constexpr Duration kRoundTrip = 100us;
 class ShortcutOverANetwork : public testing::Test, public Trio {
  protected:
   ShortcutOverANetwork()
-      : Trio({.world = {.hazard_one_in = 0,
+      : Trio({.world = {.cache_lines = 4096,
+                        .hazard_one_in = 0,
                         .stall_one_in = 0,
                         .stated_latency = detail::Latency{kRoundTrip, 30ns},
                         .outboxes = true,
@@ -62,6 +63,15 @@ TEST_F(ShortcutOverANetwork, ACallerThatWasTurnedAwayDashesOnlyOnceTheDoorIsOpen
   EXPECT_EQ(round_trips([&] { held = bob.lock(); }), 2);
 }
 
+TEST_F(ShortcutOverANetwork, ACallerThatFindsAQueueDoesNotDashAgain) {
+  eve.lock();
+  const Guard held = ann.lock();
+  const Asking waiting = queue(bob);
+  const Meter meter(*this, eve);
+  const Asking behind = queue(eve);
+  EXPECT_EQ(meter.writes(lines().door()), 1);
+}
+
 TEST_F(ShortcutOverANetwork, AJoinerDoesNotDashAtAShutDoorThatItsHostRemembersOpen) {
   join(0).lock();
   const Guard held = ann.lock();
@@ -72,12 +82,11 @@ TEST_F(ShortcutOverANetwork, AJoinerDoesNotDashAtAShutDoorThatItsHostRemembersOp
 }
 
 TEST(ShortcutOnANetworksPaths, AWaiterFindsADasherThatNoHintShowsThoughItsCacheKnowsAnOlderSlot) {
-  Trio trio({.world = kSteadyNetwork});
-  for (const Peer* holder : {&trio.bob, &trio.eve}) {
-    const Guard held = holder->lock();
-    EXPECT_THAT(trio.ann.domain.try_lock(), FailsWith(Errc::busy));
-  }
-  const Guard held = trio.eve.lock();
+  Trio trio({.world = {.hazard_one_in = 1, .stated_latency = kSteadyNetwork.stated_latency}});
+  Guard held = trio.eve.lock();
+  EXPECT_THAT(trio.ann.domain.try_lock(), FailsWith(Errc::busy));
+  held.unlock().value();
+  held = trio.bob.lock();
   trio.spoil(trio.lines().claim());
   trio.spoil(trio.lines().door());
   EXPECT_THAT(trio.ann.domain.lock(1ms), FailsWith(Errc::timeout));

@@ -49,6 +49,12 @@ class Trio : public Cluster {
   void spoil(Address sign, detail::Epoch epoch = 0) {
     detail::write_word(world.memory(), sign, detail::Sign(epoch, world.layout().seats()).word());
   }
+  // Damages a tag, so that the cell's last write looks unfinished.
+  void turn_back(Address cell) {
+    detail::Line line = detail::read_line(world.memory(), cell);
+    line[0] -= 2ULL << 56;
+    detail::write_line(world.memory(), cell, line);
+  }
   bool granted_to(const Peer& peer) { return record().owned && record().seat == peer.seat(); }
   // Quick turns, after which each peer thinks the domain crowded.
   void crowd() {
