@@ -15,7 +15,6 @@ bool anyone_inside(Board& board, const Record& torn, std::span<const Seat> seats
   for (const Seat seat : seats) board.request_slot(seat);
   board.fence();
   return std::ranges::any_of(seats, [&](Seat seat) {
-    if (seat == board.me()) return false;
     const Slot slot = board.load_slot(seat);
     return may_hold_later(slot, torn) && !board.member().roster.ask_revoked(seat, slot.life);
   });

@@ -1,8 +1,17 @@
 // Chains of chances that end in two owners if one step is missing, and are too long for the searches.
+#include "fablock/column.hpp"
+#include "table/catalogue/lines.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {
 namespace {
+
+// Eve's slot still says that she holds the record before.
+void release_and_die(Trio& trio, Guard eves) {
+  trio.stall_sweepers();
+  trio.eve.process.before_write(trio.slot(trio.eve), [&] { trio.crash(trio.eve); });
+  std::ignore = eves.unlock();
+}
 
 // Bob wins the splitter while the favourite is on its way in. By the time that it has backed out he has begun
 // a repair, and so his slot no longer says "claiming".
@@ -38,8 +47,14 @@ TEST(Chain, AChallengerThatBeganARepairDoesNotEnterOnItsEarlierWin) {
 TEST(Chain, AFavouriteDoesNotComeBackInOnARecordThatDamageHasTurnedBack) {
   for (const bool remote : {false, true}) {
     Trio trio;
+    trio.crowd();
     trio.make_favourite(trio.ann);
-    const Guard held = trio.hand_to(trio.bob, trio.ann);
+    Guard held = trio.ann.lock();
+    trio.spoil(trio.lines().claim(), held.epoch());  // So that Bob waits without shutting the door.
+    Asking waiting = trio.queue(trio.bob);
+    held.unlock().value();
+    held = waiting.get().value();
+    trio.spoil(trio.lines().claim());
     trio.turn_back(trio.lines().record());
     if (remote) trio.ann.process.state_latency(kSteadyNetwork.stated_latency);
     EXPECT_FALSE(trio.ann.domain.try_lock());
@@ -64,10 +79,7 @@ TEST(Chain, AMendingStopsOrFindsAClaimerOfTheHiddenRecordAtAnyStep) {
   at_every_step([](std::uint64_t step) {
     Trio trio;
     sim::Process& claimer = trio.ann.process;
-    trio.stall_sweepers();
-    Guard dead = trio.hand_to(trio.eve, trio.bob);
-    trio.eve.process.before_write(trio.slot(trio.eve), [&] { trio.crash(trio.eve); });
-    std::ignore = dead.unlock();
+    release_and_die(trio, trio.hand_to(trio.eve, trio.bob));
     claimer.before_write(trio.lines().claim(), [&] { claimer.pause(); });
     const Asking claiming = trio.ann.ask(0us);
     trio.await([&] { return claimer.paused(); });
@@ -89,6 +101,57 @@ TEST(Chain, AMendingStopsOrFindsAClaimerOfTheHiddenRecordAtAnyStep) {
   });
 }
 
+// A claim that its writer gave up makes Bob repair a domain whose door is still open.
+TEST(Chain, NobodyEntersBetweenARepairersScanAndItsGrant) {
+  Trio trio;
+  const Peer& newcomer = trio.join();
+  trio.crowd();
+  trio.spoil(trio.lines().claim(), trio.record().holder_epoch());
+  trio.bob.process.before_write(trio.lines().record(), [&] { EXPECT_FALSE(newcomer.domain.try_lock()); });
+  trio.bob.lock();
+  EXPECT_GT(trio.repairs(), 0U) << kSceneNotSet;
+}
+
+TEST(Chain, AMendingDoesNotOverwriteWhatAHolderOfTheHiddenRecordHasLeftSinceTheScan) {
+  Trio trio;
+  release_and_die(trio, trio.hand_to(trio.eve, trio.bob));
+  Guard held = trio.ann.lock();
+  trio.turn_back(trio.lines().record());
+  trio.bob.process.before_write(trio.lines().door(), [&] {
+    append(held, {}).value();
+    held.unlock().value();
+  });
+  EXPECT_EQ(Column(trio.bob.domain).append({}).position, 1U);
+}
+
+TEST(Chain, AMendingKeepsTheDirtyNoticeOfTheHiddenRecord) {
+  Trio trio;
+  trio.stall_sweepers();
+  trio.hand_to(trio.ann, trio.bob).mark_dirty();
+  trio.spoil(trio.lines().door());
+  trio.eve.process.at_mark("repair.began", [&] {
+    trio.eve.process.before_write(trio.lines().door(), [&] { trio.crash(trio.eve); });
+  });
+  std::ignore = trio.eve.domain.try_lock();
+  trio.turn_back(trio.lines().record());
+  EXPECT_TRUE(trio.bob.lock().dirty());
+}
+
+TEST(Chain, AnHeirThatOnceSaidItWasOutsideIsNotMendedAway) {
+  Trio trio;
+  const Address record = trio.lines().record();
+  Guard dead = trio.hand_to(trio.eve, trio.ann);
+  Asking waiting = trio.queue(trio.bob);
+  const detail::Line whole = detail::read_line(trio.world.memory(), record);
+  trio.turn_back(record);
+  trio.world.run_for(200us);
+  detail::write_line(trio.world.memory(), record, whole);
+  release_and_die(trio, std::move(dead));
+  const Guard held = waiting.get().value();
+  trio.turn_back(record);
+  EXPECT_FALSE(trio.ann.domain.try_lock());
+}
+
 TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {
   Trio trio;
   trio.make_favourite(trio.ann);
@@ -96,6 +159,16 @@ TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {
   const Guard held = trio.ann.lock();
   detail::write_word(trio.world.memory(), trio.lines().claim(), 0);
   EXPECT_FALSE(newcomer.domain.try_lock());
+}
+
+// Here an invalidated line comes back at once, so the survivor's cache has the entry as it was.
+TEST(Chain, ADeletionThatADeathCutShortIsFinishedByAPeerThatKnewTheDomain) {
+  Trio trio({.world = {.cache_lines = 4096, .hazard_one_in = 1}});
+  trio.ann.table.domain("doomed").value();
+  trio.bob.process.before_write(detail::kRootLine, [&] { trio.crash(trio.bob); });
+  std::ignore = trio.bob.table.remove("doomed");
+  trio.ann.table.domain("next").value();
+  EXPECT_THAT(check_catalogue(trio.world.memory(), trio.world.layout()), testing::IsEmpty());
 }
 
 // The repairer's list of seats is older than its writes, which wait to travel with its first read. The

@@ -1,4 +1,5 @@
 // An announced waiter is passed at most once for each peer (I5). The checker counts.
+#include "fablock/column.hpp"
 #include "tests/faults/cluster.hpp"
 
 namespace fablock::test {
@@ -65,6 +66,25 @@ TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {
   }
   EXPECT_EQ(eager.get(), 300);
   EXPECT_GT(cluster.marks("lock.challenged_bias"), 0U);
+}
+
+// A remote heir reads the next slots ahead, with the record that names it.
+TEST(Fairness, GivesItsTurnToAWaiterThatAnnouncedBeforeThePreviousGrant) {
+  Cluster cluster({.world = {.stated_latency = detail::Latency{100us, 30ns}, .outboxes = true}});
+  const std::vector<Peer*> peers = cluster.join_many(4);
+  Guard held = peers[0]->lock();
+  append(held, {}).value();  // So that the record shows the waiters an owner.
+  const Asking last = cluster.queue(*peers[3]);
+  auto heir = peers[1]->process.async([&] { peers[1]->lock(); });
+  cluster.world.run_for(100us);
+
+  std::optional<Asking> next;
+  peers[1]->process.before_read(cluster.lines().record(), [&] {
+    next.emplace(cluster.queue(*peers[2]));
+    held.unlock().value();
+  });
+  heir.get();
+  EXPECT_EQ(cluster.record().seat, peers[2]->seat());
 }
 
 TEST(Fairness, BeginsWithinAFewAccessesEvenIfTheRecordIsTorn) {

@@ -63,6 +63,37 @@ TEST_F(ShortcutBehindARepairer, ASecondRepairEndsAsSoonAsTheRecordMoves) {
   EXPECT_TRUE(waiting->done());
 }
 
+TEST(ShortcutPastRepair, OfTwoCallersWithNoTimeThatRepairAtOnceOneSucceeds) {
+  Trio trio;
+  trio.stall_sweepers();
+  const Guard dead = trio.hand_to(trio.eve, trio.bob);
+  trio.crash(trio.eve);
+  trio.world.run_for(10ms);
+  Asking low = trio.ann.ask(0us), high = trio.bob.ask(0us);
+  const Result<Guard> first = low.get(), second = high.get();
+  ASSERT_EQ(trio.repairs(), 2U) << kSceneNotSet;
+  EXPECT_TRUE(first || second);
+}
+
+TEST(ShortcutPastRepair, ADeadFavouritesChallengerThatRepairsIsNotTakenForAHolder) {
+  Trio trio;
+  trio.stall_sweepers();
+  trio.make_favourite(trio.eve);
+  const Guard dead = trio.eve.lock();
+  trio.crash(trio.eve);
+  std::optional<sim::Task<int>> rival;
+  trio.bob.process.at_mark("repair.began", [&] {
+    trio.bob.process.before_write(trio.lines().claim(), [&] {
+      trio.spoil(trio.lines().door());
+      rival.emplace(trio.ann.take_turns(1));
+      trio.world.run_for(100us);
+    });
+  });
+  trio.bob.lock();
+  EXPECT_EQ(rival.value().get(), 1);
+  EXPECT_EQ(trio.marks("repair.found_holder"), 0U);
+}
+
 TEST(ShortcutPastRepair, AGrantToAWithdrawnRequestIsNotTakenForALaterOnes) {
   Trio trio;
   trio.stall_sweepers();

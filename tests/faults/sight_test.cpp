@@ -18,7 +18,7 @@ const Bytes kRow = std::as_bytes(std::span("row"));
 // Two processes of one host, which use the layers under the table directly.
 class Sight : public testing::Test, public Cluster {
  protected:
-  Sight() : Cluster({.world = kSteady}) {}
+  Sight() : Cluster({.world = {.cache_lines = 4096, .hazard_one_in = 0}}) {}
 
   // The neighbour stores the line just too late for the reader's invalidation to write it back.
   void store_during_the_next_read(Address line, const Line& words) {
@@ -159,6 +159,52 @@ TEST_F(Sight, OfRowsIsDeniedToAnOwnerThatWasRevokedDuringTheRead) {
   Guard guard = owner.lock();
   owner.process.before_read(entry.extent.address, [&] { revoke(owner); });
   EXPECT_THAT(read_rows(guard), FailsWith(Errc::revoked));
+}
+
+TEST_F(Sight, OfTheNextOwnersRowsWherePromisesWereIsNotTakenForDamage) {
+  const Peer& owner = join(2);
+  std::vector<Guard> guards = lock_all(std::vector{peer.domain, peer.table.domain("other").value()}).value();
+  Draft draft(guards, kRow);
+  peer.process.before_write(layout.domain(2).record(), [&] { crash(peer); });
+  std::ignore = draft.commit();
+
+  Guard guard = owner.lock();
+  const Address promises = entry.extent.address + detail::kLineBytes;
+  owner.process.before_read(promises, [&] {
+    revoke(owner);
+    detail::write_line(memory, promises, {});
+  });
+  EXPECT_THAT(read_rows(guard), FailsWith(Errc::revoked));
+}
+
+TEST_F(Sight, OfARowIsNotSpoiltByWhatAnEarlierFailedAppendLeftInACache) {
+  const std::vector<std::byte> failed(1000, std::byte{1}), kept(1000, std::byte{2});
+  peer.process.before_write(entry.extent.address, [&] {
+    peer.process.at_step(
+        0, [] { detail::fail(Errc::pool_full, "the disk is full"); }, "main");
+  });
+  ASSERT_FALSE(Column(peer.domain).append(failed)) << kSceneNotSet;
+  Column(join(2).domain).append(kept).value();
+  EXPECT_EQ(Column(peer.domain).read()->bytes, kept);
+}
+
+TEST_F(Sight, OfTheCatalogueFindsDamageThoughItChangedSinceTheLastCheck) {
+  ASSERT_THAT(check_catalogue(*fabric, layout), testing::IsEmpty());
+  peer.table.domain("second").value();
+  detail::write_line(memory, detail::kRootLine, {1, 2, 3});
+  EXPECT_THAT(check_catalogue(*fabric, layout), testing::SizeIs(1));
+}
+
+TEST_F(Sight, OfTheCatalogueDoesNotCountIfAChangeBeganAsLateAsItsLastLook) {
+  const Line root = in_memory(detail::kRootLine);
+  detail::write_line(memory, detail::kRootLine, {1, 2, 3});  // As a line in the middle of a change may look.
+  reader.before_read(detail::kRootLine, [&] {
+    reader.before_read(detail::kRootLine, [&] {
+      reader.at_step(0, [&] { detail::write_line(memory, detail::kRootLine, root); });
+      detail::write_word(memory, detail::kLogLine, 1);
+    });
+  });
+  EXPECT_THAT(check_catalogue(*fabric, layout), testing::IsEmpty());
 }
 
 TEST_F(Sight, OfAHoldsAgeLeavesOutTheWaitForIt) {

@@ -5,6 +5,8 @@
 #include <future>
 #include <numeric>
 
+#include "platform/interruption.hpp"
+#include "tests/server/marks.hpp"
 #include "tests/server/proxy.hpp"
 #include "tests/server/served.hpp"
 
@@ -104,6 +106,7 @@ TEST_F(WordClient, AWriteThatCanNeitherWaitNorOvertakeEndsTheLife) {
   const ScopedDeadline bounded(*fabric, kLongAgo);
   write_word(*fabric, line(0, 0), 1);
   EXPECT_THAT(failure_of([&] { publish(*fabric, line(0, 1), 2); }), fails_with(Errc::revoked, "given up"));
+  EXPECT_TRUE(reached("word.write_given_up"));
   EXPECT_EQ(truth(line(0, 1)), 0);
 }
 
@@ -112,6 +115,7 @@ TEST_F(WordClient, AReadThatTimedOutDoesNotHoldUpOtherStripes) {
   fabric->set_deadline(kLongAgo);
   EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0, 0)); }),
               fails_with(Errc::timeout, first.address()));
+  EXPECT_TRUE(reached("word.timeout"));
   fabric->set_deadline(kNever);
   publish(*fabric, line(0, 1), 2);
   EXPECT_EQ(truth(line(0, 1)), 2);
@@ -136,6 +140,7 @@ TEST_F(WordClient, AWriteInDoubtEndsTheLifeAndIsNotSentAgain) {
   publish(*direct->attach(1, 1), line(0), 2);
   first.reset();
   EXPECT_THAT(failure_of([&] { fabric->complete(); }), fails_with(Errc::revoked, "in doubt"));
+  EXPECT_TRUE(reached("word.write_in_doubt"));
   EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0, 1)); }), fails_with(Errc::revoked));
   EXPECT_EQ(truth(line(0)), 2);
 }
@@ -147,7 +152,15 @@ TEST_F(WordClient, AReadWhoseConnectionBreaksIsAskedAgain) {
   ASSERT_TRUE(eventually([&] { return first.holding(); }));
   first.reset();
   EXPECT_EQ(reader.get(), 9);
+  EXPECT_TRUE(reached("word.reconnect"));
   publish(*fabric, line(0), 10);
+}
+
+TEST_F(WordClient, AnInterruptedWaitForASilentServerEndsTheLife) {
+  first.cut(Proxy::kBoth);
+  const Interruption interruption([] { return true; });
+  EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0)); }), fails_with(Errc::revoked, "interrupted"));
+  EXPECT_TRUE(reached("word.interrupted"));
 }
 
 TEST_F(WordClient, AWriteThatWasDelayedPastItsRevocationDoesNotLand) {

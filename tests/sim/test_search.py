@@ -66,12 +66,21 @@ def test_a_cell_never_goes_back_in_time():
     assert search(f"cells --runs {5 if SANITIZED else 300}")["faults"] > 0
 
 
+def branches_given_to(function, folder):
+    texts = [path.read_text() for path in folder.rglob("*.?pp")]
+    calls = [call for text in texts for call in re.findall(rf"\b{function}\(([^;]*);", text)]
+    return {branch for call in calls for branch in re.findall(r'"(\w+\.\w+)"', call)}
+
+
+def test_a_test_with_real_servers_expects_every_mark_of_a_back_end():
+    marked = branches_given_to("mark", SOURCE / "fabric")
+    assert "word.reconnect" in marked
+    assert marked == branches_given_to("reached", SOURCE.parent / "tests" / "server")
+
+
 @pytest.mark.skipif(bool(SANITIZED), reason="the searches are cut short")
-def test_the_searches_reach_every_marked_branch():
-    # Back ends are left out: the simulator stands in for them.
-    files = [path for path in SOURCE.rglob("*.?pp") if path.relative_to(SOURCE).parts[0] != "fabric"]
-    calls = [call for path in files for call in re.findall(r"\bmark\(([^;]*);", path.read_text())]
-    marked = {branch for call in calls for branch in re.findall(r'"(\w+\.\w+)"', call)}
+def test_the_searches_reach_every_other_marked_branch():
+    marked = branches_given_to("mark", SOURCE) - branches_given_to("mark", SOURCE / "fabric")
     reached = {branch for arguments in SEARCHES for branch in search(arguments)["marks"]}
     assert "repair.dead_holder" in marked
     assert marked - reached == set()

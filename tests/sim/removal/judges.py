@@ -82,7 +82,7 @@ QUICK = (
     Judge("sim_tests", "LongChain*"),
     Judge(
         "fault_tests",
-        "Cell*:Counters*:Damage*:Dash*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*",
+        "Cell*:Counters*:Damage*:Dash*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*:Sweep*",
         120,
     ),
     Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
