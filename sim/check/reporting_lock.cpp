@@ -32,22 +32,34 @@ class ReportingLock final : public DomainLock {
   void commit(detail::Cargo cargo) override {
     checker_.committing(party_, index_, cargo);
     lock_->commit(cargo);
-    checker_.made_durable(party_, index_);
+    report_durable();
   }
 
   void release(const Grant& outcome) override {
     checker_.releasing(party_, index_, outcome);
     lock_->release(outcome);
-    checker_.made_durable(party_, index_);
+    report_durable();
+  }
+
+  void prepare_release() override { lock_->prepare_release(); }
+  void skip_next_wait() override {
+    skips_wait_ = true;
+    lock_->skip_next_wait();
   }
 
   bool handed_to_the_dead() const override { return lock_->handed_to_the_dead(); }
 
  private:
+  // A write that was not waited for stays in doubt.
+  void report_durable() {
+    if (!std::exchange(skips_wait_, false)) checker_.made_durable(party_, index_);
+  }
+
   Checker& checker_;
   Checker::Party party_;
   DomainIndex index_;
   std::unique_ptr<DomainLock> lock_;
+  bool skips_wait_ = false;
 };
 
 class ReportingProtocol final : public detail::Protocol {
