@@ -79,8 +79,7 @@ void Sweeper::record_swept() {
   for (const Seat seat : member_.roster.present_seats()) {
     const Life life = cleared_everywhere(seat);
     if (member_.roster.known_swept(seat, life)) continue;
-    // To write here with a write to another stripe unanswered would end this life.
-    if (!std::exchange(recorded, true)) member_.fabric.complete();
+    recorded = true;
     write_swept(member_.fabric, member_.layout, seat, life);
     member_.roster.update(seat, {life, life, life});
     member_.platform.mark("sweep.finished", seat);

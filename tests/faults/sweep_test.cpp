@@ -163,25 +163,35 @@ TEST(Sweep, MarksADeadDashOnADomainThatIsAlwaysHeldAndLeavesItClean) {
   EXPECT_TRUE(crowd.swept(dasher));
 }
 
-// The neighbour's store is in the host's cache alone, where the sweeper sees it.
-TEST(Sweep, DoesNotMarkALifeOnTheStrengthOfARepairThatAPowerLossUndoes) {
-  Cluster cluster({.world = kSteady});
-  const Peer &victim = cluster.join(0), &neighbour = cluster.join(1), &sweeper = cluster.join(1);
-  const Peer& stranger = cluster.join(2);
-  for (const Peer* peer : {&neighbour, &stranger}) cluster.stall_sweeper(*peer);
-  const Guard dead = victim.lock();
-  sweeper.process.before_read(cluster.lines().record(), [&] {
-    neighbour.process.before_write(cluster.lines().record(), [&] {
-      neighbour.process.at_step(
-          0, [&] { neighbour.process.pause(); }, "repair");
-    });
-    neighbour.process.spawn("repair", [&] { std::ignore = neighbour.domain.lock(1s); });
-    cluster.await([&] { return neighbour.process.paused(); });
+// Its store of the record is then in the host's cache alone.
+void stop_in_a_repair(Cluster& cluster, const Peer& peer) {
+  peer.process.before_write(cluster.lines().record(), [&] {
+    peer.process.at_step(
+        0, [&] { peer.process.pause(); }, "repair");
   });
-  cluster.crash(victim);
-  cluster.await_mark("sweep.finished");
-  cluster.world.kill_host(1);
-  EXPECT_TRUE(cluster.record().dirty);
+  peer.process.spawn("repair", [&] { std::ignore = peer.domain.lock(1s); });
+  cluster.world.run_until([&] { return peer.process.paused(); }, 1ms);
+}
+
+TEST(Sweep, DoesNotMarkALifeOnTheStrengthOfANeighboursRepairThatAPowerLossUndoes) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    for (int read = 0; read < 3; ++read) {
+      Cluster cluster({.world = {.seed = seed, .hazard_one_in = 0}});
+      const Peer &victim = cluster.join(0), &neighbour = cluster.join(1), &sweeper = cluster.join(1);
+      cluster.stall_sweeper(neighbour);
+      cluster.stall_sweeper(cluster.join(2));
+      const Guard dead = victim.lock();
+      int reads = 0;
+      cluster.world.on_step([&](sim::Process& process, const sim::Step& step) {
+        const bool looks = step.kind == sim::Step::read && step.address == cluster.lines().record();
+        if (&process == &sweeper.process && looks && reads++ == read) stop_in_a_repair(cluster, neighbour);
+      });
+      cluster.crash(victim);
+      cluster.await_mark("sweep.finished");
+      cluster.world.kill_host(1);
+      EXPECT_TRUE(cluster.record().dirty);
+    }
+  }
 }
 
 TEST(Sweep, NeedNotFollowAGrantToADeadRingerWhoseSeatHasANewLife) {
