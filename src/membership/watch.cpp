@@ -2,7 +2,7 @@
 
 namespace fablock::detail {
 
-std::vector<Seat> SilenceWatch::watched_seats() const {
+std::vector<Seat> SilenceWatch::next_seats() const {
   std::vector<Seat> seats;
   const std::uint32_t count = member_.layout.seats();
   for (std::uint32_t step = 1; step < count && seats.size() < width_; ++step) {
@@ -12,8 +12,18 @@ std::vector<Seat> SilenceWatch::watched_seats() const {
   return seats;
 }
 
+// A seat before them may beat again, but its new life would have to count their silence from nothing.
+std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
+  for (const auto& [seat, silence] : silences_) {
+    const bool silent = !silence.beating() && !member_.roster.known_revoked(seat, silence.life());
+    if (silent && std::ranges::find(seats, seat) == seats.end()) seats.push_back(seat);
+  }
+  return seats;
+}
+
 void SilenceWatch::look() {
-  const std::vector<Seat> seats = watched_seats();
+  const std::vector<Seat> next = next_seats();
+  const std::vector<Seat> seats = with_the_silent(next);
   const std::vector<Beat> beats = read_beats(member_.fabric, seats);
   const Time now = member_.platform.now();
 
@@ -28,7 +38,7 @@ void SilenceWatch::look() {
     silences.emplace(seats[i], silence);
   }
   silences_ = std::move(silences);
-  adjust_width(seats);
+  adjust_width(next);
   revoke_the_dead();
   spread_revocations();
 }

@@ -20,7 +20,8 @@ class SilenceWatch {
  private:
   static constexpr std::size_t kLeastWidth = 2;
 
-  std::vector<Seat> watched_seats() const;
+  std::vector<Seat> next_seats() const;
+  std::vector<Seat> with_the_silent(std::vector<Seat> seats) const;
   void adjust_width(std::span<const Seat> seats);
   void revoke_the_dead();
   void spread_revocations();

@@ -210,6 +210,20 @@ TEST(Sweep, NeedNotFollowAGrantToADeadRingerWhoseSeatHasANewLife) {
   EXPECT_FALSE(trio.record().owned);
 }
 
+// A seat that beats again narrows its watcher's view, and its own new life has heard no silence yet.
+TEST(Sweep, IsPrecededByEveryRevocationInTimeThoughTheFirstVictimsRejoinAtOnce) {
+  constexpr auto kDeadAfter = 480ms;
+  Crowd crowd({.seats = 32, .domains = 1, .dead_after = kDeadAfter});
+  int revoked = 0;
+  crowd.world.on_revoked([&](Seat seat, const detail::Revocation&) {
+    ++revoked;
+    crowd.peers[seat]->process.resume();
+  });
+  for (const Peer* peer : std::span(crowd.peers).first(24)) peer->process.pause();
+  crowd.world.run_for(kDeadAfter * 3 / 2);
+  EXPECT_EQ(revoked, 24);
+}
+
 TEST(Sweep, IsPrecededByOneQuestionABeatHoweverManyPeersAreLate) {
   Crowd crowd({.seats = 32, .domains = 1, .dead_after = 480ms});
   for (const Peer* peer : std::span(crowd.peers).first(31)) peer->process.kill();
