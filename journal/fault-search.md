@@ -61,3 +61,63 @@ The first pass over the source showed that the search could not fail in several 
 | A departing peer's check for unswept lives of its seat | No scenario left right after joining | One that does |
 
 One mutant looped without letting virtual time pass, and grew to 35 GB. Mutants now run with limits on memory and time.
+
+## Steps that only save time
+
+The first complete pass left 71 removals as harmless, each with a reason, and five with neither a catch nor a reason. A
+reason is not a test: it stays green when the step stops saving anything. So each now has a script that steers three peers
+into one state and counts accesses, round trips or repairs.
+
+The five were all needed or replaceable:
+
+| Removed | What it takes to show the harm |
+|---|---|
+| Giving up the splitter's win when a repair begins | A favourite that backs out between its challenger's last look and its repair, and a second repairer. Then two owners |
+| Not entering on a torn record | A favourite's hand-over, with the door still open, and damage that turns the record back. Then two owners |
+| The wait at the end of `truncate` | Only a look at the memory after the call |
+| Writing back a catalogue entry that was read | A neighbour's store between the reader's invalidation and its load |
+| A fence in reading ahead | Nothing: the dash replaced that code |
+
+Three steps were needless, and are gone: a fence before a commit that every caller had made already, the first write of a
+new domain's claim, and a mender's exception for its own slot. The first had been hiding two others. With it in place,
+neither of the callers' fences could be missed.
+
+One catch had been hollow. A test asserted that a repair starts over when a peer joins, but no run showed any harm in not
+doing so, because a simulated fence landed its writes at once. Over a network they wait for the next read, and a joiner can
+enter meanwhile. The simulator now has such an outbox, and the removal gives two owners.
+
+Sixteen catches by scripts were suspect, since a script also fails when the step that it aims at has moved. Scripts now say
+when their scene was not set, and that does not count. Two real-time tests "caught" a dozen removals by running out of
+address space under the limit for mutants, which only reading each finding showed.
+
+A pass took hours when each mutant met the searches in a fixed order. `catches.json` remembers what caught each, so most of
+a pass is now compiling.
+
+## A crowd that only tries
+
+The dash raises a flag that names no epoch, so the worry was that many callers of `try_lock` could keep a dead holder's
+domain from being repaired. They could, but not because of the dash. A caller with no time gave way to every other
+repairer, and its own sweeper could not get a turn while it spun. With cheap batches each call also overwrote the claim,
+which is how the others learn that a repair is under way.
+
+| Worst time from the revocation to the repair, in virtual time | Before | After |
+|---|---:|---:|
+| 63 callers, `overlapped`, a record that names its owner | 2.2 ms | 1.6 ms |
+| 256 of them | Not done at 260 ms | 3.2 ms |
+| 256 callers, 2 ms round trips | 118 ms | 19 ms |
+
+Now the lowest of such repairers waits for as long as the others need to see its flag, and a caller that was turned away
+looks before it claims. The first alone mended the network and left the second row as it was. No swarm had met this: their
+peers rest between calls, and mostly wait.
+
+The same experiment showed that callers whose deadlines are about three accesses away serve each other very badly: 16 of
+them got 2 grants in 10,000 access times, because each repair grants to a waiter that is just leaving. A random back-off
+from repairs raised the grants of `try_lock` by up to 2.6 times, but cut those of such callers over a network from 466 to 4, so
+it was dropped. No promise covers a caller that will not wait, and one that does wait is served among them.
+
+## A stricter N
+
+The checker used to take every seat that a run had used for N, which is generous when there are spare seats. It now follows
+beats and rings, and counts a seat only if it was taken during the wait or if some live peer had not yet heard that it was
+empty. The library passed. The one alarm was the simulator's own: a thread that sent another's reads from a shared outbox
+was taken to have asked for them itself.

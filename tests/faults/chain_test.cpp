@@ -43,22 +43,34 @@ TEST(Chain, AChallengerThatBeganARepairDoesNotEnterOnItsEarlierWin) {
   EXPECT_NE(challenge.done(), rival->done());
 }
 
-// A favourite leaves the door open, so the record before its hand-over looks as if it could be entered.
+// A favourite leaves the door open, so the record before Ann's hand-over looks as if it could be entered.
+Guard take_over_from_a_favourite(Trio& trio) {
+  trio.crowd();
+  trio.make_favourite(trio.ann);
+  Guard held = trio.ann.lock();
+  trio.spoil(trio.lines().claim(), held.epoch());  // So that Bob waits without shutting the door.
+  Asking waiting = trio.queue(trio.bob);
+  held.unlock().value();
+  trio.spoil(trio.lines().claim());
+  return waiting.get().value();
+}
+
 TEST(Chain, AFavouriteDoesNotComeBackInOnARecordThatDamageHasTurnedBack) {
-  for (const bool remote : {false, true}) {
-    Trio trio;
-    trio.crowd();
-    trio.make_favourite(trio.ann);
-    Guard held = trio.ann.lock();
-    trio.spoil(trio.lines().claim(), held.epoch());  // So that Bob waits without shutting the door.
-    Asking waiting = trio.queue(trio.bob);
-    held.unlock().value();
-    held = waiting.get().value();
-    trio.spoil(trio.lines().claim());
-    trio.turn_back(trio.lines().record());
-    if (remote) trio.ann.process.state_latency(kSteadyNetwork.stated_latency);
-    EXPECT_FALSE(trio.ann.domain.try_lock());
-  }
+  Trio trio;
+  const Guard held = take_over_from_a_favourite(trio);
+  trio.turn_back(trio.lines().record());
+  EXPECT_FALSE(trio.ann.domain.try_lock());
+}
+
+TEST(Chain, AFavouritesSuccessorDoesNotDashInOnARecordThatDamageHasTurnedBack) {
+  Trio trio({.seats = 3, .world = kSteady});
+  const Guard held = take_over_from_a_favourite(trio);
+  trio.crash(trio.ann);
+  trio.await_mark("sweep.finished");
+  trio.turn_back(trio.lines().record());
+  const Peer& successor = trio.join();
+  successor.process.state_latency(kSteadyNetwork.stated_latency);
+  EXPECT_FALSE(successor.domain.try_lock());
 }
 
 TEST(Chain, ARepairerWhoseFlagDamageHasTurnedBackIsStillAlone) {
@@ -149,7 +161,8 @@ TEST(Chain, AnHeirThatOnceSaidItWasOutsideIsNotMendedAway) {
   release_and_die(trio, std::move(dead));
   const Guard held = waiting.get().value();
   trio.turn_back(record);
-  EXPECT_FALSE(trio.ann.domain.try_lock());
+ EXPECT_FALSE(trio.ann.domain.try_lock());
+ EXPECT_EQ(trio.marks("repair.torn_record"), 0U);
 }
 
 TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {

@@ -55,6 +55,17 @@ TEST(ShortcutAmongPeers, ANeighboursExitIsSeenWithoutWaitingForSilenceAndToldToA
   }
 }
 
+TEST(ShortcutAmongPeers, PeersThatFellSilentTogetherAreRevokedInOneBeat) {
+  Trio trio({.dead_after = 50ms, .world = kSteady});
+  trio.ann.process.pause_for(10ms);  // So that one look shows her the last beat of each.
+  trio.world.run_for(5ms);
+  trio.bob.process.kill();
+  trio.eve.process.kill();
+  trio.await([&] { return trio.world.revoked_through(trio.eve.seat()) > 0; });
+  trio.world.run_for(1ms);
+  for (const Peer* peer : {&trio.bob, &trio.eve}) EXPECT_EQ(trio.world.revoked_through(peer->seat()), 1U);
+}
+
 TEST(ShortcutAmongPeers, ALateJoinerDoesNotSpoilASeatThatIsAllButWon) {
   Cluster cluster({.seats = 1, .world = kSteady});
   cluster.crash(cluster.join(0));  // It leaves the seat's door in the late joiner's cache.

@@ -63,13 +63,17 @@ TEST_F(ShortcutOverANetwork, ACallerThatWasTurnedAwayDashesOnlyOnceTheDoorIsOpen
   EXPECT_EQ(round_trips([&] { held = bob.lock(); }), 2);
 }
 
-TEST_F(ShortcutOverANetwork, ACallerThatFindsAQueueDoesNotDashAgain) {
-  eve.lock();
-  const Guard held = ann.lock();
+TEST_F(ShortcutOverANetwork, ARowForSeveralColumnsIsCommittedInTwoRoundTripsAndHandsOn) {
+  std::vector<Domain> domains{ann.domain};
+  for (const char* name : {"second", "third"}) domains.push_back(ann.table.domain(name).value());
+  std::vector<Guard> guards = lock_all(domains).value();
+  Draft draft(guards, Bytes{});
+  EXPECT_EQ(round_trips([&] { draft.commit_and_unlock().value(); }), 2);
+
+  guards = lock_all(domains).value();
   const Asking waiting = queue(bob);
-  const Meter meter(*this, eve);
-  const Asking behind = queue(eve);
-  EXPECT_EQ(meter.writes(lines().door()), 1);
+  Draft(guards, Bytes{}).commit_and_unlock().value();
+  EXPECT_TRUE(granted_to(bob));
 }
 
 TEST_F(ShortcutOverANetwork, AJoinerDoesNotDashAtAShutDoorThatItsHostRemembersOpen) {
@@ -81,16 +85,25 @@ TEST_F(ShortcutOverANetwork, AJoinerDoesNotDashAtAShutDoorThatItsHostRemembersOp
   EXPECT_EQ(meter.writes(lines().door()), 0);
 }
 
+TEST(ShortcutOnANetworksPaths, ACallerThatFindsAQueueDoesNotDashAgain) {
+  Trio trio({.world = kSteadyNetwork});
+  trio.eve.lock();
+  const Guard held = trio.ann.lock();
+  const Asking waiting = trio.queue(trio.bob);
+  const Meter meter(trio, trio.eve);
+  const Asking behind = trio.queue(trio.eve);
+  EXPECT_EQ(meter.writes(trio.lines().door()), 1);
+}
+
 TEST(ShortcutOnANetworksPaths, AWaiterFindsADasherThatNoHintShowsThoughItsCacheKnowsAnOlderSlot) {
-  Trio trio({.world = {.hazard_one_in = 1, .stated_latency = kSteadyNetwork.stated_latency}});
-  Guard held = trio.eve.lock();
-  EXPECT_THAT(trio.ann.domain.try_lock(), FailsWith(Errc::busy));
-  held.unlock().value();
-  held = trio.bob.lock();
+  Trio trio({.world = kSteadyNetwork});
+  trio.spoil(trio.lines().door());
+  trio.ann.lock();  // By a repair, which reads every slot.
+  const Guard held = trio.bob.lock();
   trio.spoil(trio.lines().claim());
   trio.spoil(trio.lines().door());
   EXPECT_THAT(trio.ann.domain.lock(1ms), FailsWith(Errc::timeout));
-  EXPECT_EQ(trio.repairs(), 0U);
+ EXPECT_EQ(trio.repairs(), 1U);
 }
 
 TEST(ShortcutOnANetworksPaths, AWaiterIsNotPutOffByABystandersDamagedSlot) {

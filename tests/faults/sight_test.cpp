@@ -18,7 +18,7 @@ const Bytes kRow = std::as_bytes(std::span("row"));
 // Two processes of one host, which use the layers under the table directly.
 class Sight : public testing::Test, public Cluster {
  protected:
-  Sight() : Cluster({.world = {.cache_lines = 4096, .hazard_one_in = 0}}) {}
+  Sight() : Cluster({.world = kSteady}) {}
 
   // The neighbour stores the line just too late for the reader's invalidation to write it back.
   void store_during_the_next_read(Address line, const Line& words) {
