@@ -74,6 +74,7 @@ void Owner::truncate(Position head) {
   if (head < tail()) {
     if (head <= bounds().head) return;
     if (!read_header(ring, head)) {
+      ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
       fail(Errc::invalid_argument, "no row starts at position ", head, " of the column '", ring.entry.name,
            "'");
     }

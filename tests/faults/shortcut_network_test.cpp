@@ -17,6 +17,11 @@ class ShortcutOverANetwork : public testing::Test, public Trio {
                         .outboxes = true,
                         .round_trip = kRoundTrip}}) {}
 
+  std::vector<Guard> lock_three() const {
+    std::vector<Domain> domains{ann.domain};
+    for (const char* name : {"second", "third"}) domains.push_back(ann.table.domain(name).value());
+    return lock_all(domains).value();
+  }
   std::int64_t round_trips(const Action& body) {
     const detail::Time start = world.now();
     body();
@@ -63,14 +68,14 @@ TEST_F(ShortcutOverANetwork, ACallerThatWasTurnedAwayDashesOnlyOnceTheDoorIsOpen
   EXPECT_EQ(round_trips([&] { held = bob.lock(); }), 2);
 }
 
-TEST_F(ShortcutOverANetwork, ARowForSeveralColumnsIsCommittedInTwoRoundTripsAndHandsOn) {
-  std::vector<Domain> domains{ann.domain};
-  for (const char* name : {"second", "third"}) domains.push_back(ann.table.domain(name).value());
-  std::vector<Guard> guards = lock_all(domains).value();
+TEST_F(ShortcutOverANetwork, ARowForSeveralColumnsWaitsOnlyForItsDecider) {
+  std::vector<Guard> guards = lock_three();
   Draft draft(guards, Bytes{});
-  EXPECT_EQ(round_trips([&] { draft.commit_and_unlock().value(); }), 2);
+  EXPECT_EQ(round_trips([&] { draft.commit().value(); }), 2);
+}
 
-  guards = lock_all(domains).value();
+TEST_F(ShortcutOverANetwork, ARowForSeveralColumnsHearsTheirBellsAsItUnlocks) {
+  std::vector<Guard> guards = lock_three();
   const Asking waiting = queue(bob);
   Draft(guards, Bytes{}).commit_and_unlock().value();
   EXPECT_TRUE(granted_to(bob));
@@ -103,7 +108,7 @@ TEST(ShortcutOnANetworksPaths, AWaiterFindsADasherThatNoHintShowsThoughItsCacheK
   trio.spoil(trio.lines().claim());
   trio.spoil(trio.lines().door());
   EXPECT_THAT(trio.ann.domain.lock(1ms), FailsWith(Errc::timeout));
- EXPECT_EQ(trio.repairs(), 1U);
+  EXPECT_EQ(trio.repairs(), 1U);
 }
 
 TEST(ShortcutOnANetworksPaths, AWaiterIsNotPutOffByABystandersDamagedSlot) {

@@ -161,6 +161,25 @@ TEST_F(Sight, OfRowsIsDeniedToAnOwnerThatWasRevokedDuringTheRead) {
   EXPECT_THAT(read_rows(guard), FailsWith(Errc::revoked));
 }
 
+TEST_F(Sight, OfTheNextOwnersRowsIsNotTakenForABadPlaceToTruncateAt) {
+  for (int row = 0; row < 2; ++row) Column(peer.domain).append(kRow).value();
+  const Peer& owner = join(2);
+  Guard guard = owner.lock();
+  const Address second_row = entry.extent.address + detail::kLineBytes;
+  owner.process.before_read(second_row, [&] {
+    revoke(owner);
+    detail::write_line(memory, second_row, {});
+  });
+  EXPECT_THAT(truncate(guard, 1), FailsWith(Errc::revoked));
+}
+
+TEST_F(Sight, OfAColumnDoesNotHideARevocationFromAPlainWrite) {
+  Guard guard = peer.lock();
+  append(guard, kRow).value();
+  revoke(peer);
+  EXPECT_THAT(guard.write(0, kRow), FailsWith(Errc::revoked));
+}
+
 TEST_F(Sight, OfTheNextOwnersRowsWherePromisesWereIsNotTakenForDamage) {
   const Peer& owner = join(2);
   std::vector<Guard> guards = lock_all(std::vector{peer.domain, peer.table.domain("other").value()}).value();
