@@ -28,8 +28,8 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.format.profile = one_of(chance, {Profile::serial, Profile::serial, Profile::overlapped});
   if (chance.one_in(trial.scenario == "network" ? 1 : 3)) {
     setting.remote = one_of(chance, {Remote::all, Remote::all, Remote::odd, Remote::even});
- setting.world.outboxes = chance.one_in(2);
- setting.world.round_trip = one_of(chance, {Duration(200), kRemote.first_line / 2, kRemote.first_line});
+    setting.world.outboxes = chance.one_in(2);
+    setting.world.round_trip = one_of(chance, {Duration(200), kRemote.first_line / 2, kRemote.first_line});
   }
   setting.format.stripes = one_of(chance, {1U, 1U, 2U, 3U});
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});

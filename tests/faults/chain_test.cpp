@@ -161,8 +161,8 @@ TEST(Chain, AnHeirThatOnceSaidItWasOutsideIsNotMendedAway) {
   release_and_die(trio, std::move(dead));
   const Guard held = waiting.get().value();
   trio.turn_back(record);
- EXPECT_FALSE(trio.ann.domain.try_lock());
- EXPECT_EQ(trio.marks("repair.torn_record"), 0U);
+  EXPECT_FALSE(trio.ann.domain.try_lock());
+  EXPECT_EQ(trio.marks("repair.torn_record"), 0U);
 }
 
 TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {

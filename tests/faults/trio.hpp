@@ -10,7 +10,8 @@ namespace fablock::test {
 // No stalls and no chances: a cached line stays stale until it is invalidated.
 inline constexpr sim::WorldOptions kSteady{.cache_lines = 4096, .hazard_one_in = 0, .stall_one_in = 0};
 
-inline constexpr sim::WorldOptions kSteadyNetwork{.cache_lines = 4096, .hazard_one_in = 0, .stall_one_in = 0, .stated_latency = detail::Latency{8us, 30ns}};
+inline constexpr sim::WorldOptions kSteadyNetwork{
+    .cache_lines = 4096, .hazard_one_in = 0, .stall_one_in = 0, .stated_latency = detail::Latency{8us, 30ns}};
 
 // Counts one process's reads and writes of each line, from now on.
 class Meter {
