@@ -29,7 +29,8 @@ class Pace {
     if (latency.over_network() && still < kEagerRoundTrips * latency.first_line) return true;
     const bool brief = still < kSleepAfter + 4 * latency.first_line;
     if (brief && member_.courtesy.yield_while_waiting()) return true;
-    member_.platform.sleep_until(std::min(deadline_, now + std::clamp(still / 256, kShortSleep, kLongSleep)));
+    member_.platform.sleep_until(
+        std::min(deadline_, now + std::clamp(still / 1024, kShortSleep, kLongSleep)));
     return true;
   }
 
