@@ -17,14 +17,13 @@ class LocalContender final : public Contender {
       return splitter_.come_back(seen_, request_) || (look_twice() && enters(seen_ == left));
     }
     splitter_.reset();
-    if (board_.batches_are_cheap() && habits_.may_claim_unseen() &&
-        !habits_.crowded(member_, std::nullopt, now())) {
+    if (board_.batches_are_cheap() && habits_.may_claim_unseen() && !crowded(std::nullopt)) {
       splitter_.claim_unseen(seen_.holder_epoch());
       if (look() && !seen_.owned) return wins();
       splitter_.reset();
       return false;
     }
-    return look_twice() && enters(crowded());
+    return look_twice() && enters(board_.batches_are_cheap() || crowded(seen_.epoch));
   }
 
   std::optional<Record> fetch() override {
@@ -42,9 +41,9 @@ class LocalContender final : public Contender {
   }
 
   // Whether to look at the claim before writing it. A moving cursor shows recent waiters that this life never
-  // met.
-  bool crowded() const {
-    return board_.batches_are_cheap() || seen_.cursor != 0 || habits_.crowded(member_, seen_.epoch, now());
+  // met. `epoch` is the record's, if it has just been read.
+  bool crowded(std::optional<Epoch> epoch) const {
+    return seen_.cursor != 0 || habits_.crowded(member_, epoch, now());
   }
 };
 

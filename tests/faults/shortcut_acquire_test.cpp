@@ -18,6 +18,17 @@ TEST(ShortcutIn, ANewDomainIsTakenInSixAccessesAndLeftInTwo) {
   }
 }
 
+// Its own history says that the domain is quiet, as it would just after the domain has become popular.
+TEST(ShortcutIn, APeerThatLeftTheCursorMovingLooksBeforeItClaims) {
+  Trio trio({.profile = Profile::overlapped, .world = kSteady});
+  trio.world.run_for(100ms);
+  const Guard held = trio.hand_to(trio.eve, trio.ann);
+  ASSERT_NE(trio.record().cursor, 0U) << kSceneNotSet;
+  const Meter meter(trio, trio.ann);
+  EXPECT_FALSE(trio.ann.domain.try_lock());
+  EXPECT_EQ(meter.writes(trio.lines().claim()), 0);
+}
+
 TEST(ShortcutIn, ATryOnAGrantedDomainWritesNothing) {
   Trio trio;
   const Guard held = trio.hand_to(trio.bob, trio.ann);
