@@ -11,8 +11,13 @@
 namespace fablock::detail {
 namespace {
 
+// A segment may get the address of an earlier one. The kernel orders their uses, but ThreadSanitizer sees
+// only this.
+std::atomic<unsigned> attachments{0};
+
 SharedMutex attach(int segment, int flags) {
   void* const address = shmat(segment, nullptr, flags);
+  ++attachments;
   const bool failed = reinterpret_cast<std::intptr_t>(address) == -1;
   return SharedMutex(failed ? nullptr : static_cast<pthread_mutex_t*>(address));
 }
@@ -48,7 +53,10 @@ class HeldLifeline {
 
 }  // namespace
 
-void DetachSegment::operator()(pthread_mutex_t* mutex) const { shmdt(mutex); }
+void DetachSegment::operator()(pthread_mutex_t* mutex) const {
+  --attachments;
+  shmdt(mutex);
+}
 
 std::uint32_t hold_lifeline() {
   static thread_local const HeldLifeline mine;

@@ -22,7 +22,8 @@ std::uint64_t bytes_on_disk(const std::string& path) {
   return status.st_blocks * 512;
 }
 
-constexpr std::uint64_t kHuge = std::uint64_t{1} << 39;
+// A sanitizer leaves too little address space for a terabyte.
+constexpr std::uint64_t kHuge = std::uint64_t{1} << (kSanitized ? 33 : 39);
 
 FormatOptions huge_table(Backend backend = Backend::shim) {
   FormatOptions options = small_table();
