@@ -46,3 +46,5 @@ cursor itself.
 Half of the tuned tournament's 17.7 µs would be 8.8. Even with no cursor we reach only 9.1, so that aim needs a fast path
 of five accesses, and we found none: the claim, the door (read and write), the slot and the second claim are all needed,
 and something must say which epoch is next.
+
+The copy in the claim line and reading ahead by the heir were built later. [aims.md](aims.md) has their figures.
