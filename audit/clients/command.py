@@ -1,8 +1,9 @@
-"""A client that uses `fablock run`, `append` and `cat` as a script would."""
+"""A client that uses `fablock run`, `append`, `settle` and `cat` as a script would."""
 
 import base64
 import json
 import random
+import re
 import signal
 import subprocess
 
@@ -19,11 +20,17 @@ FAILURES = {69: "unavailable", 77: "refused", -signal.SIGKILL: "killed"}
 OF_LOCKING = FAILURES | {1: "timeout", 75: "timeout"}
 OF_JOB = {75: "revoked", -signal.SIGKILL: "killed"}
 OF_APPEND = FAILURES | {73: "column_full", 75: "timeout"}
+OF_SETTLE = FAILURES | {75: "timeout"}
 OF_CAT = FAILURES | {0: "unseen", 75: "truncated"}
 
 
 def meaning(status: int, meanings: dict[int, str]) -> str:
     return meanings.get(status, f"exit status {status}")
+
+
+def token_in_doubt(status: int, said: str) -> str | None:
+    found = re.search(r"\b[0-9a-f]+(-[0-9a-f]+){4}\b", said)
+    return found[0] if found and status == 71 else None
 
 
 class CommandUser:
@@ -67,11 +74,23 @@ class CommandUser:
             done = run_command("append", "--json", *self.options, self.region, name, input=row)
             if done.returncode == 0:
                 outputs.update(json.loads(done.stdout), outcome="committed")
-                return
-            in_doubt = done.returncode == 71 and "token" in done.stderr
-            result = "unknown" if in_doubt else meaning(done.returncode, OF_APPEND)
-            outcome = "unknown" if result in ("unknown", "killed") else "not_committed"
-            outputs.update(outcome=outcome, result=result, said=done.stderr)
+            elif token := token_in_doubt(done.returncode, done.stderr):
+                outputs.update(outcome="unknown", result="unknown", token=token)
+            else:
+                result = meaning(done.returncode, OF_APPEND)
+                outcome = "unknown" if result == "killed" else "not_committed"
+                outputs.update(outcome=outcome, result=result, said=done.stderr)
+        if outputs["result"] == "unknown" or (outputs["result"] == "ok" and random.random() < 0.25):
+            any(self.settle(word, outputs["token"]) for _ in range(3))
+
+    def settle(self, word: str, token: str) -> bool:
+        with self.recorder.call("settle", row=word) as outputs:
+            done = run_command("settle", *self.options, self.region, token)
+            if done.returncode in (0, 1):
+                outputs["outcome"] = "not_committed" if done.returncode else "committed"
+            else:
+                outputs.update(result=meaning(done.returncode, OF_SETTLE), said=done.stderr)
+        return "outcome" in outputs
 
     def cat(self) -> None:
         name = random.choice(COLUMNS)

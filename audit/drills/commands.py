@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -56,6 +57,11 @@ def interrupt_job(
         return status
 
 
+def revoke_job(region: Path, run: int, grace: float) -> None:
+    """It is not waited for, so that the next owner is waiting already when the lock is handed on."""
+    threading.Thread(target=run_command, args=("revoke", "--grace", grace, "--pid", run, region)).start()
+
+
 def command_ends_with_its_lock(drill: Drill) -> None:
     region = drill.region("patient", NEVER_DEAD_MS)
     interrupt_job(drill, "killed", region, lambda run, _: os.kill(run, signal.SIGKILL))
@@ -64,9 +70,13 @@ def command_ends_with_its_lock(drill: Drill) -> None:
     status = interrupt_job(drill, "terminated", region, lambda run, _: os.kill(run, signal.SIGTERM))
     drill.expect("terminated: exit status", status, 128 + signal.SIGTERM)
     status = interrupt_job(
-        drill, "revoked", region, lambda run, _: run_command("revoke", "--pid", run, region), gone_first=False
+        drill, "revoked", region, lambda run, _: revoke_job(region, run, grace=PATIENCE / 3)
     )
     drill.expect("revoked: exit status", status, 75)
+    status = interrupt_job(
+        drill, "no-grace", region, lambda run, _: revoke_job(region, run, grace=0), gone_first=False
+    )
+    drill.expect("no-grace: exit status", status, 75)
     status = interrupt_job(
         drill, "stopped", drill.region("brisk", 2000), lambda run, _: os.kill(run, signal.SIGSTOP)
     )

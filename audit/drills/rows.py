@@ -1,12 +1,18 @@
 """Columns: the dirty notice, damage, and `fablock append` through revocations."""
 
 import mmap
+import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from subprocess import PIPE
 
 import fablock
 
+from audit.clients.command import token_in_doubt
 from audit.drills.drill import NEVER_DEAD_MS, Drill, outcome, visit
+from audit.faults.link import Link
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
 
@@ -36,11 +42,64 @@ def damaged_row_is_never_served(drill: Drill) -> None:
     drill.expect("another column", run_command("cat", region, "spared").stdout, "intact")
 
 
+def cut_an_append_short(link: Link, name: str, direction: str) -> tuple[int, str | None]:
+    """Gives the number of rows that were confirmed, and the token of one that was left in doubt."""
+    words = command("append", "--lines", "--json", "--wait", 0.3, url(link.ports), name)
+    with subprocess.Popen(words, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True) as append:
+        assert append.stdin and append.stdout and append.stderr
+        print("row\n" * 5000, end="", file=append.stdin, flush=True)
+        first = append.stdout.readline()
+        time.sleep(random.uniform(0, 0.02))
+        link.cut(direction)
+        time.sleep(0.05)
+        link.cut("up", "down")
+        link.reset()
+        append.stdin.close()
+        confirmed, said = (first + append.stdout.read()).count("\n"), append.stderr.read()
+    link.heal()
+    return confirmed, token_in_doubt(append.returncode, said)
+
+
+def row_in_doubt_is_settled(drill: Drill) -> None:
+    """With its replies cut the row may well have landed, and with its requests cut it may well not."""
+    with Server(drill.region("doubt", 500)) as server, closing(Link([server.port])) as link:
+        region = url([server.port])
+        for direction in ("down", "up"):
+            for attempt in range(30):
+                name = f"{direction}/{attempt}"
+                confirmed, token = cut_an_append_short(link, name, direction)
+                answer = run_command("settle", region, token).returncode if token else 1
+                run_command("run", region, name, "--", "true", check=True)  # No write is under way now.
+                rows = run_command("cat", region, name).stdout.count("\n")
+                drill.expect(
+                    f"{name}: settle's status, and rows past the confirmed",
+                    [answer, rows - confirmed],
+                    [0, 1],
+                    [1, 0],
+                )
+                if token:
+                    break
+            drill.expect(f"{direction}: some append exits with 71", bool(token), True)
+
+
+def rows_and_bytes_do_not_mix(drill: Drill) -> None:
+    with fablock.Table(drill.region("kinds", NEVER_DEAD_MS)) as table:
+        with table.lock("rows") as rows, table.lock("bytes") as plain:
+            rows.append(b"row")
+            plain.write(0, b"bytes")
+            drill.expect("a write to a column", outcome(lambda: rows.write(0, b"x")), "invalid_argument")
+            drill.expect(
+                "an append to plain bytes", outcome(lambda: plain.append(b"x").position), "invalid_argument"
+            )
+            kept = bytes(rows.rows().view()) + plain.read(0, 5)
+            drill.expect("both are as they were", kept.decode(), "rowbytes")
+
+
 def each_line_lands_once(drill: Drill) -> None:
     lines = "".join(f"{number}\n" for number in range(3000))
     with Server(drill.region("lines", NEVER_DEAD_MS)) as server, ThreadPoolExecutor() as pool:
         region = url([server.port])
-        with subprocess.Popen(command("append", "--lines", region, "rows"), stdin=subprocess.PIPE) as append:
+        with subprocess.Popen(command("append", "--lines", region, "rows"), stdin=PIPE) as append:
             fed = pool.submit(append.communicate, lines.encode(), PATIENCE)
             revocations = 0
             while not fed.done() and revocations < 30:
