@@ -50,7 +50,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
 def run_drills(folder: Path) -> None:
     folder.mkdir()
     recorder = Recorder(folder / "drills.jsonl", "drills", "here")
-    with ThreadPoolExecutor(8) as pool:
+    with ThreadPoolExecutor(16) as pool:
         started = [
             (drill, script, pool.submit(script, drill))
             for promise, scripts in DRILLS.items()

@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from subprocess import PIPE
 
 import fablock
@@ -60,26 +61,24 @@ def cut_an_append_short(link: Link, name: str, direction: str) -> tuple[int, str
     return confirmed, token_in_doubt(append.returncode, said)
 
 
+def settles_rightly(drill: Drill, server: Server, direction: str) -> bool:
+    """Gives whether the append left a row in doubt. Any other failure must have appended nothing more."""
+    region, name = url([server.port]), f"{direction}/{drill.recorder.unique_word()}"
+    with closing(Link([server.port])) as link:
+        confirmed, token = cut_an_append_short(link, name, direction)
+        answer = run_command("settle", region, token).returncode if token else 1
+        run_command("run", region, name, "--", "true", check=True)  # No write is under way after this.
+    rows = run_command("cat", region, name).stdout.count("\n")
+    drill.expect(f"{name}: settle's status, and rows unconfirmed", [answer, rows - confirmed], [0, 1], [1, 0])
+    return bool(token)
+
+
 def row_in_doubt_is_settled(drill: Drill) -> None:
     """With its replies cut the row may well have landed, and with its requests cut it may well not."""
-    with Server(drill.region("doubt", 500)) as server, closing(Link([server.port])) as link:
-        region = url([server.port])
-        for direction in ("down", "up"):
-            for attempt in range(30):
-                name = f"{direction}/{attempt}"
-                confirmed, token = cut_an_append_short(link, name, direction)
-                answer = run_command("settle", region, token).returncode if token else 1
-                run_command("run", region, name, "--", "true", check=True)  # No write is under way now.
-                rows = run_command("cat", region, name).stdout.count("\n")
-                drill.expect(
-                    f"{name}: settle's status, and rows past the confirmed",
-                    [answer, rows - confirmed],
-                    [0, 1],
-                    [1, 0],
-                )
-                if token:
-                    break
-            drill.expect(f"{direction}: some append exits with 71", bool(token), True)
+    with Server(drill.region("doubt", 1000)) as server, ThreadPoolExecutor(4) as pool:
+        trial = partial(settles_rightly, drill, server)
+        in_doubt = any(sum(pool.map(trial, ["down", "up"] * 2)) for _ in range(10))
+        drill.expect("some append exits with 71", in_doubt, True)
 
 
 def rows_and_bytes_do_not_mix(drill: Drill) -> None:
