@@ -42,7 +42,8 @@ by the hottest domain's hand-over, which was a poll, the row, the cursor's slot,
 | 12 | A life forgets its history faster (HD) | 9.57–9.73 | 11.9–12.1 | | |
 
 Ideas 1 to 6 were built together. Ideas 1 and 7 were kept. At 256 peers and 8 M/s they took the p99 from 21.1–21.3 µs to 18.8–20.1 and then to
-18.1–19.6, which meets that aim. No trace lost more than 2%. Real processes showed no change above their noise.
+18.1–19.6, which meets that aim, if barely: a later commit gave 17.9–19.97.
+No trace lost more than 2%. Real processes showed no change above their noise.
 
 **Listening.** [fast-path.md](fast-path.md) had dismissed reading ahead by the heir, because a stale look at the cursor's
 slot can cost a waiter its turn. But the release makes two reads, and only that one carries the bound. The bell is a
@@ -114,7 +115,8 @@ repairs, but it hands the domain to the first waiter after the cursor, and after
 | **1/1,024** | **0.15–0.17** |
 
 A command that waited for 0.1, 1 and 5 s used no more processor time that we could tell from noise. With the usual mix of
-faults the worst is 0.21–0.31 ms. The 0.31 was a second kill, 0.1 ms into the recovery.
+faults the worst was 0.21–0.31 ms, and on a later commit 0.13–0.17, since any change moves the faults. The 0.31 was a
+second kill, 0.1 ms into the recovery.
 
 Other seeds gave 1.4 and 2.2 ms. Their histories show a dead waiter being timed from its own revocation, while the
 domain's holder had still to be revoked. So the report errs on the long side when faults overlap.
