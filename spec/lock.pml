@@ -8,6 +8,7 @@
  *   CALLS      calls of lock(), by all peers together
  *   TIMEOUTS   1 (the default) if any call may give up at any point
  *   KILLS      revocations
+ *   VICTIM     the only seat that they strike, to split a search with one revocation into smaller ones
  *   REPAIRS    repairs and sweeps, begun at any time, with or without a reason
  *   BYPASS     also count the grants that pass each waiter (I5)
  *   PROGRESS   also let the faults stop, after which every call must return and every orphan be reclaimed
@@ -19,6 +20,11 @@
  */
 #ifndef TIMEOUTS
 #define TIMEOUTS 1
+#endif
+#ifdef VICTIM
+#define MORTAL(seat) (seat == VICTIM)
+#else
+#define MORTAL(seat) true
 #endif
 #ifdef DAMAGE
 #define ANY_HEIR
@@ -49,7 +55,7 @@ inline land(next) {
   note_record_write(basis, next); \
   if \
   :: d_step { land(next) } \
-  :: !calm && kills < KILLS -> kills++; torn = 1; note_orphan(); die(); goto end_dead \
+  :: !calm && kills < KILLS && MORTAL(me) -> kills++; torn = 1; note_orphan(); die(); goto end_dead \
   fi
 
 #ifdef TORN_SLOTS
@@ -114,7 +120,7 @@ end:
        !calm && kills < KILLS ->
        select (seat : 0 .. PEERS - 1);
        if
-       :: LIVE(seat) -> kills++; scratch = seat; seat = 0; revoke[scratch] ! 0
+       :: LIVE(seat) && MORTAL(seat) -> kills++; scratch = seat; seat = 0; revoke[scratch] ! 0
        :: else -> seat = 0
        fi
      }

@@ -104,10 +104,10 @@ ask_bell:
       :: !rung -> READ_BELL
       :: rung
 #ifdef OLD_RINGS
-      :: mine.waiting ->  /* Successor: any request that another seat has ever made. */
+      :: mine.waiting ->  /* Successor: any request of another seat. One that is left "claiming" never rang. */
          select (heir : 0 .. PEERS - 1);
          heir = (heir == me -> (me + 1) % PEERS : heir);
-         heir_request = slot[heir].request;
+         heir_request = slot[heir].request - (slot[heir].claiming && !slot[heir].waiting);
          do :: heir_request > 1 -> heir_request-- :: break od;
          heir = (heir_request > 0 -> heir : 0)
 #endif
