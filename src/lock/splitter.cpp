@@ -56,7 +56,6 @@ std::optional<Record> Splitter::dash(Request request) {
   const auto door = board_.read_door_later();
   board_.write_door(Sign::blank());
   board_.request_claim();
-  board_.fence();
   board_.request_bell();
   board_.fence();
 

@@ -124,6 +124,38 @@ TEST(Chain, NobodyEntersBetweenARepairersScanAndItsGrant) {
   EXPECT_GT(trio.repairs(), 0U) << kSceneNotSet;
 }
 
+TEST(Chain, AClaimerThatStalledPastTheDoorDoesNotEnterBehindARepairersScan) {
+  Trio trio;
+  trio.crowd();  // So that Bob leaves Ann's claim alone until he repairs.
+  trio.ann.process.before_write(trio.slot(trio.ann), [&] { trio.ann.process.pause(); });
+  Asking stalled = trio.ann.ask(0us);
+  trio.await([&] { return trio.ann.process.paused(); });
+  trio.bob.process.before_write(trio.lines().record(), [&] {
+    trio.ann.process.resume();
+    EXPECT_FALSE(stalled.get());
+  });
+  trio.bob.lock();
+  EXPECT_GT(trio.repairs(), 0U) << kSceneNotSet;
+}
+
+// Under some seeds a line that shares a fence with the slot's write is fetched before that write lands.
+TEST(Chain, AFavouriteDoesNotTrustAClaimThatItReadBeforeItsSlotLanded) {
+  int challenges = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Trio trio({.world = {.seed = seed, .hazard_one_in = 2}});
+    trio.make_favourite(trio.ann);
+    Result<Guard> challenger = Guard();
+    trio.ann.process.before_write(trio.slot(trio.ann), [&] {
+      trio.ann.process.at_step(
+          0, [&] { challenger = trio.bob.domain.try_lock(); }, "main");
+    });
+    const Result<Guard> favourite = trio.ann.domain.try_lock();
+    EXPECT_FALSE(favourite && challenger);
+    challenges += challenger ? 1 : 0;
+  }
+  EXPECT_GT(challenges, 0) << kSceneNotSet;
+}
+
 TEST(Chain, AMendingDoesNotOverwriteWhatAHolderOfTheHiddenRecordHasLeftSinceTheScan) {
   Trio trio;
   release_and_die(trio, trio.hand_to(trio.eve, trio.bob));

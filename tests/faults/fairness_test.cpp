@@ -87,6 +87,29 @@ TEST(Fairness, GivesItsTurnToAWaiterThatAnnouncedBeforeThePreviousGrant) {
   EXPECT_EQ(cluster.record().seat, peers[2]->seat());
 }
 
+// The heir was chosen by the bell, so the slots that it read ahead are not those at the cursor.
+TEST(Fairness, GivesItsTurnToAWaiterBetweenTheCursorAndARemoteHeir) {
+  Cluster cluster({.world = {.cache_lines = 4096, .hazard_one_in = 0}});
+  const std::vector<Peer*> peers = cluster.join_many(4);
+  const Peer& remote = *peers[3];
+  remote.process.state_latency(detail::Latency{100us, 30ns});
+  detail::write_word(cluster.world.memory(), cluster.lines().door(), 0);
+  remote.domain.try_lock().value();  // By a repair, which leaves every slot in its cache.
+  Guard held = peers[0]->lock();
+  append(held, {}).value();  // So that the record shows the waiters an owner.
+
+  std::optional<Asking> next, behind;
+  auto heir = remote.process.async([&] {
+    const Guard guard = remote.lock();
+    next.emplace(cluster.queue(*peers[2]));
+    behind.emplace(cluster.queue(*peers[0]));
+  });
+  cluster.await_mark("lock.announced");
+  held.unlock().value();
+  heir.get();
+  EXPECT_EQ(cluster.record().seat, peers[2]->seat());
+}
+
 TEST(Fairness, BeginsWithinAFewAccessesEvenIfTheRecordIsTorn) {
   at_every_step_of_a_cluster(
       [&](Cluster& cluster, std::uint64_t step) {

@@ -66,6 +66,18 @@ TEST(ShortcutAmongPeers, PeersThatFellSilentTogetherAreRevokedInOneBeat) {
   for (const Peer* peer : {&trio.bob, &trio.eve}) EXPECT_EQ(trio.world.revoked_through(peer->seat()), 1U);
 }
 
+TEST(ShortcutAmongPeers, ARevocationForSilenceReachesThoseThatDidNotWatchWithinTwoBeats) {
+  Cluster cluster({.dead_after = 50ms, .world = kSteady});
+  const std::vector<Peer*> peers = cluster.join_many(5);
+  for (const Peer* peer : peers) cluster.stall_sweeper(*peer);
+  cluster.world.run_for(20ms);
+  const Meter meter(cluster, *peers[0]);
+  peers[4]->process.kill();
+  cluster.await([&] { return cluster.world.revoked_through(peers[4]->seat()) > 0; });
+  cluster.world.run_for(7ms);
+  EXPECT_GT(meter.reads(Layout::seat(peers[4]->seat()).swept()), 0) << "it has not read the seats again";
+}
+
 TEST(ShortcutAmongPeers, ALateJoinerDoesNotSpoilASeatThatIsAllButWon) {
   Cluster cluster({.seats = 1, .world = kSteady});
   cluster.crash(cluster.join(0));  // It leaves the seat's door in the late joiner's cache.

@@ -100,6 +100,15 @@ TEST(ShortcutOnANetworksPaths, ACallerThatFindsAQueueDoesNotDashAgain) {
   EXPECT_EQ(meter.writes(trio.lines().door()), 1);
 }
 
+TEST(ShortcutOnANetworksPaths, TheFirstLookAfterTheDoorHasOpenedShowsIt) {
+  Trio trio({.world = kSteadyNetwork});
+  Guard held = trio.ann.lock();
+  const Peer& joiner = trio.join();  // It has found the door shut, so it looks before it dashes.
+  held.unlock().value();
+  EXPECT_TRUE(joiner.lock().held());
+  EXPECT_EQ(trio.marks("lock.announced"), 0U);
+}
+
 TEST(ShortcutOnANetworksPaths, AWaiterFindsADasherThatNoHintShowsThoughItsCacheKnowsAnOlderSlot) {
   Trio trio({.world = kSteadyNetwork});
   trio.spoil(trio.lines().door());

@@ -90,6 +90,7 @@ TEST(ShortcutPastRepair, ADeadFavouritesChallengerThatRepairsIsNotTakenForAHolde
     });
   });
   trio.bob.lock();
+  ASSERT_TRUE(rival) << kSceneNotSet;
   EXPECT_EQ(rival.value().get(), 1);
   EXPECT_EQ(trio.marks("repair.found_holder"), 0U);
 }

@@ -68,7 +68,7 @@ class Judge:
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
-    Judge("fault_tests", "Chain*:Sight*"),
+    Judge("fault_tests", "Chain*:Fairness*:Sight*"),
     Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
@@ -82,7 +82,7 @@ QUICK = (
     Judge("sim_tests", "LongChain*"),
     Judge(
         "fault_tests",
-        "Cell*:Counters*:Damage*:Dash*:Death*:Fairness*:Header*:Ownership*:Repair*:Seats*:Stall*:Sweep*",
+        "Cell*:Counters*:Damage*:Dash*:Death*:Header*:Ownership*:Repair*:Seats*:Stall*:Sweep*",
         120,
     ),
     Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
