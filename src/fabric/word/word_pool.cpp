@@ -5,6 +5,7 @@
 
 #include "fabric/word/waiting.hpp"
 #include "fabric/word/word_fabric.hpp"
+#include "platform/interruption.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail::word {
@@ -83,6 +84,8 @@ std::unique_ptr<Fabric> WordPool::administer() {
 }
 
 AddressRange WordPool::next_written(AddressRange within) {
+  // The write that asks is seen through, and an interrupted thread would never wait long enough to hear.
+  const Interruption held_off([] { return false; });
   const Ticket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
   const auto [found] = Reader(ticket->answer()).take_last<AddressRange>();
   if (found.begin < within.begin || found.end > within.end) fail(Errc::refused, "an answer is out of range");

@@ -1,0 +1,75 @@
+// A write into a domain's blank part first asks the word server what it has to clear.
+#include "platform/interruption.hpp"
+#include "tests/edges/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr std::size_t kSize = 1 << 16;
+
+// A domain, behind a slow link, whose extent still holds a deleted one's bytes.
+class FirstWrite : public testing::Test {
+ protected:
+  FirstWrite() {
+    table_.domain("old", kSize)->lock()->write(0, bytes(std::string(kSize, 'x'))).value();
+    table_.remove("old").value();
+    guard_ = table_.domain("new", kSize)->lock().value();
+    proxy_.set_round_trip(2ms);
+  }
+
+  std::string write_at_the_end() {
+    return failure_of([&] { guard_.write(kSize - 3, bytes("end")).value(); });
+  }
+
+  // As after a Ctrl-C early in a Python call.
+  std::future<std::string> start_an_interrupted_write() {
+    return in_background([this] {
+      detail::Interruption interruption([] { return true; });
+      EXPECT_TRUE(eventually([&] { return interruption.poll(detail::system_platform().now()); }));
+      return write_at_the_end();
+    });
+  }
+
+  // Whatever the call is stuck in, a revocation ends it.
+  std::string outcome_of(std::future<std::string> call) {
+    const bool returned = returns(call);
+    proxy_.heal();
+    if (!returned) revoke(served_.url(), table_.identity());
+    return returned ? call.get() : "it never returned";
+  }
+
+  void expect_zeros_and_then(std::string_view end) {
+    guard_ = Guard();
+    std::string found(kSize, '?');
+    served_.table().find("new")->lock(60s)->read(0, std::as_writable_bytes(std::span(found))).value();
+    EXPECT_TRUE(found == std::string(kSize - end.size(), '\0').append(end));
+  }
+
+  Served served_;
+  Proxy proxy_{served_.address()};
+  const Table table_ = Table::open(proxy_.url()).value();
+  Guard guard_;
+};
+
+TEST_F(FirstWrite, IsSeenThroughAfterAnInterrupt) {
+  ASSERT_EQ(outcome_of(start_an_interrupted_write()), "no failure");
+  expect_zeros_and_then("end");
+}
+
+TEST_F(FirstWrite, EndsTheLifeIfItIsInterruptedWhileTheServerIsSilent) {
+  proxy_.cut(Proxy::kBoth);
+  EXPECT_THAT(outcome_of(start_an_interrupted_write()), fails_with(Errc::revoked, "interrupted"));
+  expect_zeros_and_then("");
+}
+
+TEST_F(FirstWrite, OutlastsASilentServer) {
+  proxy_.cut(Proxy::kBoth);
+  auto call = in_background([this] { return write_at_the_end(); });
+  call.wait_for(4s);  // Longer than a question to the control plane waits.
+  proxy_.heal();
+  ASSERT_EQ(outcome_of(std::move(call)), "no failure");
+  expect_zeros_and_then("end");
+}
+
+}  // namespace
+}  // namespace fablock::test
