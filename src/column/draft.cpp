@@ -194,6 +194,7 @@ void Draft::decide(bool unlock) {
     if (serial_of(guards_) != serial_) {
       fail(Errc::invalid_argument, "the draft's column has been written or unlocked since it was made");
     }
+    for (const Guard& guard : guards_) Owner(holding_of(guard)).require_no_plain_data();
     if (!unlock || guards_.size() == 1) return;
     for (const Guard& guard : guards_) holding_of(guard).hold().prepare_release();
   });

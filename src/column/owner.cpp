@@ -36,13 +36,17 @@ void Owner::repair(Time deadline) {
   memory.repaired_in = grant().epoch;
 }
 
-void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
-  if (size > kMaxRowBytes)
-    fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", size);
+void Owner::require_no_plain_data() {
   if (tail() == 0 && holding_.blank().was_written(grant().epoch)) {
     fail(Errc::invalid_argument, "domain '", ring.entry.name,
          "' holds plain data, which a row would overwrite");
   }
+}
+
+void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
+  if (size > kMaxRowBytes)
+    fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", size);
+  require_no_plain_data();
   const Position end = at + frame_lines(size) + spare_lines;
   if (end > kMaxPosition)
     fail(Errc::exhausted, "the column '", ring.entry.name, "' has used all its positions");

@@ -124,5 +124,15 @@ TEST(Blank, ADomainWithPlainDataRefusesARowFromAnyHandle) {
   }
 }
 
+TEST(Blank, APlainWriteOverAFirstDraftStopsItsCommit) {
+  Scene scene;
+  const Domain domain = scene.join().table.domain("x", kPage).value();
+  Guard guard = domain.lock().value();
+  Draft draft(guard, bytes("row"));
+  guard.write(0, bytes(pattern(200))).value();
+  EXPECT_TRUE(draft.commit_and_unlock().is(Errc::invalid_argument));
+  EXPECT_EQ(read_text(domain, 0, 200), pattern(200));
+}
+
 }  // namespace
 }  // namespace fablock::test
