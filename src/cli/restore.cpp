@@ -10,6 +10,7 @@
 #include "platform/fail.hpp"
 #include "region/header.hpp"
 #include "server/server.hpp"
+#include "table/blank.hpp"
 #include "table/catalogue/change.hpp"
 #include "table/catalogue/lines.hpp"
 
@@ -83,10 +84,12 @@ class Restorer {
       ++domains_;
       std::optional<Record>& record = records_.at(entry.index);
       if (record && record->cargo.stamp == entry.stamp()) continue;
-      record = {.cargo = {.stamp = entry.stamp()}};
       for (std::size_t line = 0; line < DomainLines::kColumnLines; ++line) {
         post_line(*fabric_, layout_.domain(entry.index).column(line), {});
       }
+      // Behind a record that cannot be read may lie this domain's own bytes, so those stay in sight.
+      if (record) post_all_blank(*fabric_, layout_, entry);
+      record = {.cargo = {.stamp = entry.stamp()}};
     }
   }
 

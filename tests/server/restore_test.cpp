@@ -1,5 +1,6 @@
 // The commands that stand beside `fablock serve`.
 #include "fablock/column.hpp"
+#include "region/header.hpp"
 #include "tests/server/served.hpp"
 
 namespace fablock::test {
@@ -81,6 +82,37 @@ TEST(Restore, BringsAnyOneOldStripeBackInLineWithTheOthers) {
     // Stripe 0 has the catalogue, so with it every domain is lost. With stripe 1 only its own are emptied.
     EXPECT_EQ(rows, old == 0 ? 4 : 6);
   }
+}
+
+TEST(Restore, ShowsNoneOfAnOldStripesBytesInADomainThatIsNewer) {
+  Served served(striped_table(2), {});
+  const std::array<std::uint64_t, 1> secret{42};
+  for (const char* name : {"a", "b"}) {
+    served.table().domain(name)->lock()->write(0, std::as_bytes(std::span(secret))).value();
+  }
+  const std::string backup = served.back_up();
+  for (const char* name : {"a", "b"}) served.table().remove(name).value();
+  for (const char* name : {"c", "d"}) served.table().domain(name).value();
+  served.start(1, backup);
+  restore(served.url());
+  for (const char* name : {"c", "d"}) {
+    std::array<std::uint64_t, 1> found{1};
+    served.table().find(name)->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
+    EXPECT_EQ(found[0], 0) << name;
+  }
+}
+
+TEST(Restore, KeepsThePlainDataOfADomainWhoseRecordIsDamaged) {
+  const Served served;
+  const std::array<std::uint64_t, 1> data{42};
+  served.table().domain("a")->lock()->write(0, std::as_bytes(std::span(data))).value();
+  const auto pool = served.pool();
+  const auto fabric = pool->administer();
+  publish(*fabric, detail::read_layout(*fabric, pool->spec()).domain(1).record(), 1);
+  restore(served.url());
+  std::array<std::uint64_t, 1> found{};
+  served.table().find("a")->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
+  EXPECT_EQ(found, data);
 }
 
 TEST(Restore, WorksOnAFileAndADiskFromBeforeItIsThenOld) {
