@@ -1,5 +1,7 @@
 #include "platform/courtesy.hpp"
 
+#include <bit>
+
 namespace fablock::detail {
 namespace {
 
@@ -8,27 +10,34 @@ using namespace std::chrono_literals;
 constexpr Duration kSomebodyRan = 2us;
 constexpr Duration kShareFor = 2ms;
 constexpr Duration kTimeSlice = 1ms;
-constexpr int kSlowYieldsOfAStranger = 8;  // One may be just a hiccup of the machine.
-constexpr Duration kSleepFor = 250ms;
+constexpr int kSlowYieldsOfAStranger = 3;        // One or two may be just hiccups of the machine.
+constexpr Duration kTurnBesideStranger = 300us;  // Well short of a slice, which could end inside a lock.
+constexpr Duration kConvoyLasts = 20ms;
 
 }  // namespace
 
-bool Courtesy::yield_while_waiting() {
+void Courtesy::yield() {
   const Time before = platform_.now();
-  if (before < sleep_until_.load()) return false;
   platform_.yield();
   const Time after = platform_.now();
-  if (after - before >= kTimeSlice) {
-    if (++slow_yields_ >= kSlowYieldsOfAStranger) sleep_until_ = after + kSleepFor;
-  } else if (after - before >= kSomebodyRan) {
-    slow_yields_ = 0;
-    share_until_ = after + kShareFor;
-  }
-  return true;
+  last_yield_ = after;
+  slow_yields_ = static_cast<std::uint16_t>(slow_yields_ << 1U | (after - before >= kTimeSlice ? 1U : 0U));
+  if (after - before >= kSomebodyRan) share_until_ = after + kShareFor;
 }
 
 void Courtesy::after_unlock() {
-  if (platform_.now() < share_until_.load()) platform_.yield();
+  const Time now = platform_.now();
+  if (beside_stranger() ? now - last_yield_.load() > kTurnBesideStranger : now < share_until_.load()) yield();
 }
+
+bool Courtesy::beside_stranger() const {
+  return std::popcount(slow_yields_.load()) >= kSlowYieldsOfAStranger;
+}
+
+void Courtesy::note_long_wait(Time now) {
+  if (now < share_until_.load() || beside_stranger()) convoy_until_ = now + kConvoyLasts;
+}
+
+bool Courtesy::suspects_convoy(Time now) const { return now < convoy_until_.load(); }
 
 }  // namespace fablock::detail

@@ -7,21 +7,29 @@ namespace fablock::detail {
 
 // A lock handed to a thread that is off its core stands still until that thread runs. Two things keep it off:
 // a fellow peer that works through a backlog without ever waiting, and a stranger that keeps a yielded core
-// for a whole time slice. Both show in how long a yield takes.
+// for a whole time slice. Both show in how long a yield takes. Either should get the core between this peer's
+// locks, when nobody can be waiting for it.
 class Courtesy {
  public:
   explicit Courtesy(Platform& platform) : platform_(platform) {}
 
-  // False if yields have lately been so slow that a sleep is quicker. Then it has done nothing.
-  bool yield_while_waiting();
-  // Yields if a recent wait found another thread wanting the core.
+  void yield();
+  // Yields if another thread wants the core.
   void after_unlock();
+  // Whether so many recent yields were slow that a waiter should sleep instead.
+  bool beside_stranger() const;
+
+  // A wait has gone on for much longer than a queue of running threads takes.
+  void note_long_wait(Time now);
+  // Whether one has lately, on a core that others want too. Its queue probably had threads off their cores.
+  bool suspects_convoy(Time now) const;
 
  private:
   Platform& platform_;
+  std::atomic<Time> last_yield_{};
   std::atomic<Time> share_until_{};
-  std::atomic<Time> sleep_until_{};
-  std::atomic<int> slow_yields_{0};
+  std::atomic<Time> convoy_until_{};
+  std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
 };
 
 }  // namespace fablock::detail
