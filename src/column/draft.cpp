@@ -122,7 +122,10 @@ bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock
   std::ranges::transform(guards, all.begin(), [](Guard& guard) { return &guard; });
   const auto order = std::span(all).first(guards.size());
   const std::uint32_t last = stripe_of(decider);
-  std::ranges::sort(order, {}, [&](Guard* guard) { return std::pair(stripe_of(*guard) - last - 1, guard); });
+  std::ranges::sort(order, {}, [&](Guard* guard) {
+    const std::uint32_t stripes_after = stripe_of(*guard) - last - 1;  // It wraps, so `last` is the furthest.
+    return std::pair(stripes_after, guard);
+  });
   bool kept = true;
   for (Guard* guard : order) {
     if (guard == &decider) continue;

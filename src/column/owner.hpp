@@ -33,8 +33,9 @@ class Owner {
   void repair(Time deadline = kNever);
   // The part of a repair that other columns depend on.
   void keep_promises(Time deadline);
+  // Fails if Guard::write() has used the domain.
   void require_no_plain_data();
-  // The same, and a row of `size` bytes must fit at `at`, with `spare_lines` after it.
+  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it.
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents);

@@ -9,7 +9,7 @@
 
 namespace fablock::detail {
 
-// The count shares a line with one of the column's words.
+// The count shares its line with a column's promised tail, whose delivery wipes it. A column needs no count.
 inline constexpr std::size_t kBlankWord = 1;
 inline Address blank_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(1); }
 
@@ -23,7 +23,7 @@ class Blank {
  public:
   Blank(const Member& member, const DomainEntry& entry) : member_(member), entry_(entry) {}
 
-  // For any thread, before the first grant. What it reads holds until epoch `next` has been granted.
+  // Any thread may fetch the count before the first grant. It is current in a grant of epoch `next`.
   void request() const;
   void load(Epoch next);
 

@@ -11,8 +11,7 @@ namespace fablock::detail {
 // notice.
 inline constexpr std::uint64_t kPassedOver = std::uint64_t{1} << (Cargo::kValueBits - 1);
 
-// The two bits at the top are flags, and the rest is a column's tail: the lines that its rows have ever
-// taken.
+// How many lines a column's rows have ever taken. The two bits above it are flags.
 inline std::uint64_t tail_of(const Cargo& cargo) { return cargo.value & low_bits(Cargo::kValueBits - 2); }
 
 struct DomainEntry {
