@@ -124,10 +124,10 @@ def test_a_waiting_run_that_is_revoked_goes_on_waiting(region):
     assert waiter.communicate(timeout=PATIENCE)[0] == b"ran\n"
 
 
-@pytest.mark.parametrize("grace", [0, PATIENCE])
+@pytest.mark.parametrize("grace", [[], ["--grace", 0], ["--grace", 2 * PATIENCE]])
 def test_a_revocation_ends_every_process(region, grace):
     holder = region.hold("job", FAMILY)
-    fablock("revoke", "--grace", grace, region, region.seat_of(holder))
+    fablock("revoke", *grace, region, region.seat_of(holder))
     assert b"lost the lock on job" in holder.communicate(timeout=PATIENCE)[1]
     assert holder.returncode == EX_TEMPFAIL
     assert all(map(gone, holder.numbers))

@@ -98,6 +98,12 @@ class Rig : public detail::SystemPlatform {
     void revoke(detail::Seat seat, detail::Revocation revocation) override {
       inner_->revoke(seat, revocation);
     }
+    void post_revocation(detail::Seat seat, detail::Revocation revocation) override {
+      inner_->post_revocation(seat, revocation);
+    }
+    detail::AddressRange next_written(detail::AddressRange within) override {
+      return inner_->next_written(within);
+    }
     void read_revocations(detail::Seat first, std::span<detail::Revocation> into) override {
       inner_->read_revocations(first, into);
     }

@@ -1,4 +1,6 @@
 // Calls that must end, or must not, while a word server says nothing.
+#include <filesystem>
+
 #include "membership/seats.hpp"
 #include "tests/edges/rig.hpp"
 
@@ -114,16 +116,23 @@ TEST(SilentServer, DoesNotHoldAJoinerOrALeaverAtAnyStep) {
   FormatOptions format = small_table();
   format.peers = 2;
   format.dead_after = 1s;
-  std::vector<std::future<bool>> trials;
-  trials.reserve(40);
-  for (int load = 0; load < 40; ++load) {
-    trials.push_back(in_background([&, load] {
-      const Served served(format);
-      const Table senior = served.table();
-      return join_and_leave_with_a_cut(load, served);
-    }));
+  const auto trial = [&](int load) {
+    const Served served(format);
+    const Table senior = served.table();
+    const bool cut = join_and_leave_with_a_cut(load, served);
+    EXPECT_TRUE(cut || load > 0);
+  };
+  const auto open_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto before = open_descriptors();
+  constexpr int kAtOnce = 10;  // Each has some 40 descriptors, and a process often only 1,024.
+  for (int first = 0; first < 40; first += kAtOnce) {
+    std::array<std::future<void>, kAtOnce> trials;
+    for (int i = 0; i < kAtOnce; ++i) trials.at(i) = in_background([&, i] { trial(first + i); });
+    for (std::future<void>& running : trials) running.get();
   }
-  EXPECT_TRUE(trials.front().get());
+  EXPECT_LE(open_descriptors(), before);
 }
 
 TEST(SilentServer, DoesNotHoldALeaverWhoseSweepIsJustEnding) {

@@ -157,8 +157,8 @@ bool mount_small_disk(const std::string& folder) {
   return mount("small", folder.c_str(), "tmpfs", 0, "size=2m") == 0;
 }
 
-// Fills the disk through a guard, frees some, and carries on.
-int fill_the_disk(const std::string& region, Backend backend) {
+// Fills the disk through a guard, frees some, and carries on. A read of a `blank` part needs no page.
+int fill_the_disk(const std::string& region, Backend backend, bool blank) {
   const std::string ballast = region + ".ballast";
   std::ofstream(ballast) << std::string(1 << 19, 'x');
   FormatOptions options = small_table();
@@ -166,13 +166,14 @@ int fill_the_disk(const std::string& region, Backend backend) {
   Table::format(region, options).value();
   Guard guard = Table::open(region)->domain("rows", 1 << 24)->lock().value();
   const auto row = pattern(10'000, 0);
-  guard.write((1 << 24) - row.size(), row).value();  // Or the read below would not touch the file.
+  if (!blank) guard.write((1 << 24) - row.size(), row).value();
   std::uint64_t offset = 0;
   Result<> written;
   while ((written = guard.write(offset, row))) offset += row.size();
   if (!written.is(Errc::no_space)) return 1;
   std::vector<std::byte> found(row.size());
-  if (!guard.read(1 << 23, found).is(Errc::no_space)) return 2;
+  const Result<> read = guard.read(1 << 23, found);
+  if (blank ? !read : !read.is(Errc::no_space)) return 2;
   if (!Table::format(region + ".second", options).is(Errc::no_space)) return 3;
   fs::remove(ballast);
   guard.write(offset, row).value();
@@ -185,12 +186,14 @@ int fill_the_disk(const std::string& region, Backend backend) {
 TEST_F(PoolFiles, AFullDiskIsAnErrorAndNeverASignal) {
   constexpr int kCannotMount = 77;
   for (const Backend backend : {Backend::shim, Backend::direct}) {
-    Child child([&] {
-      signal(SIGBUS, SIG_DFL);
-      return mount_small_disk(folder_.path()) ? fill_the_disk(path_, backend) : kCannotMount;
-    });
-    if (child.wait() == kCannotMount) GTEST_SKIP() << "this system allows no private mount to fill";
-    EXPECT_EQ(child.wait(), 0);
+    for (const bool blank : {false, true}) {
+      Child child([&] {
+        signal(SIGBUS, SIG_DFL);
+        return mount_small_disk(folder_.path()) ? fill_the_disk(path_, backend, blank) : kCannotMount;
+      });
+      if (child.wait() == kCannotMount) GTEST_SKIP() << "this system allows no private mount to fill";
+      EXPECT_EQ(child.wait(), 0);
+    }
   }
 }
 

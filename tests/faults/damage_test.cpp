@@ -130,11 +130,14 @@ void with_every_damage(const State& state, std::initializer_list<std::size_t> li
 }
 
 template <class Trial>
-void with_every_damage(const State& state, Trial&& trial) {
-  with_every_damage(state, {0, 1, 2, 3, 4, 5, 6}, [&](Scene& scene, const Action& strike) {
-    strike();
-    trial(scene);
-  });
+void with_every_damage(State state, Trial&& trial) {
+  for (const bool ann_sits_last : {false, true}) {
+    state.ann_sits_last = ann_sits_last;
+    with_every_damage(state, {0, 1, 2, 3, 4, 5, 6}, [&](Scene& scene, const Action& strike) {
+      strike();
+      trial(scene);
+    });
+  }
 }
 
 class DamageWhile : public testing::TestWithParam<State> {};
