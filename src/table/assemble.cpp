@@ -31,6 +31,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
   erase_header(*fabric);
   for (Address line = Layout::roster_bell(); line < layout.entry(0); line += kLineBytes)
     post_line(*fabric, line, {});
+  post_line(*fabric, layout.baton(), {});
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
   fabric->complete();
   write_header(*fabric, layout.geometry());
