@@ -43,6 +43,7 @@ Over loopback with 2 ms round trips, 4 servers with disks, 2,048 held domains, a
 Each cell is the range over rounds of the worst victim, in ms. The 32-core AMD EPYC virtual machine was shared, with a
 load average of 19 to 58. The old code ran one to three rounds where it
 finished at all, and the new code three. "None" means that no round ended in 50 s, and in another try none in 120 s.
+A round ends only with the last mark, so the domains may have been free sooner.
 
 | Faults | Reclaimed, before | After | Marked, before | After |
 |---|---|---|---|---|
