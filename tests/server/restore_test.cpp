@@ -85,21 +85,38 @@ TEST(Restore, BringsAnyOneOldStripeBackInLineWithTheOthers) {
 }
 
 TEST(Restore, ShowsNoneOfAnOldStripesBytesInADomainThatIsNewer) {
-  Served served(striped_table(2), {});
-  const std::array<std::uint64_t, 1> secret{42};
-  for (const char* name : {"a", "b"}) {
-    served.table().domain(name)->lock()->write(0, std::as_bytes(std::span(secret))).value();
+  for (const bool deleted_by_then : {false, true}) {
+    Served served(striped_table(2), {});
+    const std::array<std::uint64_t, 1> secret{42};
+    for (const char* name : {"a", "b"}) {
+      served.table().domain(name)->lock()->write(0, std::as_bytes(std::span(secret))).value();
+    }
+    std::string backup = served.back_up();
+    for (const char* name : {"a", "b"}) served.table().remove(name).value();
+    if (deleted_by_then) backup = served.back_up();
+    for (const char* name : {"c", "d"}) served.table().domain(name).value();
+    served.start(1, backup);
+    restore(served.url());
+    for (const char* name : {"c", "d"}) {
+      std::array<std::uint64_t, 1> found{1};
+      served.table().find(name)->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
+      EXPECT_EQ(found[0], 0) << name;
+      append(served.table(), name);
+    }
   }
+}
+
+TEST(Restore, MakesADomainUsableWhoseIndexAnOldStripeHadOnlySkipped) {
+  Served served(striped_table(2), {});
+  served.table().domain("first").value();
+  served.table().remove("first").value();
+  for (const char* name : {"at-2", "at-1", "at-4"}) served.table().domain(name).value();
   const std::string backup = served.back_up();
-  for (const char* name : {"a", "b"}) served.table().remove(name).value();
-  for (const char* name : {"c", "d"}) served.table().domain(name).value();
+  served.table().domain("at-3").value();
   served.start(1, backup);
   restore(served.url());
-  for (const char* name : {"c", "d"}) {
-    std::array<std::uint64_t, 1> found{1};
-    served.table().find(name)->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
-    EXPECT_EQ(found[0], 0) << name;
-  }
+  append(served.table(), "at-3");
+  EXPECT_EQ(rows_in(served.table(), "at-3"), 1);
 }
 
 TEST(Restore, KeepsThePlainDataOfADomainWhoseRecordIsDamaged) {

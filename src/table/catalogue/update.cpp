@@ -11,6 +11,10 @@ namespace {
 // that one.
 constexpr int kWritesToOutlastDamage = 2;
 
+// For an index with no domain. It is far from the next ones' stamps, or a restore could take an old stripe's
+// leftovers for theirs.
+std::uint32_t vacant_stamp(const DomainEntry& entry) { return entry.stamp() ^ 1U << (Cargo::kStampBits - 1); }
+
 Hold acquire(LockTable& locks, DomainIndex index, Time deadline) {
   const ScopedDeadline bounded(locks.member().fabric, deadline);
   std::optional<Hold> hold = locks.acquire(locks.open(index), deadline);
@@ -83,8 +87,9 @@ void place(Change& change, DomainEntry& entry, std::uint64_t turn) {
 void open_indices(LockTable& locks, Hold& catalogue, const DomainEntry& entry, Epoch floor) {
   const Member& member = locks.member();
   for (DomainIndex index = catalogue.grant().cargo.value + 1; index <= entry.index; ++index) {
+    const std::uint32_t stamp = index == entry.index ? entry.stamp() : vacant_stamp(entry);
     locks.protocol().post_new_domain(member.fabric, member.layout, index,
-                                     {.epoch = floor, .cargo = {.stamp = entry.stamp()}});
+                                     {.epoch = floor, .cargo = {.stamp = stamp}});
     post_word(member.fabric, state_line(member.layout, index), to_word(EntryState{}));
   }
   member.fabric.fence();
@@ -179,7 +184,7 @@ void delete_domain(LockTable& locks, const DomainEntry& entry, Hold hold, Time d
       change.commit(state_line(member.layout, entry.index), pivot_word);
     });
     outcome.dirty = false;
-    outcome.cargo = {.stamp = static_cast<std::uint32_t>((entry.stamp() + 1) & low_bits(Cargo::kStampBits))};
+    outcome.cargo = {.stamp = vacant_stamp(entry)};
   });
   hold.release_by(outcome, done ? kNever : deadline);
   done.value();
