@@ -44,4 +44,19 @@ paying that each time.
 
 The simulator's witness took whatever it first found in a domain as the truth. It now expects zeros, so every search
 checks this under its faults. The full-disk test read an untouched page to provoke `no_space`, and such a read no
-longer touches the file; the test first writes at the domain's end.
+longer touches the file; the test now runs once as it is, and once after a write at the domain's end.
+
+A review then found four faults by reading, and each was shown by a failing test before it was mended.
+
+- After Ctrl-C, a write into the blank part over TCP never returned, and kept its lock. An interrupt ends every bounded
+  wait at once, so the question about holes was never answered, and it was asked again for ever. The interrupt is now
+  held off during that question.
+- A draft of a first row, a plain write and the draft's commit all succeeded. The row was overwritten, and the plain data
+  past it read as zeros. The commit now checks again.
+- A restore that emptied a domain wrote zeros over its count, which means "nothing is blank", so a deleted domain's bytes
+  showed. It now writes "all blank", unless the record is unreadable: then the bytes may be the domain's own.
+- A deletion left the stamp that the index's next domain would get, and so did skipping an index. A restore then took an
+  old stripe's lines for the new domain's. A vacant index now has a stamp half a circle away.
+
+One gap is left. A column whose first row was committed through another column's promise has a tail of 0 until it is
+repaired, and until then `Guard::write` is not refused. The table cannot see promises, which belong to the layer above.

@@ -71,5 +71,14 @@ TEST_F(FirstWrite, OutlastsASilentServer) {
   expect_zeros_and_then("end");
 }
 
+TEST_F(FirstWrite, OutlastsARestartOfTheServer) {
+  served_.stop();
+  auto call = in_background([this] { return write_at_the_end(); });
+  call.wait_for(100ms);
+  served_.start();
+  ASSERT_EQ(outcome_of(std::move(call)), "no failure");
+  expect_zeros_and_then("end");
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -106,6 +106,9 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
       {Role::control, message(Verb::revoke, Seat{8}, Ended{.life = 1}), "only 8 seats"},
       {Role::control, message(Verb::read_revocations, ~Seat{0}, Seat{2}), "only 8 seats"},
       {Role::control, message(Verb::next_written, Address{64}, Address{0}), "outside stripe"},
+      {Role::control, message(Verb::next_written, end - 1, end + 1), "outside stripe"},
+      {Role::control, message(Verb::next_written, ~Address{0}, Address{8}), "outside stripe"},
+      {Role::control, message(Verb::next_written, Address{64}), "cut short"},
       {Role::control, message(Verb::begin_restore, std::uint64_t{1}), "no request"},
       {Role::control, message(std::uint8_t{99}), "no request 99"}};
   for (const auto& [role, request, cause] : cases) {

@@ -32,6 +32,7 @@ std::vector<Bytes> Feeder::examples() {
           conversation(Role::observer, 0, {reads}),
           conversation(Role::control, 0,
                        {message(Verb::read_revocations, Seat{1}, Seat{7}), message(Verb::witness, Mark{}),
+                        message(Verb::next_written, Address{4099}, Address{1 << 16}),
                         message(Verb::revoke, Seat{7}, Ended{.life = 1})}),
           conversation(Role::control, 1, {message(Verb::witness, Mark{}), message(Verb::end_restore)})};
 }
