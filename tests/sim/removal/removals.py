@@ -12,7 +12,7 @@ ACCESS_FILES = (
     "src/region/*",
     "src/membership/*",
     "src/lock/*",
-    "src/table/guard.cpp",
+    "src/table/*",
     "src/table/catalogue/*",
     "src/column/*",
 )
@@ -28,6 +28,9 @@ DECISION_FILES = (
     "src/lock/release.cpp",
     "src/lock/repair.cpp",
     "src/lock/torn_record.cpp",
+    "src/lock/successor.hpp",
+    "src/lock/baton.cpp",
+    "src/lock/sweep.cpp",
 )
 
 VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request|post|write|ring|secure)"
