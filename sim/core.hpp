@@ -31,9 +31,10 @@ struct WorldOptions {
   Duration longest_revocation = std::chrono::microseconds(50);  // From the request until it is complete.
   // What the pool tells the library that reads cost, to steer it onto the paths that it takes over a network.
   std::optional<detail::Latency> stated_latency{};
-  bool outboxes = false;   // Fenced writes wait to travel with the next load, as over a network.
-  Duration round_trip{};   // What sending an outbox takes, besides its accesses.
-  Seat foreign_seats = 0;  // So many of the first seats belong to other hosts, as on real hardware.
+  bool outboxes = false;     // Fenced writes wait to travel with the next load, as over a network.
+  Duration round_trip{};     // What sending an outbox takes, besides its accesses.
+  Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
+  Duration longest_yield{};  // How long another thread may keep a core that was yielded.
   std::uint32_t idle_revoke_one_in = 0;  // Calls of revoke() that achieve nothing, and must be made again.
   std::size_t timeline_events = 0;       // How many of the latest events are kept.
 };

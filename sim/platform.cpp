@@ -51,7 +51,8 @@ class SimulatedPlatform final : public detail::Platform {
   }
   void yield() override {
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
-    process_.spend(kYieldTime);
+    const Duration longest = core_.options.longest_yield;
+    process_.spend(longest > kYieldTime ? core_.chance.between(kYieldTime, longest) : kYieldTime);
   }
 
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override {

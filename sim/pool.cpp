@@ -49,6 +49,12 @@ class SimulatedPool final : public detail::Pool {
     });
   }
 
+  // The simulated memory has no holes.
+  detail::AddressRange next_written(detail::AddressRange within) override {
+    call(one_line(), [] {});
+    return within;
+  }
+
  private:
   Duration one_line() const { return detail::latency_of(spec().profile).first_line; }
 

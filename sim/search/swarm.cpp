@@ -31,6 +31,7 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.world.outboxes = chance.one_in(2);
     setting.world.round_trip = one_of(chance, {Duration(200), kRemote.first_line / 2, kRemote.first_line});
   }
+  if (chance.one_in(6)) setting.world.longest_yield = one_of<Duration>(chance, {20us, 20us, 2ms});
   setting.format.stripes = one_of(chance, {1U, 1U, 2U, 3U});
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});

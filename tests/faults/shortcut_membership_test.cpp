@@ -14,6 +14,17 @@ TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
   EXPECT_EQ(trio.marks("sweep.finished"), 1U);
 }
 
+TEST(ShortcutAmongPeers, ASweeperWithNothingToDoSetsNoAlarm) {
+  Trio trio;
+  const sim::Thread* sweeper = nullptr;
+  trio.stall_sweeper(trio.bob);
+  trio.ann.process.at_mark("sweep.finished", [&] { sweeper = &trio.world.scheduler().current(); });
+  trio.crash(trio.eve);
+  trio.await([&] { return sweeper != nullptr; });
+  trio.world.run_for(100ms);
+  EXPECT_EQ(sweeper->alarm, 0U);
+}
+
 TEST(ShortcutAmongPeers, ASweptSeatIsLeftOutOfEveryonesRepairsWithinTwoBeats) {
   Trio trio;
   trio.stall_sweeper(trio.bob);

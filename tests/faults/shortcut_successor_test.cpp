@@ -66,5 +66,23 @@ TEST_F(ShortcutByEar, ARingerThatHasBeenServedSinceIsNotGrantedAgain) {
   EXPECT_FALSE(cluster.record().owned);
 }
 
+TEST(ShortcutByEarOnly, ARingFromLongAgoNamesNoSuccessor) {
+  Cluster cluster({.seats = 8, .world = kSteady});
+  const std::vector<Peer*> peers = cluster.join_many(7);
+  const Peer &first = *peers[3], &second = *peers[4], &listener = *peers[5], &gone = *peers[6];
+  Guard held = first.lock();
+  Asking listening = cluster.queue(listener), next = cluster.queue(second);
+  listener.process.pause();
+  held.unlock().value();
+  held = next.get().value();
+  const detail::Bell late_ring(held.epoch() - 2, {gone.seat(), 1});
+  detail::write_line(cluster.world.memory(), cluster.lines().bell(), late_ring.line());
+  listener.process.resume();
+  cluster.world.run_for(3us);
+  held.unlock().value();
+  listening.get().value().unlock().value();
+  EXPECT_FALSE(cluster.record().owned);
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -139,11 +139,57 @@ TEST(SightOfATable, WhoseFormattingHasOverwrittenAnyLineIsRefused) {
   }
 }
 
+TEST(SightOfATable, ThatHasItsHeaderIsWhole) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    sim::World world({.seed = seed, .hazard_one_in = 2});
+    Address last = 0;
+    world.on_landing([&](const sim::Landing& landing) { last = landing.line; });
+    world.format({.peers = 2, .domains = 1});
+    EXPECT_EQ(last, Layout::header());
+  }
+}
+
 TEST_F(Sight, OfAColumnLacksTheRowsOnceATruncationHasReturned) {
   Guard guard = peer.lock();
   append(guard, kRow).value();
   truncate(guard).value();
   EXPECT_GT((detail::Ring{memory, layout, entry}.read_head()), 0U);
+}
+
+TEST_F(Sight, OfPlainDataStopsARowFromAnEarlierHandleOrANeighboursNewOne) {
+  const Peer& early = join(2);
+  const Peer& neighbours = join(3);
+  peer.lock().write(0, kRow).value();
+  EXPECT_TRUE(Column(early.domain).append(kRow).is(Errc::invalid_argument));
+  EXPECT_TRUE(Column(join(neighbours.process.host()).domain).append(kRow).is(Errc::invalid_argument));
+}
+
+TEST_F(Sight, OfZerosBeforeAFarWriteBeginsBeforeTheyAreAllStored) {
+  std::uint64_t stores = 0;
+  std::optional<std::uint64_t> stores_at_first_landing;
+  Guard guard = peer.lock();
+  world.on_step([&](sim::Process& /*process*/, const sim::Step& step) {
+    stores += step.kind == sim::Step::store && step.address >= entry.extent.address ? 1 : 0;
+  });
+  world.on_landing([&](const sim::Landing& landing) {
+    if (landing.line >= entry.extent.address && !stores_at_first_landing) stores_at_first_landing = stores;
+  });
+  guard.write(64 << 10, kRow).value();
+  EXPECT_EQ(stores_at_first_landing, 1U) << "unfenced flushes would pile up without bound";
+  world.shut_down();
+}
+
+TEST_F(Sight, OfHolesIsNoLongerAskedForOnceTheWriterIsRevoked) {
+  Guard guard = peer.lock();
+  int questions = 0;
+  world.on_step([&](sim::Process& /*process*/, const sim::Step& step) {
+    if (step.kind != sim::Step::control || !world.scheduler().directing() || ++questions > 100) return;
+    revoke(peer);
+    detail::fail(Errc::unavailable, "the pool does not answer");
+  });
+  EXPECT_THAT(guard.write(0, kRow), FailsWith(Errc::revoked));
+  EXPECT_EQ(questions, 1);
+  world.shut_down();
 }
 
 TEST_F(Sight, OfADraftThatAnotherThreadCommittedIsWhole) {

@@ -85,8 +85,8 @@ QUICK = (
         "Cell*:Counters*:Damage*:Dash*:Death*:Header*:Ownership*:Repair*:Seats*:Stall*:Sweep*",
         120,
     ),
-    Judge("column_tests", "Catalogue*:ColumnCrash*:Promises*", 120),
-    Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
+    Judge("column_tests", "Blank*:Catalogue*:ColumnCrash*:Promises*", 120),
+    Judge("edge_tests", "AnotherThread*:FirstWrite*:SilentServer.DoesNotKeep*"),
 )
 DEEP = tuple(
     Judge(SEARCHER, arguments, 600)
