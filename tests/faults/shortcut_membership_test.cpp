@@ -14,6 +14,13 @@ TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
   EXPECT_EQ(trio.marks("sweep.finished"), 1U);
 }
 
+TEST(ShortcutAmongPeers, ANewTablesFirstSweepWaitsForNobodysTurn) {
+  Trio trio;
+  trio.crash(trio.eve);
+  trio.world.run_for(20ms);
+  EXPECT_EQ(trio.marks("sweep.finished"), 1U);
+}
+
 TEST(ShortcutAmongPeers, ASweeperWithNothingToDoSetsNoAlarm) {
   Trio trio;
   const sim::Thread* sweeper = nullptr;
