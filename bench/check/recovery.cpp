@@ -5,11 +5,6 @@ namespace {
 
 constexpr Duration kForgetAfter = std::chrono::seconds(10);
 
-const char* kind_of(const Event& fault) {
-  if (fault.op == Op::pause) return "pause";
-  return fault.host_lost ? "kill_host_lost" : "kill_host_survives";
-}
-
 }  // namespace
 
 void RecoveryCheck::add(const Event& event) {
@@ -37,7 +32,7 @@ void RecoveryCheck::add_grant(const Event& grant, Duration waiting_since, const 
     if (stalled && only_waited(grant)) {
       const Duration from = std::max(*revoked, waiting_since);
       verdict.regrant.add(grant.granted - from);
-      verdict.outage[kind_of(*fault)].add(grant.granted - std::max(fault->called, waiting_since));
+      verdict.outage[kind_of(*fault, *revoked)].add(grant.granted - std::max(fault->called, waiting_since));
       judge_reclaim(from, grant.granted, grant, rules, verdict);
     }
     const bool over = recovered || grant.granted > call.called + kForgetAfter;
@@ -77,6 +72,15 @@ bool RecoveryCheck::survived(std::uint16_t peer, Duration from, Duration to) con
   const Event& last = std::prev(next)->second;
   const bool came_back = last.op == Op::pause || last_called_[peer] > last.called;
   return came_back && last.called < from - kReclaimLimit;
+}
+
+// A neighbour that is struck before it has revoked the victim has not survived either.
+const char* RecoveryCheck::kind_of(const Event& fault, Duration revoked) const {
+  if (fault.op == Op::pause) return "pause";
+  const auto neighbour = static_cast<std::uint16_t>(fault.peer ^ 1U);
+  const bool neighbour_struck =
+      faults_.lower_bound({neighbour, fault.called}) != faults_.lower_bound({neighbour, revoked});
+  return fault.host_lost || neighbour_struck ? "kill_host_lost" : "kill_host_survives";
 }
 
 const Event* RecoveryCheck::fault_during(const Event& call) const {

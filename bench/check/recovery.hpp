@@ -23,6 +23,7 @@ class RecoveryCheck {
   void judge_reclaim(Duration from, Duration to, const Event& event, const Rules& rules,
                      Verdict& verdict) const;
   bool survived(std::uint16_t peer, Duration from, Duration to) const;
+  const char* kind_of(const Event& fault, Duration revoked) const;
   const Event* fault_during(const Event& call) const;
   std::optional<Duration> revocation_after(const Event& fault) const;
 
