@@ -3,7 +3,7 @@
 import argparse
 import os
 
-from . import tables
+from . import real_time, tables
 from .plots import plots
 from .runs import Runner, build_baseline
 
@@ -16,9 +16,9 @@ PARTS = {
         tables.faults,
         tables.sizes,
         plots,
-        tables.round_trips,
-        tables.processes,
-        tables.process_faults,
+        real_time.round_trips,
+        real_time.processes,
+        real_time.process_faults,
     )
 }
 

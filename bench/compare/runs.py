@@ -6,7 +6,6 @@ import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,7 +18,6 @@ BASELINE_COMMIT = "5bf840a"
 SEEDS = (1, 2, 3)
 
 
-@cache
 def run(*command: str) -> Report:
     """A run that finds a violation ends the comparison."""
     finished = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -32,7 +30,9 @@ def run(*command: str) -> Report:
 def build_baseline() -> None:
     folder = BUILD / "baseline"
     if not folder.exists():
-        archive = subprocess.run(["git", "archive", BASELINE_COMMIT], capture_output=True, check=True)
+        archive = subprocess.run(["git", "archive", BASELINE_COMMIT], capture_output=True, check=False)
+        if archive.returncode != 0:
+            sys.exit(f"Git cannot find the baseline, commit {BASELINE_COMMIT}. Put its files in {folder}.")
         folder.mkdir()
         subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
     subprocess.run([folder / "scripts/build", "fablock-bench"], stdout=sys.stderr, check=True)

@@ -1,4 +1,4 @@
-"""The tables of the performance page."""
+"""The tables of the performance page that come from the simulator."""
 
 import subprocess
 import sys
@@ -11,6 +11,17 @@ from .runs import BUILD, SEEDS, Report, Runner, bench, growth
 PUBLISHED = ("bakery", "tournament", "triangle", "request")
 TREES = ("tournament", "triangle")
 TRACES = BUILD / "traces"
+WAITS_WITH_FAULTS = {
+    "p99 wait, one fault a second (µs)": "wait_p99_us",
+    "p99.9 wait, one fault a second (µs)": "wait_p999_us",
+}
+RECOVERIES = {
+    "Revocation to next grant, median (ms)": "regrant_p50_ms",
+    "Revocation to next grant, worst (ms)": "regrant_max_ms",
+    "Kill to next grant, host survives, median (ms)": "outages/kill_host_survives/p50_ms",
+    "Kill to next grant, host survives, worst (ms)": "outages/kill_host_survives/max_ms",
+    "Kill to next grant, host lost, worst (ms)": "outages/kill_host_lost/max_ms",
+}
 
 
 @dataclass(frozen=True)
@@ -27,6 +38,8 @@ def number(value: float) -> str:
 
 def spread(values: Iterable[float]) -> str:
     ordered = sorted(values)
+    if not ordered:
+        return "–"
     return "–".join(dict.fromkeys((number(ordered[0]), number(ordered[-1]))))
 
 
@@ -48,7 +61,7 @@ def markdown(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
 
 def side_by_side(title: str, values: dict[str, list[float]], more_is_better: bool = False) -> list[str]:
     def cell(lock: str) -> str:
-        return spread(values[lock]) if values.get(lock) else "–"
+        return spread(values.get(lock, []))
 
     published = [lock for lock in PUBLISHED if values.get(lock)]
     best = min(
@@ -135,43 +148,13 @@ def traces(runner: Runner) -> str:
     return compare(runner, rows)
 
 
-def fault_rows(flags: str, rivals: tuple[str, ...], most_faults: int) -> list[Row]:
-    """Faults are also aimed at waiters and repairers, which rivals do not show, so waits are not compared."""
-    rare, often = (f"{flags} --faults kill,pause,restart --fault-rate {rate}" for rate in (1, most_faults))
-    return [
-        Row("p99 wait, one fault a second (µs)", rare, "wait_p99_us", ()),
-        Row("p99.9 wait, one fault a second (µs)", rare, "wait_p999_us", ()),
-        Row("Revocation to next grant, median (ms)", often, "regrant_p50_ms", rivals),
-        Row("Revocation to next grant, worst (ms)", often, "regrant_max_ms", rivals),
-        Row(
-            "Kill to next grant, host survives, median (ms)",
-            often,
-            "outages/kill_host_survives/p50_ms",
-            rivals,
-        ),
-        Row(
-            "Kill to next grant, host survives, worst (ms)",
-            often,
-            "outages/kill_host_survives/max_ms",
-            rivals,
-        ),
-        Row("Kill to next grant, host lost, worst (ms)", often, "outages/kill_host_lost/max_ms", rivals),
-    ]
-
-
 def faults(runner: Runner) -> str:
     """The headline load with faults, in virtual time."""
-    return compare(runner, fault_rows("--seconds 6", (*TREES, "tuned"), 6))
-
-
-def round_trips(_: Runner) -> str:
-    """Round trips to a word server on this machine."""
-    flags, rivals = "--fabric tcp --rate 1000 --zipf 0 --seconds 1", (*TREES, "bakery", "tuned")
-    rows = [
-        Row("Round trips for an idle acquire", flags, "round_trips_per_acquire", rivals),
-        Row("Round trips for a whole append", flags, "round_trips_per_append", rivals),
-    ]
-    return compare(Runner(1), rows)
+    rare, often = (f"--seconds 6 --faults kill,pause,restart --fault-rate {rate}" for rate in (1, 6))
+    # Faults are also aimed at waiters and repairers, which rivals do not show, so waits are not compared.
+    rows = [Row(title, rare, key, ()) for title, key in WAITS_WITH_FAULTS.items()]
+    rows += [Row(title, often, key, (*TREES, "tuned")) for title, key in RECOVERIES.items()]
+    return compare(runner, rows)
 
 
 def sizes(runner: Runner) -> str:
@@ -205,34 +188,3 @@ def sizes(runner: Runner) -> str:
         for shape in shapes
     ]
     return markdown(["Peers", "Domains", *columns.values()], rows)
-
-
-def processes(_: Runner) -> str:
-    """Real processes, one run at a time. It needs 32 idle cores."""
-    loads = {
-        "64 peers, 400,000/s": "",
-        "The same, with no charge for accesses": "--profile free",
-        "64 peers, 1,500,000/s": "--rate 1.5e6",
-        "128 peers, 400,000/s": "--peers 128",
-    }
-    columns = {
-        "acquires_per_s": "Held (/s)",
-        "lock_p50_us": "`lock()` p50 (µs)",
-        "wait_p99_us": "p99 wait (µs)",
-        "heartbeat_cpu_percent": "Beats (% of a core)",
-    }
-    cases = {
-        (title, lock): (lock, f"--fabric shm --seconds 3 {flags}")
-        for title, flags in loads.items()
-        for lock in ("fablock", "tuned", "none", *(() if flags else (*TREES, "baseline")))
-    }
-    reports = Runner(1).reports(cases.values())
-    rows = [
-        [*names, *(spread(figure(reports[case], key)) for key in columns)] for names, case in cases.items()
-    ]
-    return markdown(["Load", "Lock", *columns.values()], rows)
-
-
-def process_faults(_: Runner) -> str:
-    """Real processes with faults, one run at a time. It needs 32 idle cores."""
-    return compare(Runner(1), fault_rows("--fabric shm --seconds 26", (), 1))
