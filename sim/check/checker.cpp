@@ -28,7 +28,6 @@ void Extremes::merge(const Extremes& other) {
   bypasses = std::max(bypasses, other.bypasses);
   bypasses_from_call = std::max(bypasses_from_call, other.bypasses_from_call);
   accesses_to_announce = std::max(accesses_to_announce, other.accesses_to_announce);
-  accesses_on_a_shared_core = std::max(accesses_on_a_shared_core, other.accesses_on_a_shared_core);
   reclaim = std::max(reclaim, other.reclaim);
 }
 
@@ -93,9 +92,7 @@ void Checker::announced(DomainIndex index) {
   waiter->announced_at = world_.now();
   waiter->horizon = attendance_.heard_until();
   if (world_.options().outboxes) return;  // There a thread also carries out the accesses of others.
-  const bool own_core = world_.options().longest_yield == Duration::zero();
-  std::uint64_t& most = own_core ? extremes_.accesses_to_announce : extremes_.accesses_on_a_shared_core;
-  most = std::max(most, world_.thread_accesses() - waiter->accesses_at_call);
+  extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
 }
 
 void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant) {

@@ -24,7 +24,6 @@ struct Extremes {
   std::uint64_t bypasses = 0;  // Of one waiter, from its announcement.
   std::uint64_t bypasses_from_call = 0;
   std::uint64_t accesses_to_announce = 0;
-  std::uint64_t accesses_on_a_shared_core = 0;  // The same, where a caller may hold back first.
   Duration reclaim{};  // From the revocation, or from the last disturbance if that is later.
 
   void merge(const Extremes& other);

@@ -66,7 +66,6 @@ void print(const Tally& tally) {
       {"max_bypass", tally.extremes.bypasses},
       {"max_bypass_from_call", tally.extremes.bypasses_from_call},
       {"max_accesses_to_announce", tally.extremes.accesses_to_announce},
-      {"max_accesses_to_announce_on_a_shared_core", tally.extremes.accesses_on_a_shared_core},
       {"reclaim_max_ms", std::chrono::duration<double, std::milli>(tally.extremes.reclaim).count()},
       {"marks", tally.marks}};
   for (std::size_t i = 0; i < tally.hazards.size(); ++i) {

@@ -22,7 +22,6 @@ std::optional<Record> Contender::run() {
   require_room();
   if (arrive()) return seen_;
   Pace pace(member_, deadline_);
-  if (enters_while_holding_back(pace)) return seen_;
   start_waiting();
   while (!member_.platform.expired(deadline_)) {
     if (!announce()) pace.pause();
@@ -61,16 +60,6 @@ void Contender::see(const Record& record) {
   if (record != seen_) successor_.follow(seen_, record);
   seen_ = record;
   require_room();
-}
-
-// Not with a claim under way, which others may be waiting on; and no longer once the queue has run out.
-bool Contender::enters_while_holding_back(Pace& pace) {
-  while (!splitter_.claimed(seen_) && !board_.mine().may_hold(board_.me(), seen_) && pace.hold_back()) {
-    const Epoch before = seen_.epoch;
-    if (look() && wins()) return true;
-    if (!seen_.owned && seen_.epoch != before) break;
-  }
-  return false;
 }
 
 // Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.

@@ -65,7 +65,6 @@ class Contender {
   Record seen_;
 
  private:
-  bool enters_while_holding_back(Pace& pace);
   bool announce();
   bool say_outside(bool outside);
   void start_waiting();

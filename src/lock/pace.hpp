@@ -17,22 +17,10 @@ class Pace {
   // The lock has changed hands.
   void moved() { still_since_.reset(); }
 
-  // Before the announcement. Each waiter that is off its core stalls the whole queue, so in a convoy a
-  // newcomer gives the queue time to shorten. False, at once, when it should announce itself instead.
-  bool hold_back() {
-    const Time now = note_time();
-    if (times_held_back_ == kMostHoldsBack || !member_.courtesy.suspects_convoy(now)) return false;
-    const Duration length = kFirstHoldBack * (1 << times_held_back_++);
-    if (now + kHoldsInADeadline * length > deadline_ || member_.pool.latency().over_network()) return false;
-    if (member_.courtesy.beside_stranger()) member_.platform.sleep_until(now + length);
-    while (member_.platform.now() < now + length) member_.courtesy.yield();
-    return true;
-  }
-
   // False once the deadline has passed.
   bool pause() {
     if (member_.platform.expired(deadline_)) return false;
-    const Time now = note_time();
+    const Time now = member_.platform.now();
     if (!still_since_) still_since_ = now;
     const Duration still = now - *still_since_;
     const bool beside_stranger = member_.courtesy.beside_stranger();
@@ -56,23 +44,10 @@ class Pace {
   static constexpr Duration kSleepAfter = std::chrono::milliseconds(8);
   static constexpr Duration kShortSleep = std::chrono::microseconds(30);
   static constexpr Duration kLongSleep = std::chrono::milliseconds(1);
-  static constexpr Duration kLongWait = std::chrono::microseconds(500);
-  static constexpr Duration kFirstHoldBack = std::chrono::microseconds(80);
-  static constexpr int kMostHoldsBack = 6;     // Doubling, they outlast a time slice.
-  static constexpr int kHoldsInADeadline = 8;  // So that most of a call's time is left for the queue.
-
-  Time note_time() {
-    const Time now = member_.platform.now();
-    if (!began_) began_ = now;
-    if (now - *began_ > kLongWait) member_.courtesy.note_long_wait(now);
-    return now;
-  }
 
   Member& member_;
   Time deadline_;
-  std::optional<Time> began_;
   std::optional<Time> still_since_;
-  int times_held_back_ = 0;
 };
 
 }  // namespace fablock::detail

@@ -6,6 +6,8 @@ namespace {
 
 // How many slots a releaser reads over a network, where they cost one round trip together.
 constexpr int kRemoteStride = 64;
+// After a longer hold, what was read on entry would miss too many waiters.
+constexpr double kPromptHoldInAccesses = 0.5;
 
 }  // namespace
 
@@ -66,7 +68,7 @@ void RelayLock::release(const Grant& outcome) {
 // The cursor gives the bound, and the bell gives speed. The cursor rests at 0 until the bell has rung; then
 // the bell is cleared and the cursor makes one whole round, at least a seat at each release (I5).
 std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
-  const Foresight known = held_for(0.5) ? Foresight{} : foresight_;
+  const Foresight known = held_for(kPromptHoldInAccesses) ? Foresight{} : foresight_;
   const bool has_bell = std::exchange(bell_requested_, false) || known.bell;
   if (const auto waiter = move_cursor(cursor, known.turns_end)) return waiter;
 

@@ -12,7 +12,6 @@ constexpr Duration kShareFor = 2ms;
 constexpr Duration kTimeSlice = 1ms;
 constexpr int kSlowYieldsOfAStranger = 3;        // One or two may be just hiccups of the machine.
 constexpr Duration kTurnBesideStranger = 300us;  // Well short of a slice, which could end inside a lock.
-constexpr Duration kConvoyLasts = 20ms;
 
 }  // namespace
 
@@ -33,11 +32,5 @@ void Courtesy::after_unlock() {
 bool Courtesy::beside_stranger() const {
   return std::popcount(slow_yields_.load()) >= kSlowYieldsOfAStranger;
 }
-
-void Courtesy::note_long_wait(Time now) {
-  if (now < share_until_.load() || beside_stranger()) convoy_until_ = now + kConvoyLasts;
-}
-
-bool Courtesy::suspects_convoy(Time now) const { return now < convoy_until_.load(); }
 
 }  // namespace fablock::detail

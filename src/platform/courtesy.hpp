@@ -19,16 +19,10 @@ class Courtesy {
   // Whether so many recent yields were slow that a waiter should sleep instead.
   bool beside_stranger() const;
 
-  // A wait has gone on for much longer than a queue of running threads takes.
-  void note_long_wait(Time now);
-  // Whether one has lately, on a core that others want too. Its queue probably had threads off their cores.
-  bool suspects_convoy(Time now) const;
-
  private:
   Platform& platform_;
   std::atomic<Time> last_yield_{};
   std::atomic<Time> share_until_{};
-  std::atomic<Time> convoy_until_{};
   std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
 };
 

@@ -80,18 +80,6 @@ TEST(ShortcutIn, AWaiterRingsOnceAndMostlyReadsOnlyTheRecord) {
   EXPECT_EQ(trio.repairs(), 0U);
 }
 
-TEST(ShortcutIn, AfterALongWaitOnASharedCoreACallerHoldsBackAndEntersWithoutQueueing) {
-  Trio trio({.world = {.hazard_one_in = 0, .longest_yield = 20us}});
-  Guard held = trio.hand_to(trio.ann, trio.eve);
-  EXPECT_THAT(trio.bob.domain.lock(1ms), FailsWith(Errc::timeout));
-  const std::uint64_t announcements = trio.marks("lock.announced");
-  Asking asking = trio.bob.ask();
-  trio.world.run_for(20us);
-  held.unlock().value();
-  EXPECT_TRUE(asking.get());
-  EXPECT_EQ(trio.marks("lock.announced"), announcements);
-}
-
 TEST(ShortcutIn, OnlyTheLastClaimerIsQuickToAskWhoWon) {
   Trio trio;
   const Guard held = trio.ann.lock();

@@ -90,11 +90,6 @@ def test_a_waiter_announces_itself_within_a_few_accesses():
     assert 0 < max(search(arguments)["max_accesses_to_announce"] for arguments in SEARCHES) <= 20
 
 
-def test_holding_back_adds_at_most_six_looks_and_a_try_at_the_splitter():
-    most = max(search(arguments)["max_accesses_to_announce_on_a_shared_core"] for arguments in SEARCHES)
-    assert 0 < most <= 20 + 6 * 2 + 4
-
-
 def test_the_caches_are_hostile_in_every_way():
     hazards = search(next(arguments for arguments in SEARCHES if arguments.startswith("swarm")))["hazards"]
     # The library shares no line between writers, so it never gives a write-back a stale neighbour.
