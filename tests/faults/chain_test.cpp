@@ -119,7 +119,10 @@ TEST(Chain, NobodyEntersBetweenARepairersScanAndItsGrant) {
   const Peer& newcomer = trio.join();
   trio.crowd();
   trio.spoil(trio.lines().claim(), trio.record().holder_epoch());
-  trio.bob.process.before_write(trio.lines().record(), [&] { EXPECT_FALSE(newcomer.domain.try_lock()); });
+  trio.bob.process.before_write(trio.lines().record(), [&] {
+    trio.spoil(trio.lines().claim());
+    EXPECT_FALSE(newcomer.domain.try_lock());
+  });
   trio.bob.lock();
   EXPECT_GT(trio.repairs(), 0U) << kSceneNotSet;
 }

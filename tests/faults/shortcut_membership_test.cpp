@@ -21,6 +21,15 @@ TEST(ShortcutAmongPeers, ANewTablesFirstSweepWaitsForNobodysTurn) {
   EXPECT_EQ(trio.marks("sweep.finished"), 1U);
 }
 
+TEST(ShortcutAmongPeers, ALoneSurvivorSweepsWithoutBiddingForTheBaton) {
+  Cluster cluster({.world = kSteady});
+  const Peer &survivor = cluster.join(), &victim = cluster.join();
+  const Meter meter(cluster, survivor);
+  cluster.crash(victim);
+  cluster.await_mark("sweep.finished");
+  EXPECT_EQ(meter.writes(cluster.world.layout().baton()), 0);
+}
+
 TEST(ShortcutAmongPeers, ASweeperWithNothingToDoSetsNoAlarm) {
   Trio trio;
   const sim::Thread* sweeper = nullptr;

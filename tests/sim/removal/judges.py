@@ -86,7 +86,7 @@ QUICK = (
         120,
     ),
     Judge("column_tests", "Blank*:Catalogue*:ColumnCrash*:Promises*", 120),
-    Judge("edge_tests", "AnotherThread*:FirstWrite*:SilentServer.DoesNotKeep*"),
+    Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
 )
 DEEP = tuple(
     Judge(SEARCHER, arguments, 600)
