@@ -126,7 +126,7 @@ bool Repair::revoked(Seat seat, Life life) {
 void Repair::consider(Seat seat, const Slot& slot) {
   if (!slot.waiting) return;
   if (!heir_ || (heir_->seat < stuck_.cursor && seat >= stuck_.cursor))
-    heir_ = {seat, slot.request, slot.life};
+    behind_ = std::exchange(heir_, Heir{seat, slot.request, slot.life});
 }
 
 bool Repair::finish() {
@@ -155,6 +155,8 @@ bool Repair::finish() {
               .cursor = stuck_.cursor,
               .cargo = stuck_.cargo};
   if (heir_) {
+    // The dead holder may have cleared the bell for a round that it never began (I5).
+    if (behind_) board_.write_bell({stuck_.holder_epoch(), *behind_});
     board_.secure_slot(heir_->seat);
     next.owned = true;
     next.seat = heir_->seat;

@@ -43,6 +43,7 @@ class Repair {
   const Company company_;
   std::vector<Seat> seats_;
   std::optional<Heir> heir_;
+  std::optional<Heir> behind_;  // A waiter that the cursor has passed already.
   bool holder_died_;
   bool writer_died_;  // A life that may have been writing the record, and whose sweep has not seen to that.
   Seat obstacle_ = kNoSeat;

@@ -55,6 +55,25 @@ TEST(Fairness, HoldsWhenEveryHandOverIsARepair) {
   EXPECT_GT(cluster.checker.extremes().bypasses, 0U);
 }
 
+// A holder that knew of nobody ahead of the cursor cleared the bell, and that lands as late as its
+// revocation.
+TEST(Fairness, HoldsForAStalledWaiterWhoseRingADeadHolderErased) {
+  Cluster cluster({.seats = 4});
+  const std::vector<Peer*> peers = cluster.join_many(4);
+  for (const Peer* peer : peers) cluster.stall_sweeper(*peer);
+  Guard held = peers[0]->lock();
+  Asking next = cluster.queue(*peers[1]);
+  held.unlock().value();
+  held = next.get().value();
+  const Asking stalled = cluster.queue(*peers[0]);
+  peers[0]->process.pause();
+  cluster.crash(*peers[1]);
+
+  peers[3]->process.at_mark("repair.began",
+                            [&] { detail::write_line(cluster.world.memory(), cluster.lines().bell(), {}); });
+  EXPECT_LE(peers[3]->take_turns(8, 200us).get(), 4);
+}
+
 TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {
   Cluster cluster;
   const Peer &ann = cluster.join(), &bob = cluster.join();
