@@ -45,9 +45,20 @@ class FirstWrite : public testing::Test {
     EXPECT_TRUE(found == std::string(kSize - end.size(), '\0').append(end));
   }
 
+  Table open() {
+    rig_.before_store = [this] {
+      if (!stop_next_store_.exchange(false)) return;
+      store_stopped_ = true;
+      eventually([&] { return !store_stopped_; });
+    };
+    return rig_.open(proxy_.url()).value();
+  }
+
   Served served_;
   Proxy proxy_{served_.address()};
-  const Table table_ = Table::open(proxy_.url()).value();
+  std::atomic<bool> stop_next_store_{false}, store_stopped_{false};
+  Rig rig_;
+  const Table table_ = open();
   Guard guard_;
 };
 
@@ -72,10 +83,15 @@ TEST_F(FirstWrite, OutlastsASilentServer) {
 }
 
 TEST_F(FirstWrite, OutlastsARestartOfTheServer) {
+  // A heartbeat that the restart left in doubt would rightly end the life, so the next one waits.
+  guard_.check().value();
+  stop_next_store_ = true;
+  ASSERT_TRUE(eventually([&] { return store_stopped_.load(); }));
   served_.stop();
   auto call = in_background([this] { return write_at_the_end(); });
   call.wait_for(100ms);
   served_.start();
+  store_stopped_ = false;
   ASSERT_EQ(outcome_of(std::move(call)), "no failure");
   expect_zeros_and_then("end");
 }
