@@ -27,7 +27,9 @@ def repeat_an_epoch(history: History) -> Forgeries:
 
 
 def lower_an_epoch(history: History) -> Forgeries:
-    yield history.grants()[LEDGERS[0]][-1], {"epoch": 0}
+    for earlier, later in pairwise(history.grants()[LEDGERS[0]]):
+        if earlier.client.machine == later.client.machine and earlier["end"] < later["start"]:
+            yield later, {"epoch": 0}
 
 
 def land_a_late_write(history: History) -> Forgeries:

@@ -57,7 +57,7 @@ def hoard(peer: Peer) -> None:
         return peer.table.lock(name)
 
     identity = peer.table.identity
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(16) as pool:
         guards = list(
             pool.map(hold, [domain["name"] for domain in idle_domains(status(peer.region, "--all"))])
         )
@@ -166,6 +166,7 @@ def snapshot(
             began = time.monotonic_ns()
             holder.stop()
             holder.revoke()
+            outputs["revoked_after"] = time.monotonic_ns() - began
             time.sleep(max(0, delay - (time.monotonic_ns() - began) / SECOND))
             stopped, report = server.snapshot()
             freed = sum(domain["state"] == "free" and domain["dirty"] for domain in idle_domains(report))
