@@ -4,7 +4,7 @@
 
 The lock had moved a long way from the design that had been checked: entry on the strength of a slot, bias, a claim
 written before the record is read, commits, a resting cursor, and deaths inherited between lives. The model was written
-from the C++, looking for a way to break it. It found no violation. The safety bugs that tests did find were all in what it leaves
+from the C++, looking for a way to break it. It found no violation in the code. The safety bugs that tests did find were all in what it then left
 out: damage ([damage.md](damage.md)) and caches shared within a host.
 
 ## Getting the state space down
@@ -36,6 +36,48 @@ The first cell model had two peers that both read and wrote word by word, and di
 seconds. With one chain of writers and one stalled reader it takes 0.39 million states. An assertion in the reader, that
 what it accepts is the true line, is what lets the writers start from a snapshot.
 
+## The searches were not as complete as they said
+
+The large searches kept a hash of each state (`-DHC4`), which sounds like 96 bits. Then two runs of one model gave
+1,591,778 states with whole states and 1,591,321 with hashes. The verifier's source showed why: unless its table has more
+than 2³² slots, it fills those bits from a 32-bit hash. At 19.2 million states 1.1% were lost, and the first table of
+results, which went up to 372 million, must have lost much more. `spec/check` now switches the verifier to its long hash.
+The counts then match those on whole states exactly, at both of those sizes. The table of results was made again.
+
+Listing the verifier's transitions (`pan -d`) found a second, smaller hole. An `atomic` block that holds only a `d_step`
+does not end where it is closed, so two accesses ran on into the next: a new life's first write, and a sweep's last
+read before its repair. Neither had hidden a violation.
+
+## The dash
+
+The dash was modelled from its design note while the code was being written. In the note it shut the door and then read
+the record. Working through it for the model gave two owners: the dasher finds the door open for the next record and
+shuts it, the release opens it again and frees the record, and the dasher enters with the door open behind it. Reading
+the record first costs nothing and closes the gap. The wrong order is kept as the removal `DASH_RECORD_BEFORE_SHUTTING`,
+which SPIN catches with 2 peers and 3 calls. The corrected dash passed from its first run.
+
+It tripled the states: 23.6 million against 7.4, for 2 peers, 3 calls, a kill and a repair. Fusing each local decision
+with the access after it, and forgetting the epoch of an outdated ring, brought that to 18.4. Ending a repair as soon as
+its record has moved saved only 1 to 13% more, and was dropped because the code does not do that.
+
+Three peers with 3 calls, a kill and a repair then would not have fitted beside the other searches, so `VICTIM` splits that search by
+the seat that dies.
+
+## Damage, and the mending
+
+The mending of a torn record is there for damage that hides a finished write, so the model gained that fault, `DAMAGE`.
+Under it the mending holds, and ten removals of its steps all fail. Its one violation was the checker's: a sweep takes a record that damage has
+turned back for one that has moved on, and marks a dead holder as swept. No promise is broken, since the record is then
+either reported as corrupt or mended, and so dirty.
+
+`OLD_RINGS` first reported a wedge: a grant to a request that had entered by the splitter, whose slot says "claiming"
+for ever after. That request had never rung, so the model allowed more than the code can do.
+
+## Eight words
+
+Six words took 66 million states for 3 writes, and eight seemed out of reach. But nothing tells the words of a half
+apart, so the model sorts each half after every step. That left 2.9 million states for six words, and 46 million for eight.
+
 ## Removals that were not caught
 
 - *Refusing to enter on a torn record.* Without it, 2 peers with 3 calls, a kill and a repair are still safe: whoever
@@ -44,7 +86,10 @@ what it accepts is the true line, is what lets the writers start from a snapshot
 - *The repair's flag, a sweep's look at torn records, and inheriting a death twice* survived the first bounds. They need
   two repairs or two kills, and are caught at those.
 - *Moving the cursor, and a repair that starts at the cursor.* Two peers cannot show either, and 3 peers with 5 calls is
-  too large for a test. The simulator's fairness tests cover them.
+  too large for a test: a cursor that goes past its heir is caught only after 271 million states. The simulator's
+  fairness tests cover them.
+- *Ending a dead life's dash with its sweep* only prevents false alarms, which the promises allow after a death. The
+  model shows that ending it is safe.
 
 ## What the scripted tests found
 
