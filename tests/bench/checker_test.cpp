@@ -160,6 +160,18 @@ TEST_F(History, WithACrashThatWasRecoveredPassesAndIsTimed) {
   EXPECT_EQ(Duration(verdict.outage.at("kill_host_survives").max()), 52ms);
 }
 
+TEST_F(History, InWhichTheNeighbourIsStruckBeforeItRevokesCountsAsALostHost) {
+  const Event victim = calls.back();
+  kill_the_last_holder(2ms);
+  const auto neighbour = static_cast<std::uint16_t>(victim.peer ^ 1U);
+  others.push_back(
+      {.op = Op::pause, .peer = neighbour, .seat = 3, .life = 1, .called = victim.written + 1ms});
+  calls.back().peer = victim.peer ^ 2U;
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_FALSE(verdict.outage.contains("kill_host_survives"));
+  EXPECT_EQ(Duration(verdict.outage.at("kill_host_lost").max()), 52ms);
+}
+
 TEST_F(History, WithACrashThatNobodyWasToldOfFails) {
   kill_the_last_holder(2ms);
   calls.back().dirty = false;
