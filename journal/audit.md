@@ -22,7 +22,7 @@ that check each other, and make about twice as many grants as there are recorded
 ## What it found
 
 No check of ownership, epochs, visibility, dirty or rows failed on a mapped region, on the direct back end, or on word
-servers with their true disks. All the findings were at the edges.
+servers with their true disks. The findings were at the edges, or about time.
 
 | | Finding | How | Outcome |
 |---|---|---|---|
@@ -32,8 +32,10 @@ servers with their true disks. All the findings were at the edges.
 | 4 | A thread that waited behind its own peer's guard did not hear of a revocation until its deadline | Narrowing down finding 3 | Fixed; a review of the code had found it too |
 | 5 | `lock_all` missed its deadline for as long as a server was paused, because it first gave back what it held | A call 346 ms late under load led to a drill of every waiting call | Fixed; the review had found it too |
 | 6 | With two stripes, a copy of the other stripe's file was served, and so was a snapshot if stripe 0 died just after the last client closed. Epoch 2 was granted again | The manual's recipe for a lost disk, as a drill | Both are refused now. A stripe that goes back alone within a second of its clients' crash is still missed, and the manual says so |
-| 7 | `fablock append -w` exits with 71, "the operating system refused", when its wait ends with the row's fate unknown | Once, on separate machines; then 4 times in 48 local outages | Documented. It must not be 75, which invites a second append |
+| 7 | `fablock append -w` exits with 71, "the operating system refused", when its wait ends with the row's fate unknown | Once, on separate machines; then 4 times in 48 local outages | Documented, and `fablock settle` takes its token. It must not be 75, which invites a second append |
 | 8 | The grace that a deadline gives a server is for each answer, so an append to three columns was 498 ms late | A server's disk capped at 100 operations a second | Documented |
+| 9 | An eighth of a revoked holder's 4,096 domains were still orphaned after 60 s | The first run with many domains, 2 ms links and short commands coming and going. With 64 domains a sweep once took 1.04 s | Sweepers blocked each other while each asked the control plane once for every domain. Fixed |
+| 10 | Behind a loaded durable server 2 ms away, 4,096 such domains are often not all free within 250 ms | Snapshots of a frozen server | Open. The manual gives the figures |
 
 ## The audit's own mistakes
 
@@ -48,12 +50,49 @@ servers with their true disks. All the findings were at the edges.
 - With disks on a busy file system an append took about 30 ms, and few calls met each fault. The disks are now in memory,
   which loses nothing: killing a process does not test `fsync`. Power loss on separate machines does.
 
-## A review of the checks that were changed after a failure
+## Timing a sweep from outside
 
-| Change | Was the old check wrong? | Is the new one as strict as the promise? |
+Promise 4 covers domains that nobody asks for. A lock call cannot show that they are free, since it would reclaim them
+itself. Nor does anybody outside see the moment at which a revocation completes, and two machines share no clock. So one
+process stops the holder, revokes it and observes, and its clock starts before the stop. Three observers were tried.
+
+| Observer | One look at 4,096 domains | Verdict |
 |---|---|---|
-| A table opened before a restore is refused | Yes. The manual shuts it out | Yes. It must be refused, and opening again must give a higher epoch |
-| Reclaim on 8 threads | Yes. It added up eight calls' round trips | For the locks, yes. The sweep's clock had always started afresh after them, which allowed it over 500 ms. Without servers the two now share 250 ms. With servers the time is printed, but a look is too slow to judge it by |
-| A command ended by SIGKILL | Yes, on the direct back end | No: it is accepted on every back end. It did not occur in the runs of the manual's table |
-| Exit status 71 with a token | No. The status was undocumented, and the manual was changed | For the row, yes. Nothing checks that `--wait` had run out |
-| Lateness of 300 ms, up from 100 | Only with servers, which are given up to 250 ms | It had been raised for every back end. Mapped and direct regions are back at 100 ms |
+| `fablock status` from a peer's machine | Over 100 ms for a table of 64 | Saw the end only by 341 ms, which neither shows nor refutes anything |
+| `fablock top --json` beside the server | 20 to 30 ms with 32 seats on loopback, against 85 ms for a new `status` | Gives two bounds. Good on one machine. On a loaded server of 4 cores they were 140 to 330 ms apart, and the looks compete with the sweep |
+| Freezing the server with SIGSTOP, and reading a copy of its file | None before the moment | Answers for one instant, to about 2 ms, and costs the sweep nothing. It needs all stripes in one process |
+
+The last two are kept. The first run of `top` found finding 9. On separate machines it then put four sweeps at 75 to 230,
+170 to 308, 390 to 721 and 440 to 641 ms. Eight snapshots at 240 ms all showed a finished sweep, and we blamed the
+observer. That was too quick, because the sweep had changed between the two runs. With 25 clients in place of 20, on
+other machines, only 2 of 4 and then 3 of 9 snapshots showed a finished sweep. That is finding 10. A snapshot leaves the sweep about
+210 ms once the command has run, so the near misses refute nothing. One with 1,486 of 4,096 free is no near miss. We did
+not separate the share of the load, of the disk and of the time that the host stole.
+
+## A review of the checks that were loose
+
+| Check | What it let through | Now |
+|---|---|---|
+| A command ended by SIGKILL | Any command, on any back end. Clients too | Only on a direct region, never `run` or `cat`, and only beside a fault or a stall |
+| `refused`, `unavailable`, `revoked` | Any call at any time, even with no server | Each needs a fault that reaches that host. The first attempt allowed 0.5 s after a wrong disk, and failed: a refused peer tries again only once a second |
+| A client that could not join | Any error, `corrupt` included | The error is recorded and judged |
+| A failed `fablock append` | Its row might have landed, whatever the status | Only after status 71, and only once `--wait` has run out. The token is settled |
+| The reclaim's clock | It started when `fablock revoke` had exited, and later still if the holder had been revoked for silence | It starts before the holder is stopped |
+| Two drills of wrong disks | `timeout` or `revoked` for ever passed as a refusal | The peer must come to `refused` |
+| A thread behind its own peer's guard | A dirty grant passed for hearing of the revocation | It must get `revoked` |
+| Lateness of 300 ms | It had been raised for every back end | Only with servers, which are given up to 250 ms |
+
+One check was too strict, and was loosened. Fairness took N from the look that showed the waiter, and failed with 6 grants
+for 5 peers. A host with two more peers had been killed 17 ms into the wait, during that look. The manual counts every peer
+that is live at some time during the wait, so now the audit does.
+
+## A machine with nothing installed
+
+The README's two commands were run by an ordinary user with `sudo`, in a Debian 12 of 89 packages made by `debootstrap`.
+`scripts/demo` worked. `scripts/test` had two faults that a developer's machine hides: clang-tidy needed headers from a
+package that `scripts/setup` did not name, and one test needed more than the usual 1,024 descriptors. Under UBSan that
+looked like a bad pointer, since the sanitizer could not open the pipe with which it probes memory.
+
+On 2 cores one Python test appended until its column was full. It had revoked a life that was still joining, of which no
+call is told. That happened in 33 of 250 rounds, counting those in which the command found no life to revoke. With a
+successful call before each revocation, all 960 were told. The test was mended, and the header now states the exception.
