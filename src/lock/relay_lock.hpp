@@ -29,6 +29,7 @@ class RelayLock final : public DomainLock {
  private:
   std::optional<Grant> contend(Contender&& contender);
   std::optional<Heir> choose_heir(Seat& cursor, bool& contested);
+  Seat fetch_turns(Seat cursor, bool bell_cleared);
   std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);

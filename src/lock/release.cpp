@@ -82,14 +82,25 @@ std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
     if (!bell->rung()) return std::nullopt;
     board_.write_bell(Bell());
   }
-  const Seat turns_end = board_.request_turns(cursor, board_.over_network() ? kRemoteStride : 1);
-  board_.fence();
+  const Seat turns_end = fetch_turns(cursor, resting);
   if (const auto waiter = move_cursor(cursor, turns_end)) return waiter;
   if (successor_ && rings_stand()) return successor_;
 
   if (!bell) bell = board_.batches_are_cheap() ? board_.load_bell() : board_.read_bell();
   contested = bell->rung_lately(record_.holder_epoch()) || held_long();
   return answer(*bell);
+}
+
+// Over a network the clearing of the bell travels with these reads, and may be late enough to erase the ring
+// of a peer that has joined since the roster was consulted (I5).
+Seat RelayLock::fetch_turns(Seat cursor, bool bell_cleared) {
+  const Signal& roster_changed = board_.member().roster.changed;
+  const std::uint32_t ticket = roster_changed.ticket();
+  const Seat end = board_.request_turns(cursor, board_.over_network() ? kRemoteStride : 1);
+  board_.fence();
+  if (!bell_cleared) return end;
+  board_.complete();
+  return roster_changed.ticket() == ticket ? end : fetch_turns(cursor, false);
 }
 
 // Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.

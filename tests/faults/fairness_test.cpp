@@ -1,5 +1,6 @@
 // An announced waiter is passed at most once for each peer (I5). The checker counts.
 #include "fablock/column.hpp"
+#include "fabric/access.hpp"
 #include "tests/faults/cluster.hpp"
 
 namespace fablock::test {
@@ -72,6 +73,21 @@ TEST(Fairness, HoldsForAStalledWaiterWhoseRingADeadHolderErased) {
   peers[3]->process.at_mark("repair.began",
                             [&] { detail::write_line(cluster.world.memory(), cluster.lines().bell(), {}); });
   EXPECT_LE(peers[3]->take_turns(8, 200us).get(), 4);
+}
+
+TEST(Fairness, HoldsForAJoinerWhoseRingALateClearingErased) {
+  Cluster cluster({.world = {.outboxes = true}});
+  const Peer& holder = cluster.join();
+  Guard held = holder.lock();
+  detail::write_line(cluster.world.memory(), cluster.lines().bell(), {1});
+  std::optional<Asking> stalled;
+  holder.process.before_write(cluster.lines().bell(), [&] {
+    const Peer& joiner = cluster.join();
+    stalled.emplace(cluster.queue(joiner));
+    joiner.process.pause();
+  });
+  held.unlock().value();
+  EXPECT_LE(holder.take_turns(8, 200us).get(), 2);
 }
 
 TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {
