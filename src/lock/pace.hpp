@@ -31,7 +31,7 @@ class Pace {
     if (still < kSleepAfter + 4 * latency.first_line && !beside_stranger) {
       member_.courtesy.yield();
     } else {
-      member_.platform.sleep_until(
+      member_.courtesy.sleep_until(
           std::min(deadline_, now + std::clamp(still / 1024, kShortSleep, kLongSleep)));
     }
     return true;

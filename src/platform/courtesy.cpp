@@ -12,6 +12,7 @@ constexpr Duration kShareFor = 2ms;
 constexpr Duration kTimeSlice = 1ms;
 constexpr int kSlowYieldsOfAStranger = 3;        // One or two may be just hiccups of the machine.
 constexpr Duration kTurnBesideStranger = 300us;  // Well short of a slice, which could end inside a lock.
+constexpr Duration kMeekFor = 50ms;
 
 }  // namespace
 
@@ -24,9 +25,16 @@ void Courtesy::yield() {
   if (after - before >= kSomebodyRan) share_until_ = after + kShareFor;
 }
 
+void Courtesy::sleep_until(Time time) {
+  meek_until_ = time + kMeekFor;
+  platform_.sleep_until(time);
+}
+
+// While queues stall, a peer beside a stranger takes only one turn in each slice, so that they can empty.
 void Courtesy::after_unlock() {
   const Time now = platform_.now();
-  if (beside_stranger() ? now - last_yield_.load() > kTurnBesideStranger : now < share_until_.load()) yield();
+  const bool turn_is_over = now < meek_until_.load() || now - last_yield_.load() > kTurnBesideStranger;
+  if (beside_stranger() ? turn_is_over : now < share_until_.load()) yield();
 }
 
 bool Courtesy::beside_stranger() const {

@@ -14,6 +14,8 @@ class Courtesy {
   explicit Courtesy(Platform& platform) : platform_(platform) {}
 
   void yield();
+  // For a waiter in a queue.
+  void sleep_until(Time time);
   // Yields if another thread wants the core.
   void after_unlock();
   // Whether so many recent yields were slow that a waiter should sleep instead.
@@ -23,6 +25,7 @@ class Courtesy {
   Platform& platform_;
   std::atomic<Time> last_yield_{};
   std::atomic<Time> share_until_{};
+  std::atomic<Time> meek_until_{};
   std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
 };
 
