@@ -73,6 +73,13 @@ either reported as corrupt or mended, and so dirty.
 `OLD_RINGS` first reported a wedge: a grant to a request that had entered by the splitter, whose slot says "claiming"
 for ever after. That request had never rung, so the model allowed more than the code can do.
 
+## What it missed
+
+The simulator's swarms found two breaches of the bypass bound that the model had not. One takes a holder that dies
+between clearing the bell and writing the record, with a waiter on each side of the cursor. That is three peers and a
+kill, and the bound is out of reach for three peers even without one. The other takes a fenced write that is still on its
+way, and in the model every write lands at once.
+
 ## Eight words
 
 Six words took 66 million states for 3 writes, and eight seemed out of reach. But nothing tells the words of a half
