@@ -39,6 +39,17 @@ TEST(ShortcutOut, ARingIsAnsweredThoughItComesWhileTheCursorsSlotIsRead) {
   EXPECT_TRUE(trio.granted_to(trio.ann));
 }
 
+TEST(ShortcutOut, AJoinerInTheMiddleOfARoundCostsNoSecondRead) {
+  Trio trio({.world = {.cache_lines = 4096, .hazard_one_in = 0, .outboxes = true}});
+  Guard held = trio.hand_to(trio.ann, trio.eve);
+  ASSERT_EQ(trio.record().cursor, trio.ann.seat() + 1) << kSceneNotSet;
+  const Asking waiting = trio.queue(trio.bob);
+  trio.ann.process.before_read(trio.slot(trio.bob), [&] { trio.join(); });
+  const Meter meter(trio, trio.ann);
+  held.unlock().value();
+  EXPECT_EQ(meter.reads(trio.slot(trio.bob)), 1);
+}
+
 TEST(ShortcutOut, AfterContentionTheDomainIsSoonAsCheapAsEver) {
   Trio trio;
   trio.hand_to(trio.bob, trio.ann);
