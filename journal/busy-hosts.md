@@ -47,9 +47,26 @@ core, so what matters is that it gets it while the peer is in no queue.
 A peer that yields after every unlock makes one append in each of the stranger's slices. It starves so that the others
 can run, which is why that row is worse beside 4 programs and better beside 16.
 
-The row in bold was kept, together with holding back, which covered the case of 16. Holding back was then taken out, and
-that case is open again: 30,000 a second against `tuned`'s 350,000. The last of our rows delays no announcement and gives
-nearly the best of both, so it is the next thing to build.
+The row in bold was kept, together with holding back, which covered the case of 16. When holding back was taken out, that case
+fell to 30,000 a second again. The last of our rows delays no announcement, so we added it, with 50 ms: between the two values
+tried, and not tuned further.
+
+We ran the code without it and with it in turn, three times for 3 s. The host stole about 6% of the time in the first pair, 2% and
+0.5% in the second, and 0.5% in the third.
+
+| Busy programs | Without | With |
+|---|---|---|
+| 0 | 116, 400, 400 | 388, 400, 400 |
+| 4 | 139, 164, 203 | 201, 367, 367 |
+| 16 | 30, 28, 31 | 84, 311, 302 |
+
+It gains tenfold beside 16 programs unless the host steals too, so it stayed. [The performance page](../docs/performance.md#real-processes)
+has it level with `tuned` there. Two doubts came up:
+
+- With no busy programs, the p99 wait of the quiet runs was 173 µs without it and 389 and 891 with it. Five more pairs on a quieter
+  host gave 83–99 µs without and 80–88 with, so we put that down to steal.
+- Beside 4 programs it may cost a little. On a quiet host an earlier series without it held 391–400, and the final one with it
+  376–387. But `tuned` fell as much between those series, from 376–387 to 364–372, so we cannot tell.
 
 ## Steal
 
