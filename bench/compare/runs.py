@@ -18,12 +18,13 @@ BASELINE_COMMIT = "5bf840a"
 SEEDS = (1, 2, 3)
 
 
-def run(*command: str) -> Report:
-    """A run that finds a violation ends the comparison."""
+def run(*command: str, excused: str = "") -> Report:
+    """A run that finds a violation ends the comparison, unless it broke only the excused promise."""
     finished = subprocess.run(command, capture_output=True, text=True, check=False)
-    if finished.returncode != 0:
+    report: Report = json.loads(finished.stdout or "{}")
+    broken = {name for name, counts in report.get("promises", {}).items() if counts["broken"]}
+    if finished.returncode != 0 and broken != {excused}:
         sys.exit(f"{' '.join(command)} failed:\n{finished.stdout}{finished.stderr}")
-    report: Report = json.loads(finished.stdout)
     return report
 
 
@@ -41,9 +42,9 @@ def build_baseline() -> None:
 def bench(lock: str, flags: str, seed: int) -> Report:
     """The lock named "baseline" is the library as it was at that commit."""
     build, lock = (BUILD / "baseline/build", "fablock") if lock == "baseline" else (BUILD, lock)
-    return run(
-        str(build / "bin/fablock-bench"), "--json", "--lock", lock, "--seed", str(seed), *flags.split()
-    )
+    command = [str(build / "bin/fablock-bench"), "--json", "--lock", lock, "--seed", str(seed)]
+    # Its releases go by an earlier scan, so it has no bound on bypasses.
+    return run(*command, *flags.split(), excused="bypass" if lock == "request" else "")
 
 
 def growth(peers: int, domains: int, seed: int) -> Report:
