@@ -29,6 +29,7 @@ for idle. It now requires those locks back within 250 ms first.
 | 11 | The removal tests, by accident a third time | As in 6: `truncate` read the next owner's rows where its position had been, and blamed its caller with `invalid_argument` | Check for revocation first |
 | 12 | The second run of a billion acquires, at one seed among about 30,000 | A releaser knew of nobody ahead of the cursor, cleared the bell for a new round, and died before it wrote the record. The repair went on from the old cursor, to a joiner. A stalled waiter behind it had lost its ring, and was passed more than N times | The repair rings for it |
 | 13 | The same run, started again after that fix | Over a network a releaser queued the clearing of the bell and consulted its roster. The write was held up for 7 ms, while a peer joined and rang. It erased that ring, and the round left the joiner out | Consult the roster again once the clearing has landed, in the same round trip |
+| 14 | The same run, started a third time | A heartbeat read its own sweeper's ring of the roster bell from their cache. That ring landed later, over a joiner's, so the bell looked unchanged and the joiner was admitted unknown. It showed as bypasses, but a repair could have missed that peer inside | Write the bell back before reading the seats |
 
 Bugs 1, 3 and 4 have one cause. The design asked only that a revocation write back its victim's lines. But a store in a
 shared cache is visible to a neighbour before it is to anyone else, with no fault at all.

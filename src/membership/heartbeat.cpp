@@ -16,7 +16,11 @@ bool Heartbeat::beat() try {
   request_line(fabric, Layout::roster_bell());
   silence_watch_.look();
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
-  if (bell != bell_heard_) read_roster();
+  if (bell != bell_heard_) {
+    // A ring that is still in this host's cache could land later, over one that this peer has not heard (I8).
+    fabric.secure(Layout::roster_bell());
+    read_roster();
+  }
   bell_heard_ = bell;
   member_.beats = count;  // Only now: a higher count tells joiners that the bell has been answered (I8).
 

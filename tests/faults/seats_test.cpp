@@ -68,6 +68,28 @@ TEST(Seats, AreWatchedByAFewPeersEachWhateverTheirNumber) {
   cluster.world.shut_down();
 }
 
+// The peer hears a neighbour's ring from their cache. That ring lands only after a joiner's, and hides it.
+TEST(Seats, AreReadAgainThoughARingThatWasHeardEarlyLandsLate) {
+  Cluster cluster({.seats = 3, .world = {.cache_lines = 4096, .hazard_one_in = 0}});
+  const Peer& peer = cluster.join(0);
+  const Address bell = detail::Layout::roster_bell();
+  const auto neighbour = cluster.world.start_process(0).pool()->attach((peer.seat() + 1) % 3, 1);
+  bool heard = false;
+  peer.process.before_read(bell, [&] {
+    const detail::Line ring{7};
+    neighbour->store(bell, std::as_bytes(std::span(ring)));
+    heard = true;
+  });
+  cluster.await([&] { return heard; });
+  cluster.world.run_for(100us);
+
+  const Peer& joiner = cluster.join(1);
+  Guard held = peer.lock();
+  const Asking waiting = cluster.queue(joiner);
+  held.unlock().value();
+  EXPECT_TRUE(cluster.record().owned) << "the peer does not know of the joiner";
+}
+
 TEST(Seats, OfOtherHostsArePassedOver) {
   Cluster cluster({.seats = 8, .world = {.foreign_seats = 6}});
   for (const Peer* peer : cluster.join_many(2)) EXPECT_GE(peer->seat(), 6U);
