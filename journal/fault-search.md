@@ -27,7 +27,7 @@ for idle. It now requires those locks back within 250 ms first.
 | 9 | The removal tests, by accident again | A life was paused inside the read that decides entry, and revoked. The read then showed a grant to its seat's next life, whose first request had the number that the old life never got to write. `lock()` returned that epoch to both | Confirm access after that read |
 | 10 | A script written to attack the dash | 256 callers of `try_lock` kept a dead holder's domain past 250 ms. See below | The lowest repairer waits briefly |
 | 11 | The removal tests, by accident a third time | As in 6: `truncate` read the next owner's rows where its position had been, and blamed its caller with `invalid_argument` | Check for revocation first |
-| 12 | The second run of a billion acquires, at one seed among about 30,000 | A releaser knew of nobody ahead of the cursor, cleared the bell for a new round, and died before it wrote the record. The repair went on from the old cursor, to a joiner. A stalled waiter behind it had lost its ring, and was passed more than N times | The repair rings for it |
+| 12 | The second run of a billion acquires, at one seed of 3 peers | A releaser knew of nobody ahead of the cursor, cleared the bell for a new round, and died before it wrote the record. The repair went on from the old cursor, to a joiner. A stalled waiter behind it had lost its ring, and was passed more than N times | The repair rings for it |
 | 13 | The same run, started again after that fix | Over a network a releaser queued the clearing of the bell and consulted its roster. The write was held up for 7 ms, while a peer joined and rang. It erased that ring, and the round left the joiner out | Consult the roster again once the clearing has landed, in the same round trip |
 | 14 | The same run, started a third time | A heartbeat read its own sweeper's ring of the roster bell from their cache. That ring landed later, over a joiner's, so the bell looked unchanged and the joiner was admitted unknown. It showed as bypasses, but a repair could have missed that peer inside | Write the bell back before reading the seats |
 
@@ -83,8 +83,9 @@ The five were all needed or replaceable:
 | Writing back a catalogue entry that was read | A neighbour's store between the reader's invalidation and its load |
 | A fence in reading ahead | Nothing: the dash replaced that code |
 
-Three steps were needless, and are gone: a fence before a commit that every caller had made already, the first write of a
-new domain's claim, and a mender's exception for its own slot. The first had been hiding two others. With it in place,
+Four steps were needless, and are gone: a fence before a commit that every caller had made already, the first write of a
+new domain's claim, a mender's exception for its own slot, and a fence between the dash's last two reads. The first had
+been hiding two others. With it in place,
 neither of the callers' fences could be missed.
 
 One catch had been hollow. A test asserted that a repair starts over when a peer joins, but no run showed any harm in not
@@ -92,10 +93,10 @@ doing so, because a simulated fence landed its writes at once. Over a network th
 enter meanwhile. The simulator now has such an outbox, and the removal gives two owners.
 
 Sixteen catches by scripts were suspect, since a script also fails when the step that it aims at has moved. Scripts now say
-when their scene was not set, and that does not count. Two real-time tests "caught" a dozen removals by running out of
+when their scene was not set, and that does not count. Some real-time tests "caught" about a dozen removals by running out of
 address space under the limit for mutants, which only reading each finding showed.
 
-A pass took hours when each mutant met the searches in a fixed order. `catches.json` remembers what caught each, so most of
+A pass was slow when each mutant met the searches in a fixed order. `catches.json` remembers what caught each, so most of
 a pass is now compiling.
 
 ## A crowd that only tries
@@ -126,3 +127,15 @@ The checker used to take every seat that a run had used for N, which is generous
 beats and rings, and counts a seat only if it was taken during the wait or if some live peer had not yet heard that it was
 empty. The library passed. The one alarm was the simulator's own: a thread that sent another's reads from a shared outbox
 was taken to have asked for them itself.
+
+## The second billion
+
+The first billion acquires had found nothing. The second stopped three times, on bugs 12, 13 and 14, each about once in a few
+hundred million acquires. All three need a join at one exact moment, and none came from the changes of that day. Bug 13
+needs the outbox. Bug 14 showed as a third bypass among two peers in a region of more seats, which only the stricter N objects to.
+
+Bug 14 has the cause of 1, 3 and 4 again: a store is seen in a shared cache before it has landed. The roster bell had been
+thought safe since no value is written twice. But one value can be seen twice, before and after another's has come and gone.
+
+A search that is still finding bugs at its last billion has probably not found them all. The next hours of it should go to
+swarms of two and three peers with many joins, where all three were met.
