@@ -65,8 +65,8 @@ process stops the holder, revokes it and observes, and its clock starts before t
 The last two are kept. The first run of `top` found finding 9. On separate machines it then put four sweeps at 75 to 230,
 170 to 308, 390 to 721 and 440 to 641 ms. Eight snapshots at 240 ms all showed a finished sweep, and we blamed the
 observer. That was too quick, because the sweep had changed between the two runs. With 25 clients in place of 20, on
-other machines, only 2 of 4 and then 3 of 9 snapshots showed a finished sweep. That is finding 10. A snapshot leaves the sweep about
-210 ms once the command has run, so the near misses refute nothing. One with 1,486 of 4,096 free is no near miss. We did
+other machines, only 2 of 4, 3 of 9 and 10 of 16 snapshots showed a finished sweep. That is finding 10. A snapshot leaves the sweep 200 to
+230 ms once the command has run, so the near misses refute nothing. One with 1,486 of 4,096 free is no near miss. We did
 not separate the share of the load, of the disk and of the time that the host stole.
 
 ## A review of the checks that were loose
