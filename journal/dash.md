@@ -65,6 +65,14 @@ are fewer trips. It lost again, in two alternating rounds, because the servers' 
 More servers help a little, since links then fall idle: 192 and 145 ms with 4, 64 and 82 with 8, and 54 and 136 with 16, run in
 turn.
 
+## The machines, again
+
+On the finished code the first ten runs gave 0.3 to 3.9 s, worse than anything before the dash. Hosts were stealing up to half
+of some machines' time. We also found our own script polling stripe 0's machine hard enough to fill its cores, the very mistake
+of the last attempt; mending that did not rescue those runs. Twenty minutes later, on machines picked by a probe, six runs with 8
+servers gave 42 to 88 ms. [word-server.md](../docs/word-server.md#32-machines) has them all. The target is met where a round trip
+really takes 2 ms, with little room for a host that takes a machine's cores away.
+
 ## The hot domain
 
 The dash does nothing for a domain with a queue, and one run looked worse than before. An heir learnt of its grant in one trip,
