@@ -47,6 +47,7 @@ def live_peers(history: History, look: Call, served: Call, passers: list[Call]) 
         if client.interface in LASTING_PEERS
         and client.machine == served.client.machine
         and client.made_calls_between(served["start"], served["end"])
+        and any(call.ok for call in client.calls.values())  # One that never joined is no peer.
     ]
     missed = {(client.host, client.pid) for client in busy + [call.client for call in passers]}
     return len(missed | {(host, pid) for host, pid in look["peers"]})

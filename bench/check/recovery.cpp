@@ -4,6 +4,7 @@ namespace fablock::bench {
 namespace {
 
 constexpr Duration kForgetAfter = std::chrono::seconds(10);
+constexpr Duration kTimeToRevoke = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -74,12 +75,13 @@ bool RecoveryCheck::survived(std::uint16_t peer, Duration from, Duration to) con
   return came_back && last.called < from - kReclaimLimit;
 }
 
-// A neighbour that is struck before it has revoked the victim has not survived either.
+// A neighbour that is struck before it has had time to revoke the victim has not survived either.
 const char* RecoveryCheck::kind_of(const Event& fault, Duration revoked) const {
   if (fault.op == Op::pause) return "pause";
   const auto neighbour = static_cast<std::uint16_t>(fault.peer ^ 1U);
+  const Duration until = std::min(revoked, fault.called + kTimeToRevoke);
   const bool neighbour_struck =
-      faults_.lower_bound({neighbour, fault.called}) != faults_.lower_bound({neighbour, revoked});
+      faults_.lower_bound({neighbour, fault.called}) != faults_.lower_bound({neighbour, until});
   return fault.host_lost || neighbour_struck ? "kill_host_lost" : "kill_host_survives";
 }
 

@@ -23,7 +23,7 @@ def run(*command: str, excused: str = "") -> Report:
     finished = subprocess.run(command, capture_output=True, text=True, check=False)
     report: Report = json.loads(finished.stdout or "{}")
     broken = {name for name, counts in report.get("promises", {}).items() if counts["broken"]}
-    if finished.returncode != 0 and broken != {excused}:
+    if finished.returncode != 0 and (finished.returncode, broken) != (1, {excused}):
         sys.exit(f"{' '.join(command)} failed:\n{finished.stdout}{finished.stderr}")
     return report
 
