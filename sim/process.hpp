@@ -61,7 +61,7 @@ class Process {
   // Steps so far, by all its threads.
   std::uint64_t steps() const { return steps_; }
   // The time that the library's own threads have spent on accesses and yields.
-  Duration library_time() const { return library_time_; }
+  Duration background_time() const { return background_time_; }
 
   // Each runs `action` once, on the thread concerned, before the step takes effect or the marked code runs
   // on. The next step is number 0. `thread` counts only threads whose name starts so: "main" for the
@@ -78,7 +78,7 @@ class Process {
   // Keeps the calling thread busy.
   void spend(Duration duration) {
     if (duration == Duration::zero() && !paused_) return;
-    if (core_.scheduler.current().of_library) library_time_ += duration;
+    if (core_.scheduler.current().of_library) background_time_ += duration;
     core_.scheduler.sleep_until(core_.scheduler.now() + duration);
     stay_while_paused();
   }
@@ -112,7 +112,7 @@ class Process {
   std::optional<detail::Latency> stated_latency_;
   bool ever_remote_ = false;
   std::uint64_t steps_ = 0;
-  Duration library_time_{};
+  Duration background_time_{};
   Identity identity_;
   Waiters held_;  // By a pause.
   std::vector<std::pair<const void*, Thread*>> waiting_;

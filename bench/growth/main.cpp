@@ -106,9 +106,9 @@ class Growth {
 
   void idle(const sim::Process& process) {
     constexpr auto kLength = 200ms;
-    const sim::Duration before = process.library_time();
+    const sim::Duration before = process.background_time();
     world_.run_for(kLength);
-    report_["heartbeat_percent"] = 100 * Milliseconds(process.library_time() - before) / kLength;
+    report_["heartbeat_percent"] = 100 * Milliseconds(process.background_time() - before) / kLength;
   }
 
   // The newest peer, and then those in the lowest seats, which would be the first to sweep.

@@ -40,12 +40,12 @@ class SimulatedHost final : public Host {
   void wait_until(Time time) override { process.sleep_until(time); }
 
   void begin_load(std::uint32_t worker) override {
-    if (worker == 0) before_load_ = {world_.now(), process.library_time()};
+    if (worker == 0) before_load_ = {world_.now(), process.background_time()};
   }
   void end_load(std::uint32_t worker) override {
     if (worker != 0) return;
     status_.counters.add("loaded_ns", (world_.now() - before_load_.first).count());
-    status_.counters.add("background_ns", (process.library_time() - before_load_.second).count());
+    status_.counters.add("background_ns", (process.background_time() - before_load_.second).count());
   }
 
   Announcements* announcements() override { return static_cast<Announcements*>(world_.thread_data()); }

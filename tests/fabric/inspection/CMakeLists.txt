@@ -6,7 +6,7 @@ add_library(planted_offenders OBJECT planted.cpp)
 target_link_libraries(planted_offenders PRIVATE fablock_internal)
 target_compile_options(planted_offenders PRIVATE -g1)
 
-set(inspect /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/inspect_objects.py --library $<TARGET_OBJECTS:fablock>)
+set(inspect /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/inspect_objects.py --objects $<TARGET_OBJECTS:fablock>)
 add_test(NAME Inspection.NoAtomicKernelLockOrSocketCanReachTheRegion COMMAND_EXPAND_LISTS
          COMMAND ${inspect} --interface ${PROJECT_SOURCE_DIR}/src/fabric/fabric.hpp)
 add_test(NAME Inspection.CatchesEachPlantedOffender COMMAND_EXPAND_LISTS

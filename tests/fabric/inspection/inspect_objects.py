@@ -118,11 +118,11 @@ def findings(interface: Path, library: list[Path], planted: list[Path]) -> Itera
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interface", type=Path, required=True)
-    parser.add_argument("--library", type=Path, nargs="+", required=True)
+    parser.add_argument("--objects", type=Path, nargs="+", required=True)
     parser.add_argument("--planted", type=Path, nargs="+", default=[], help="objects that should be caught")
     parser.add_argument("--expect", nargs="+", default=[], help="succeed only if each of these is reported")
     arguments = parser.parse_args()
-    report = "\n".join(findings(arguments.interface, arguments.library, arguments.planted))
+    report = "\n".join(findings(arguments.interface, arguments.objects, arguments.planted))
     print(report or "the upper layers reach the region only through Fabric")
     missed = [words for words in arguments.expect if words not in report]
     if missed:
