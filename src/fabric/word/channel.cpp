@@ -43,7 +43,20 @@ void Channel::start(std::weak_ptr<Listener> listener) {
 }
 
 void Channel::send(View message) {
+  const std::lock_guard lock(writing_);
   if (framing_.greeted()) framing_.wrap(message, output_);
+}
+
+void Channel::flush() {
+  const std::lock_guard lock(writing_);
+  if (closed_) return;
+  write_some();
+  if (!output_.empty()) asio::post(executor(), [self = shared_from_this()] { self->pump(); });
+}
+
+std::size_t Channel::unsent_bytes() const {
+  const std::lock_guard lock(writing_);
+  return output_.size();
 }
 
 void Channel::pump() {
@@ -78,17 +91,27 @@ void Channel::deliver(Listener& listener) {
 }
 
 void Channel::write() {
-  if (output_.empty() || awaiting_room_ || closed_) return;
-  std::error_code code;
-  const std::size_t written = socket_.write_some(asio::buffer(output_), code);
-  if (code && code != asio::error::would_block) return broke(code);
-  output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(written));
+  if (awaiting_room_ || closed_) return;
+  std::unique_lock lock(writing_);
+  const std::error_code code = write_some();
   if (output_.empty()) return;
+  lock.unlock();
+  if (code) return broke(code);
   awaiting_room_ = true;
   socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](const std::error_code&) {
     self->awaiting_room_ = false;
     self->pump();
   });
+}
+
+// The caller holds the mutex. Asio's own calls on a socket are for one thread.
+std::error_code Channel::write_some() {
+  if (output_.empty()) return {};
+  const ssize_t written =
+      ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (written < 0) return {errno == EAGAIN ? 0 : errno, std::system_category()};
+  output_.erase(output_.begin(), output_.begin() + written);
+  return {};
 }
 
 void Channel::read() {
@@ -116,11 +139,12 @@ void Channel::move() {
 void Channel::broke(const std::error_code& code) { close({Errc::unavailable, reason_for(code)}); }
 
 void Channel::close(const Error& error) {
-  if (std::exchange(closed_, true)) return;
+  if (const std::lock_guard lock(writing_); std::exchange(closed_, true)) return;
   const std::shared_ptr<Channel> self = shared_from_this();
   if (const std::shared_ptr<Listener> listener = listener_.lock()) listener->on_close(error);
+  const std::lock_guard lock(writing_);
+  write_some();
   std::error_code ignored;
-  if (!output_.empty()) socket_.write_some(asio::buffer(output_), ignored);
   socket_.close(ignored);
 }
 

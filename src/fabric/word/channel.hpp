@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <mutex>
 
 #include "fabric/word/framing.hpp"
 
@@ -40,7 +41,7 @@ std::string reason_for(const std::error_code& code);
 // Sets the options that every connection has.
 void configure(tcp::socket& socket);
 
-// Only its loop's thread may use a channel.
+// Only its loop's thread may use a channel, except where it says otherwise.
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   class Listener {
@@ -60,9 +61,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
       : socket_(std::move(socket)), framing_(side, secret), output_(framing_.greeting()) {}
 
   void start(std::weak_ptr<Listener> listener);
-  // Queues a message for the next pump().
+  // Queues a message for the next pump() or flush(). Any thread may call these three.
   void send(View message);
-  std::size_t unsent_bytes() const { return output_.size(); }
+  // Writes what is queued, and leaves to the loop whatever the socket does not take at once.
+  void flush();
+  std::size_t unsent_bytes() const;
   // Delivers what has arrived, writes what is queued and reads on.
   void pump();
   void close(const Error& error);
@@ -74,17 +77,20 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   void deliver(Listener& listener);
   void write();
+  std::error_code write_some();
   void read();
   void move();
   void broke(const std::error_code& code);
 
   tcp::socket socket_;
   Framing framing_;
-  Bytes output_;
   std::weak_ptr<Listener> listener_;
   Loop* destination_ = nullptr;
   bool reading_ = false;
   bool awaiting_room_ = false;
+
+  mutable std::mutex writing_;  // For these, the outgoing half of the framing, and closing the socket.
+  Bytes output_;
   bool closed_ = false;
 };
 

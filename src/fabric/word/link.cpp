@@ -16,8 +16,6 @@ constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 constexpr Duration kReconnectEvery = 10ms;
 // A batch that has had no answer for this many round trips no longer holds back the next.
 constexpr int kOverdueRoundTrips = 2;
-// About what a thread that has woken needs to queue its next accesses.
-constexpr Duration kThinkingTime = 60us;
 
 Time now() { return system_platform().now(); }
 
@@ -63,7 +61,8 @@ Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&
       attach_(attach),
       on_end_(std::move(on_end)),
       context_(remote.loop(attach.urgent != 0).context),
-      timer_(context_) {}
+      alarm_(context_),
+      retry_(context_) {}
 
 Ticket Link::enqueue(Bytes request) {
   if (ended_) throw Error(*ended_);
@@ -99,17 +98,24 @@ Ticket Link::call(Bytes request, std::function<void(const Exchange&)> then) {
 }
 
 void Link::send() {
-  {
-    const std::lock_guard lock(mutex_);
-    if (queued_.empty() || std::exchange(wanted_, true)) return;
-    if (silent_since_ == kNever) silent_since_ = now();
-  }
-  asio::post(context_, [self = shared_from_this()] { self->transmit(); });
+  Lock lock(mutex_);
+  if (queued_.empty()) return;
+  wanted_ = true;
+  if (silent_since_.load() == kNever) silent_since_ = now();
+  transmit(std::move(lock));
+}
+
+void Link::send_stray_writes() {
+  const Lock lock(mutex_, std::try_to_lock);
+  if (!lock || wanted_ || !any_writes(queued_)) return;
+  asio::post(context_, [self = shared_from_this()] { self->send(); });
 }
 
 bool Link::wait(Exchange& exchange, Time deadline) {
   if (deadline != kNever) deadline = std::max(deadline, now() - silence() + remote_.patience());
-  return exchange.wait_until(deadline);
+  const bool finished = exchange.wait_until(deadline);
+  if (exchange.waiters == 0 && exchange.returning > 0) transmit();  // The thinking time has begun.
+  return finished;
 }
 
 Link::Queue Link::take_all() {
@@ -131,15 +137,13 @@ void Link::end(const Error& error) {
   }
   asio::post(context_, [self = shared_from_this(), error] {
     fail_all(self->take_all(), error);
-    self->timer_.cancel();
+    self->retry_.cancel();
+    self->alarm_.close();
     if (self->channel_) self->channel_->close(error);
   });
 }
 
-bool Link::overfull() const {
-  const std::lock_guard lock(mutex_);
-  return backlog_bytes_ > kMaxBacklogBytes;
-}
+bool Link::overfull() const { return backlog_bytes_ > kMaxBacklogBytes; }
 
 bool Link::has_unanswered_writes() const {
   const std::lock_guard lock(mutex_);
@@ -152,8 +156,8 @@ Welcome Link::welcome() const {
 }
 
 Duration Link::silence() const {
-  const std::lock_guard lock(mutex_);
-  return silent_since_ == kNever ? 0ns : now() - silent_since_;
+  const Time since = silent_since_;
+  return since == kNever ? 0ns : now() - since;
 }
 
 std::string Link::trouble() const {
@@ -162,54 +166,52 @@ std::string Link::trouble() const {
               trouble_.empty() ? "" : ": ", trouble_);
 }
 
-void Link::transmit() {
-  std::unique_lock lock(mutex_);
-  if (!wanted_ || ended_ || phase_ == Phase::connecting) return;
-  const Time time = now();
-  const bool hurried = attach_.urgent != 0 && phase_ == Phase::attached;
-  if (const Time due = next_departure(time); !hurried && time < due) return transmit_at(due);
-  gathering_.reset();
-  if (phase_ == Phase::idle) {
+// A long batch leaves a run at a time, so that the server can start and other threads can get at the queue.
+void Link::transmit(Lock lock) {
+  for (; wanted_ && !ended_ && in_flight_.size() < kMaxInFlight; lock.lock()) {
+    if (!attached_) return connect_soon();
+    const Time time = now();
+    if (const Time due = next_departure(); time < due) return alarm_.set(due);
+    Exchange& leaving = *in_flight_.emplace_back(std::move(queued_.front()));
+    queued_.pop_front();
+    leaving.sent = time;
+    channel_->send(leaving.request);
+    wanted_ = !queued_.empty();
+    earliest_ = wanted_ || attach_.urgent != 0 ? time : time + kOverdueRoundTrips * remote_.round_trip();
+    gathering_.reset();
+    alarm_.set(kNever);
+    const std::shared_ptr<Channel> channel = channel_;
     lock.unlock();
-    return connect();
+    channel->flush();
   }
-  Queue leaving;
-  for (; !queued_.empty() && in_flight_.size() < kMaxInFlight; queued_.pop_front()) {
-    in_flight_.push_back(leaving.emplace_back(queued_.front()));
-  }
-  wanted_ = !queued_.empty();
-  lock.unlock();
-  for (const Ticket& ticket : leaving) {
-    ticket->sent = time;
-    channel_->send(ticket->request);
-  }
-  earliest_ = time + kOverdueRoundTrips * remote_.round_trip();
-  channel_->pump();
 }
 
-// A thread that just misses a batch loses a whole round trip, so the batch waits for all that were woken.
-Time Link::next_departure(Time time) const {
+// A thread that just misses a batch loses a whole round trip, so the batch waits for those that will be back.
+Time Link::next_departure() const {
   if (!gathering_) return earliest_;
-  const Time ready =
-      gathering_->waiters > 0 ? time + 2 * kThinkingTime : gathering_->last_woken.load() + kThinkingTime;
-  return std::min(ready, earliest_);
+  if (gathering_->returning == 0) return {};
+  if (gathering_->waiters > 0) return earliest_;
+  return std::min(gathering_->last_woken.load() + kThinkingTime, earliest_);
 }
 
-void Link::transmit_at(Time time) {
-  if (timer_.expiry() == time) return;
-  timer_.expires_at(time);
-  timer_.async_wait([self = shared_from_this()](const std::error_code& cancelled) {
-    if (!cancelled) self->transmit();
+void Link::connect_soon() {
+  if (std::exchange(connecting_, true)) return;
+  asio::post(context_, [self = shared_from_this(), time = earliest_] {
+    self->retry_.expires_at(time);
+    self->retry_.async_wait([self](const std::error_code& cancelled) {
+      if (!cancelled) self->connect();
+    });
   });
 }
 
 void Link::connect() {
-  phase_ = Phase::connecting;
+  if (const std::lock_guard lock(mutex_); ended_) return;
   const std::vector<tcp::endpoint>& found = remote_.endpoint(attach_.stripe).found;
   const tcp::endpoint& address = found[attempts_++ % found.size()];
   const auto socket = std::make_shared<tcp::socket>(context_);
   std::error_code failure;
-  socket->open(address.protocol(), failure);
+  if (attach_.urgent == 0) failure = alarm_.open([self = shared_from_this()] { self->transmit(); });
+  if (!failure) socket->open(address.protocol(), failure);
   if (failure) return on_close({Errc::unavailable, reason_for(failure)});
   configure(*socket);
   socket->async_connect(address, [this, self = shared_from_this(), socket](const std::error_code& code) {
@@ -230,7 +232,7 @@ void Link::on_message(View message) {
   const auto status = reply.take<Status>();
   const auto position = reply.take<std::uint64_t>();
   if (status != Status::ok) throw error_of(status, reply.rest());
-  if (phase_ == Phase::attached) return answered(position, reply.rest());
+  if (attached_) return answered(position, reply.rest());
   welcomed(reply);
 }
 
@@ -238,13 +240,11 @@ void Link::welcomed(Reader reply) {
   const auto welcome = reply.take<Welcome>();
   remote_.saw(attach_.stripe, welcome.now);
   remote_.measured(now() - greeted_);
-  phase_ = Phase::attached;
-  {
-    const std::lock_guard lock(mutex_);
-    welcome_ = welcome;
-    trouble_.clear();
-  }
-  asio::post(context_, [self = shared_from_this()] { self->transmit(); });
+  Lock lock(mutex_);
+  attached_ = true;
+  welcome_ = welcome;
+  trouble_.clear();
+  transmit(std::move(lock));
 }
 
 void Link::answered(std::uint64_t position, View answer) {
@@ -256,27 +256,23 @@ void Link::answered(std::uint64_t position, View answer) {
   in_flight_.pop_front();
   backlog_bytes_ -= weight(*ticket);
   const Time time = now();
-  const bool more = wanted_;
-  silent_since_ = in_flight_.empty() && !more ? kNever : time;
-  lock.unlock();
+  silent_since_ = in_flight_.empty() && !wanted_ ? kNever : time;
+  gathering_ = ticket;
+  transmit(std::move(lock));
 
   remote_.saw(attach_.stripe, {welcome_.now.start, welcome_.now.start_id, position});
   if (run) remote_.measured(time - ticket->sent);
-  // A thread that is alone waits for nobody.
-  gathering_ = ticket->waiters + (more ? 1 : 0) > 1 ? ticket : nullptr;
-  earliest_ = std::min(earliest_, gathering_ ? time + remote_.round_trip() / 2 : time);
   ticket->reply.assign(answer.begin(), answer.end());
   finish(*ticket);
-  if (more) asio::post(context_, [self = shared_from_this()] { self->transmit(); });
 }
 
 void Link::on_close(const Error& error) {
-  phase_ = Phase::idle;
+  const std::string& server = remote_.endpoint(attach_.stripe).name;
+  Lock lock(mutex_);
+  connecting_ = attached_ = false;
   channel_.reset();
   gathering_.reset();
   earliest_ = now() + kReconnectEvery;
-  const std::string& server = remote_.endpoint(attach_.stripe).name;
-  std::unique_lock lock(mutex_);
   if (ended_) return;
   if (error.code() != Errc::unavailable) {
     lock.unlock();
@@ -292,8 +288,7 @@ void Link::on_close(const Error& error) {
   wanted_ |= !in_flight_.empty();
   queued_.insert(queued_.begin(), in_flight_.begin(), in_flight_.end());
   in_flight_.clear();
-  if (wanted_) transmit_at(earliest_);
-  lock.unlock();
+  transmit(std::move(lock));
   system_platform().mark("word.reconnect", attach_.seat);
 }
 

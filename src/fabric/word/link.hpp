@@ -6,14 +6,21 @@
 //
 // A packet costs far more than the accesses in it. So a link for data has one batch under way, and the next
 // leaves when that is answered, with the next accesses of all the threads that the answer woke.
+//
+// Waking a thread costs about as much as a packet. So whichever thread finds that a batch is due sends it,
+// and the loop wakes only for an answer, or for a batch that nobody came to send.
 #pragma once
 
 #include <asio/steady_timer.hpp>
 #include <deque>
 
+#include "fabric/word/alarm.hpp"
 #include "fabric/word/remote.hpp"
 
 namespace fablock::detail::word {
+
+// About what a thread that has woken needs to queue its next accesses.
+inline constexpr std::chrono::microseconds kThinkingTime{60};
 
 // A request and its answer.
 struct Exchange {
@@ -24,6 +31,9 @@ struct Exchange {
 
   std::atomic<std::uint32_t> done{0};
   std::atomic<std::uint32_t> waiters{0};
+  // Waiters that are likely to queue more as soon as they wake, and have yet to. The next batch waits for
+  // them.
+  std::atomic<std::uint32_t> returning{0};
   std::atomic<Time> last_woken{};
   Bytes request;
   bool writes = false;
@@ -51,6 +61,10 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
   Ticket call(Bytes request, std::function<void(const Exchange&)> then = {});
   // Lets all that is queued travel.
   void send();
+  // The same, but only if writes are queued that nobody waits for. It never waits, and may miss its chance.
+  void send_stray_writes();
+  // Sends the next batch if it is due, as it may be when `returning` has fallen.
+  void transmit() { transmit(Lock(mutex_)); }
   // False if the deadline has passed and the server has been silent for longer than the usual patience.
   bool wait(Exchange& exchange, Time deadline);
   // Fails every request, present and future.
@@ -66,14 +80,16 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
 
  private:
   using Queue = std::deque<Ticket>;
+  using Lock = std::unique_lock<std::mutex>;
 
+  // The caller holds the mutex.
   Ticket enqueue(Bytes request);
-  Queue take_all();
+  void transmit(Lock lock);
+  Time next_departure() const;
+  void connect_soon();
 
   // These run on the loop.
-  void transmit();
-  Time next_departure(Time time) const;
-  void transmit_at(Time time);
+  Queue take_all();
   void connect();
   void on_greeting() override;
   void on_message(View message) override;
@@ -89,19 +105,21 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
 
   mutable std::mutex mutex_;
   Queue queued_, in_flight_;
-  std::size_t backlog_bytes_ = 0;
-  bool wanted_ = false;  // A transmit() is on its way.
-  Time silent_since_ = kNever;
+  std::atomic<std::size_t> backlog_bytes_{0};
+  bool wanted_ = false;  // Somebody waits for what is queued.
+  std::atomic<Time> silent_since_{kNever};
   std::optional<Error> ended_;
   std::string trouble_;
   Welcome welcome_;
-
-  // Only the loop uses these.
-  enum class Phase : std::uint8_t { idle, connecting, attached } phase_ = Phase::idle;
+  bool connecting_ = false;
+  bool attached_ = false;  // Only the loop changes this and the channel.
   std::shared_ptr<Channel> channel_;
-  asio::steady_timer timer_;
   Time earliest_;     // Of the next batch or attempt to connect, unless a gathering ends sooner.
   Ticket gathering_;  // The last answer, until the threads that it woke have had their chance.
+  Alarm alarm_;       // For a batch that waits. An urgent link has none.
+
+  // Only the loop uses these.
+  asio::steady_timer retry_;
   Time greeted_;
   std::size_t attempts_ = 0;
 };

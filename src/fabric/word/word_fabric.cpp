@@ -120,8 +120,11 @@ void WordFabric::complete() {
   check();
   Thread& thread = this_thread();
   // Only an answer to a run that has yet to leave shows that the life has access now.
-  thread.stripes[thread.last_stripe].newest = lane(thread, thread.last_stripe).link->add(std::nullopt).run;
+  Link& link = *lane(thread, thread.last_stripe).link;
+  const Ticket& last = thread.stripes[thread.last_stripe].newest = link.add(std::nullopt).run;
   thread.owes_trip = true;
+  start_trip(thread);
+  thread.reservation.make_by_habit(link, last);
   std::vector<Ticket> runs;
   for (const Outstanding& outstanding : thread.stripes) runs.push_back(outstanding.newest);
   if (!await(thread, runs)) time_out(thread);
@@ -201,7 +204,8 @@ bool WordFabric::make_way(Thread& thread, std::uint32_t stripe) {
     if (other != stripe && run && !run->finished()) wait_for(other, run);
   }
   if (Link& link = *lane(thread, stripe).link; link.overfull()) wait_for(stripe, link.add(std::nullopt).run);
-  if (!runs.empty() && !await(thread, runs)) return false;
+  if (!runs.empty()) start_trip(thread);
+  if (!await(thread, runs)) return false;
   check();  // A run may have finished by failing.
   return true;
 }
@@ -226,8 +230,10 @@ Link::Place WordFabric::queue(Thread& thread, const Access& access) {
 void WordFabric::receive(Thread& thread, Address address, const Link::Place& place,
                          std::span<std::byte> into) {
   if (!place.run->finished()) {
+    const std::uint32_t stripe = address / spec_.stripe_bytes;
     start_trip(thread);
-    if (!await(thread, address / spec_.stripe_bytes, *place.run)) time_out(thread);
+    thread.reservation.make(*lane(thread, stripe).link, place.run);
+    if (!await(thread, stripe, *place.run)) time_out(thread);
   }
   std::memcpy(into.data(), &place.run->answer()[place.offset], into.size());
 }
@@ -253,17 +259,18 @@ std::optional<Fetched::Piece> WordFabric::find(const Thread& thread, Address add
 // Sends all that the thread has queued, so that its answers come back together.
 void WordFabric::start_trip(Thread& thread) {
   if (std::exchange(thread.owes_trip, false)) ++this_thread_waiting.round_trips;
+  Link* const held_up = thread.reservation.redeem(*lane(thread, thread.last_stripe).link);
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
     const Ticket& run = thread.stripes[stripe].travelling = thread.stripes[stripe].newest;
     if (run && !run->finished()) lane(thread, stripe).link->send();
     // Heartbeats also send the writes of a thread that went idle without waiting for them.
-    if (Link& data = *lanes_->all[stripe].link; thread.urgent && data.has_unanswered_writes()) data.send();
+    if (thread.urgent) lanes_->all[stripe].link->send_stray_writes();
   }
+  if (held_up != nullptr) held_up->transmit();
 }
 
 // `runs` has one, or null, for each stripe.
 bool WordFabric::await(Thread& thread, std::span<const Ticket> runs) {
-  start_trip(thread);
   for (std::uint32_t stripe = 0; stripe < runs.size(); ++stripe) {
     if (runs[stripe] && !await(thread, stripe, *runs[stripe])) return false;
   }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "fabric/word/fetched.hpp"
+#include "fabric/word/reservation.hpp"
 
 namespace fablock::detail::word {
 
@@ -59,6 +60,7 @@ class WordFabric : public Fabric {
     bool urgent = false;
     bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
     bool owes_trip = false;     // It has asked for bytes since its last wait.
+    Reservation reservation{};
   };
 
   Thread& this_thread();
