@@ -132,6 +132,33 @@ TEST_F(WordClient, WritesThatTimedOutStillLandInOrderBeforeAnotherThreadsRead) {
   EXPECT_EQ(reader.get(), 2);
 }
 
+TEST_F(WordClient, ABatchLeavesThoughAThreadThatItWaitedForNeverComesBack) {
+  first.set_round_trip(2ms);
+  for (std::uint64_t word = 1; word <= 50; ++word) {
+    const std::jthread reader([&] { read_word(*fabric, line(1)); });
+    std::this_thread::sleep_for(word * 50us);
+    publish(*fabric, line(0), word);
+    EXPECT_EQ(truth(line(0)), word);
+  }
+}
+
+TEST_F(WordClient, AHeartbeatSendsTheWritesOfAThreadThatWentIdle) {
+  write_word(*fabric, line(0, 1), 7);
+  std::async(std::launch::async, [&] {
+    fabric->expedite();
+    EXPECT_TRUE(eventually([&] { return read_word(*fabric, line(0, 1)) == 7; }));
+  }).get();
+}
+
+TEST_F(WordClient, AnInvalidationLongerThanAnyPrefetchLeavesNothingStale) {
+  const Address far = line(0) + (12 << 20);
+  EXPECT_EQ(read_word(*fabric, far), 0);
+  publish(*direct->attach(1, 1), far, 3);
+  fabric->invalidate(line(0), far + kLineBytes - line(0));
+  fabric->fence();
+  EXPECT_EQ(load_word(*fabric, far), 3);
+}
+
 TEST_F(WordClient, AWriteInDoubtEndsTheLifeAndIsNotSentAgain) {
   first.cut(Proxy::kToClient);
   write_word(*fabric, line(0), 1);

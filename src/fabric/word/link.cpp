@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxInFlight = 64;
+constexpr std::size_t kUsualRunBytes = 1000;
 constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 // Well under any sensible dead_after, so that after a restart all peers beat again at about the same time.
 constexpr Duration kReconnectEvery = 10ms;
@@ -23,38 +24,25 @@ std::size_t weight(const Exchange& exchange) { return exchange.request.size() + 
 
 bool is_run(const Exchange& exchange) { return Reader(exchange.request).take<Verb>() == Verb::run; }
 
-bool any_writes(const std::deque<Ticket>& queue) {
-  return std::ranges::any_of(queue, [](const Ticket& ticket) { return ticket->writes; });
+Bytes empty_run() {
+  Bytes run;
+  run.reserve(kUsualRunBytes);
+  put(run, Verb::run);
+  return run;
 }
 
-void finish(Exchange& exchange) {
-  exchange.request = Bytes();
-  exchange.done = 1;
-  if (exchange.waiters > 0) system_platform().wake(&exchange.done);
-  if (exchange.then) std::exchange(exchange.then, nullptr)(exchange);
+bool any_writes(const std::deque<Ticket>& queue) {
+  return std::ranges::any_of(queue, [](const Ticket& ticket) { return ticket->writes; });
 }
 
 void fail_all(const std::deque<Ticket>& queue, const Error& error) {
   for (const Ticket& ticket : queue) {
     ticket->error = error;
-    finish(*ticket);
+    ticket->finish();
   }
 }
 
 }  // namespace
-
-bool Exchange::wait_until(Time time) {
-  ++waiters;
-  while (done == 0 && !system_platform().expired(time)) system_platform().wait(done, 0, time);
-  last_woken = now();
-  --waiters;
-  return finished();
-}
-
-View Exchange::answer() const {
-  if (error) throw Error(*error);
-  return reply;
-}
 
 Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_end)
     : remote_(remote),
@@ -64,7 +52,7 @@ Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&
       alarm_(context_),
       retry_(context_) {}
 
-Ticket Link::enqueue(Bytes request) {
+const Ticket& Link::enqueue(Bytes request) {
   if (ended_) throw Error(*ended_);
   backlog_bytes_ += request.size();
   queued_.push_back(std::make_shared<Exchange>());
@@ -72,24 +60,37 @@ Ticket Link::enqueue(Bytes request) {
   return queued_.back();
 }
 
-Link::Place Link::add(const std::optional<Access>& access) {
-  const std::size_t size = access ? access->size : 0;
-  const bool writes = access && access->written != nullptr;
+Place Link::add(const std::optional<Access>& access) {
+  const std::size_t added = access ? kAccessHeadBytes + access->size : 0;
   const std::lock_guard lock(mutex_);
-  const bool fits = !queued_.empty() && weight(*queued_.back()) + kAccessHeadBytes + size <= kMaxRunBytes;
-  const Ticket run = fits ? queued_.back() : enqueue(message(Verb::run));
-  const std::size_t offset = run->read_bytes;
-  if (access) {
-    put_access(run->request, *access);
-    run->writes |= writes;
-    run->read_bytes += writes ? 0 : size;
-    backlog_bytes_ += kAccessHeadBytes + size;
+  const bool fits = !queued_.empty() && weight(*queued_.back()) + added <= kMaxRunBytes;
+  const Ticket& run = fits ? queued_.back() : enqueue(empty_run());
+  Place place{run, run->read_bytes};
+  if (!access) return place;
+  put_access(run->request, *access);
+  backlog_bytes_ += added;
+  if (access->written != nullptr) {
+    run->writes = true;
+    fetched_.forget(access->address, access->size);
+  } else {
+    run->read_bytes += access->size;
+    fetched_.remember(access->address, access->size, place);
   }
-  return {run, offset};
+  return place;
+}
+
+std::optional<Fetched::Piece> Link::find(Address address) {
+  const std::lock_guard lock(mutex_);
+  return fetched_.find(address);
+}
+
+void Link::forget(Address address, std::size_t size) {
+  const std::lock_guard lock(mutex_);
+  fetched_.forget(address, size);
 }
 
 Ticket Link::call(Bytes request, std::function<void(const Exchange&)> then) {
-  std::unique_lock lock(mutex_);
+  Lock lock(mutex_);
   Ticket ticket = enqueue(std::move(request));
   ticket->then = std::move(then);
   lock.unlock();
@@ -263,7 +264,7 @@ void Link::answered(std::uint64_t position, View answer) {
   remote_.saw(attach_.stripe, {welcome_.now.start, welcome_.now.start_id, position});
   if (run) remote_.measured(time - ticket->sent);
   ticket->reply.assign(answer.begin(), answer.end());
-  finish(*ticket);
+  ticket->finish();
 }
 
 void Link::on_close(const Error& error) {

@@ -15,6 +15,7 @@
 #include <deque>
 
 #include "fabric/word/alarm.hpp"
+#include "fabric/word/fetched.hpp"
 #include "fabric/word/remote.hpp"
 
 namespace fablock::detail::word {
@@ -22,42 +23,17 @@ namespace fablock::detail::word {
 // About what a thread that has woken needs to queue its next accesses.
 inline constexpr std::chrono::microseconds kThinkingTime{60};
 
-// A request and its answer.
-struct Exchange {
-  bool finished() const { return done != 0; }
-  bool wait_until(Time time);
-  // Only once it has finished. Throws what the request failed with.
-  View answer() const;
-
-  std::atomic<std::uint32_t> done{0};
-  std::atomic<std::uint32_t> waiters{0};
-  // Waiters that are likely to queue more as soon as they wake, and have yet to. The next batch waits for
-  // them.
-  std::atomic<std::uint32_t> returning{0};
-  std::atomic<Time> last_woken{};
-  Bytes request;
-  bool writes = false;
-  std::size_t read_bytes = 0;
-  std::function<void(const Exchange&)> then;  // Runs on the link's loop.
-  Time sent;
-  Bytes reply;
-  std::optional<Error> error;
-};
-
-using Ticket = std::shared_ptr<Exchange>;
-
 class Link : public Channel::Listener, public std::enable_shared_from_this<Link> {
  public:
   // `on_end` hears, on the link's loop, why the link can go on no longer. A control link never ends by
   // itself.
   Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_end = {});
 
-  struct Place {
-    Ticket run;
-    std::size_t offset;  // Of a read's bytes in the answer.
-  };
   // Adds an access to the newest run, which threads share until it travels. Without one, just gives that run.
   Place add(const std::optional<Access>& access);
+  // What earlier reads have fetched, or will, and no later write has replaced.
+  std::optional<Fetched::Piece> find(Address address);
+  void forget(Address address, std::size_t size);
   Ticket call(Bytes request, std::function<void(const Exchange&)> then = {});
   // Lets all that is queued travel.
   void send();
@@ -80,10 +56,20 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
 
  private:
   using Queue = std::deque<Ticket>;
-  using Lock = std::unique_lock<std::mutex>;
+  // Threads that one answer woke all want it at once, each for far less time than a sleep would cost.
+  class Mutex {
+   public:
+    void lock() { pthread_mutex_lock(&mutex_); }
+    bool try_lock() { return pthread_mutex_trylock(&mutex_) == 0; }
+    void unlock() { pthread_mutex_unlock(&mutex_); }
+
+   private:
+    pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  };
+  using Lock = std::unique_lock<Mutex>;
 
   // The caller holds the mutex.
-  Ticket enqueue(Bytes request);
+  const Ticket& enqueue(Bytes request);
   void transmit(Lock lock);
   Time next_departure() const;
   void connect_soon();
@@ -103,8 +89,9 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
   const std::function<void(const Error&)> on_end_;
   asio::io_context& context_;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   Queue queued_, in_flight_;
+  Fetched fetched_;
   std::atomic<std::size_t> backlog_bytes_{0};
   bool wanted_ = false;  // Somebody waits for what is queued.
   std::atomic<Time> silent_since_{kNever};

@@ -3,8 +3,6 @@
 namespace fablock::detail::word {
 namespace {
 
-enum class Operation : std::uint8_t { read = 1, write };
-
 constexpr std::uint16_t kByNobody = 0xffff;
 
 }  // namespace
@@ -19,28 +17,7 @@ Revocation Ended::revocation() const {
   return {life, by == kByNobody ? kNoSeat : by, static_cast<Cause>(cause)};
 }
 
-void put_access(Bytes& run, const Access& access) {
-  put(run, access.written != nullptr ? Operation::write : Operation::read, access.address, access.size);
-  if (access.written != nullptr) put_bytes(run, {access.written, access.size});
-}
-
-View Reader::take_bytes(std::size_t size) {
-  if (size > rest_.size()) fail(Errc::refused, "a message is cut short");
-  const View taken = rest_.first(size);
-  rest_ = rest_.subspan(size);
-  return taken;
-}
-
-Access Reader::take_access() {
-  const auto operation = take<Operation>();
-  if (operation != Operation::read && operation != Operation::write) {
-    fail(Errc::refused, "an access is neither a read nor a write");
-  }
-  Access access{take<Address>(), take<std::uint32_t>()};
-  if (access.size == 0) fail(Errc::refused, "an access is empty");
-  if (operation == Operation::write) access.written = take_bytes(access.size).data();
-  return access;
-}
+void Reader::malformed(const char* how) { fail(Errc::refused, how); }
 
 Bytes refusal(const Error& error) {
   const Status status = error.code() == Errc::revoked    ? Status::revoked

@@ -93,6 +93,8 @@ struct Ended {
   Revocation revocation() const;
 };
 
+enum class Operation : std::uint8_t { read = 1, write };
+
 struct Access {
   Address address = 0;
   std::uint32_t size = 0;
@@ -103,15 +105,20 @@ inline constexpr std::size_t kAccessHeadBytes = 1 + sizeof(Address) + sizeof(std
 template <class T>
 concept Plain = std::has_unique_object_representations_v<T> && std::is_trivially_copyable_v<T>;
 
+// Makes room at the end of a message.
+inline std::byte* extend(Bytes& message, std::size_t size) {
+  message.resize(message.size() + size);
+  return message.data() + (message.size() - size);
+}
+
 inline void put_bytes(Bytes& message, View bytes) {
-  if (bytes.empty()) return;
-  message.resize(message.size() + bytes.size());
-  std::memcpy(&message[message.size() - bytes.size()], bytes.data(), bytes.size());
+  if (!bytes.empty()) std::memcpy(extend(message, bytes.size()), bytes.data(), bytes.size());
 }
 
 template <Plain... Fields>
 void put(Bytes& message, const Fields&... fields) {
-  (put_bytes(message, std::as_bytes(std::span(&fields, 1))), ...);
+  std::byte* next = extend(message, (sizeof fields + ...));
+  ((std::memcpy(next, &fields, sizeof fields), next += sizeof fields), ...);
 }
 
 template <Plain... Fields>
@@ -121,7 +128,10 @@ Bytes message(const Fields&... fields) {
   return bytes;
 }
 
-void put_access(Bytes& run, const Access& access);
+inline void put_access(Bytes& run, const Access& access) {
+  put(run, access.written != nullptr ? Operation::write : Operation::read, access.address, access.size);
+  if (access.written != nullptr) put_bytes(run, {access.written, access.size});
+}
 
 // Takes a message apart. Fails with Errc::refused if it is malformed.
 class Reader {
@@ -129,8 +139,24 @@ class Reader {
   explicit Reader(View message) : rest_(message) {}
 
   View rest() const { return rest_; }
-  View take_bytes(std::size_t size);
-  Access take_access();
+
+  View take_bytes(std::size_t size) {
+    if (size > rest_.size()) malformed("a message is cut short");
+    const View taken = rest_.first(size);
+    rest_ = rest_.subspan(size);
+    return taken;
+  }
+
+  Access take_access() {
+    const auto operation = take<Operation>();
+    if (operation != Operation::read && operation != Operation::write) {
+      malformed("an access is neither a read nor a write");
+    }
+    Access access{take<Address>(), take<std::uint32_t>()};
+    if (access.size == 0) malformed("an access is empty");
+    if (operation == Operation::write) access.written = take_bytes(access.size).data();
+    return access;
+  }
 
   template <Plain T>
   T take() {
@@ -143,11 +169,13 @@ class Reader {
   template <Plain... Fields>
   std::tuple<Fields...> take_last() {
     std::tuple<Fields...> fields{take<Fields>()...};
-    if (!rest_.empty()) fail(Errc::refused, "a message is too long");
+    if (!rest_.empty()) malformed("a message is too long");
     return fields;
   }
 
  private:
+  [[noreturn]] static void malformed(const char* how);
+
   View rest_;
 };
 

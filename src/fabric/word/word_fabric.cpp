@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "fabric/lines.hpp"
 #include "fabric/word/waiting.hpp"
 #include "platform/interruption.hpp"
 #include "platform/system.hpp"
@@ -18,45 +19,43 @@ constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 constexpr std::chrono::seconds kSilenceAfterInterrupt{1};
 constexpr std::chrono::milliseconds kPollPause{1};
 
-Address line_floor(Address address) { return address / kLineBytes * kLineBytes; }
-
 }  // namespace
 
-void WordFabric::Lanes::end(const Error& cause) {
+void WordFabric::Links::end(const Error& cause) {
   {
     const std::lock_guard lock(mutex);
     if (error) return;
     error = cause;
     ended = true;
   }
-  for (const Lane& lane : all) lane.link->end(cause);
+  for (const auto& link : all) link->end(cause);
 }
 
 WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach,
                        const std::atomic<Life>* revoked)
-    : spec_(spec), attach_(attach), revoked_(revoked), lanes_(std::make_shared<Lanes>(2 * spec.stripes)) {
+    : spec_(spec), attach_(attach), revoked_(revoked), links_(std::make_shared<Links>()) {
   // Whatever ends one link of a peer ends its life.
-  const auto on_end = [weak = std::weak_ptr(lanes_), peer = attach.role == Role::peer](const Error& error) {
-    if (const auto lanes = weak.lock()) lanes->end(peer ? Error(Errc::revoked, error.what()) : error);
+  const auto on_end = [weak = std::weak_ptr(links_), peer = attach.role == Role::peer](const Error& error) {
+    if (const auto links = weak.lock()) links->end(peer ? Error(Errc::revoked, error.what()) : error);
   };
-  for (std::uint32_t index = 0; index < lanes_->all.size(); ++index) {
+  for (std::uint32_t index = 0; index < 2 * spec.stripes; ++index) {
     Attach own = attach;
     own.stripe = index % spec.stripes;
     own.urgent = index / spec.stripes;
-    lanes_->all[index].link = std::make_shared<Link>(remote, own, on_end);
+    links_->all.push_back(std::make_shared<Link>(remote, own, on_end));
   }
 }
 
 WordFabric::~WordFabric() {
-  for (const Lane& lane : lanes_->all) {
-    if (lanes_->ended || !lane.link->has_unanswered_writes()) continue;
+  for (const auto& link : links_->all) {
+    if (links_->ended || !link->has_unanswered_writes()) continue;
     std::ignore = attempt([&] {
-      const Ticket last = lane.link->add(std::nullopt).run;
-      lane.link->send();
-      lane.link->wait(*last, Time{});
+      const Ticket last = link->add(std::nullopt).run;
+      link->send();
+      link->wait(*last, Time{});
     });
   }
-  lanes_->end({Errc::revoked, "the attachment was closed"});
+  links_->end({Errc::revoked, "the attachment was closed"});
 }
 
 void WordFabric::load(Address address, std::span<std::byte> into) {
@@ -64,7 +63,7 @@ void WordFabric::load(Address address, std::span<std::byte> into) {
   Thread& thread = this_thread();
   if (thread.owes_timeout) time_out(thread);
   while (!into.empty()) {
-    const std::optional<Fetched::Piece> piece = find(thread, address);
+    const std::optional<Fetched::Piece> piece = link_of(thread, address / spec_.stripe_bytes).find(address);
     if (!piece) {
       if (!request(thread, address, into.size())) time_out(thread);
       continue;
@@ -84,7 +83,7 @@ void WordFabric::store(Address address, std::span<const std::byte> bytes) {
     if (!make_way(thread, address / spec_.stripe_bytes)) {
       // The write can neither wait nor overtake.
       system_platform().mark("word.write_given_up", attach_.seat);
-      lanes_->end({attach_.role == Role::peer ? Errc::revoked : Errc::unavailable,
+      links_->end({attach_.role == Role::peer ? Errc::revoked : Errc::unavailable,
                    "a write was given up, because a word server did not answer for those before it"});
       check();
     }
@@ -101,14 +100,13 @@ void WordFabric::invalidate(Address address, std::size_t size) {
   check(address, size);
   if (size == 0) return;
   Thread& thread = this_thread();
-  const Address start = line_floor(address);
-  const Address end = line_floor(address + size + kLineBytes - 1);
-  for (std::uint32_t stripe = start / spec_.stripe_bytes; stripe * spec_.stripe_bytes < end; ++stripe) {
-    Lane& stale = lane(thread, stripe);
-    const std::lock_guard lock(stale.mutex);
-    stale.fetched.forget(start, end - start);
-  }
   if (!thread.owes_timeout) thread.owes_timeout = !request(thread, address, size);
+  if (!thread.owes_timeout && size <= kMaxPrefetchBytes) return;  // The new reads have replaced the old.
+  const LineRange stale(address, size);
+  const Address first = thread.owes_timeout ? stale.first : stale.first + kMaxPrefetchBytes;
+  for (std::uint32_t stripe = first / spec_.stripe_bytes; stripe * spec_.stripe_bytes < stale.end; ++stripe) {
+    link_of(thread, stripe).forget(first, stale.end - first);
+  }
 }
 
 void WordFabric::fence() {
@@ -120,7 +118,7 @@ void WordFabric::complete() {
   check();
   Thread& thread = this_thread();
   // Only an answer to a run that has yet to leave shows that the life has access now.
-  Link& link = *lane(thread, thread.last_stripe).link;
+  Link& link = link_of(thread, thread.last_stripe);
   const Ticket& last = thread.stripes[thread.last_stripe].newest = link.add(std::nullopt).run;
   thread.owes_trip = true;
   start_trip(thread);
@@ -135,7 +133,7 @@ LateLine WordFabric::read_later(Address line) {
   check(line, kLineBytes);
   Thread& thread = this_thread();
   if (!make_way(thread, line / spec_.stripe_bytes)) time_out(thread);
-  const Link::Place place = queue(thread, {line, kLineBytes});
+  const Place place = queue(thread, {line, kLineBytes});
   fence();
   return [this, line, place] {
     Line found;
@@ -166,21 +164,21 @@ WordFabric::Thread& WordFabric::this_thread() {
   if (list == nullptr) list = new std::list<Thread>;
   std::list<Thread>& threads = *list;
   for (Thread& thread : threads) {
-    if (!thread.owner.owner_before(lanes_) && !lanes_.owner_before(thread.owner)) return thread;
+    if (!thread.owner.owner_before(links_) && !links_.owner_before(thread.owner)) return thread;
   }
   threads.remove_if([](const Thread& thread) { return thread.owner.expired(); });
-  return threads.emplace_front(Thread{lanes_, std::vector<Outstanding>(spec_.stripes)});
+  return threads.emplace_front(Thread{links_, std::vector<Outstanding>(spec_.stripes)});
 }
 
-WordFabric::Lane& WordFabric::lane(const Thread& thread, std::uint32_t stripe) {
-  return lanes_->all[stripe + (thread.urgent ? spec_.stripes : 0)];
+Link& WordFabric::link_of(const Thread& thread, std::uint32_t stripe) {
+  return *links_->all[stripe + (thread.urgent ? spec_.stripes : 0)];
 }
 
 void WordFabric::check(Address address, std::size_t size) {
-  if (revoked_ != nullptr && *revoked_ >= attach_.life && !lanes_->ended) {
-    lanes_->end({Errc::revoked, text("life ", attach_.life, " of seat ", attach_.seat, " is revoked")});
+  if (revoked_ != nullptr && *revoked_ >= attach_.life && !links_->ended) {
+    links_->end({Errc::revoked, text("life ", attach_.life, " of seat ", attach_.seat, " is revoked")});
   }
-  if (lanes_->ended) throw Error(*lanes_->error);
+  if (links_->ended) throw Error(*links_->error);
   if (address > spec_.size() || size > spec_.size() - address) {
     fail(Errc::out_of_range, size, " bytes at ", address, " lie outside a region of ", spec_.size());
   }
@@ -203,36 +201,28 @@ bool WordFabric::make_way(Thread& thread, std::uint32_t stripe) {
     const Ticket& run = thread.stripes[other].before_fence;
     if (other != stripe && run && !run->finished()) wait_for(other, run);
   }
-  if (Link& link = *lane(thread, stripe).link; link.overfull()) wait_for(stripe, link.add(std::nullopt).run);
+  if (Link& link = link_of(thread, stripe); link.overfull()) wait_for(stripe, link.add(std::nullopt).run);
   if (!runs.empty()) start_trip(thread);
   if (!await(thread, runs)) return false;
   check();  // A run may have finished by failing.
   return true;
 }
 
-Link::Place WordFabric::queue(Thread& thread, const Access& access) {
+Place WordFabric::queue(Thread& thread, const Access& access) {
   thread.last_stripe = access.address / spec_.stripe_bytes;
-  Lane& to = lane(thread, thread.last_stripe);
+  Place place = link_of(thread, thread.last_stripe).add(access);
   Outstanding& outstanding = thread.stripes[thread.last_stripe];
-  const std::lock_guard lock(to.mutex);
-  Link::Place place = to.link->add(access);
   outstanding.newest = place.run;
-  if (access.written == nullptr) {
-    thread.owes_trip = true;
-    to.fetched.remember(access.address, {place, access.size});
-  } else {
-    outstanding.newest_write = place.run;
-    to.fetched.forget(access.address, access.size);
-  }
+  if (access.written != nullptr) outstanding.newest_write = place.run;
+  thread.owes_trip |= access.written == nullptr;
   return place;
 }
 
-void WordFabric::receive(Thread& thread, Address address, const Link::Place& place,
-                         std::span<std::byte> into) {
+void WordFabric::receive(Thread& thread, Address address, const Place& place, std::span<std::byte> into) {
   if (!place.run->finished()) {
     const std::uint32_t stripe = address / spec_.stripe_bytes;
     start_trip(thread);
-    thread.reservation.make(*lane(thread, stripe).link, place.run);
+    thread.reservation.make(link_of(thread, stripe), place.run);
     if (!await(thread, stripe, *place.run)) time_out(thread);
   }
   std::memcpy(into.data(), &place.run->answer()[place.offset], into.size());
@@ -240,8 +230,8 @@ void WordFabric::receive(Thread& thread, Address address, const Link::Place& pla
 
 // Queues reads of the range's lines. False if it timed out.
 bool WordFabric::request(Thread& thread, Address address, std::size_t size) {
-  const Address end = line_floor(address + std::min(size, kMaxPrefetchBytes) + kLineBytes - 1);
-  for (Address next = line_floor(address); next < end;) {
+  const auto [first, end] = LineRange(address, std::min(size, kMaxPrefetchBytes));
+  for (Address next = first; next < end;) {
     if (!make_way(thread, next / spec_.stripe_bytes)) return false;
     const std::size_t piece = piece_size(next, end - next);
     queue(thread, {next, static_cast<std::uint32_t>(piece)});
@@ -250,21 +240,15 @@ bool WordFabric::request(Thread& thread, Address address, std::size_t size) {
   return true;
 }
 
-std::optional<Fetched::Piece> WordFabric::find(const Thread& thread, Address address) {
-  Lane& from = lane(thread, address / spec_.stripe_bytes);
-  const std::lock_guard lock(from.mutex);
-  return from.fetched.find(address);
-}
-
 // Sends all that the thread has queued, so that its answers come back together.
 void WordFabric::start_trip(Thread& thread) {
   if (std::exchange(thread.owes_trip, false)) ++this_thread_waiting.round_trips;
-  Link* const held_up = thread.reservation.redeem(*lane(thread, thread.last_stripe).link);
+  Link* const held_up = thread.reservation.redeem(link_of(thread, thread.last_stripe));
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
     const Ticket& run = thread.stripes[stripe].travelling = thread.stripes[stripe].newest;
-    if (run && !run->finished()) lane(thread, stripe).link->send();
+    if (run && !run->finished()) link_of(thread, stripe).send();
     // Heartbeats also send the writes of a thread that went idle without waiting for them.
-    if (thread.urgent) lanes_->all[stripe].link->send_stray_writes();
+    if (thread.urgent) links_->all[stripe]->send_stray_writes();
   }
   if (held_up != nullptr) held_up->transmit();
 }
@@ -278,7 +262,7 @@ bool WordFabric::await(Thread& thread, std::span<const Ticket> runs) {
 }
 
 bool WordFabric::await(Thread& thread, std::uint32_t stripe, Exchange& run) {
-  Link& link = *lane(thread, stripe).link;
+  Link& link = link_of(thread, stripe);
   if (!run.finished()) link.send();
   if (this_thread_waiting.deadline == kNever) {
     await_without_deadline(link, run);
@@ -304,7 +288,7 @@ void WordFabric::await_without_deadline(Link& link, Exchange& run) {
     if (!peer) fail(Errc::unavailable, link.trouble());
     // The caller cannot be left with a write in doubt and a lock, so the life ends.
     platform.mark("word.interrupted", attach_.seat);
-    lanes_->end({Errc::revoked, "a call was interrupted while " + link.trouble()});
+    links_->end({Errc::revoked, "a call was interrupted while " + link.trouble()});
     check();
   }
 }
@@ -315,7 +299,7 @@ void WordFabric::time_out(Thread& thread) {
   std::string trouble = "a word server does not answer";
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
     Outstanding& outstanding = thread.stripes[stripe];
-    if (outstanding.newest && !outstanding.newest->finished()) trouble = lane(thread, stripe).link->trouble();
+    if (outstanding.newest && !outstanding.newest->finished()) trouble = link_of(thread, stripe).trouble();
     outstanding.newest = outstanding.before_fence = outstanding.newest_write;
   }
   system_platform().mark("word.timeout", attach_.seat);

@@ -6,7 +6,6 @@
 // fence waits until the thread's earlier accesses to other stripes have been answered.
 #pragma once
 
-#include "fabric/word/fetched.hpp"
 #include "fabric/word/reservation.hpp"
 
 namespace fablock::detail::word {
@@ -30,18 +29,12 @@ class WordFabric : public Fabric {
   void expedite() override;
 
  private:
-  struct Lane {
-    std::shared_ptr<Link> link;
-    std::mutex mutex;  // Keeps `fetched` in step with the link's queue.
-    Fetched fetched;
-  };
-
   // What the links can reach, since they outlive the fabric.
-  struct Lanes {
-    explicit Lanes(std::size_t count) : all(count) {}
+  struct Links {
     void end(const Error& error);
 
-    std::vector<Lane> all;  // One for each stripe's data, then one for each stripe's urgent accesses.
+    // One for each stripe's data, then one for each stripe's urgent accesses.
+    std::vector<std::shared_ptr<Link>> all;
     std::mutex mutex;
     std::optional<Error> error;
     std::atomic<bool> ended{false};
@@ -54,7 +47,7 @@ class WordFabric : public Fabric {
   };
 
   struct Thread {
-    std::weak_ptr<Lanes> owner;
+    std::weak_ptr<Links> owner;
     std::vector<Outstanding> stripes;
     std::uint32_t last_stripe = 0;
     bool urgent = false;
@@ -64,14 +57,13 @@ class WordFabric : public Fabric {
   };
 
   Thread& this_thread();
-  Lane& lane(const Thread& thread, std::uint32_t stripe);
+  Link& link_of(const Thread& thread, std::uint32_t stripe);
   void check(Address address = 0, std::size_t size = 0);
   std::size_t piece_size(Address address, std::size_t size) const;
   bool make_way(Thread& thread, std::uint32_t stripe);
-  Link::Place queue(Thread& thread, const Access& access);
-  void receive(Thread& thread, Address address, const Link::Place& place, std::span<std::byte> into);
+  Place queue(Thread& thread, const Access& access);
+  void receive(Thread& thread, Address address, const Place& place, std::span<std::byte> into);
   bool request(Thread& thread, Address address, std::size_t size);
-  std::optional<Fetched::Piece> find(const Thread& thread, Address address);
   bool await(Thread& thread, std::span<const Ticket> runs);
   bool await(Thread& thread, std::uint32_t stripe, Exchange& run);
   void await_without_deadline(Link& link, Exchange& run);
@@ -81,7 +73,7 @@ class WordFabric : public Fabric {
   const PoolSpec spec_;
   const Attach attach_;
   const std::atomic<Life>* const revoked_;
-  const std::shared_ptr<Lanes> lanes_;
+  const std::shared_ptr<Links> links_;
 };
 
 }  // namespace fablock::detail::word
