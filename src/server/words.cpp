@@ -1,16 +1,18 @@
 #include "server/words.hpp"
 
 #include "fabric/file/holes.hpp"
+#include "fabric/lines.hpp"
 
 namespace fablock::detail::word {
 
-Words::Words(const StripeFile& file) : file_(file), mapping_(file.medium(), file.end()) {
+Words::Words(const StripeFile& file)
+    : file_(file), start_(file.stripe() * file.spec().stripe_bytes), mapping_(file.medium(), file.end()) {
   mapping_.reserve(file.position_at(), kWordBytes, Intent::write);
 }
 
 void Words::require_inside(Address address, std::uint64_t size) const {
   const std::uint64_t stripe_bytes = file_.spec().stripe_bytes;
-  if (address / stripe_bytes != file_.stripe() || size > stripe_bytes - address % stripe_bytes) {
+  if (address < start_ || address - start_ >= stripe_bytes || size > stripe_bytes - (address - start_)) {
     fail(Errc::refused, size, " bytes at ", address, " lie outside stripe ", file_.stripe());
   }
 }
@@ -24,48 +26,54 @@ void Words::prepare(const Access& access) const {
   require_inside(access.address, access.size);
   mapping_.reserve(kRegionOffset + access.address, access.size,
                    access.written != nullptr ? Intent::write : Intent::read);
+  // Nearly every access misses the cache. This lets a run's misses overlap.
+  __builtin_prefetch(mapping_.data() + kRegionOffset + access.address);
 }
 
 // Visits whole words where it can, and single bytes at the edges. The file holds each XORed with a mask.
-template <class Visit>
-void Words::for_each_unit(const Access& access, const Visit& visit) const {
-  Line masks{};
-  for (std::size_t done = 0; done < access.size;) {
-    const Address address = access.address + done;
-    if (done == 0 || address % kLineBytes == 0) {
-      const Address line = address / kLineBytes * kLineBytes;
-      masks = file_.spec().is_table(line) ? file_.label().line_garbage(line) : Line{};
-    }
-    const std::uint64_t mask = masks[address % kLineBytes / kWordBytes] >> (address % kWordBytes * 8);
-    if (address % kWordBytes == 0 && access.size - done >= kWordBytes) {
-      visit(cell<std::uint64_t>(kRegionOffset + address), mask, done);
-      done += kWordBytes;
-    } else {
-      visit(cell<std::uint8_t>(kRegionOffset + address), static_cast<std::uint8_t>(mask), done);
-      ++done;
-    }
-  }
+template <class Span, class Visit>
+void Words::for_each_unit(Address address, Span bytes, const Visit& visit) const {
+  for_each_part<kLineBytes>(address, bytes, [&](Address line, std::size_t offset, Span part) {
+    const Line masks = line - start_ < file_.spec().table_bytes ? file_.label().line_garbage(line) : Line{};
+    for_each_part<kWordBytes>(offset, part, [&](std::size_t word, std::size_t skipped, Span unit) {
+      const std::uint64_t at = kRegionOffset + line + word;
+      const std::uint64_t mask = masks[word / kWordBytes];
+      if (unit.size() == kWordBytes) return visit(cell<std::uint64_t>(at), mask, unit.data());
+      for (std::size_t byte = skipped; byte < skipped + unit.size(); ++byte) {
+        visit(cell<std::uint8_t>(at + byte), static_cast<std::uint8_t>(mask >> 8 * byte),
+              &unit[byte - skipped]);
+      }
+    });
+  });
 }
 
-void Words::apply(View accesses, Bytes& read) const {
+void Words::write(Address address, View bytes) const {
+  for_each_unit(address, bytes,
+                [end = bytes.data() + bytes.size()](auto unit, auto mask, const std::byte* from) {
+                  decltype(mask) value = 0;
+                  std::memcpy(&value, from, sizeof value);
+                  // The last store is a full barrier, so that a read later in the run cannot overtake the
+                  // write.
+                  if (from + sizeof value == end) return unit.store(value ^ mask);
+                  unit.store(value ^ mask, std::memory_order_release);
+                });
+}
+
+void Words::read(Address address, std::span<std::byte> into) const {
+  for_each_unit(address, into, [](auto unit, auto mask, std::byte* to) {
+    const decltype(mask) value = unit.load() ^ mask;
+    std::memcpy(to, &value, sizeof value);
+  });
+}
+
+void Words::apply(View accesses, Bytes& found) const {
   for (Reader reader(accesses); !reader.rest().empty();) {
     const Access access = reader.take_access();
     if (access.written != nullptr) {
-      for_each_unit(access, [&](auto unit, auto mask, std::size_t at) {
-        decltype(mask) value = 0;
-        std::memcpy(&value, access.written + at, sizeof value);
-        // The last store is a full barrier, so that a read later in the run cannot overtake the write.
-        if (at + sizeof value == access.size) return unit.store(value ^ mask);
-        unit.store(value ^ mask, std::memory_order_release);
-      });
-      continue;
+      write(access.address, {access.written, access.size});
+    } else {
+      read(access.address, {extend(found, access.size), access.size});
     }
-    read.resize(read.size() + access.size);
-    std::byte* const into = &read[read.size() - access.size];
-    for_each_unit(access, [&](auto unit, auto mask, std::size_t at) {
-      const decltype(mask) value = unit.load() ^ mask;
-      std::memcpy(into + at, &value, sizeof value);
-    });
   }
 }
 

@@ -13,7 +13,7 @@ class Words {
   // Fails unless the access lies in the stripe and the disk has room for it. Nothing can fail after this.
   void prepare(const Access& access) const;
   // Carries out prepared accesses in their order, and appends what they read.
-  void apply(View accesses, Bytes& read) const;
+  void apply(View accesses, Bytes& found) const;
   // As Pool::next_written(). Fails unless the range lies in the stripe.
   AddressRange next_written(AddressRange within) const;
 
@@ -27,10 +27,13 @@ class Words {
   }
 
   void require_inside(Address address, std::uint64_t size) const;
-  template <class Visit>
-  void for_each_unit(const Access& access, const Visit& visit) const;
+  template <class Span, class Visit>
+  void for_each_unit(Address address, Span bytes, const Visit& visit) const;
+  void write(Address address, View bytes) const;
+  void read(Address address, std::span<std::byte> into) const;
 
   const StripeFile& file_;
+  const Address start_;
   const Mapping mapping_;
 };
 
