@@ -8,6 +8,7 @@
 #include "cli/run/eviction.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -80,12 +81,18 @@ void revoke_all(const Region& region, std::span<const Who> victims, Duration gra
   }
 }
 
+// This only starts the sweep sooner. Without it the victims' watchers find out, within a few beats.
+void tell_the_survivors(const Region& region) {
+  std::ignore = attempt([&] { ring_roster_bell(system_platform(), *region.pool->administer()); });
+}
+
 int revoke(const RevokeArguments& arguments) {
   if (!arguments.seat && !arguments.host && !arguments.pid)
     fail(Errc::invalid_argument, "say whom to revoke: SEAT, --of-host or --pid");
   const Region region(arguments.region.path, arguments.region.options);
   const std::vector<Who> victims = choose_victims(region, arguments);
   revoke_all(region, victims, arguments.grace, arguments.patience);
+  tell_the_survivors(region);
 
   int status = EX_OK;
   Json report = Json::array();

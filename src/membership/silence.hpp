@@ -26,11 +26,15 @@ class Silence {
   }
 
   Life life() const { return life_; }
-  bool late() const { return length_ >= dead_after_ / 6; }
+  bool late() const { return length_ >= std::min<Duration>(dead_after_ / 6, kLatest); }
   bool beating() const { return heard_ && !late(); }
   bool dead() const { return length_ >= dead_after_; }
 
  private:
+  // A watcher asks about revocations only when a beat is late, so promise 4 cannot wait for a long
+  // `dead_after`. This is still over two of the slowest beats.
+  static constexpr std::chrono::milliseconds kLatest{30};
+
   Life life_;
   Duration dead_after_;
   std::optional<Beat> last_beat_;

@@ -58,8 +58,8 @@ void SilenceWatch::revoke_the_dead() {
   }
 }
 
-// A late seat may have been revoked by an operator, who cannot ring for want of a seat. If this peer dies
-// before it rings, the victim's other watchers still find it silent.
+// Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find
+// it late.
 void SilenceWatch::spread_revocations() {
   std::vector<Seat> late;
   for (const auto& [seat, silence] : silences_) {
