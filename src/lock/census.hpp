@@ -1,11 +1,15 @@
 // Who holds and who waits for some domains. It needs no seat and no lock, so it is no snapshot.
 #pragma once
 
+#include <bitset>
 #include <vector>
 
+#include "lock/signs.hpp"
 #include "lock/slot.hpp"
 
 namespace fablock::detail {
+
+using Seats = std::vector<Seat>;
 
 struct SeatedSlot {
   Seat seat = 0;
@@ -15,14 +19,44 @@ struct SeatedSlot {
 struct Census {
   DomainIndex index = 0;
   Record record{};
-  bool torn = false;                  // A write of the record has not finished.
+  bool torn = false;  // A write of the record has not finished.
+  // The door of a free record, or the claim of an owned one. A repairer signs both.
+  Sign sign = Sign::blank();
   std::vector<std::string> damage{};  // Names each damaged line. What it held is missing from the rest.
 
+  std::bitset<kMaxPeers> counted{};  // The seats whose slots have been read for the lists below.
   // Slots whose life may be inside record.holder_epoch(), or that report the death of an earlier life there.
   // There is more than one only for a moment, or if one of them is revoked.
   std::vector<SeatedSlot> holders{};
   std::vector<SeatedSlot> waiters{};    // Revoked lives among them.
   std::vector<SeatedSlot> repairers{};  // Likewise.
+
+  // Whoever enters without a grant shuts the door, unless the record is biased.
+  bool idle() const { return !record.owned && sign == Sign::open_door(record); }
+  // `seats`, unless the domain is idle, and the owner or the favourite that the record names.
+  Seats worth_reading(std::span<const Seat> seats) const;
+};
+
+// The newest life of a seat that is known to be swept.
+using Swept = std::function<Life(Seat)>;
+
+// Takes several censuses together. Making it is one batch of reads, and so is each count().
+class Survey {
+ public:
+  Survey(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains, Swept swept);
+
+  // Adds the slots that `choose` asks for in each domain.
+  void count(const std::function<Seats(const Census&)>& choose);
+  const std::vector<Census>& censuses() const { return censuses_; }
+
+ private:
+  void load_record_and_sign(Census& census);
+  void load_slot_of(Seat seat, Census& census);
+
+  Fabric& fabric_;
+  const Layout& layout_;
+  const Swept swept_;
+  std::vector<Census> censuses_;
 };
 
 enum class Depth {
@@ -30,14 +64,8 @@ enum class Depth {
   every_slot  // Finds any damage.
 };
 
-// The newest life of a seat that is known to be swept.
-using Swept = std::function<Life(Seat)>;
-// Whether the slots loaded so far have told the caller what it wants to know.
-using Enough = std::function<bool(const Census&)>;
-
-// Looks at the slots of `seats`, and of the owner that a record names. It reads in two batches.
+// A survey with one count, of the slots of `seats` and of the owner that a record names.
 std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains,
-                                std::span<const Seat> seats, const Swept& swept, Depth depth = Depth::usual,
-                                const Enough& enough = {});
+                                std::span<const Seat> seats, const Swept& swept, Depth depth = Depth::usual);
 
 }  // namespace fablock::detail

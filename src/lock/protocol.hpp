@@ -48,7 +48,7 @@ struct Suspect {
   DomainIndex index = 0;
   Record record{};
   bool attended = false;        // A live peer may hold it or is repairing it, so a repair would fail.
-  std::vector<Seat> holders{};  // The only seats that may hold it. Empty if that is not known.
+  std::vector<Seat> holders{};  // No other dead seat may hold it. Empty if that is not known.
 };
 
 struct Abandoned {
@@ -58,7 +58,7 @@ struct Abandoned {
 
 enum class Look {
   quick,    // Need not notice that a suspect is attended.
-  thorough  // Reads every slot that it is asked to.
+  thorough  // Notices that, and knows which of the dead may hold it.
 };
 
 class Protocol {
@@ -73,9 +73,9 @@ class Protocol {
   virtual std::vector<std::unique_ptr<DomainLock>> open(Member& member,
                                                         std::span<const DomainIndex> domains) const = 0;
 
-  // Judges by the slots of `seats`, among which are all that are revoked and not yet swept.
+  // `dead` has every seat with a life that is revoked and not yet swept.
   virtual std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                              std::span<const Seat> seats, Look look) const = 0;
+                                              std::span<const Seat> dead, Look look) const = 0;
   // Tries once to free each, without waiting for anybody. Says how many have now moved on from their record.
   virtual std::size_t reclaim(std::span<const Abandoned> domains) const = 0;
 };

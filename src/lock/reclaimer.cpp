@@ -16,33 +16,32 @@ std::size_t batch_size(const Member& member) {
   return std::max<std::size_t>(64, (1U << 16) / (member.roster.present_seats().size() + 8));
 }
 
+std::vector<Seat> dead_seats(const Roster& roster) {
+  std::vector<Seat> seats = roster.present_seats();
+  std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
+  return seats;
+}
+
 }  // namespace
 
 Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, Look look) {
-  const std::vector<Seat> seats = seats_to_read(look);
+  const std::vector<Seat> dead = dead_seats(member_.roster);
   const std::size_t size = batch_size(member_);
   Suspects left;
   while (!domains.empty()) {
     if (stopping_ != 0) fail(Errc::timeout, "the sweep was stopped");
     const auto batch = domains.first(std::min(domains.size(), size));
-    std::ranges::copy(reclaim_batch(batch, seats, look), std::back_inserter(left));
+    std::ranges::copy(reclaim_batch(batch, dead, look), std::back_inserter(left));
     domains = domains.subspan(batch.size());
   }
   std::ranges::sort(left, {}, &Suspect::index);
   return left;
 }
 
-std::vector<Seat> Reclaimer::seats_to_read(Look look) const {
-  std::vector<Seat> seats = member_.roster.present_seats();
-  if (look == Look::quick)
-    std::erase_if(seats, [&](Seat seat) { return !member_.roster.state(seat).needs_sweep(); });
-  return seats;
-}
-
-Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> seats,
+Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead,
                                   Look look) try {
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
-  const Suspects suspects = locks_.protocol().find_abandoned(member_, domains, seats, look);
+  const Suspects suspects = locks_.protocol().find_abandoned(member_, domains, dead, look);
   return suspects.empty() || repair(suspects) ? Suspects{} : suspects;
 } catch (const Error& error) {
   if (error.code() != Errc::corrupt) throw;
@@ -53,9 +52,8 @@ Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::spa
     const auto record = attempt([&] { return read_record(member_.fabric, member_.layout, domains.front()); });
     return record.is(Errc::corrupt) ? Suspects{} : Suspects{{domains.front(), *record}};
   }
-  Suspects left = reclaim_batch(domains.first(domains.size() / 2), seats, look);
-  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), seats, look),
-                    std::back_inserter(left));
+  Suspects left = reclaim_batch(domains.first(domains.size() / 2), dead, look);
+  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), dead, look), std::back_inserter(left));
   return left;
 }
 

@@ -18,8 +18,7 @@ class Reclaimer {
   Suspects reclaim(std::span<const DomainIndex> domains, Look look);
 
  private:
-  std::vector<Seat> seats_to_read(Look look) const;
-  Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> seats, Look look);
+  Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look);
   // False if any may still be abandoned.
   bool repair(const Suspects& suspects);
 

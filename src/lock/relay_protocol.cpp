@@ -2,33 +2,12 @@
 #include <algorithm>
 #include <deque>
 
-#include "lock/census.hpp"
 #include "lock/relay_lock.hpp"
 #include "lock/repair.hpp"
+#include "lock/suspects.hpp"
 
 namespace fablock::detail {
 namespace {
-
-bool abandoned(const Roster& roster, const Census& census) {
-  if (!census.damage.empty()) return true;
-  const auto dead = [&](const SeatedSlot& holder) {
-    return holder.slot.reports_death(census.record) || roster.known_revoked(holder.seat, holder.slot.life);
-  };
-  const bool grant_untaken = census.record.owned && census.holders.empty();
-  return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
-}
-
-Suspect suspect(const Roster& roster, const Census& census, Look look) {
-  const auto live = [&](const SeatedSlot& at) { return !roster.known_revoked(at.seat, at.slot.life); };
-  Suspect suspect{census.index, census.record, std::ranges::any_of(census.repairers, live)};
-  // Whoever tore the record need not be among its holders.
-  const bool all_known = look == Look::thorough && !census.torn && census.damage.empty();
-  for (const SeatedSlot& holder : census.holders) {
-    suspect.attended |= live(holder) && holder.slot.may_hold(holder.seat, census.record);
-    if (all_known) suspect.holders.push_back(holder.seat);
-  }
-  return suspect;
-}
 
 class RelayProtocol final : public Protocol {
  public:
@@ -61,20 +40,8 @@ class RelayProtocol final : public Protocol {
   }
 
   std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
-                                      std::span<const Seat> seats, Look look) const override {
-    const Roster& roster = member.roster;
-    const Swept swept = [&](Seat seat) { return roster.state(seat).swept; };
-    const Enough enough = [&](const Census& so_far) {
-      return look == Look::quick && abandoned(roster, so_far);
-    };
-    std::vector<Suspect> found;
-    for (const Census& census :
-         take_census(member.fabric, member.layout, domains, seats, swept, Depth::usual, enough)) {
-      // The swept mark must not outlast a neighbour's repair that only this host has seen (I4).
-      member.fabric.secure(member.layout.domain(census.index).record());
-      if (abandoned(roster, census)) found.push_back(suspect(roster, census, look));
-    }
-    return found;
+                                      std::span<const Seat> dead, Look look) const override {
+    return find_suspects(member, domains, dead, look);
   }
 
   std::size_t reclaim(std::span<const Abandoned> domains) const override {

@@ -1,4 +1,5 @@
 // The sweep keeps promise 4 with nobody waiting, when many die and when its own sweepers fail.
+#include "fablock/column.hpp"
 #include "membership/seats.hpp"
 #include "tests/faults/trio.hpp"
 
@@ -56,6 +57,20 @@ TEST(Sweep, IsDoneInTimeByTheLastSeatIfNoOtherSweeperRuns) {
   }
 }
 
+// Whoever revokes may have no seat, or may die before it rings.
+TEST(Sweep, IsInTimeAfterARevocationThatNobodyAnnouncesHoweverLongDeadAfterIs) {
+  for (const sim::WorldOptions& world : {sim::WorldOptions{}, kSlowLinks}) {
+    for (const std::size_t paused_watchers : {0, 2, 14}) {
+      SCOPED_TRACE(paused_watchers);
+      Crowd crowd({.seats = 16, .domains = 256, .profile = Profile::overlapped, .world = world});
+      for (const Peer* peer : std::span(crowd.peers).last(paused_watchers)) peer->process.pause();
+      crowd.peers.front()->process.pause();
+      crowd.peers.front()->process.revoke();
+      EXPECT_TRUE(crowd.reclaimed_within(kLimit));
+    }
+  }
+}
+
 TEST(Sweep, IsNotPutOffByDeathsThatKeepComing) {
   Crowd crowd({.seats = 48, .domains = 256});
   for (const Peer* peer : std::span(crowd.peers).first(40)) crowd.stall_sweeper(*peer);
@@ -103,11 +118,34 @@ TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
     meetings += branch == "repair.gave_way" ? 1 : 0;
   });
   sim::Process& slow = crowd.peers[1]->process;
-  slow.at_mark("repair.dead_holder", [&] { slow.sleep_for(100ms); });
+  slow.at_mark("repair.dead_holder", [&] {
+    // As dashes would. The doors then do not tell the other sweeper to keep away.
+    for (detail::DomainIndex index = 1; index <= 256; ++index)
+      detail::write_word(crowd.world.memory(), crowd.world.layout().domain(index).door(), 0);
+    slow.sleep_for(100ms);
+  });
   crowd.crash(*crowd.peers.front());
   EXPECT_TRUE(crowd.reclaimed_within(kLimit));
   EXPECT_GT(meetings, 0);
   EXPECT_EQ(*questions, 0);
+}
+
+// A repair reads every slot, so a second one for each domain would slow the memory just when it is slow.
+TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
+  for (const bool owned : {false, true}) {
+    Crowd crowd({.seats = 4, .domains = 1, .profile = Profile::overlapped, .world = kSlowLinks});
+    const Peer &victim = *crowd.peers[0], &idle = *crowd.peers[1], &slow = *crowd.peers[2];
+    Guard held = victim.lock();
+    if (owned) append(held, {}).value();
+    crowd.stall_sweeper(idle);
+    const Meter meter(crowd, *crowd.peers[3]);
+    slow.process.at_mark("repair.dead_holder", [&] { slow.process.sleep_for(150ms); });
+    crowd.crash(victim);
+    crowd.await_mark("sweep.finished");
+    EXPECT_GT(meter.reads(crowd.lines().record()), 0) << kSceneNotSet;
+    EXPECT_EQ(crowd.marks("repair.began"), 1U);
+    EXPECT_EQ(meter.reads(crowd.lines().slot(idle.seat())), 0);
+  }
 }
 
 TEST(Sweep, ByALoneSurvivorOfDozensIsInTime) {

@@ -1,0 +1,73 @@
+#include "lock/suspects.hpp"
+
+#include <algorithm>
+
+#include "lock/census.hpp"
+
+namespace fablock::detail {
+namespace {
+
+bool live(const Roster& roster, const SeatedSlot& at) { return !roster.known_revoked(at.seat, at.slot.life); }
+
+bool abandoned(const Roster& roster, const Census& census) {
+  if (!census.damage.empty()) return true;
+  const auto dead = [&](const SeatedSlot& holder) {
+    return holder.slot.reports_death(census.record) || !live(roster, holder);
+  };
+  const bool grant_untaken = census.record.owned && census.holders.empty();
+  return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
+}
+
+bool attended(const Roster& roster, const Census& census) {
+  const auto repairs = [&](const SeatedSlot& at) { return live(roster, at); };
+  const auto holds = [&](const SeatedSlot& at) {
+    return live(roster, at) && at.slot.may_hold(at.seat, census.record);
+  };
+  return std::ranges::any_of(census.repairers, repairs) || std::ranges::any_of(census.holders, holds);
+}
+
+// The last peer to claim or repair the domain as it stands. It is a hint, and may be garbage.
+Seats with_signer(Seats seats, const Census& census, const Layout& layout) {
+  const Sign sign = census.sign;
+  if (sign.epoch() == census.record.holder_epoch() && sign.seat() < layout.seats())
+    seats.push_back(sign.seat());
+  return seats;
+}
+
+Suspect describe(const Roster& roster, const Census& census, Look look) {
+  Suspect suspect{census.index, census.record, attended(roster, census)};
+  // Whoever tore the record need not be among its holders.
+  if (look == Look::thorough && !census.torn && census.damage.empty()) {
+    for (const SeatedSlot& holder : census.holders) suspect.holders.push_back(holder.seat);
+  }
+  return suspect;
+}
+
+}  // namespace
+
+std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> domains,
+                                   std::span<const Seat> dead, Look look) {
+  const Roster& roster = member.roster;
+  Survey survey(member.fabric, member.layout, domains, [&](Seat seat) { return roster.state(seat).swept; });
+
+  // Where each line costs, the record and the sign most often name a dead holder and spare the other slots.
+  const bool hints_first = look == Look::quick && !member.pool.latency().over_network();
+  survey.count([&](const Census& census) {
+    return with_signer(census.worth_reading(hints_first ? Seats() : dead), census, member.layout);
+  });
+  survey.count([&](const Census& census) {
+    if (!abandoned(roster, census)) return census.worth_reading(dead);
+    const bool in_doubt = look == Look::thorough && !attended(roster, census);
+    return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();
+  });
+
+  std::vector<Suspect> suspects;
+  for (const Census& census : survey.censuses()) {
+    // The swept mark must not outlast a neighbour's repair that only this host has seen (I4).
+    member.fabric.secure(member.layout.domain(census.index).record());
+    if (abandoned(roster, census)) suspects.push_back(describe(roster, census, look));
+  }
+  return suspects;
+}
+
+}  // namespace fablock::detail
