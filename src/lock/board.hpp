@@ -95,6 +95,14 @@ class Board {
   LateLine read_door_later() const { return fabric().read_later(lines_.door()); }
   void write_door(Sign sign) const { write_word(fabric(), lines_.door(), sign.word()); }
 
+  // After this, only a peer whose slot already says "claiming" can still enter (I1). A latecomer overwrites
+  // the claim, so the door too says whom to ask.
+  void write_repairers_signs(Epoch holder_epoch, bool may_be_free) const {
+    const Sign mine = Sign::repair(holder_epoch, me());
+    if (may_be_free) write_door(mine);
+    write_claim(mine);
+  }
+
   void request_bell() const { request_line(fabric(), lines_.bell()); }
   Bell load_bell() const { return Bell(load_line(fabric(), lines_.bell())); }
   Bell read_bell() const { return Bell(read_line(fabric(), lines_.bell())); }

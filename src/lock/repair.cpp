@@ -50,11 +50,7 @@ Repair::Repair(Board& board, const Record& stuck, Company company)
       writer_died_(holder_died_) {
   board_.mark("repair.began");
   set_flag(true);
-  // After these two writes, only a peer whose slot already says "claiming" can still enter (I1).
-  // A latecomer overwrites the claim, so the door too says whom to ask.
-  const Sign mine = Sign::repair(stuck_.holder_epoch(), board_.me());
-  if (!stuck_.owned) board_.write_door(mine);
-  board_.write_claim(mine);
+  board_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/!stuck_.owned);
 
   seats_ = roster_.present_seats();
   if (stuck_.owned && !std::ranges::binary_search(seats_, stuck_.seat)) {

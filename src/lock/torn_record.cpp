@@ -24,9 +24,7 @@ bool anyone_inside(Board& board, const Record& torn, std::span<const Seat> seats
 
 std::optional<Record> mend_record(Board& board, const Record& torn, std::span<const Seat> seats) {
   // The hidden record may be free, whatever this one says (I1).
-  const Sign mine = Sign::repair(torn.holder_epoch(), board.me());
-  board.write_door(mine);
-  board.write_claim(mine);
+  board.write_repairers_signs(torn.holder_epoch(), /*may_be_free=*/true);
   // A holder that has left since has rewritten the record.
   if (anyone_inside(board, torn, seats) || board.read_record() != torn || !board.record_torn()) {
     board.mark("repair.tear_in_doubt");

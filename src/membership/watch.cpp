@@ -1,6 +1,21 @@
 #include "membership/watch.hpp"
 
 namespace fablock::detail {
+namespace {
+
+struct SeatedLife {
+  Seat seat;
+  Life life;
+};
+
+// Asks one question about lives in order of seat, and tells every peer if any of them is revoked.
+void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
+  member.roster.ask_about(lives.front().seat, lives.back().seat);
+  const auto revoked = [&](const SeatedLife& one) { return member.roster.known_revoked(one.seat, one.life); };
+  if (std::ranges::any_of(lives, revoked)) ring_roster_bell(member.platform, member.fabric);
+}
+
+}  // namespace
 
 std::vector<Seat> SilenceWatch::next_seats() const {
   std::vector<Seat> seats;
@@ -40,7 +55,7 @@ void SilenceWatch::look() {
   silences_ = std::move(silences);
   adjust_width(next);
   revoke_the_dead();
-  spread_revocations();
+  ask_about_the_late();
 }
 
 // Dozens may be dead at once, and this thread must go on beating. So it waits only for the last.
@@ -60,17 +75,12 @@ void SilenceWatch::revoke_the_dead() {
 
 // Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find
 // it late.
-void SilenceWatch::spread_revocations() {
-  std::vector<Seat> late;
+void SilenceWatch::ask_about_the_late() {
+  std::vector<SeatedLife> late;
   for (const auto& [seat, silence] : silences_) {
-    if (silence.late()) late.push_back(seat);
+    if (silence.late()) late.push_back({seat, silence.life()});
   }
-  if (late.empty()) return;
-  member_.roster.ask_about(late.front(), late.back());
-  const auto revoked = [&](Seat seat) {
-    return member_.roster.known_revoked(seat, silences_.at(seat).life());
-  };
-  if (std::ranges::any_of(late, revoked)) ring_roster_bell(member_.platform, member_.fabric);
+  if (!late.empty()) spread_revocations(member_, late);
 }
 
 void SilenceWatch::adjust_width(std::span<const Seat> seats) {
@@ -89,7 +99,7 @@ void ExitWatch::look() {
     member_.platform.mark("watch.saw_exit", target_);
     member_.platform.mark("watch.revoking", target_);
     member_.pool.revoke(target_, {target_life_, member_.seat, Cause::exited});
-    if (member_.roster.ask_revoked(target_, target_life_)) ring_roster_bell(member_.platform, member_.fabric);
+    spread_revocations(member_, {{target_, target_life_}});
   }
   const std::uint32_t ticket = member_.roster.changed.ticket();
   if (ticket == roster_ticket_) return;

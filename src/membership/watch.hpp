@@ -24,7 +24,7 @@ class SilenceWatch {
   std::vector<Seat> with_the_silent(std::vector<Seat> seats) const;
   void adjust_width(std::span<const Seat> seats);
   void revoke_the_dead();
-  void spread_revocations();
+  void ask_about_the_late();
 
   Member& member_;
   std::size_t width_ = kLeastWidth;
