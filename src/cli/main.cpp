@@ -3,6 +3,7 @@
 
 #include "cli/command.hpp"
 #include "fablock/error.hpp"
+#include "fabric/file/medium.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -105,6 +106,7 @@ int dispatch(int count, char** arguments) {
 }  // namespace fablock::cli
 
 int main(int count, char** arguments) {
+  fablock::detail::reserve_standard_streams();  // From sockets and pipes too.
   try {
     return fablock::cli::dispatch(count, arguments);
   } catch (const fablock::Error& error) {

@@ -3,10 +3,11 @@ import json
 import os
 import pathlib
 import re
+import subprocess
 
 import pytest
 
-from harness import EX_CANTCREAT, EX_DATAERR, EX_NOINPUT, EX_USAGE, fablock
+from harness import EX_CANTCREAT, EX_DATAERR, EX_NOINPUT, EX_OSERR, EX_USAGE, FABLOCK, PATIENCE, fablock
 
 MANUAL = pathlib.Path(__file__).parents[2] / "docs/fablock.1"
 SUBCOMMANDS = re.findall(r"\n  (\w[\w-]*)(?:,|  )", fablock("--help").stdout.decode())
@@ -70,6 +71,19 @@ def test_init_refuses_a_bad_option_and_makes_no_file(tmp_path, option, value):
 @pytest.mark.parametrize("arguments", [[], ["frobnicate"], ["status"], ["cat", "pool"], ["status", "a", "b"]])
 def test_a_bad_command_line_is_a_usage_error(arguments):
     assert b"--help" in fablock(*arguments, status=EX_USAGE).stderr
+
+
+def redirected(redirection, *arguments):
+    """The exit status, when a shell has redirected or closed some of the standard streams."""
+    shell = ["sh", "-c", f'exec "$@" {redirection}', "sh", FABLOCK, *map(str, arguments)]
+    return subprocess.run(shell, capture_output=True, timeout=PATIENCE).returncode
+
+
+def test_output_to_a_closed_stream_fails_and_harms_nothing(region):
+    fablock("append", region, "events", stdin=b"row")
+    assert redirected(">&-", "cat", region, "events") == EX_OSERR
+    assert redirected("<&- >&- 2>&-", "run", region, "job", "--", "test", "!", "-e", "/dev/fd/1") == 0
+    assert fablock("cat", region, "events").stdout == b"row"
 
 
 def test_a_missing_region_is_named(tmp_path):

@@ -37,6 +37,18 @@ TEST_F(PoolFiles, WhatIsNoPoolIsRefusedByName) {
   EXPECT_THAT(try_open(), FailsWith(Errc::bad_region, "foreign"));
 }
 
+TEST_F(PoolFiles, WhatAProgramPrintsToAClosedStreamNeverReachesThePool) {
+  create();
+  Child daemon([&] {
+    constexpr std::array kStreams{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+    for (const int stream : kStreams) close(stream);
+    const auto pool = open();
+    return std::ranges::any_of(kStreams, [](int stream) { return write(stream, "hello", 5) >= 0; }) ? 1 : 0;
+  });
+  EXPECT_EQ(daemon.wait(), 0);
+  EXPECT_TRUE(try_open());
+}
+
 TEST_F(PoolFiles, ATruncatedPoolIsRefusedByName) {
   create();
   for (const std::uint64_t size :

@@ -26,7 +26,20 @@ struct flock byte_range(int type, std::int64_t first, std::int64_t count) {
       .l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = first, .l_len = count, .l_pid = 0};
 }
 
+Descriptor open_medium(const std::string& path, int flags) {
+  reserve_standard_streams();
+  return Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
+}
+
 }  // namespace
+
+void reserve_standard_streams() {
+  int lowest = 0;
+  do {
+    lowest = open("/", O_PATH | O_CLOEXEC);
+  } while (lowest >= 0 && lowest <= STDERR_FILENO);
+  if (lowest >= 0) close(lowest);
+}
 
 DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
   DaxGeometry geometry;
@@ -37,9 +50,7 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
   return std::has_single_bit(geometry.alignment) ? geometry : DaxGeometry{};
 }
 
-Medium::Medium(std::string path, int flags)
-    : path_(std::move(path)),
-      descriptor_(::open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode)) {
+Medium::Medium(std::string path, int flags) : path_(std::move(path)), descriptor_(open_medium(path_, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
   const struct stat found = descriptor_ ? status() : (struct stat){};
   if (S_ISREG(found.st_mode)) return;

@@ -20,6 +20,11 @@ struct DaxGeometry {
 // From a device's folder in sysfs, since a mapping that is too long succeeds and faults later.
 DaxGeometry read_dax_geometry(const std::filesystem::path& folder);
 
+// A file that took the number of a closed standard stream would be overwritten by whatever the program
+// prints. This fills those numbers for good, with descriptors that fail as closed ones do and that exec(2)
+// closes.
+void reserve_standard_streams();
+
 class Medium {
  public:
   // Opens `path` for reading and writing, with any further flags of open(2). Refuses other kinds of file.
