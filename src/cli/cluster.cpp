@@ -10,6 +10,7 @@
 #include <random>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
 #include "platform/descriptor.hpp"
@@ -55,7 +56,7 @@ class Processes {
     if (child > 0) return running_.emplace_back(child);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     const Result<> done = detail::attempt(body);
-    if (!done) fmt::print(stderr, "fablock: process {}: {}\n", getpid(), done.error().what());
+    if (!done) complain(fmt::format("process {}: {}", getpid(), done.error().what()));
     std::fflush(stdout);
     _exit(done ? EX_OK : EX_SOFTWARE);
   }

@@ -1,7 +1,7 @@
-#include <fmt/core.h>
 #include <sysexits.h>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 #include "fablock/error.hpp"
 #include "fabric/file/medium.hpp"
 
@@ -96,7 +96,7 @@ int dispatch(int count, char** arguments) {
     return program.exit(error) == 0 ? EX_OK : EX_USAGE;
   }
   if (program.get_subcommands().empty()) {
-    fmt::print(stderr, "{}", program.help());
+    std::fputs(program.help().c_str(), stderr);
     return EX_USAGE;
   }
   return actions.at(program.get_subcommands().front()->get_name())();
@@ -110,10 +110,10 @@ int main(int count, char** arguments) {
   try {
     return fablock::cli::dispatch(count, arguments);
   } catch (const fablock::Error& error) {
-    fmt::print(stderr, "fablock: {}\n", error.what());
+    fablock::cli::complain(error.what());
     return fablock::cli::exit_status(error.code());
   } catch (const std::exception& error) {
-    fmt::print(stderr, "fablock: {}\n", error.what());
+    fablock::cli::complain(error.what());
     return EX_SOFTWARE;
   }
 }

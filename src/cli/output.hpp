@@ -1,4 +1,4 @@
-// Standard output, and how figures are written for people.
+// Standard output and error, and how figures are written for people.
 #pragma once
 
 #include <chrono>
@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 void print(std::string_view bytes);
 // On one line. Bytes that are not UTF-8 become U+FFFD.
 void print_json(const Json& value);
+// A line on standard error. If it cannot be written, the exit status still has to tell.
+void complain(std::string_view message);
 
 // Text from the region, with every byte that could steer a terminal written as \xNN.
 std::string printable(std::string_view text);

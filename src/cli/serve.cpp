@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "server/server.hpp"
 
@@ -45,7 +46,7 @@ void announce(const word::ServerOptions& options, const std::string& url) {
 
 int serve(ServeArguments& arguments) {
   word::ServerOptions& options = arguments.options;
-  options.report = [](const std::string& news) { fmt::print(stderr, "fablock: word server: {}\n", news); };
+  options.report = [](const std::string& news) { complain("word server: " + news); };
   allow_many_connections();
   const sigset_t stops = hold_stop_signals();
   const auto run = [&](const auto& servers) {

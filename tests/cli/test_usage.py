@@ -86,6 +86,11 @@ def test_output_to_a_closed_stream_fails_and_harms_nothing(region):
     assert fablock("cat", region, "events").stdout == b"row"
 
 
+@pytest.mark.parametrize("redirection", ["2>&-", "2>/dev/full"])
+def test_a_message_that_cannot_be_written_does_not_change_the_exit_status(regions, redirection):
+    assert redirected(redirection, "cat", regions(), "absent") == EX_NOINPUT
+
+
 def test_a_missing_region_is_named(tmp_path):
     pool = tmp_path / "absent"
     for command in [*READERS, ["check"]]:

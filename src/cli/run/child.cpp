@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "cli/output.hpp"
 #include "cli/run/process_tree.hpp"
 #include "platform/fail.hpp"
 
@@ -33,7 +34,7 @@ struct Start {
 
   const int reason = errno;
   send(socket, &reason, sizeof reason, MSG_NOSIGNAL);
-  fmt::print(stderr, "fablock: cannot execute {}: {}\n", words[0], std::strerror(reason));
+  complain(fmt::format("cannot execute {}: {}", words[0], std::strerror(reason)));
   _exit(reason == ENOMEM ? EX_OSERR : EX_UNAVAILABLE);
 }
 

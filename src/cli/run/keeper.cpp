@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include "cli/output.hpp"
 #include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
 #include "cli/run/supervisor.hpp"
@@ -105,8 +106,8 @@ class Keeper {
     }
     if (const Result<> unlocked = guard.unlock(); !unlocked) return lost(guard, unlocked.error());
     if (ending.cut_short) {
-      fmt::print(stderr, "fablock: killed the processes that the command left running, so {} is dirty\n",
-                 job_.domain);
+      complain(
+          fmt::format("killed the processes that the command left running, so {} is dirty", job_.domain));
     }
     return ending.status;
   }
@@ -151,7 +152,7 @@ int run_keeper(const Job& job, const Front& front) {
 }
 
 void report_loss(const Job& job, std::string_view why) {
-  fmt::print(stderr, "fablock: lost the lock on {}, and ended the command: {}\n", job.domain, why);
+  complain(fmt::format("lost the lock on {}, and ended the command: {}", job.domain, why));
 }
 
 void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause) {
