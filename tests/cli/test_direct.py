@@ -1,11 +1,12 @@
 """The commands on the direct back end, over a file."""
 import json
 import os
+import shutil
 import signal
 
 import pytest
 
-from harness import EX_TEMPFAIL, EX_USAGE, PATIENCE, fablock, gone
+from harness import EX_DATAERR, EX_TEMPFAIL, EX_USAGE, PATIENCE, fablock, gone
 
 
 @pytest.fixture
@@ -33,6 +34,17 @@ def test_losing_the_lock_ends_the_command(direct, blow):
     assert holder.returncode == (EX_TEMPFAIL if blow == "revoke" else -signal.SIGKILL)
     assert direct.dirty("job")
     assert all(map(gone, holder.numbers))
+
+
+def test_a_copy_of_a_region_in_use_needs_a_restore_and_the_original_carries_on(direct):
+    holder = direct.hold("job")
+    copies = [shutil.copy(direct.path, direct.path + suffix) for suffix in (".restored", ".formatted")]
+    assert b"restore" in fablock("append", copies[0], "events", stdin=b"row", status=EX_DATAERR).stderr
+    fablock("restore", copies[0])
+    fablock("append", copies[0], "events", stdin=b"row")
+    fablock("init", "--force", "--size", "1G", copies[1])
+    holder.communicate(timeout=PATIENCE)
+    assert holder.returncode == 0
 
 
 def stopped_peer_of_beta(region):

@@ -2,7 +2,9 @@
 #include <fstream>
 #include <future>
 
+#include "fabric/direct/process.hpp"
 #include "fabric/direct/self_test.hpp"
+#include "fabric/file/pool_file.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 
@@ -110,6 +112,20 @@ TEST_F(Direct, AFileIsOverwrittenEvenIfAnOldPeerCannotBeFenced) {
   create(kSpec, true);
   EXPECT_EQ(old_pool->revoked_through(kWestSeat), 0);
   EXPECT_EQ(open()->spec().backend, Backend::shim);
+}
+
+TEST_F(Direct, NothingDoneToACopyKillsAPeerOfTheOriginal) {
+  create(direct_spec(), true, {system_platform().host_name(), "west"});
+  const auto peer = start_western_peer();
+  const std::string copy = folder_.file("copy");
+  std::filesystem::copy_file(path_, copy);
+  const auto west = open_pool(copy, {.host = "west"});
+  EXPECT_THAT(attempt([&] { west->attach(kWestSeat + 1, 1); }), FailsWith(Errc::bad_region, "restore"));
+  EXPECT_THAT(attempt([&] { west->revoke(kWestSeat, kSilent); }), FailsWith(Errc::bad_region, "restore"));
+  west->revoke(kWestSeat, {kRetiredLife, kNoSeat, Cause::reformatted});
+  peer->send(SIGTERM);
+  EXPECT_EQ(peer->wait(), 128 + SIGTERM);
+  EXPECT_NE(west->attach(kWestSeat + 1, 1), nullptr);
 }
 
 TEST_F(Direct, ALeaverIsNeverKilled) {

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "fabric/direct/seated_fabric.hpp"
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
@@ -28,6 +29,11 @@ std::string fence_command(const OpenOptions& options) {
   return options.fence_command.empty() && inherited != nullptr ? inherited : options.fence_command;
 }
 
+[[noreturn]] void fail_copied(const Medium& medium) {
+  fail(Errc::bad_region, medium.path(), " is a copy of a region whose peers may still be running",
+       ": run `fablock restore` on the copy");
+}
+
 }  // namespace
 
 DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options)
@@ -50,6 +56,11 @@ Latency DirectPool::latency() const { return latency_of(Profile::overlapped); }
 
 std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
+  if (is_copy(file_.medium())) {
+    for (Seat any = 0; any < spec().seats; ++any) {
+      if (taken_in_original(any)) fail_copied(file_.medium());
+    }
+  }
   require_attachable(file_, life, board_.read(Stage::requested, seat).life);
   if (board_.owner(seat) != board_.require_here()) return nullptr;
   start_fencer();
@@ -67,6 +78,10 @@ std::unique_ptr<Fabric> DirectPool::administer() { return std::make_unique<Direc
 void DirectPool::revoke(Seat seat, Revocation revocation) {
   spec().require_seats(seat);
   if (revoked_through(seat) >= revocation.life) return;
+  if (taken_in_original(seat)) {
+    if (revocation.cause == Cause::reformatted) return;
+    fail_copied(file_.medium());
+  }
   // A machine that is none of the hosts may still replace a pool that nobody is using.
   if (!board_.here() && revocation.cause == Cause::reformatted &&
       vacated(seat, board_.occupant(seat), kRetiredLife)) {
@@ -134,6 +149,14 @@ bool DirectPool::take_seat(Seat seat, Life life) {
 bool DirectPool::vacated(Seat seat, const Attachment& occupant, Life through) const {
   return occupant.detached || occupant.life > through ||
          board_.read(Stage::completed, seat).life >= occupant.life;
+}
+
+// A copy of a file names the processes that use the original, which a revocation would kill. A joiner stamps
+// the file before it takes a seat, so the stamp is read after the seat.
+bool DirectPool::taken_in_original(Seat seat) const {
+  const Attachment occupant = board_.occupant(seat);
+  return !vacated(seat, occupant, kRetiredLife) && is_copy(file_.medium()) &&
+         fate_of(occupant.process) != ProcessFate::exited;
 }
 
 bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause cause) const {

@@ -29,6 +29,7 @@ class DirectPool final : public Pool {
  private:
   bool take_seat(Seat seat, Life life);
   bool vacated(Seat seat, const Attachment& occupant, Life through) const;
+  bool taken_in_original(Seat seat) const;
   bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
   void start_fencer();
   void serve_requests();

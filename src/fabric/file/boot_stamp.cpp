@@ -43,8 +43,10 @@ std::uint64_t boot_for(const Medium& medium) { return medium.in_memory() ? 1 : t
 
 }  // namespace
 
+bool is_copy(const Medium& medium) { return !medium.is_device() && get(medium, kFile) != medium.identity(); }
+
 void require_this_boot(const Medium& medium) {
-  if (medium.is_device() || get(medium, kFile) != medium.identity()) return;
+  if (medium.is_device() || is_copy(medium)) return;
   const std::uint64_t boot = get(medium, kBoot);
   if (boot == boot_for(medium)) return;
   fail(Errc::bad_region, medium.path(),

@@ -8,6 +8,9 @@
 
 namespace fablock::detail {
 
+// True if the stamp is another file's. Then nobody has joined through this one.
+bool is_copy(const Medium& medium);
+
 // Fails with Errc::bad_region if this very file was written under another boot, or is being restored.
 void require_this_boot(const Medium& medium);
 // The same, and then stamps the file unless that has been done. Call it before writing.
