@@ -128,6 +128,15 @@ TEST_F(Direct, NothingDoneToACopyKillsAPeerOfTheOriginal) {
   EXPECT_NE(west->attach(kWestSeat + 1, 1), nullptr);
 }
 
+TEST(DirectProcess, HasExitedOnceItsNumberHasGoneToAThread) {
+  ProcessName earlier = this_process();
+  --earlier.started;
+  std::jthread([&] {
+    earlier.number = gettid();
+    EXPECT_EQ(fate_of(earlier), ProcessFate::exited);
+  }).join();
+}
+
 TEST_F(Direct, ALeaverIsNeverKilled) {
   const auto leaver = start_western_peer();
   leaver->pause();

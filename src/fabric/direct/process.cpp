@@ -49,9 +49,12 @@ ProcessFate examine(const ProcessName& process, bool kill) {
     return process.machine == self.machine ? ProcessFate::exited : ProcessFate::out_of_reach;
   if (process.kernel != self.kernel) return ProcessFate::out_of_reach;
   const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.number, 0)));
-  if (!handle) return errno == ESRCH ? ProcessFate::exited : ProcessFate::out_of_reach;
+  if (!handle && errno == ESRCH) return ProcessFate::exited;
+  // The number may have gone to a thread, which has a start time but no handle.
   const auto started = start_time(process.number);
-  if (exits_within(handle, 0) || (started && started != process.started)) return ProcessFate::exited;
+  if (started && started != process.started) return ProcessFate::exited;
+  if (!handle) return ProcessFate::out_of_reach;
+  if (exits_within(handle, 0)) return ProcessFate::exited;
   if (!started) return ProcessFate::out_of_reach;
   if (!kill) return ProcessFate::running;
   if (syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH) {
