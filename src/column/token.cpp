@@ -51,7 +51,11 @@ Outcome judge(Owner& owner, const Token& token) {
 
 std::string Token::to_string() const {
   std::string word;
-  for (const auto field : kTokenFields) word += text(word.empty() ? "" : "-", std::hex, this->*field);
+  for (const auto field : kTokenFields) {
+    std::array<char, 2 * sizeof(std::uint64_t)> digits{};
+    char* const end = std::to_chars(digits.begin(), digits.end(), this->*field, kHexadecimal).ptr;
+    word.append(word.empty() ? "" : "-").append(digits.data(), end);
+  }
   return word;
 }
 

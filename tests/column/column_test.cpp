@@ -2,6 +2,7 @@
 
 #include "column/owner.hpp"
 #include "tests/column/scene.hpp"
+#include "tests/support/locale.hpp"
 
 namespace fablock::test {
 namespace {
@@ -197,6 +198,11 @@ TEST(Tokens, ATokenSurvivesPrintingAndOtherTextIsRefused) {
        {"", "1-2-3-4", "1-2-3-4-5-6", "1-2-3-4-x", "1-2-3-4--5", "10000000000000000-2-3-4-5"}) {
     EXPECT_TRUE(Token::parse(text).is(Errc::invalid_argument)) << text;
   }
+}
+
+TEST(Tokens, ATokenIsTheSameInEveryLocale) {
+  const GroupedDigits locale;
+  EXPECT_EQ((Token{0x12345678, 2, 3, 0xabcd, 0}.to_string()), "12345678-2-3-abcd-0");
 }
 
 TEST_F(Columns, ATokenFromAnotherTableIsRefused) {

@@ -7,6 +7,7 @@
 #include "fabric/file/pool_file.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
+#include "tests/support/locale.hpp"
 
 namespace fablock::test {
 namespace {
@@ -135,6 +136,11 @@ TEST(DirectProcess, HasExitedOnceItsNumberHasGoneToAThread) {
     earlier.number = gettid();
     EXPECT_EQ(fate_of(earlier), ProcessFate::exited);
   }).join();
+}
+
+TEST_F(Direct, APeerJoinsWhateverTheLocale) {
+  const GroupedDigits locale;
+  EXPECT_NE(open({.host = "east"})->attach(0, 1), nullptr);
 }
 
 TEST_F(Direct, ALeaverIsNeverKilled) {

@@ -129,7 +129,7 @@ void DirectPool::end_every_life() {
 
 // The host-local lock picks one joiner, and makes it the only writer of the seat's occupant.
 bool DirectPool::take_seat(Seat seat, Life life) {
-  const Medium own_descriptor(text("/proc/self/fd/", file_.medium().descriptor()));
+  const Medium own_descriptor("/proc/self/fd/" + std::to_string(file_.medium().descriptor()));
   const ByteLock picked(own_descriptor, kFormatLockByte + 1 + seat, ByteLock::Mode::exclusive_if_free);
   if (!picked) return false;
   const Attachment last = board_.occupant(seat);

@@ -29,7 +29,7 @@ std::uint64_t hash_text(const std::string& text) { return hash(std::span(text));
 
 // Field 22 of proc_pid_stat(5). The command before it may hold spaces and brackets.
 std::optional<std::uint64_t> start_time(std::uint64_t number) {
-  const std::string stat = contents(text("/proc/", number, "/stat"));
+  const std::string stat = contents("/proc/" + std::to_string(number) + "/stat");
   std::istringstream fields(stat.substr(stat.rfind(')') + 1));
   std::string skipped;
   for (int field = 3; field < 22; ++field) fields >> skipped;

@@ -55,7 +55,8 @@ Medium::Medium(std::string path, int flags) : path_(std::move(path)), descriptor
   const struct stat found = descriptor_ ? status() : (struct stat){};
   if (S_ISREG(found.st_mode)) return;
   if (S_ISCHR(found.st_mode)) {
-    dax_ = read_dax_geometry(text("/sys/dev/char/", major(found.st_rdev), ":", minor(found.st_rdev)));
+    dax_ = read_dax_geometry("/sys/dev/char/" + std::to_string(major(found.st_rdev)) + ":" +
+                             std::to_string(minor(found.st_rdev)));
   }
   if (!is_device()) fail(Errc::bad_region, path_, " is neither a regular file nor a DAX device");
 }
