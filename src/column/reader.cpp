@@ -21,10 +21,21 @@ class detail::SeatlessColumn {
 
   template <class Read>
   auto call(Read&& read) const {
-    return maker_.call([&] { return read(Ring{*fabric_, layout_, entry_}); });
+    return maker_.call([&] {
+      auto result = attempt([&] { return read(Ring{*fabric_, layout_, entry_}); });
+      if (!result.is(Errc::unavailable)) require_not_replaced();
+      return std::move(result).value();
+    });
   }
 
  private:
+  // A file that has been replaced stays mapped, and would show its last rows for ever.
+  void require_not_replaced() const {
+    if (pool_->revoked_through(0) == kRetiredLife) {
+      fail(Errc::bad_region, "the region was formatted again; open it anew");
+    }
+  }
+
   Maker maker_{system_platform()};
   std::shared_ptr<Pool> pool_;
   std::unique_ptr<Fabric> fabric_;

@@ -110,6 +110,8 @@ struct Latency {
 enum class Cause : std::uint8_t { none, left, silent, exited, link_lost, by_operator, reformatted, restored };
 
 inline constexpr Seat kNoSeat = ~Seat{0};
+// Revoking this life retires the seat, which a new format does to the pool that it replaces.
+inline constexpr Life kRetiredLife = ~Life{0};
 
 // Lives of a seat end in order, so the newest revocation stands for all before it.
 struct Revocation {

@@ -22,6 +22,20 @@ TEST(MappedColumn, ARowOfMegabytesReachesAReaderWithNoSeat) {
   }
 }
 
+TEST(MappedColumn, AReaderOfAReplacedRegionIsToldSo) {
+  for (const Backend backend : {Backend::shim, Backend::direct}) {
+    FormatOptions options = small_table();
+    options.backend = backend;
+    options.overwrite = true;
+    const TemporaryRegion region(options);
+    Column(region.open().domain("x").value()).append(bytes("old")).value();
+    const ColumnReader reader = ColumnReader::open(region.path(), "x").value();
+    Table::format(region.path(), options).value();
+    EXPECT_TRUE(reader.read().is(Errc::bad_region));
+    EXPECT_TRUE(reader.bounds().is(Errc::bad_region));
+  }
+}
+
 TEST(MappedColumn, EveryThreadsRowsAreThereOnceAndInOrder) {
   constexpr int kThreads = 12;
   constexpr int kRowsEach = 300;

@@ -38,9 +38,6 @@ class PoolFile {
   Mapping mapping_;
 };
 
-// Revoking this life retires the seat, which a new format does to the pool that it replaces.
-inline constexpr Life kRetiredLife = ~Life{0};
-
 // Control planes keep a revocation in one word, and a later life's is greater.
 inline std::uint64_t pack(const Revocation& revocation) {
   const auto by = static_cast<std::uint16_t>(revocation.by + 1);
