@@ -195,7 +195,9 @@ Result<Bounds> bounds(Guard& guard);
 Result<Rows> read_rows(Guard& guard, const Range& range = {});
 // Copies the last bytes of the rows' contents to the start of `into`. Gives how many there were.
 Result<std::size_t> read_last(Guard& guard, std::span<std::byte> into);
-// Drops the rows before `position`, or all of them, so that their space can be used again.
-Result<> truncate(Guard& guard, std::optional<Position> position = {});
+// Drops the rows before `position`, so that their space can be used again.
+Result<> truncate(Guard& guard, Position position);
+// Drops every row.
+Result<> truncate(Guard& guard);
 
 }  // namespace fablock

@@ -64,8 +64,8 @@ class Guard:
     def rows(self, start: int | None = ..., max_bytes: int = ...) -> Rows:
         """Reads the domain as a column."""
 
-    def truncate(self, position: int | None = ...) -> None:
-        """Drops the rows before `position`, or all of them, so that their space can be used again."""
+    def truncate(self, position: int = ...) -> None:
+        """Drops the rows before `position`, or all if it is left out, so that their space can be reused."""
 
     def check(self) -> None:
         """Raises Revoked if this life has lost its access."""

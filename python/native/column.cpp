@@ -50,8 +50,12 @@ Rows read_seatless(const ColumnReader& reader, Start start, std::size_t max_byte
   return call([&] { return reader.read({start, max_bytes}); }).value();
 }
 
-void truncate_held(SharedGuard& shared, Start position) {
+void truncate_before(SharedGuard& shared, Position position) {
   shared.use([&](Guard& guard) { return truncate(guard, position); }).value();
+}
+
+void truncate_all(SharedGuard& shared) {
+  shared.use([](Guard& guard) { return truncate(guard); }).value();
 }
 
 std::pair<Position, Position> bounds_of(const Column& column, Timeout timeout) {
@@ -125,7 +129,8 @@ void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
 
   guard.def("append", append_held, "row"_a)
       .def("rows", read_held, start, max_bytes)
-      .def("truncate", truncate_held, "position"_a = py::none());
+      .def("truncate", truncate_before, "position"_a)
+      .def("truncate", truncate_all);
 }
 
 }  // namespace fablock::python

@@ -78,8 +78,8 @@ void Client::truncate() {
   const std::optional<Rows> rows = guard ? read_all(number, *guard) : std::nullopt;
   if (!guard || !rows) return;
   const std::size_t dropped = world_.random(2 * rows->rows.size() + 1);
-  succeeded(fablock::truncate(
-      *guard, dropped < rows->rows.size() ? std::optional(rows->rows[dropped].position) : std::nullopt));
+  succeeded(dropped < rows->rows.size() ? fablock::truncate(*guard, rows->rows[dropped].position)
+                                        : fablock::truncate(*guard));
 }
 
 void Client::read_unlocked() {

@@ -19,7 +19,8 @@ int truncate(const TruncateArguments& arguments) {
   const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
   const Domain domain = across_lives([&] { return table.find(arguments.name, deadline); }).value();
   Guard guard = across_lives([&] { return domain.lock(deadline); }).value();
-  const Result<> truncated = fablock::truncate(guard, arguments.before);
+  const Result<> truncated =
+      arguments.before ? fablock::truncate(guard, *arguments.before) : fablock::truncate(guard);
   const Result<> unlocked = guard.unlock();  // Before any throw, which would leave the domain dirty.
   truncated.value();
   unlocked.value();

@@ -118,8 +118,12 @@ Result<std::size_t> read_last(Guard& guard, std::span<std::byte> into) {
   return read_as_owner(guard, [&](Owner& owner) { return read_backwards(owner.ring, owner.bounds(), into); });
 }
 
-Result<> truncate(Guard& guard, std::optional<Position> position) {
-  return as_owner(guard, [&](Owner& owner) { owner.truncate(position.value_or(owner.tail())); });
+Result<> truncate(Guard& guard, Position position) {
+  return as_owner(guard, [&](Owner& owner) { owner.truncate(position); });
+}
+
+Result<> truncate(Guard& guard) {
+  return as_owner(guard, [](Owner& owner) { owner.truncate(owner.tail()); });
 }
 
 }  // namespace fablock

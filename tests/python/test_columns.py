@@ -72,6 +72,14 @@ def test_a_full_column_refuses_rows_until_it_is_truncated(table):
     assert column.append(row).position == column.bounds()[0]
 
 
+def test_a_start_of_none_does_not_truncate_every_row(table):
+    with table.lock("a") as guard:
+        guard.append(b"unread")
+        with pytest.raises(TypeError):
+            guard.truncate(None)
+        assert texts(guard.rows(None)) == [b"unread"]
+
+
 def test_a_row_goes_to_all_its_columns_or_to_none(table, other):
     columns = [table.column("a"), table.column("b", size=4096)]
     with pytest.raises(errors.ColumnFull):
