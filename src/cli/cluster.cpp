@@ -185,12 +185,16 @@ Action declare_cluster(CLI::App& command) {
   command.add_option(
       "COMMAND", arguments->command,
       "What each peer runs, with $FABLOCK_REGION and $FABLOCK_PEER (default: append to demo/0 to demo/7)");
-  command.add_option("--servers", arguments->servers, "The stripes of a new region")->capture_default_str();
-  command.add_option("--peers", arguments->peers, "Peer processes")
-      ->check(CLI::Range(0U, kMaxPeers))
+  command.add_option("--servers", arguments->servers, "The stripes of a new region")
+      ->transform(whole_number())
       ->capture_default_str();
-  command.add_option("--seconds", arguments->seconds,
-                     "Stop after this long (default: at Ctrl-C, or when the peers end)");
+  command.add_option("--peers", arguments->peers, "Peer processes")
+      ->transform(whole_number(kMaxPeers))
+      ->capture_default_str();
+  command
+      .add_option("--seconds", arguments->seconds,
+                  "Stop after this long (default: at Ctrl-C, or when the peers end)")
+      ->transform(whole_number());
   command.add_flag("--memory", arguments->memory, "Skip the disk, as fabric memory does");
   add_examples(command, {"fablock cluster pool --seconds 5",
                          "fablock cluster pool --servers 4 --peers 16 -- ./worker"});

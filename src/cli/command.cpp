@@ -2,7 +2,29 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
 namespace fablock::cli {
+namespace {
+
+// Takes the zeros off the front of a word's number, which CLI11 would read as octal. Gives the number and
+// what follows it, or nothing if the word starts with none.
+std::optional<std::pair<std::uint64_t, std::string>> take_decimal(std::string& word) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(word.c_str(), word.c_str() + word.size(), number);
+  if (error != std::errc{}) return std::nullopt;
+  const std::string rest(end);
+  word = std::to_string(number) + rest;
+  return std::pair(number, rest);
+}
+
+std::string check_size(std::string& word) {
+  const auto found = take_decimal(word);
+  if (found && found->second.find_first_of("0123456789") == std::string::npos) return {};
+  return fmt::format("needs a whole number, which may end in K, M, G or T, not '{}'", word);
+}
+
+}  // namespace
 
 Deadline deadline_after(const Patience& patience) {
   return patience ? Deadline(*patience).from(Deadline::Clock::now()) : Deadline::never();
@@ -47,7 +69,7 @@ void add_patience(CLI::App& command, Patience& patience) {
 
 void add_position(CLI::App& command, const std::string& name, std::optional<std::uint64_t>& position,
                   const std::string& description) {
-  command.add_option(name, position, description)->check(at_most(1e18))->type_name("POSITION");
+  command.add_option(name, position, description)->transform(whole_number(UINT64_MAX))->type_name("POSITION");
 }
 
 void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
@@ -68,12 +90,22 @@ CLI::Validator at_most(double most) {
   return {complaint, ""};
 }
 
+CLI::Validator whole_number(std::uint64_t most) {
+  const auto complaint = [most](std::string& word) {
+    const auto found = take_decimal(word);
+    const bool good = found && found->first <= most && found->second.empty();
+    return good ? std::string() : fmt::format("needs a whole number from 0 to {}, not '{}'", most, word);
+  };
+  return {complaint, ""};
+}
+
 void add_json_flag(CLI::App& command, bool& json) { command.add_flag("--json", json, "Report as JSON"); }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& bytes,
                              const std::string& description) {
   return command.add_option(name, bytes, description)
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(CLI::Validator(check_size, ""))  // The last transform runs first.
       ->type_name("BYTES[K|M|G|T]");
 }
 

@@ -40,8 +40,12 @@ Action declare_init(CLI::App& command) {
   const auto arguments = std::make_shared<InitArguments>();
   FormatOptions& options = arguments->options;
   command.add_option("REGION", arguments->region, "A path, or tcp://HOST:PORT[,HOST:PORT...]")->required();
-  command.add_option("--peers", options.peers, "The most peers at one time")->capture_default_str();
-  command.add_option("--domains", options.domains, "The most domains at one time")->capture_default_str();
+  command.add_option("--peers", options.peers, "The most peers at one time")
+      ->transform(whole_number())
+      ->capture_default_str();
+  command.add_option("--domains", options.domains, "The most domains at one time")
+      ->transform(whole_number())
+      ->capture_default_str();
   add_size_option(command, "--size", options.size, "The region's size; a file is sparse (default: 64G)");
   add_choice(command, "--fabric", options.backend, {{"shim", Backend::shim}, {"direct", Backend::direct}},
              "An emulated cache, or the processor's own flushes (default: shim)");
@@ -50,8 +54,10 @@ Action declare_init(CLI::App& command) {
              "What the shim charges for an access (default: serial)");
   command
       .add_option("--dead-after-ms", arguments->dead_after_ms, "Revoke a peer that is silent for this long")
+      ->transform(whole_number())
       ->capture_default_str();
   command.add_option("--stripes", options.stripes, "The word servers that the region is spread over")
+      ->transform(whole_number())
       ->capture_default_str();
   command
       .add_option("--hosts", options.hosts,

@@ -150,7 +150,9 @@ int restore(const RestoreArguments& arguments) {
 Action declare_restore(CLI::App& command) {
   const auto arguments = std::make_shared<RestoreArguments>();
   add_region(command, arguments->region);
-  command.add_option("--above", arguments->above, "An epoch known to have been granted")->type_name("EPOCH");
+  command.add_option("--above", arguments->above, "An epoch known to have been granted")
+      ->transform(whole_number(low_bits(kEpochBits)))
+      ->type_name("EPOCH");
   add_json_flag(command, arguments->json);
   add_examples(command,
                {"fablock restore pool", "fablock restore tcp://one:7411,two:7411 --secret-file secret"});

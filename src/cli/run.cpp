@@ -21,7 +21,7 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
   command
       .add_option("-E,--conflict-exit-code", job->conflict_status,
                   "The exit status on giving up (default: 1)")
-      ->check(at_most(255))
+      ->transform(whole_number(255))
       ->type_name("CODE");
   command.add_flag("--mark-clean", job->mark_clean, "Clear the dirty notice if the command succeeds");
   add_size_option(command, "--size", job->size, "The domain's size if it is new (default: an equal share)");

@@ -71,7 +71,7 @@ Action declare_self_test(CLI::App& command) {
   CLI::Option* first = command.add_flag("--first", arguments->first, "Give this on one host");
   command.add_flag("--second", arguments->second, "Give this on the other")->excludes(first);
   command.add_option("--rounds", arguments->options.rounds, "Trials of each check")
-      ->check(at_most(UINT32_MAX))
+      ->transform(whole_number())
       ->capture_default_str();
   add_seconds(command, "-w,--wait", arguments->patience, "How long to wait for the other host (default: 60)");
   add_json_flag(command, arguments->json);

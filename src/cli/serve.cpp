@@ -75,10 +75,13 @@ Action declare_serve(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--memory", options.memory, "Skip the disk, as fabric memory does");
   command.add_flag("--moved", options.moved, "The file was copied after its server last stopped");
-  command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)");
+  command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)")
+      ->transform(whole_number());
   command.add_option("--threads", options.threads, "Threads for data (default: one for each core)")
+      ->transform(whole_number())
       ->check(CLI::Range(1, 1024));
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 3")
+      ->transform(whole_number())
       ->check(CLI::PositiveNumber.description(""))
       ->capture_default_str();
   command.add_flag("--interleave", options.interleave, "For tests: mix clients' accesses word by word");

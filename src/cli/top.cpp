@@ -78,7 +78,7 @@ Action declare_top(CLI::App& command) {
   add_seconds(command, "-d,--interval", arguments->interval, "The time between reports (default: 1)");
   const CLI::Option* count =
       command.add_option("-n,--count", arguments->count, "Print this many reports, then exit")
-          ->check(at_most(1e18));
+          ->transform(whole_number(UINT64_MAX));
   add_json_flag(command, arguments->json);
   add_examples(command, {"fablock top /dev/shm/pool    # q quits",
                          "fablock top --json --interval 5 --count 12 tcp://127.0.0.1:7411"});

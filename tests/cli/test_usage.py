@@ -73,6 +73,28 @@ def test_a_bad_command_line_is_a_usage_error(arguments):
     assert b"--help" in fablock(*arguments, status=EX_USAGE).stderr
 
 
+def test_leading_zeros_do_not_make_a_number_octal(regions):
+    region = regions(peers="010", domains="09", size="0100M", dead_after_ms="0120000")
+    status = region.status()
+    assert [status[key] for key in ("max_peers", "max_domains", "size_bytes", "dead_after_ms")] == [
+        10, 9, 100 << 20, 120_000]
+    fablock("append", "--lines", region, "events", stdin=b"".join(b"%d\n" % row for row in range(11)))
+    assert fablock("cat", "--from", "010", region, "events").stdout == b"10\n"
+
+
+@pytest.mark.parametrize("size", ["-1", "1.5G", "1e9"])
+def test_a_size_that_is_no_whole_number_is_named(regions, size):
+    refusal = fablock("append", "--size", size, regions(), "events", stdin=b"row", status=EX_USAGE).stderr
+    assert b"whole number" in refusal and size.encode() in refusal
+
+
+@pytest.mark.parametrize("epoch", [-1, 1 << 60])
+def test_a_restore_above_an_impossible_epoch_leaves_the_region_in_service(regions, epoch):
+    region = regions()
+    fablock("restore", "--above", epoch, region, status=EX_USAGE)
+    assert not region.dirty("job")
+
+
 def redirected(redirection, *arguments):
     """The exit status, when a shell has redirected or closed some of the standard streams."""
     shell = ["sh", "-c", f'exec "$@" {redirection}', "sh", FABLOCK, *map(str, arguments)]
