@@ -32,7 +32,7 @@ struct ClusterArguments {
   std::uint32_t peers = 4;
   unsigned seconds = 0;
   bool memory = false;
-  std::vector<std::string> command;
+  std::span<char* const> command;  // It ends before a null pointer, as argv does.
 };
 
 // 0 if none came in time.
@@ -124,16 +124,12 @@ void run_demo_peer(const std::string& url, std::uint32_t number) {
   fmt::print("peer {} committed {} rows; {} appends failed\n", number, committed, failed);
 }
 
-void run_command(std::vector<std::string> command, const std::string& url, std::uint32_t number) {
+void run_command(std::span<char* const> command, const std::string& url, std::uint32_t number) {
   setenv("FABLOCK_REGION", url.c_str(), 1);
   setenv("FABLOCK_PEER", std::to_string(number).c_str(), 1);
   const sigset_t none = signal_set({});
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  std::vector<char*> words;
-  words.reserve(command.size() + 1);
-  for (std::string& word : command) words.push_back(word.data());
-  words.push_back(nullptr);
-  execvp(words[0], words.data());
+  execvp(command[0], command.data());
   fail_errno(command[0]);
 }
 
@@ -178,13 +174,14 @@ int run_cluster(const ClusterArguments& arguments) {
 
 }  // namespace
 
-Action declare_cluster(CLI::App& command) {
+Action declare_cluster(CLI::App& command, std::span<char* const> words) {
   const auto arguments = std::make_shared<ClusterArguments>();
+  arguments->command = words;
   command.add_option("REGION", arguments->region, "A file, which is formatted if it does not exist")
       ->required();
-  command.add_option(
-      "COMMAND", arguments->command,
-      "What each peer runs, with $FABLOCK_REGION and $FABLOCK_PEER (default: append to demo/0 to demo/7)");
+  add_command_words(
+      command,
+      "what each peer runs, with $FABLOCK_REGION and $FABLOCK_PEER (default: append to demo/0 to demo/7)");
   command.add_option("--servers", arguments->servers, "The stripes of a new region")
       ->transform(whole_number())
       ->capture_default_str();

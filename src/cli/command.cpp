@@ -58,6 +58,17 @@ void add_domain_name(CLI::App& command, std::string& name) {
   command.add_option("NAME", name, "The domain")->required();
 }
 
+void add_command_words(CLI::App& command, const std::string& description) {
+  const auto misplaced = [](const std::string& word) {
+    return fmt::format("the command goes after two dashes: -- {} ...", word);
+  };
+  command.add_option("COMMAND")
+      ->description("After --, " + description)
+      ->expected(0, -1)
+      ->allow_extra_args()
+      ->check(CLI::Validator(misplaced, ""));
+}
+
 void add_patience(CLI::App& command, Patience& patience) {
   command
       .add_option_function<double>(

@@ -16,10 +16,10 @@ using Action = std::function<int()>;
 // Each declares its subcommand's arguments and examples, and gives what to do once they are parsed.
 // `words` are those after "--", which reach the command untouched.
 Action declare_run(CLI::App& command, std::span<char* const> words);
+Action declare_cluster(CLI::App& command, std::span<char* const> words);
 Action declare_init(CLI::App& command);
 Action declare_serve(CLI::App& command);
 Action declare_restore(CLI::App& command);
-Action declare_cluster(CLI::App& command);
 Action declare_append(CLI::App& command);
 Action declare_settle(CLI::App& command);
 Action declare_cat(CLI::App& command);
@@ -49,6 +49,8 @@ OpenOptions joining_by(const RegionArguments& region, Deadline deadline);
 // Declares REGION and the options for opening it.
 void add_region(CLI::App& command, RegionArguments& region);
 void add_domain_name(CLI::App& command, std::string& name);
+// Shows COMMAND in the help, and refuses one that comes before the dashes.
+void add_command_words(CLI::App& command, const std::string& description);
 void add_patience(CLI::App& command, Patience& patience);
 void add_position(CLI::App& command, const std::string& name, std::optional<std::uint64_t>& position,
                   const std::string& description);

@@ -29,7 +29,6 @@ constexpr std::array kSubcommands{
     Subcommand{"self-test", "Test real fabric memory from two hosts", declare_self_test},
     Subcommand{"serve", "Serve a region to other machines", declare_serve},
     Subcommand{"restore", "Put a region back into service after it lost writes", declare_restore},
-    Subcommand{"cluster", "Run word servers and peers on this machine", declare_cluster},
 };
 
 // The statuses of sysexits.h, which flock(1) uses too.
@@ -67,12 +66,13 @@ int exit_status(Errc code) {
   }
 }
 
-// CLI11 would find options and lists among the words of the command that `run` is given, so it never sees
-// them.
+// CLI11 would find options and lists in the command given to `run` or `cluster`, so it never sees those
+// words.
 std::span<char* const> cut_off_command(int& count, char** arguments) {
   const std::span<char* const> all(arguments, count);
   const auto dashes = std::ranges::find(all, std::string_view("--"));
-  if (dashes == all.end() || all[1] != std::string_view("run")) return {};
+  if (dashes == all.end()) return {};
+  if (const std::string_view name = all[1]; name != "run" && name != "cluster") return {};
   count = static_cast<int>(dashes - all.begin());
   return all.subspan(count + 1);
 }
@@ -81,12 +81,15 @@ int dispatch(int count, char** arguments) {
   CLI::App program("A recoverable lock table in shared memory", "fablock");
   program.set_version_flag("--version", "fablock " FABLOCK_VERSION);
   program.require_subcommand(0, 1);  // Requiring one would hide the name of a mistyped one.
+  const std::span<char* const> words = cut_off_command(count, arguments);
   std::map<std::string, Action> actions;
-  actions["run"] = declare_run(*program.add_subcommand("run", "Run a command while holding a domain's lock"),
-                               cut_off_command(count, arguments));
+  actions["run"] =
+      declare_run(*program.add_subcommand("run", "Run a command while holding a domain's lock"), words);
   for (const auto& [name, summary, declare] : kSubcommands) {
     actions[name] = declare(*program.add_subcommand(name, summary));
   }
+  actions["cluster"] = declare_cluster(
+      *program.add_subcommand("cluster", "Run word servers and peers on this machine"), words);
   program.get_subcommand("self-test")->alias("selftest");
   add_examples(program, {"fablock init /dev/shm/pool", "fablock run /dev/shm/pool nightly -- ./rebuild-index",
                          "fablock run --help"});

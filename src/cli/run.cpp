@@ -11,10 +11,7 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
   job->region.options.rejoin = false;  // A new life would only hide why the last one ended.
   add_region(command, job->region);
   add_domain_name(command, job->domain);
-  const CLI::Option* misplaced = command.add_option("COMMAND")
-                                     ->description("After --, the command and its arguments")
-                                     ->expected(0, -1)
-                                     ->allow_extra_args();
+  add_command_words(command, "the command and its arguments");
   const CLI::Option* nonblock =
       command.add_flag("-n,--nb,--nonblock")->description("Give up at once if the lock is held");
   add_patience(command, job->patience);
@@ -29,8 +26,8 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
                {"fablock run /dev/shm/pool nightly -- ./rebuild-index",
                 "fablock run -n -E 99 /dev/shm/pool nightly -- sh -c 'echo $FABLOCK_EPOCH $FABLOCK_DIRTY'",
                 "fablock run -w 2.5 --mark-clean tcp://127.0.0.1:7411 nightly -- ./repair-index"});
-  return [job, misplaced, nonblock] {
-    if (job->words.empty() || misplaced->count() > 0) {
+  return [job, nonblock] {
+    if (job->words.empty()) {
       detail::fail(Errc::invalid_argument,
                    "the command goes after two dashes: fablock run REGION NAME -- COMMAND...");
     }

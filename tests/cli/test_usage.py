@@ -95,6 +95,11 @@ def test_a_restore_above_an_impossible_epoch_leaves_the_region_in_service(region
     assert not region.dirty("job")
 
 
+def test_the_command_of_a_cluster_gets_its_words_untouched(tmp_path):
+    cluster = ["cluster", "--memory", "--servers", 1, "--peers", 1, tmp_path / "pool"]
+    assert b"<[a,b]><[]>" in fablock(*cluster, "--", "printf", "<%s>", "[a,b]", "[]").stdout
+
+
 def redirected(redirection, *arguments):
     """The exit status, when a shell has redirected or closed some of the standard streams."""
     shell = ["sh", "-c", f'exec "$@" {redirection}', "sh", FABLOCK, *map(str, arguments)]
