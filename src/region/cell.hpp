@@ -4,8 +4,7 @@
 // words a new tag: a sequence number and the half being filled. So:
 //   - equal tags mean that every word has landed, and the half that they name is current;
 //   - mixed tags mean that a write is under way or was cut short, and the half that the newest tag does not
-//   name
-//     is current. A stalled reader can see the same mix by accident, so it must see it twice running.
+//     name is current. A stalled reader can see the same mix by accident, so it must see it twice running.
 // One thread writes at a time, and it must have read or written the line since anyone else last wrote it.
 #pragma once
 

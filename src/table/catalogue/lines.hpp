@@ -22,8 +22,8 @@ struct Root {
 // The one word that says whether an index has a domain. Writing it is what creates or deletes the domain.
 struct EntryState {
   bool live = false;
-  DomainIndex next =
-      0;  // In its bucket's chain. It outlasts a deletion, for readers that are passing through.
+  // In its bucket's chain. It outlasts a deletion, for readers that are passing through.
+  DomainIndex next = 0;
   std::uint64_t generation = 0;
 
   static void fields(auto& self, auto&& field) {
