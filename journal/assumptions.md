@@ -22,6 +22,9 @@ Each assumption was read off the code and then looked up.
 | A thread's objects last as long as its code runs | Found by test: `exit` destroys them before static objects | Unlocking a static guard over TCP crashed. Test: `Exit` |
 | Library threads may block all signals but SIGBUS and SIGSEGV | sigprocmask(2): a blocked SIGFPE or SIGILL is undefined too | Both are left open. No test |
 | A paused server never trips `TCP_USER_TIMEOUT` | tcp(7): data held back by a zero window counts too | Only the comment. A client that has filled a paused server's buffer loses its life after 3 s, which is safe |
+| A descriptor of ours is never a standard stream | open(2) gives the lowest free number | With a stream closed, what the program printed overwrote the label. Those numbers are filled first. Test: `WhatAProgramPrints...` |
+| `pidfd_open` gives `ESRCH` whenever the process is gone | pidfd_open(2) also gives `EINVAL` for a number that is "not valid". Found by test: a thread's number gives an error other than `ESRCH` | A dead direct peer whose number a thread had taken could not be fenced. The start time now decides. Test: `DirectProcess` |
+| A stream prints a number as its digits | Found by test: a new stream takes the program's global locale | Tokens and paths under `/proc` got commas. They no longer go through a stream. Tests: `...Locale` |
 | A non-temporal store never leaves a dirty line | MOVNTI's page says that the data is not written into the cache. Volume 1 says "whenever this is possible" | Not fixed, and stated in `docs/hardware.md`. A process can be killed between any store and its flush, so software cannot close the gap |
 
 ## What held
@@ -43,6 +46,11 @@ Each assumption was read off the code and then looked up.
 | The kernel tracks pages dirtied through a mapping. That `fdatasync` then writes them is our inference | msync(2) |
 | `RWF_DSYNC` covers only the bytes of that write | readv(2) |
 | `SEEK_HOLE` may report no holes, which only skips the log's preallocation | lseek(2) |
+| What `SEEK_DATA` skips is zeros, and `ENXIO` means that the rest is. A file system that knows no holes makes a blank extent slower to clear, and no less blank | lseek(2) |
+| The kernel releases a thread's robust mutex when it dies or calls `execve`, and wakes one waiter. That one wakes the rest | get_robust_list(2) |
+| A System V segment that is marked for removal can still be attached. Only Linux allows it | shmctl(2) |
+| Segments can run out, at 4,096 by default. The watcher then uses a pidfd | shmget(2) |
+| A child inherits attached segments, which only delays their removal | shmop(2) |
 | Writing to a closed socket raises no SIGPIPE | Asio's `socket_ops.ipp` |
 | CLFLUSHOPT is ordered after older writes to its line and against fences, but not against younger writes | CLFLUSHOPT |
 | A line may be fetched again at any time, even during its flush. The shim does the same | CLFLUSHOPT, MFENCE |
@@ -53,6 +61,8 @@ Each assumption was read off the code and then looked up.
 - The direct back end tells a process from its successor by the start time in `/proc`. time_namespaces(7) shifts the
   boot clock for each namespace, and we did not establish whether it shifts that field. The manual asks for one time
   namespace a host.
-- A file opened by path is never synced, so a loss of power can turn it back unnoticed. Refusing such a file needs a
-  mark that the last peer clears after a sync, and a way to restore it that does not hand it to a word server. Neither
-  was built. The README states the limit.
+- lseek(2) does not say that a page dirtied through a mapping counts as data before it is written back. A blank
+  extent relies on it to find an earlier domain's bytes. It held on ext4 and tmpfs, and no other was tried.
+- statx(2) lets a file system leave out the time of birth, and then a file's identity is its inode number alone. Where
+  that number changes from one mount to the next, a restart looks like a copy and is not refused.
+- A peer that is killed between making its lifeline's segment and marking it for removal leaves the segment behind.
