@@ -111,7 +111,8 @@ class Domain {
   // Waits for ownership. A waiting peer is passed by at most N grants, N being the number of peers; a peer's
   // own threads take turns in order of arrival. Fails with timeout, revoked, deleted or corrupt.
   Result<Guard> lock(Deadline deadline = Deadline::never()) const;
-  // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy.
+  // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy, as it also
+  // does while this peer is rejoining or a word server is silent.
   Result<Guard> try_lock() const;
 
  private:

@@ -13,6 +13,7 @@ namespace {
 
 Result<Guard> lock_by(OpenDomain& domain, Time deadline, Errc if_taken) {
   auto holding = domain.peer().call([&] { return domain.acquire(deadline); });
+  if (holding.is(Errc::timeout)) return Error(if_taken, holding.error().what());
   if (!holding) return holding.error();
   if (!*holding) return Error(if_taken, "domain '" + domain.entry().name + "' is held by another owner");
   return Access::guard(*std::move(holding));

@@ -40,6 +40,27 @@ TEST(Life, ThatEndsFailsAThreadThatWaitsBehindAnIdleGuard) {
   EXPECT_TRUE(waiter.get().is(Errc::revoked));
 }
 
+TEST(Life, ThatHasNotBegunYetMakesATryBusy) {
+  const TemporaryRegion region;
+  const Shared<std::atomic<bool>> joined;
+  Child neighbour([&]() -> int {
+    const Table table = region.open();
+    *joined = true;
+    wait_to_be_killed();
+  });
+  ASSERT_TRUE(eventually([&] { return joined->load(); }));
+  const Table table = region.open();
+  const Domain domain = table.domain("orders").value();
+  neighbour.pause();  // A joiner waits for its beats.
+
+  revoke(region.path(), table.identity());
+  EXPECT_TRUE(domain.try_lock().is(Errc::revoked));
+  EXPECT_TRUE(domain.try_lock().is(Errc::busy));
+  EXPECT_TRUE(domain.lock(0s).is(Errc::timeout));
+  neighbour.resume();
+  EXPECT_TRUE(domain.lock());
+}
+
 TEST(Life, ThatEndsAtAnyStoreOfACommitToTwoColumnsIsReportedByThatCallOrTheNext) {
   for (int store = 0;; ++store) {
     SCOPED_TRACE(store);
