@@ -91,6 +91,20 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
   }
 }
 
+// A full disk under the output must not pass for a full column, after which a script would append the row
+// again.
+void print_receipt(const Receipt& receipt, std::size_t bytes, std::uint64_t number) {
+  const Result<> printed = detail::attempt([&] {
+    print_json({{"position", receipt.position},
+                {"bytes", bytes},
+                {"epoch", receipt.epoch},
+                {"dirty", receipt.dirty},
+                {"token", receipt.token.to_string()}});
+  });
+  if (!printed)
+    fail(Errc::system, printed.error().what(), " (row ", number, " was appended, and none after it)");
+}
+
 int append(const AppendArguments& arguments) {
   detail::check_name(arguments.name);
   Input input(arguments.lines);
@@ -108,13 +122,7 @@ int append(const AppendArguments& arguments) {
            "; all before it were appended)");
     }
     const Receipt& done = receipt.value();
-    if (arguments.json) {
-      print_json({{"position", done.position},
-                  {"bytes", row->size()},
-                  {"epoch", done.epoch},
-                  {"dirty", done.dirty},
-                  {"token", done.token.to_string()}});
-    }
+    if (arguments.json) print_receipt(done, row->size(), appended + 1);
     row = input.next_row();
     deadline = deadline_after(arguments.patience);
   }

@@ -160,6 +160,15 @@ def test_cat_fails_when_its_output_is_lost(region):
     assert reader.wait(PATIENCE) == -signal.SIGPIPE
 
 
+def test_a_receipt_that_cannot_be_printed_says_that_its_row_went_in(regions):
+    region = regions()
+    with open("/dev/full", "wb") as full:
+        appender = region.start("append", "--lines", "--json", region, "events", stdout=full)
+    assert b"row 1 was appended" in appender.communicate(b"one\ntwo\n", timeout=PATIENCE)[1]
+    assert appender.returncode == EX_OSERR
+    assert rows(region, "events") == [b"one\n"]
+
+
 def test_a_file_too_large_for_a_row_is_refused_without_being_read(region, tmp_path):
     with open(tmp_path / "huge", "w+b") as huge:
         huge.truncate(1 << 40)
