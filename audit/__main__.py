@@ -7,18 +7,30 @@ import signal
 import socket
 import sys
 import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from audit.drills.catalogue import DRILLS, run_drills
 from audit.faults.schedule import NETWORK_FAULTS, PEER_FAULTS
-from audit.promises import drilled, under_load
+from audit.promises import among_idlers, drilled, under_load
 from audit.record import History
 from audit.report import Report
-from audit.scenarios import SCENARIOS, run_chore, run_load, run_scenario
+from audit.scenarios import (
+    IDLE_SCENARIOS,
+    SCENARIOS,
+    Scenario,
+    run_chore,
+    run_idle_scenario,
+    run_load,
+    run_scenario,
+)
 
-PARTS = [scenario.name for scenario in SCENARIOS] + ["drills"]
+PARTS = [scenario.name for scenario in SCENARIOS + IDLE_SCENARIOS] + ["drills"]
 FAULTS = [fault.__name__ for fault in PEER_FAULTS + NETWORK_FAULTS]
+LOAD_CLIENTS = ["c++", "c", "python", "command"]
 
 
 def parse() -> argparse.Namespace:
@@ -54,7 +66,8 @@ def parse() -> argparse.Namespace:
         ("prepare", "create the domains"),
         ("load", "run clients for --seconds"),
         ("reclaim", "time the taking of a revoked holder's domains"),
-        ("sweep", "time the sweep of those that nobody asks for; run it on the servers' machine"),
+        ("sweep", "time the sweep of those that nobody asks for"),
+        ("idle", "time both among idle and paused peers; for a region with a long dead_after and no load"),
         ("snapshot", "freeze the server, which runs here, to see how far a sweep has come"),
         ("finish", "read everything, once the load has stopped"),
     ]:
@@ -64,7 +77,7 @@ def parse() -> argparse.Namespace:
             step.add_argument(
                 "--clients",
                 nargs="+",
-                choices=["c++", "c", "python", "command"],
+                choices=LOAD_CLIENTS,
                 default=["c++", "c++", "c", "python", "command"],
             )
         if name == "snapshot":
@@ -83,25 +96,43 @@ def scratch_space() -> str | None:
     return "/dev/shm" if shutil.disk_usage("/dev/shm").free > 4 << 30 else None
 
 
+def chosen(scenarios: list[Scenario], given: argparse.Namespace) -> list[Scenario]:
+    return [
+        replace(
+            scenario,
+            dead_after_ms=given.dead_after_ms or scenario.dead_after_ms,
+            idle_domains=given.idle_domains,
+            round_trip_ms=given.round_trip_ms,
+        )
+        for scenario in scenarios
+        if scenario.name in given.only
+    ]
+
+
+def attempt(report: Report, records: Path, run: Callable[[Scenario, Path], None], scenario: Scenario) -> None:
+    (folder := records / scenario.name).mkdir()
+    try:
+        run(scenario, folder)
+    except (TimeoutError, RuntimeError) as error:
+        report.fail(f"{scenario.name}: {error}")
+
+
 def audit_this_machine(given: argparse.Namespace, records: Path, tuning: list[str], report: Report) -> None:
-    for scenario in SCENARIOS:
-        if scenario.name in given.only:
-            folder = records / scenario.name
-            folder.mkdir()
-            scenario = replace(
-                scenario,
-                dead_after_ms=given.dead_after_ms or scenario.dead_after_ms,
-                idle_domains=given.idle_domains,
-                round_trip_ms=given.round_trip_ms,
-            )
-            try:
-                run_scenario(scenario, folder, given.faults, given.seconds, tuning)
-            except (TimeoutError, RuntimeError) as error:
-                report.fail(f"{scenario.name}: {error}")
-            history = History(folder)
+    loaded = partial(run_scenario, wanted=given.faults, seconds=given.seconds, tuning=tuning)
+    idle = partial(run_idle_scenario, seconds=given.seconds)
+    with ThreadPoolExecutor(1) as pool:  # To save time, the idle ones run beside the others if they may.
+        beside = [pool.submit(attempt, report, records, idle, each) for each in chosen(IDLE_SCENARIOS, given)]
+        if given.quiet_machine:
+            wait(beside)
+        for scenario in chosen(SCENARIOS, given):
+            attempt(report, records, loaded, scenario)
+            history = History(records / scenario.name)
             report.judge(scenario.name, history, under_load(history))
             del history
             gc.collect()
+    for scenario, run in zip(chosen(IDLE_SCENARIOS, given), beside):
+        run.result()
+        report.judge(scenario.name, History(records / scenario.name), among_idlers())
     if "drills" in given.only:
         run_drills(records / "drills")
         report.judge("drills", History(records / "drills"), [drilled(name) for name in DRILLS])
@@ -119,7 +150,9 @@ def main() -> int:
         run_load(given.region, given.host, given.clients, records, given.faults, given.seconds, tuning)
     elif given.step == "check":
         history = History(records)
-        report.judge("machines", history, under_load(history))
+        interfaces = {client.interface for client in history.clients}
+        idle = "idle" in interfaces and interfaces.isdisjoint(LOAD_CLIENTS)
+        report.judge("machines", history, among_idlers() if idle else under_load(history))
     elif given.step == "snapshot":
         options = ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
         run_chore(given.step, given.region, given.host, records, *options)

@@ -15,6 +15,7 @@ class Promise:
     name: str
     check: Callable[[History, Verdict], None]
     doctor: Doctor
+    needs_quiet: bool = False  # It judges nothing on a busy machine.
 
     def judge(self, history: History, quiet: bool) -> Verdict:
         verdict = Verdict(quiet)
@@ -24,8 +25,9 @@ class Promise:
     def rejects_forgery(self, history: History) -> bool:
         for call, changes in self.doctor(history):
             truth = dict(call)
+            known = len(self.judge(history, quiet=True).violations) if self.needs_quiet else 0
             call.update(changes)
-            rejected = bool(self.judge(history, quiet=False).violations)
+            rejected = len(self.judge(history, self.needs_quiet).violations) > known
             call.clear()
             call.update(truth)
             return rejected
@@ -44,6 +46,12 @@ def drilled(name: str) -> Promise:
 COMMITTED = {"result": "ok", "outcome": "committed"}
 WAITED = {"wait": int(USUAL_TIMEOUT * SECOND)}
 
+OF_RECLAIM = [
+    Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim", "taken", having="unrevoked")),
+    Promise("sweep", progress.domains_are_swept, doctor.delay("sweep", "at_most", having="held")),
+    Promise("revoke", locks.revocation_is_complete, doctor.outlive_a_revocation),
+]
+
 OF_LOCKS = [
     Promise("one-owner", locks.one_owner, doctor.repeat_an_epoch),
     Promise("revoked-writes", ledger.revoked_writes_never_land, doctor.land_a_late_write),
@@ -52,13 +60,14 @@ OF_LOCKS = [
     Promise("zeros", ledger.new_domains_are_blank, doctor.show_old_bytes),
     Promise("dirty", locks.dirty_is_told, doctor.hide_a_death),
     Promise("clean", locks.clean_is_told, doctor.raise_a_false_alarm),
-    Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim")),
-    Promise("sweep", progress.domains_are_swept, changing("sweep", {"result": "ok"}, at_most=3600 * SECOND)),
+    *OF_RECLAIM,
+    Promise("detection", progress.silence_is_awaited, doctor.revoke_in_haste, needs_quiet=True),
     Promise("fairness", progress.waiters_are_served, doctor.starve_a_waiter),
-    Promise("deadlines", progress.deadlines_are_kept, doctor.delay("lock")),
+    Promise("deadlines", progress.deadlines_are_kept, doctor.delay("lock", "end", having="timeout")),
     Promise("waits", progress.commands_wait_as_told, changing("append", WAITED, result="unknown", end=0)),
     Promise("lives", locks.lives_are_not_shared, doctor.share_a_life),
     Promise("dead-guards", locks.dead_guards_stay_dead, doctor.revive_a_guard),
+    Promise("status", locks.status_shows_the_holder, doctor.hide_the_holder),
     Promise("deletion", locks.deletion_is_final, doctor.use_a_deleted_domain),
     Promise("fork", locks.children_inherit_nothing, changing("fork", {"result": "ok"}, status=256)),
     Promise("recovery", progress.nothing_stays_stuck, changing("finish", {"result": "ok"}, result="lost")),
@@ -90,6 +99,12 @@ OF_COLUMNS = [
     Promise("fresh-reads", columns.readers_are_up_to_date, doctor.turn_a_tail_back),
     Promise("truncation", columns.truncation_drops_what_it_names, doctor.drop_too_much),
 ]
+
+
+def among_idlers() -> list[Promise]:
+    """The holders' sections are in the record too."""
+    names = ("one-owner", "revoked-writes", "epochs", "visibility", "dirty", "dead-guards", "errors")
+    return OF_RECLAIM + [promise for promise in OF_LOCKS if promise.name in names]
 
 
 def under_load(history: History) -> list[Promise]:

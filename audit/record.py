@@ -82,6 +82,10 @@ class Client:
     stalls: list[tuple[int, int]] = field(default_factory=list)
     calls: dict[int, "Call"] = field(default_factory=dict)
 
+    def running_time(self, start: int, end: int) -> int:
+        """Between two times, less the time for which the process was not running."""
+        return end - start - sum(max(0, min(end, to) - max(start, at)) for at, to in self.stalls)
+
     def made_calls_between(self, start: int, end: int) -> bool:
         """Whether its record, from the first call to the last, reaches into that time."""
         calls = self.calls.values()
@@ -101,11 +105,6 @@ class Call(dict[str, Any]):
     @property
     def ok(self) -> bool:
         return bool(self["result"] == "ok")
-
-    def running_time(self) -> int:
-        """From its start to its end, less the time for which its process was not running."""
-        start, end = int(self["start"]), int(self["end"])
-        return end - start - sum(max(0, min(end, to) - max(start, at)) for at, to in self.client.stalls)
 
     def __str__(self) -> str:
         return f"{self.client.name} {json.dumps(self)[:500]}"

@@ -37,14 +37,24 @@ class Scenario:
         return "servers" if self.servers else "direct" if "direct" in self.init_options else "mapped"
 
 
+DIRECT = ("--fabric", "direct", "--hosts", ",".join(ROLES))
+LONGEST_DEAD_AFTER_MS = 3_600_000
+
 SCENARIOS = [
     Scenario("mapped", 50),
     Scenario("overlapped", 20, init_options=("--profile", "overlapped")),
-    Scenario("direct", 200, init_options=("--fabric", "direct", "--hosts", ",".join(ROLES))),
+    Scenario("direct", 200, init_options=DIRECT),
     Scenario("one-server", 100, servers=1),
     Scenario("three-servers", 100, servers=3),
     Scenario("memory-servers", 50, servers=2, serve_options=("--memory", "--interleave")),
     Scenario("near-server", 50, servers=1, serve_options=("--memory", "--interleave"), proxied=False),
+]
+
+# No share of this `dead_after` fits into even a generous limit, so only prompt news passes.
+IDLE_SCENARIOS = [
+    Scenario("idle-mapped", LONGEST_DEAD_AFTER_MS),
+    Scenario("idle-direct", LONGEST_DEAD_AFTER_MS, init_options=DIRECT),
+    Scenario("idle-servers", LONGEST_DEAD_AFTER_MS, servers=2),
 ]
 
 
@@ -57,7 +67,10 @@ def start_servers(scenario: Scenario, formatted: Path, stack: ExitStack) -> list
     return servers
 
 
-def build_world(scenario: Scenario, folder: Path, tuning: list[str], stack: ExitStack) -> World:
+def build_world(
+    scenario: Scenario, folder: Path, tuning: list[str], stack: ExitStack
+) -> tuple[World, dict[str, str]]:
+    """A region with its domains and no clients, and the name by which each host reaches it."""
     path = folder / "region.disk"
     options = ["--stripes", max(1, scenario.servers), *scenario.init_options]
     format_region(path, scenario.dead_after_ms, *options, domains=scenario.idle_domains + SPARE_DOMAINS)
@@ -75,9 +88,8 @@ def build_world(scenario: Scenario, folder: Path, tuning: list[str], stack: Exit
     recorder.note("scenario", back_end=scenario.back_end())
     fleet = stack.enter_context(Fleet([], folder, recorder, tuning))
     fleet.chore("prepare", region)
-    fleet.members = [Member(host, role, reached_by[host]) for host, roles in ROLES.items() for role in roles]
     links.pop(STEADY_HOST, None)
-    return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, links, path)
+    return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, links, path), reached_by
 
 
 def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
@@ -89,7 +101,8 @@ def run_scenario(
 ) -> None:
     """Every fault strikes once, and then again in rounds until `seconds` have passed."""
     with ExitStack() as stack:
-        world = build_world(scenario, folder, tuning, stack)
+        world, reached_by = build_world(scenario, folder, tuning, stack)
+        world.fleet.members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
         faults = among(schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.links else []), wanted)
         end = time.monotonic() + seconds
         while True:
@@ -97,12 +110,27 @@ def run_scenario(
                 world.fleet.await_joined([world.some_member()])
                 strike(world, fault)
             world.fleet.await_joined(world.fleet.members)
-            world.fleet.chore("reclaim", world.fleet.of_host(STEADY_HOST)[0].region)
+            world.fleet.chore("reclaim", reached_by[STEADY_HOST])
             world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:
                 break
         world.fleet.stop()
         world.fleet.chore("finish", world.region)
+    remove_disks(folder)
+
+
+def run_idle_scenario(scenario: Scenario, folder: Path, seconds: float) -> None:
+    with ExitStack() as stack:
+        world, reached_by = build_world(scenario, folder, [], stack)
+        end = time.monotonic() + seconds
+        while True:
+            world.fleet.chore("idle", reached_by[STEADY_HOST])
+            if time.monotonic() > end:
+                break
+    remove_disks(folder)
+
+
+def remove_disks(folder: Path) -> None:
     for disk in folder.glob("stripe-*"):
         if disk.suffix != ".log":
             disk.unlink()

@@ -1,5 +1,6 @@
 """The domains that the clients share, and where the programs are. The names match client/workload.hpp."""
 
+import json
 import os
 import subprocess
 import sys
@@ -17,8 +18,11 @@ BLOCK_WORDS = 24
 
 USUAL_TIMEOUT = 2.0
 PATIENCE = 60.0  # Anything slower counts as stuck, however busy the machine.
+LIMIT_WHEN_BUSY = 20 * 10**9  # It stands for every limit in real time, in nanoseconds.
+BEAT = 12_500_000  # The longest time between a peer's heartbeats, in nanoseconds.
 CANNOT_JOIN = 75
 STEADY_HOST = "steady"  # Its link is never cut, and it is never fenced.
+OTHER_HOSTS = ["alpha", "beta", "gamma"]
 
 
 def program(name: str) -> str:
@@ -31,6 +35,12 @@ def command(*words: object) -> list[str]:
 
 def run_command(*words: object, **options: Any) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command(*words), capture_output=True, text=True, timeout=PATIENCE, **options)
+
+
+def revoked_processes(report: str) -> list[list[object]]:
+    """The host and process of each life whose revocation `fablock revoke --json` calls complete."""
+    revocations = json.loads(report)["revocations"] if report else []
+    return [[each["host"], each["pid"]] for each in revocations if each["complete"]]
 
 
 def state(pid: int) -> str:

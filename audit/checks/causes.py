@@ -3,10 +3,9 @@
 import signal
 from collections.abc import Iterable
 
-from audit.checks.progress import LIMIT_WHEN_BUSY
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, Call, Client, History
-from audit.workload import CANNOT_JOIN
+from audit.workload import CANNOT_JOIN, LIMIT_WHEN_BUSY
 
 ALWAYS_POSSIBLE = {"ok", "lost", "unseen", "revoked"}
 POSSIBLE_WITH_SERVERS = {"unavailable", "refused"}

@@ -74,6 +74,23 @@ def revive_a_guard(history: History) -> Forgeries:
             yield call, {"result": "ok"}
 
 
+def outlive_a_revocation(history: History) -> Forgeries:
+    for _, call in locks.calls_after_revocation(history):
+        yield call, {"result": "ok"}
+
+
+def hide_the_holder(history: History) -> Forgeries:
+    for look in history.calls("waiters"):
+        if look.ok and look["peers"]:
+            yield look, {"holders": []}
+
+
+def revoke_in_haste(history: History) -> Forgeries:
+    for call in history.calls("reclaim"):
+        if call.ok and call["detection"]:
+            yield call, {"taken": call["unrevoked"] + call["detection"] // 2}
+
+
 def use_a_deleted_domain(history: History) -> Forgeries:
     for client in history.clients:
         removals = [call for call in client.calls.values() if call["op"] == "remove" and call.ok]
@@ -109,11 +126,11 @@ def starve_a_waiter(history: History) -> Forgeries:
         yield look.client.calls[look["guard"]], {"epoch": 0}
 
 
-def delay(operation: str) -> Doctor:
+def delay(operation: str, time: str, having: str) -> Doctor:
     def doctor(history: History) -> Forgeries:
         for call in history.calls(operation):
-            if call.ok and (operation != "lock" or "timeout" in call):
-                yield call, {"end": call["end"] + 3600 * SECOND}
+            if call.ok and having in call:
+                yield call, {time: call[time] + 3600 * SECOND}
 
     return doctor
 

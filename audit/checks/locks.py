@@ -101,6 +101,36 @@ def dead_guards_stay_dead(history: History, verdict: Verdict) -> None:
                 )
 
 
+def calls_after_revocation(history: History) -> list[tuple[Call, Call]]:
+    """Each operator's revocation, with the calls after it on guards that its victims had before it."""
+    return [
+        (revocation, call)
+        for revocation in history.calls("revoke")
+        if revocation.ok
+        for client in history.clients
+        if [client.host, client.pid] in revocation["peers"] and client.machine == revocation.client.machine
+        for grant in client.calls.values()
+        if grant.under and grant["end"] < revocation["start"]
+        for call in grant.under
+        if call["start"] > revocation["end"] and call["op"] in NEEDS_ACCESS
+    ]
+
+
+def revocation_is_complete(history: History, verdict: Verdict) -> None:
+    """This holds whether or not anybody has taken the domain since."""
+    for revocation, call in calls_after_revocation(history):
+        verdict.require(not call.ok, "a guard worked after its revocation was complete", revocation, call)
+
+
+def status_shows_the_holder(history: History, verdict: Verdict) -> None:
+    """The guard was checked after the look, so it was held throughout."""
+    for look in history.calls("waiters"):
+        if look.ok and look["peers"]:
+            grant, process = look.client.calls[look["guard"]], [look.client.host, look.client.pid]
+            shown = look["holders"] == [[grant["epoch"], *process]] and process in look["peers"]
+            verdict.require(shown, "it shows another holder, epoch or list of peers", grant, look)
+
+
 def deletion_is_final(history: History, verdict: Verdict) -> None:
     removals = by_domain([call for call in history.calls("remove") if call.ok])
     began = HighWater((domain, call["start"], call) for domain in removals for call in removals[domain])

@@ -5,14 +5,14 @@ from collections import defaultdict
 from operator import itemgetter
 
 from audit.checks.verdict import Verdict
-from audit.record import SECOND, Call, History
-from audit.workload import LEDGERS
+from audit.record import NEVER, SECOND, Call, Client, History
+from audit.workload import BEAT, LEDGERS, LIMIT_WHEN_BUSY
 
 RECLAIM_LIMIT = SECOND // 4
 LATENESS_LIMIT = SECOND // 10
 LATENESS_LIMIT_WITH_SERVERS = SECOND * 3 // 10  # A silent word server is given up to 250 ms.
-LIMIT_WHEN_BUSY = 20 * SECOND
 LASTING_PEERS = {"c++", "c", "python"}
+NEEDS_A_LIFE = {"joined", "lock", "read", "write", "check", "append"}
 
 
 def waits(history: History) -> list[tuple[Call, Call]]:
@@ -39,18 +39,44 @@ def waits(history: History) -> list[tuple[Call, Call]]:
     return found
 
 
+def censuses_around(history: History, served: Call) -> list[Call]:
+    """The lists of peers from the last that was complete a beat before the wait, to the first after it."""
+    censuses = [
+        call
+        for call in history.calls("census", "waiters")
+        if call.get("peers") and call.client.machine == served.client.machine
+    ]
+    first = max((call["start"] for call in censuses if call["end"] < served["start"] - BEAT), default=0)
+    last = min((call["start"] for call in censuses if call["start"] > served["end"]), default=NEVER)
+    return sorted((call for call in censuses if first <= call["start"] <= last), key=itemgetter("start"))
+
+
+def may_have_lived(client: Client, censuses: list[Call], served: Call) -> bool:
+    """A client that is revoked goes on making calls, or stands still between two. That is no sign of life."""
+    if any([client.host, client.pid] in census["peers"] for census in censuses):
+        return True
+    since = censuses[0]["start"] if censuses and censuses[0]["end"] < served["start"] - BEAT else 0
+    until = censuses[-1]["end"] if censuses and censuses[-1]["start"] > served["end"] else NEVER
+    return any(
+        call.ok and call["op"] in NEEDS_A_LIFE and since <= call["end"] and call["start"] <= until
+        for call in client.calls.values()
+    )
+
+
 def live_peers(history: History, look: Call, served: Call, passers: list[Call]) -> int:
     """Those that the look found, and those that it missed because they came or went during the wait."""
-    busy = [
+    found = {(host, pid) for host, pid in look["peers"]}
+    found |= {(call.client.host, call.client.pid) for call in passers}
+    missed = [
         client
         for client in history.clients
         if client.interface in LASTING_PEERS
         and client.machine == served.client.machine
+        and (client.host, client.pid) not in found
         and client.made_calls_between(served["start"], served["end"])
-        and any(call.ok for call in client.calls.values())  # One that never joined is no peer.
     ]
-    missed = {(client.host, client.pid) for client in busy + [call.client for call in passers]}
-    return len(missed | {(host, pid) for host, pid in look["peers"]})
+    censuses = censuses_around(history, served) if missed else []
+    return len(found) + sum(may_have_lived(client, censuses, served) for client in missed)
 
 
 def waiters_are_served(history: History, verdict: Verdict) -> None:
@@ -73,8 +99,13 @@ def reclaim_limit(verdict: Verdict) -> int:
 
 def domains_are_reclaimed(history: History, verdict: Verdict) -> None:
     """Where no operator revokes the holder, the limit starts once `dead_after` has passed."""
-    times = [(call.running_time() - call["detection"], call) for call in history.calls("reclaim") if call.ok]
+    times = [
+        (call.client.running_time(call["unrevoked"], call["taken"]) - call["detection"], call)
+        for call in history.calls("reclaim")
+        if call.ok
+    ]
     for taken, call in times:
+        verdict.require(not call["early"], "a domain was taken from a holder in good health", call)
         verdict.require(taken <= reclaim_limit(verdict), f"it took up to {taken / 1e6:.0f} ms", call)
     verdict.worst = f"{max((taken for taken, _ in times), default=0) / 1e6:.0f} ms"
 
@@ -84,7 +115,8 @@ def domains_are_swept(history: History, verdict: Verdict) -> None:
     for call in sorted((call for call in history.calls("sweep") if call.ok), key=itemgetter("at_most")):
         verdict.worst = f"{call['held']} in {call['at_least'] / 1e6:.0f} to {call['at_most'] / 1e6:.0f} ms"
         verdict.require(call["at_most"] <= reclaim_limit(verdict), f"it took too long: {verdict.worst}", call)
-        verdict.require(call["dirty"] == call["held"] > 0, "some were freed as clean", call)
+        verdict.require(call["freed"] == call["held"] > 0, "not all were freed as dirty", call)
+        verdict.require(call.get("seen", call["held"]) == call["held"], "the lock lines say otherwise", call)
 
 
 def snapshots_show_no_holder(history: History, verdict: Verdict) -> None:
@@ -110,7 +142,7 @@ def deadlines_are_kept(history: History, verdict: Verdict) -> None:
         if call["end"] - call["start"] > call["timeout"] and (
             call["op"] == "lock" or call["result"] == "timeout"
         ):
-            late = call.running_time() - call["timeout"]
+            late = call.client.running_time(call["start"], call["end"]) - call["timeout"]
             verdict.require(late <= limit, f"it returned {late / 1e6:.0f} ms late", call)
             latest = max(latest, late)
     verdict.worst = f"{latest / 1e6:.0f} ms late"
@@ -132,3 +164,11 @@ def nothing_stays_stuck(history: History, verdict: Verdict) -> None:
     for finish in finishes:
         verdict.require(not finish["faults"], "fablock check found a fault", finish)
     verdict.cases += len(farewells)
+
+
+def silence_is_awaited(history: History, verdict: Verdict) -> None:
+    """Silence counts from the last beat, which may be two beats old. On a busy machine it may be any age."""
+    for call in history.calls("reclaim"):
+        if call.ok and call["detection"] and verdict.quiet:
+            waited = call["taken"] - call["unrevoked"]
+            verdict.require(waited >= call["detection"] * 7 // 8, "it was revoked before dead_after", call)

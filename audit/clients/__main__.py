@@ -7,7 +7,7 @@ from pathlib import Path
 
 import fablock
 
-from audit.clients import chores, reclaim
+from audit.clients import chores, holder, idle, reclaim
 from audit.clients.command import CommandUser
 from audit.clients.load import python_load
 from audit.clients.peer import Peer
@@ -30,8 +30,8 @@ def main() -> int:
     if given.role == "command":
         CommandUser(given.region, given.host, recorder).work()
         return 0
-    if given.role == "sweep":
-        reclaim.sweep(given.region, given.host, recorder, given.record.parent)
+    if seatless := {"sweep": reclaim.sweep, "idle": idle.reclaim_among_idlers}.get(given.role):
+        seatless(given.region, given.host, recorder, given.record.parent)
         return 0
     if given.role == "snapshot":
         pid, file, delay = given.snapshot
@@ -41,8 +41,9 @@ def main() -> int:
     roles: dict[str, Callable[[Peer], None]] = {
         "python": python_load,
         "prepare": chores.prepare,
-        "sit": reclaim.sit,
-        "hoard": reclaim.hoard,
+        "stand-by": holder.stand_by,
+        "sit": holder.sit,
+        "hoard": holder.hoard,
         "reclaim": lambda peer: reclaim.reclaim(peer, given.record.parent),
         "finish": lambda peer: chores.finish(peer, given.record.parent),
     }

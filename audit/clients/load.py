@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 
 from audit.clients.peer import Peer, status
-from audit.record import Recorder
-from audit.workload import COLUMNS, LEDGERS
+from audit.record import SECOND, Fields, Recorder
+from audit.workload import BEAT, COLUMNS, LEDGERS
 
 
 def repeat_until_stopped(recorder: Recorder, actions: list[Callable[[], None]], rest: float) -> None:
@@ -19,6 +19,10 @@ def repeat_until_stopped(recorder: Recorder, actions: list[Callable[[], None]], 
         for action in actions:
             action()
             time.sleep(random.uniform(0, rest))
+
+
+def processes(peers: list[Fields]) -> list[list[object]]:
+    return [[peer["host"], peer["pid"]] for peer in peers]
 
 
 def python_load(peer: Peer) -> None:
@@ -36,20 +40,27 @@ def python_load(peer: Peer) -> None:
     def append() -> None:
         peer.append(random.sample(columns, random.randint(1, 3)))
 
+    def take_census() -> None:
+        with peer.call("census") as outputs:
+            outputs["peers"] = processes(status(peer.region)["peers"])
+
     def list_waiters() -> None:
         """Only the region knows who has announced a wait, so a holder asks while the queue builds up."""
+        time.sleep(BEAT / SECOND)  # So that those whom the census did not find count no longer.
         if not (grant := peer.lock(ledgers[0])):
             return
         time.sleep(0.01)
         with peer.call("waiters", guard=grant.call) as outputs:
             report = status(peer.region)
-            waiters = [w for d in report["domains"] if d["name"] == LEDGERS[0] for w in d["waiters"]]
-            outputs["waiters"] = [[waiter["host"], waiter["pid"]] for waiter in waiters]
-            outputs["peers"] = [[each["host"], each["pid"]] for each in report["peers"]]
+            shown = [domain for domain in report["domains"] if domain["name"] == LEDGERS[0]]
+            outputs["waiters"] = processes([waiter for domain in shown for waiter in domain["waiters"]])
+            outputs["peers"] = processes(report["peers"])
+            outputs["holders"] = [[d["epoch"], *processes([d["holder"]])[0]] for d in shown if d["holder"]]
             grant.guard.check()
         peer.unlock(grant)
 
-    repeat_until_stopped(peer.recorder, [list_waiters, peer.note_life, *[use_ledger, append] * 20], 0.01)
+    actions = [take_census, list_waiters, take_census, peer.note_life, *[use_ledger, append] * 20]
+    repeat_until_stopped(peer.recorder, actions, 0.01)
     with peer.recorder.call("farewell"):
         while not (last := peer.lock(ledgers[-1])):
             time.sleep(0.01)

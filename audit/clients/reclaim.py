@@ -1,124 +1,55 @@
-"""Times the reclaim of a stopped holder's domains, on one clock.
-
-Nobody outside sees the moment at which a revocation completes. So each clock starts before the holder is
-stopped, and what it shows is an upper bound.
-"""
+"""Times the reclaim of a holder's domains on one clock, which starts before the revocation is complete."""
 
 import json
-import signal
 import subprocess
-import sys
 import time
-from collections.abc import Generator, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from collections.abc import Generator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
-import fablock
-
 from audit.clients.chores import insist
-from audit.clients.peer import Peer, status
+from audit.clients.holder import Ending, Holder, holder_in, idle_domains
+from audit.clients.lines import Lines
+from audit.clients.peer import Grant, Peer, status
 from audit.clients.snapshot import LocalServer
 from audit.record import SECOND, Fields, Recorder
-from audit.workload import IDLE, KEPT, LEDGERS, client_command, command, run_command
+from audit.wire import Role, addresses, every_stripe
+from audit.workload import KEPT, LIMIT_WHEN_BUSY, PATIENCE, command
 
-REVOKED_ALREADY = 66
-
-
-def await_revocation(table: fablock.Table, identity: tuple[int, int]) -> None:
-    print(json.dumps([*identity, table.identity == identity]), flush=True)
-    sys.stdin.read()
+# How the domains are asked for. A wait outlasts every limit, since a call that gives up repairs on its way.
+BY_LOCK: list[float | None] = [PATIENCE]
+BY_TRY_LOCK: list[float | None] = [None]
 
 
-def sit(peer: Peer) -> None:
-    """Holds the kept domains until it is told to go on, and then tries its dead guards."""
-    identity = peer.table.identity
-    grants = [insist(peer, name, 1.0) for name in KEPT]
+def time_taking(
+    peer: Peer, holder: Holder, ending: Ending, timeouts: list[float | None], case: str, waiting: bool = False
+) -> None:
+    """Takes each kept domain on a thread. With `waiting`, they ask while the holder is still well."""
+    domains = [peer.table.find(name) for name in KEPT]
+    detection = status(peer.region)["dead_after_ms"] * SECOND // 1000 if ending == Ending.SILENCE else 0
+    with ThreadPoolExecutor(len(KEPT)) as pool:
+
+        def ask() -> list[Future[Grant]]:
+            return [pool.submit(peer.insist, *each) for each in zip(domains, timeouts * len(KEPT))]
+
+        asked = ask() if waiting else []
+        time.sleep(0.2 * waiting)
+        with peer.recorder.call("reclaim", case=f"{ending}{case}", detection=detection) as outputs:
+            outputs["early"] = sum(each.done() for each in asked)
+            with holder.ended(ending, peer.recorder) as unrevoked:
+                grants = [each.result() for each in asked or ask()]
+                outputs.update(unrevoked=unrevoked, taken=time.monotonic_ns())
     for grant in grants:
         peer.work(grant)
-    await_revocation(peer.table, identity)
-    for grant in grants:
-        peer.stamp(grant, 3)
-    peer.unlock(insist(peer, LEDGERS[-1], 1.0))
-    for grant in grants:
-        peer.stamp(grant, 3)
-        peer.read(grant)
-        peer.check(grant)
         peer.unlock(grant)
-
-
-def hoard(peer: Peer) -> None:
-    """Holds every idle domain. Each is made clean first, so that only this life can leave it dirty."""
-
-    def hold(name: str) -> fablock.Guard:
-        with peer.table.lock(name) as guard:
-            guard.mark_clean()
-        return peer.table.lock(name)
-
-    identity = peer.table.identity
-    with ThreadPoolExecutor(16) as pool:
-        guards = list(
-            pool.map(hold, [domain["name"] for domain in idle_domains(status(peer.region, "--all"))])
-        )
-    await_revocation(peer.table, identity)
-    guards.clear()
-
-
-def idle_domains(report: Fields) -> list[Fields]:
-    return [domain for domain in report["domains"] if domain["name"].startswith(IDLE)]
-
-
-@dataclass
-class Holder:
-    process: subprocess.Popen[bytes]
-    region: str
-    host: str
-    seat: int
-    life: int
-
-    def stop(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
-
-    def revoke(self) -> None:
-        done = run_command("revoke", "--host", self.host, "--life", self.life, self.region, self.seat)
-        if done.returncode != REVOKED_ALREADY:
-            done.check_returncode()
-
-
-@contextmanager
-def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Holder]:
-    """Starts a holder, again if need be, until one has all its domains in a single life."""
-    while True:
-        words = client_command(role, region, host, folder)
-        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-            assert process.stdout
-            seat, life, intact = json.loads(process.stdout.readline() or "[0, 0, false]")
-            if not intact:
-                process.kill()
-                continue
-            try:
-                yield Holder(process, region, host, seat, life)
-                return
-            finally:
-                process.send_signal(signal.SIGCONT)
 
 
 def reclaim(peer: Peer, folder: Path) -> None:
     """Takes the domains of a holder that an operator revokes, and then of one that the others must detect."""
-    domains = [peer.table.find(name) for name in KEPT]
-    for detection in (0, status(peer.region)["dead_after_ms"] * SECOND // 1000):
-        with holder_in("sit", peer.region, peer.host, folder) as holder, ThreadPoolExecutor(
-            len(KEPT)
-        ) as pool:
-            with peer.recorder.call("reclaim", detection=detection):
-                holder.stop()
-                if not detection:
-                    holder.revoke()
-                grants = list(pool.map(peer.insist, domains, [None, 1.0] * len(KEPT)))
-            for grant in grants:
-                peer.work(grant)
-                peer.unlock(grant)
+    for ending in (Ending.OPERATOR, Ending.SILENCE):
+        with holder_in("sit", peer.region, peer.host, folder) as holder:
+            time_taking(peer, holder, ending, BY_TRY_LOCK + BY_LOCK, "")
         for name in KEPT:
             peer.work(grant := insist(peer, name, 1.0))
             peer.unlock(grant)
@@ -140,21 +71,48 @@ def looks(region: str) -> Generator[tuple[int, int, list[Fields]], None, None]:
             top.kill()
 
 
-def sweep(region: str, host: str, recorder: Recorder, folder: Path) -> None:
-    """Watches domains that nobody asks for. It takes no seat, so it can run beside a server and not help."""
-    with holder_in("hoard", region, host, folder) as holder, closing(looks(region)) as watch:
+def watch_by_top(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
+    with closing(looks(holder.region)) as watch:
         held = len(next(watch)[2])
-        with recorder.call("sweep", held=held) as outputs:
-            began = time.monotonic_ns()
-            holder.stop()
-            holder.revoke()
+        with holder.ended(ending, recorder) as unrevoked:
             revoked = unfinished = time.monotonic_ns()
-            before, after, domains = next(watch)
-            while any(domain["state"] != "free" for domain in domains):
+            for before, after, domains in watch:
+                if all(domain["state"] == "free" for domain in domains) or after > revoked + LIMIT_WHEN_BUSY:
+                    break
                 unfinished = max(before, revoked)
-                before, after, domains = next(watch)
-            dirty = sum(domain["dirty"] for domain in domains)
-            outputs.update(at_least=unfinished - revoked, at_most=after - began, dirty=dirty)
+    freed = sum(domain["state"] == "free" and domain["dirty"] for domain in domains)
+    return {"held": held, "freed": freed, "at_least": unfinished - revoked, "at_most": after - unrevoked}
+
+
+def watch_by_wire(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
+    """`status` must agree with the lines: each was seen past the holder's epoch, and not past its last."""
+    held = sorted(domain["epoch"] for domain in idle_domains(status(holder.region)))
+    with every_stripe(holder.region, Role.OBSERVER) as stripes:
+        lines = Lines(stripes)
+        records = lines.records_held_by(holder.seat, holder.life)
+        with holder.ended(ending, recorder) as unrevoked:
+            revoked = time.monotonic_ns()
+            unfinished, finished, epochs = lines.await_freed(records, revoked + LIMIT_WHEN_BUSY)
+    freed = [d["epoch"] for d in idle_domains(status(holder.region)) if d["state"] == "free" and d["dirty"]]
+    return {
+        "held": len(held),
+        "freed": len(freed),
+        "seen": sum(first < seen <= last for first, seen, last in zip(held, sorted(epochs), sorted(freed))),
+        "at_least": max(0, unfinished - revoked),
+        "at_most": finished - unrevoked,
+    }
+
+
+def time_sweep(recorder: Recorder, holder: Holder, ending: Ending, case: str) -> None:
+    """Watches domains that nobody asks for. It takes no seat, so it does not help."""
+    watch = watch_by_wire if addresses(holder.region) else watch_by_top
+    with recorder.call("sweep", case=f"{ending}{case}") as outputs:
+        outputs.update(watch(recorder, holder, ending))
+
+
+def sweep(region: str, host: str, recorder: Recorder, folder: Path) -> None:
+    with holder_in("hoard", region, host, folder) as holder:
+        time_sweep(recorder, holder, Ending.OPERATOR, "")
 
 
 def snapshot(
@@ -164,10 +122,9 @@ def snapshot(
     with holder_in("hoard", region, host, folder) as holder:
         with recorder.call("snapshot", held=len(idle_domains(status(region)))) as outputs:
             began = time.monotonic_ns()
-            holder.stop()
-            holder.revoke()
-            outputs["revoked_after"] = time.monotonic_ns() - began
-            time.sleep(max(0, delay - (time.monotonic_ns() - began) / SECOND))
-            stopped, report = server.snapshot()
+            with holder.ended(Ending.OPERATOR, recorder):
+                outputs["revoked_after"] = time.monotonic_ns() - began
+                time.sleep(max(0, delay - (time.monotonic_ns() - began) / SECOND))
+                stopped, report = server.snapshot()
             freed = sum(domain["state"] == "free" and domain["dirty"] for domain in idle_domains(report))
             outputs.update(after=stopped - began, freed=freed)

@@ -15,7 +15,7 @@ from audit.faults.fleet import Fleet, Member
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk
 from audit.record import Recorder
-from audit.workload import run_command
+from audit.workload import revoked_processes, run_command
 
 Hosts = list[str]
 
@@ -93,7 +93,9 @@ def pause_host(world: World) -> Iterator[Hosts]:
 @contextmanager
 def revoke_host(world: World) -> Iterator[Hosts]:
     host = world.some_member().host
-    run_command("revoke", "--host", host, "--of-host", host, "--wait", 1, world.region)
+    with world.recorder.call("revoke") as outputs:
+        done = run_command("revoke", "--json", "--host", host, "--of-host", host, "--wait", 1, world.region)
+        outputs["peers"] = revoked_processes(done.stdout)
     yield [host]
 
 
