@@ -4,17 +4,18 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.drills import commands, python, rows, servers, stripes, tables
+from audit.drills import commands, python, rows, servers, stripes, tables, wire
 from audit.drills.drill import Drill
 from audit.record import Recorder
 
 DRILLS: dict[str, list[Callable[[Drill], None]]] = {
-    "short-pause": [commands.short_pause_costs_nothing],
+    "short-pause": [commands.short_pause_costs_nothing, stripes.cut_off_stripe_costs_no_life],
     "revocation": [
         tables.revocation_reaches_waiters,
         tables.revocation_can_be_final,
         tables.every_revocation_is_told,
     ],
+    "last-peer": [tables.newcomer_reclaims_everything],
     "fencing": [tables.unfenced_host_keeps_its_domains],
     "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix],
     "old-tokens": [tables.tokens_are_never_guessed],
@@ -23,6 +24,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "notice": [rows.repair_leaves_the_notice],
     "damage": [rows.damaged_row_is_never_served],
     "settle": [rows.row_in_doubt_is_settled],
+    "large-rows": [rows.large_rows_are_whole],
     "lines": [rows.each_line_lands_once],
     "python": [
         python.forgotten_guards_are_dirty,
@@ -42,6 +44,12 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     ],
     "durability": [servers.crash_loses_nothing, servers.moved_disk_is_served],
     "refusals": [servers.strangers_are_refused, stripes.another_region_is_refused],
+    "wire": [
+        wire.bad_requests_are_refused,
+        wire.queued_writes_never_land,
+        wire.greedy_clients_are_shut_out,
+        wire.forged_frames_end_the_connection,
+    ],
     "old-disk": [servers.copy_is_refused, servers.old_disk_is_refused],
     "restore": [servers.restore_goes_past_every_epoch, stripes.lost_stripe_is_restored],
 }

@@ -1,6 +1,7 @@
 """What every drill starts from."""
 
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -50,6 +51,12 @@ def visit(table: fablock.Table, name: str = "job", timeout: float = 1.0) -> tupl
 
 def visit_as_newcomer(region: object, *options: object) -> subprocess.CompletedProcess[str]:
     return run_command("run", *options, region, "job", "--", "sh", "-c", "echo $FABLOCK_EPOCH $FABLOCK_DIRTY")
+
+
+def start_script(region: Path | str, script: str) -> subprocess.Popen[str]:
+    prelude = "import ctypes, fablock, signal, sys\ntable = fablock.Table(sys.argv[1])\n"
+    words = [sys.executable, "-B", "-c", prelude + script, str(region)]
+    return subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
 @dataclass

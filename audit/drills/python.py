@@ -1,14 +1,11 @@
 """What the Python module promises beyond the library."""
 
 import signal
-import subprocess
-import sys
-from pathlib import Path
 
 import fablock
 
 from audit.clients.peer import status
-from audit.drills.drill import NEVER_DEAD_MS, Drill, visit
+from audit.drills.drill import NEVER_DEAD_MS, Drill, start_script, visit
 from audit.faults.fleet import await_condition
 from audit.workload import PATIENCE
 
@@ -28,12 +25,6 @@ with table.lock("job") as guard:
     ctypes.PyDLL(None).sleep(3)
     guard.write(0, b"mine")
 """
-
-
-def start_script(region: Path, script: str) -> subprocess.Popen[str]:
-    prelude = "import ctypes, fablock, signal, sys\ntable = fablock.Table(sys.argv[1])\n"
-    words = [sys.executable, "-B", "-c", prelude + script, str(region)]
-    return subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
 def forgotten_guards_are_dirty(drill: Drill) -> None:

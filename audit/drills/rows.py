@@ -12,12 +12,21 @@ from subprocess import PIPE
 import fablock
 
 from audit.clients.command import token_in_doubt
-from audit.drills.drill import NEVER_DEAD_MS, Drill, outcome, visit
+from audit.drills.drill import NEVER_DEAD_MS, Drill, outcome, start_script, visit
+from audit.drills.stripes import two_servers
 from audit.faults.link import Link
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
 
 DAMAGED = 65
+
+APPEND_LARGE_ROWS = """
+columns = [table.column(name) for name in "abc"]
+for number in range(25):
+    fablock.append_all(columns, [bytes([number]) * 300_000] * 3)
+    print(flush=True)
+input()
+"""
 
 
 def repair_leaves_the_notice(drill: Drill) -> None:
@@ -79,6 +88,30 @@ def row_in_doubt_is_settled(drill: Drill) -> None:
         trial = partial(settles_rightly, drill, server)
         in_doubt = any(sum(pool.map(trial, ["down", "up"] * 2)) for _ in range(10))
         drill.expect("some append exits with 71", in_doubt, True)
+
+
+def large_rows_are_whole(drill: Drill) -> None:
+    """Each row spans many frames and both stripes, and its writer is killed at any point."""
+    with two_servers(drill, "large-served") as (_, _, served):
+        for region in (str(drill.region("large", NEVER_DEAD_MS)), served):
+            with fablock.Table(region) as table:
+                columns = [table.column(name, 1 << 23) for name in "abc"]
+                for _ in range(4):
+                    with start_script(region, APPEND_LARGE_ROWS) as script:
+                        assert script.stdout
+                        confirmed = script.stdout.readline()
+                        time.sleep(random.uniform(0, 0.02))
+                        script.kill()
+                        count = (confirmed + script.stdout.read()).count("\n")
+                    with table.lock_all(list("abc"), PATIENCE) as guards:
+                        found = [[[len(row), *set(row)] for row in guard.rows()] for guard in guards]
+                        unlocked = [len(column.read()) for column in columns]
+                        for guard in guards:
+                            guard.truncate()
+                    allowed = [
+                        [[[[300_000, n] for n in range(rows)]] * 3, [rows] * 3] for rows in (count, count + 1)
+                    ]
+                    drill.expect(f"{region}: {count} rows confirmed", [found, unlocked], *allowed)
 
 
 def rows_and_bytes_do_not_mix(drill: Drill) -> None:

@@ -1,12 +1,14 @@
 """A region on two word servers, one of which is out, is replaced, or loses its disk."""
 
 import signal
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, refusal, visit
+from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk, url
 from audit.workload import PATIENCE, run_command
 
@@ -14,8 +16,10 @@ NAMES = ["job", "other"]  # Domains are dealt to the stripes in turn.
 
 
 @contextmanager
-def two_servers(drill: Drill, name: str) -> Iterator[tuple[Server, Server, str]]:
-    disk = drill.region(name, NEVER_DEAD_MS, "--stripes", 2)
+def two_servers(
+    drill: Drill, name: str, dead_after_ms: int = NEVER_DEAD_MS
+) -> Iterator[tuple[Server, Server, str]]:
+    disk = drill.region(name, dead_after_ms, "--stripes", 2)
     copy_disk(disk, second_disk := disk.with_name(f"{name}-second.disk"))
     with Server(disk, "--stripe", 0) as first, Server(second_disk, "--stripe", 1) as second:
         yield first, second, url([first.port, second.port])
@@ -31,6 +35,18 @@ def other_stripes_go_on(drill: Drill) -> None:
         drill.expect("the stripe that is out", outcome(lambda: on_second.lock(0.1).unlock()), "timeout")
         second.send(signal.SIGCONT)
         drill.expect("once it is back", eventually(lambda: on_second.lock(1).unlock()), None)
+
+
+def cut_off_stripe_costs_no_life(drill: Drill) -> None:
+    with two_servers(drill, "cut", 2000) as (first, second, region), closing(Link([second.port])) as link:
+        with fablock.Table(url([first.port, *link.ports])) as holder, fablock.Table(region, host="next"):
+            guards = holder.lock_all(NAMES)
+            link.cut("up", "down")
+            time.sleep(3)
+            link.heal()
+            for name, guard in zip(NAMES, guards):
+                drill.expect(f"{name}, after the cut", outcome(lambda: guard.write(0, b"mine")), None)
+                outcome(guard.unlock)
 
 
 def another_region_is_refused(drill: Drill) -> None:

@@ -10,7 +10,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import fablock
 
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit
+from audit.clients.peer import status
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, start_script, visit
+from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
 
@@ -136,6 +138,23 @@ def every_revocation_is_told(drill: Drill) -> None:
             told = outcome(lambda: append_until_after(revocation))
             drill.expect("appends across a revocation", told, "revoked", "unknown_outcome")
             revocation.result()
+
+
+def newcomer_reclaims_everything(drill: Drill) -> None:
+    """The only seat's peer has crashed. The next to join asks for none of its domains."""
+    region = drill.folder / "last-peer.disk"
+    fablock.format(region, peers=1, domains=4, size=1 << 24, dead_after=1)
+    with start_script(region, 'guards = table.lock_all(list("abcd"))\nprint(flush=True)\ninput()') as script:
+        assert script.stdout
+        script.stdout.readline()
+        script.kill()
+
+    def states() -> list[list[object]]:
+        return [[domain["state"], domain["dirty"]] for domain in status(str(region))["domains"]]
+
+    with fablock.Table(region, host="newcomer"):
+        await_condition(lambda: all(state == "free" for state, _ in states()), "the domains to be freed")
+        drill.expect("the domains of the last peer", states(), [["free", True]] * 4)
 
 
 def unfenced_host_keeps_its_domains(drill: Drill) -> None:

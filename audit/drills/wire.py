@@ -1,0 +1,138 @@
+"""What a word server does with requests that the library would never send."""
+
+import struct
+from collections.abc import Callable
+from contextlib import closing
+
+import fablock
+
+from audit.drills.drill import NEVER_DEAD_MS, Drill, visit
+from audit.faults.fleet import await_condition
+from audit.faults.server import Server, url
+from audit.wire import LARGEST_FRAME, LARGEST_READ, RUN, Connection, Rejected, Role, reading, writing
+from audit.workload import PATIENCE
+
+OURS, THEIRS = (30, 1), (31, 1)  # Seats and lives that no table has taken.
+BLANK = bytes(8)
+
+
+def status_of(action: Callable[[], object]) -> str:
+    try:
+        action()
+    except Rejected as rejected:
+        return rejected.status.name
+    except ConnectionError:
+        return "closed"
+    return "DONE"
+
+
+def answer_to(connection: Connection, sent: bytes) -> str:
+    """The status of the next reply, or "closed"."""
+
+    def exchange() -> None:
+        connection.socket.sendall(sent)
+        connection.answer()
+
+    return status_of(exchange)
+
+
+def last_word(connection: Connection) -> int:
+    """Its address. No domain of these drills reaches so far."""
+    return connection.stripe_bytes - len(BLANK)
+
+
+def bad_requests_are_refused(drill: Drill) -> None:
+    """Each run begins with a good write, which must not land either."""
+    with Server(drill.region("requests", NEVER_DEAD_MS)) as server:
+        region = url([server.port])
+        with closing(Connection(region, Role.OBSERVER)) as observer:
+            word, end = last_word(observer), observer.stripe_bytes
+            good = RUN + writing(word, b"no trace")
+            for step, role, request in [
+                ("an observer's write", Role.OBSERVER, good),
+                ("a write by the control plane", Role.CONTROL, good),
+                ("a write across the stripe's end", Role.PEER, good + writing(end - 4, BLANK)),
+                ("an address that wraps", Role.PEER, good + reading(2**64 - 4, 8)),
+                ("an empty access", Role.PEER, good + reading(0, 0)),
+                ("too many bytes read", Role.PEER, good + reading(0, LARGEST_READ) + reading(0, 1)),
+                ("a write cut short", Role.PEER, good + writing(0, BLANK)[:-1]),
+                ("an unknown access", Role.PEER, good + struct.pack("<BQI", 3, 0, 8)),
+                ("an unknown request", Role.PEER, b"\xff"),
+                ("an oversized frame", Role.PEER, good + writing(word - LARGEST_FRAME, bytes(LARGEST_FRAME))),
+            ]:
+                with closing(Connection(region, role, identity=OURS)) as client:
+                    # A server that closes with bytes unread resets the connection, and its reply may be lost.
+                    refusals = ["REFUSED"] + ["closed"] * (len(request) > LARGEST_FRAME)
+                    drill.expect(step, answer_to(client, client.frame(request)), *refusals)
+                    drill.expect(f"{step}, afterwards", answer_to(client, client.frame(RUN)), "closed")
+            drill.expect("what they left", observer.ask(RUN + reading(word, 8)).hex(), BLANK.hex())
+        with fablock.Table(region) as table:
+            drill.expect("others are served", visit(table, timeout=PATIENCE)[1], False)
+
+
+def queued_writes_never_land(drill: Drill) -> None:
+    """The victim has thousands of writes under way when it is revoked, and its word is then overwritten."""
+    modes: dict[str, list[str]] = {"queue": [], "queue-in-memory": ["--memory", "--interleave"]}
+    for name, options in modes.items():
+        with Server(drill.region(name, NEVER_DEAD_MS), *options) as server:
+            region = url([server.port])
+            with closing(Connection(region, Role.CONTROL)) as control, closing(
+                Connection(region, Role.PEER, identity=THEIRS)
+            ) as heir:
+                word, found = last_word(heir), []
+                for life in range(1, 11):
+                    with closing(Connection(region, Role.PEER, identity=(OURS[0], life))) as victim:
+                        write = victim.frame(RUN + writing(word, b"too late"))
+                        victim.socket.sendall(write * 2000)
+                        control.revoke(OURS[0], life)
+                        heir.ask(RUN + writing(word, BLANK))
+                        ending = answer_to(victim, write)
+                        while ending == "DONE":
+                            ending = answer_to(victim, b"")
+                        found.append(heir.ask(RUN + reading(word, 8)))
+                drill.expect(f"{name}: late writes", sum(content != BLANK for content in found), 0)
+
+
+def greedy_clients_are_shut_out(drill: Drill) -> None:
+    with Server(drill.region("greedy", NEVER_DEAD_MS), "--max-connections", 2) as server:
+        region = url([server.port])
+        with closing(Connection(region, Role.OBSERVER)) as polite:
+            with closing(Connection(region, Role.OBSERVER)) as deaf:
+                one_more = status_of(lambda: Connection(region, Role.OBSERVER).close())
+                drill.expect("one connection too many", one_more, "REFUSED")
+
+                def is_dropped() -> bool:
+                    polite.ask(RUN + reading(0, 8))
+                    return status_of(lambda: deaf.send(RUN)) == "closed"
+
+                deaf.socket.sendall(deaf.frame(RUN + reading(0, LARGEST_READ)) * 500)
+                await_condition(is_dropped, "a client that never reads to be dropped")
+            drill.expect("the other client", answer_to(polite, polite.frame(RUN)), "DONE")
+
+
+def forged_frames_end_the_connection(drill: Drill) -> None:
+    (secret := drill.folder / "wire-secret").touch(0o600)
+    secret.write_text("the wire drill's secret")
+    with Server(drill.region("frames", NEVER_DEAD_MS), "--secret-file", secret) as server:
+
+        def connect() -> closing[Connection]:
+            return closing(Connection(url([server.port]), Role.PEER, identity=OURS, secret_file=secret))
+
+        with connect() as other:
+            write = RUN + writing(last_word(other), b"no trace")
+            # Each is given the frame that was last accepted, and the one that is due.
+            forgeries: dict[str, Callable[[Connection, bytes, bytes], bytes]] = {
+                "altered": lambda _, last, due: due[:-1] + bytes([due[-1] ^ 1]),
+                "repeated": lambda _, last, due: last,
+                "after a dropped one": lambda client, last, due: client.frame(write),
+                "not sealed": lambda _, last, due: struct.pack("<I", len(write)) + write,
+            }
+            for step, forge in forgeries.items():
+                with connect() as client:
+                    drill.expect("a true frame", answer_to(client, last := client.frame(RUN)), "DONE")
+                    forged = forge(client, last, client.frame(write))
+                    drill.expect(f"a frame that is {step}", answer_to(client, forged), "REFUSED", "closed")
+            with connect() as client, connect() as stranger:
+                found = answer_to(client, stranger.frame(write))
+                drill.expect("another connection's frame", found, "REFUSED", "closed")
+            drill.expect("what they left", other.ask(RUN + reading(last_word(other), 8)).hex(), BLANK.hex())
