@@ -67,7 +67,9 @@ def parse() -> argparse.Namespace:
         ("load", "run clients for --seconds"),
         ("reclaim", "time the taking of a revoked holder's domains"),
         ("sweep", "time the sweep of those that nobody asks for"),
-        ("idle", "time both among idle and paused peers; for a region with a long dead_after and no load"),
+        ("hold-kept", "hold domains for `reclaim --cut-off`, until this machine has been cut off"),
+        ("hold-idle", "the same for `sweep --cut-off` and `snapshot --cut-off`"),
+        ("idle", "reclaim and sweep among idle and paused peers; needs a long dead_after and no load"),
         ("snapshot", "freeze the server, which runs here, to see how far a sweep has come"),
         ("finish", "read everything, once the load has stopped"),
     ]:
@@ -80,11 +82,14 @@ def parse() -> argparse.Namespace:
                 choices=LOAD_CLIENTS,
                 default=["c++", "c++", "c", "python", "command"],
             )
+        if name in ("reclaim", "sweep", "snapshot"):
+            step.add_argument("--cut-off", action="store_true", help="the holder is on another machine")
         if name == "snapshot":
             step.add_argument("pid", help="the process that serves every stripe")
             step.add_argument("file", help="the file that it serves")
-            step.add_argument("--after-ms", type=int, default=240, help="from stopping the holder")
+            step.add_argument("--after-ms", type=int, default=240, help="from the stop, or the revocation")
     steps.add_parser("check", help="judge every machine's records, gathered in one folder")
+    parser.set_defaults(cut_off=False)
     given = parser.parse_args()
     if given.step and not given.records:
         parser.error(f"{given.step} needs --records")
@@ -153,11 +158,11 @@ def main() -> int:
         interfaces = {client.interface for client in history.clients}
         idle = "idle" in interfaces and interfaces.isdisjoint(LOAD_CLIENTS)
         report.judge("machines", history, among_idlers() if idle else under_load(history))
-    elif given.step == "snapshot":
-        options = ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
-        run_chore(given.step, given.region, given.host, records, *options)
     elif given.step:
-        run_chore(given.step, given.region, given.host, records)
+        options = ["--cut-off"] * given.cut_off
+        if given.step == "snapshot":
+            options += ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
+        run_chore(given.step, given.region, given.host, records, *options)
     else:
         audit_this_machine(given, records, tuning, report)
 

@@ -1,7 +1,6 @@
 """A client of the word server's own protocol, written from docs/wire-format.md."""
 
 import ctypes
-import ctypes.util
 import hashlib
 import os
 import socket
@@ -67,7 +66,7 @@ class Seal:
 
     def __init__(self, shared: bytes, direction: int, greetings: bytes) -> None:
         self._key = hashlib.blake2b(bytes([direction]) + greetings, key=shared, digest_size=32).digest()
-        self._sodium = ctypes.CDLL(ctypes.util.find_library("sodium"))
+        self._sodium = ctypes.CDLL("libsodium.so.23")
         self._frames = 0
 
     def close(self, message: bytes) -> bytes:

@@ -20,7 +20,7 @@ USUAL_TIMEOUT = 2.0
 PATIENCE = 60.0  # Anything slower counts as stuck, however busy the machine.
 LIMIT_WHEN_BUSY = 20 * 10**9  # It stands for every limit in real time, in nanoseconds.
 BEAT = 12_500_000  # The longest time between a peer's heartbeats, in nanoseconds.
-CANNOT_JOIN = 75
+START_AGAIN = 75  # A client's exit status, if it could not join or came too late.
 STEADY_HOST = "steady"  # Its link is never cut, and it is never fenced.
 OTHER_HOSTS = ["alpha", "beta", "gamma"]
 

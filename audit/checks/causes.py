@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, Call, Client, History
-from audit.workload import CANNOT_JOIN, LIMIT_WHEN_BUSY
+from audit.workload import LIMIT_WHEN_BUSY, START_AGAIN
 
 ALWAYS_POSSIBLE = {"ok", "lost", "unseen", "revoked"}
 POSSIBLE_WITH_SERVERS = {"unavailable", "refused"}
@@ -36,7 +36,7 @@ def only_documented_errors(history: History, verdict: Verdict) -> None:
             misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
             verdict.require(documented and not misplaced, "the manual has no such result", call)
     for end in history.calls("exit"):
-        verdict.require(end["status"] in (0, CANNOT_JOIN, -signal.SIGKILL, -end["sent"]), "it crashed", end)
+        verdict.require(end["status"] in (0, START_AGAIN, -signal.SIGKILL, -end["sent"]), "it crashed", end)
 
 
 def overlaps(spans: Iterable[Span], call: Call, aftermath: int) -> bool:

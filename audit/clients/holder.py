@@ -5,9 +5,9 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -27,7 +27,12 @@ class Ending(StrEnum):
     OPERATOR = "revoked by an operator"
     BARE = "revoked by bare requests to the servers"  # As by a revoker that dies the moment it is complete.
     SILENCE = "silent"
+    CUT_OFF = "cut off"  # By whatever controls the machines. The holder is on another one.
     EXIT = "killed"
+
+
+class Missed(Exception):
+    """The holder was cut off and revoked before the watch had begun, so there is nothing to time."""
 
 
 def await_revocation(table: fablock.Table, identity: tuple[int, int]) -> None:
@@ -80,21 +85,49 @@ def idle_domains(report: Fields) -> list[Fields]:
 
 @dataclass
 class Holder:
-    process: subprocess.Popen[bytes]
     region: str
     host: str
     seat: int
     life: int
+
+    @contextmanager
+    def ended(self, ending: Ending, recorder: Recorder) -> Iterator[int]:
+        """Gives a time from before the revocation was complete, so a clock that starts there never flatters.
+
+        The block begins as soon as the revocation is known to be complete.
+        """
+        with closing(Connection(self.region, Role.CONTROL)) as first_stripe:
+            asked = time.monotonic_ns()
+            if self.is_revoked(first_stripe):
+                raise Missed
+            yield self.watch(first_stripe, asked)
+
+    def is_revoked(self, first_stripe: Connection) -> bool:
+        """Stripe 0 lists the complete revocations."""
+        return first_stripe.last_revoked_life(self.seat) >= self.life
+
+    def watch(self, first_stripe: Connection, unrevoked: int, due: Callable[[], bool] = lambda: False) -> int:
+        """Waits for the revocation. Gives when the last request was sent that found none."""
+        while True:
+            overdue, asked = due(), time.monotonic_ns()
+            if self.is_revoked(first_stripe):
+                return unrevoked
+            if overdue:
+                raise RuntimeError("fablock revoke has exited, and stripe 0 does not list the life")
+            unrevoked = asked
+            time.sleep(0.0005)
+
+
+@dataclass
+class LocalHolder(Holder):
+    process: subprocess.Popen[bytes]
 
     def stop(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
 
     @contextmanager
     def ended(self, ending: Ending, recorder: Recorder) -> Iterator[int]:
-        """Gives a time from before the revocation was complete, so a clock that starts there never flatters.
-
-        The block begins as soon as a revocation that was asked for is known to be complete.
-        """
+        """Where nobody asks for the revocation, the block begins at once."""
         with ExitStack() as stack:
             controls = stack.enter_context(every_stripe(self.region, Role.CONTROL))
             unrevoked = time.monotonic_ns()
@@ -108,7 +141,7 @@ class Holder:
             elif ending == Ending.OPERATOR:
                 revoker = stack.enter_context(self._revoker(recorder))
                 if controls:
-                    unrevoked = self._watch(controls[0], revoker, unrevoked)
+                    unrevoked = self.watch(controls[0], unrevoked, lambda: revoker.poll() is not None)
                 else:
                     revoker.wait()
             yield unrevoked
@@ -122,20 +155,9 @@ class Holder:
         if revoker.returncode not in (0, REVOKED_ALREADY):
             raise subprocess.CalledProcessError(revoker.returncode, words)
 
-    def _watch(self, first_stripe: Connection, revoker: subprocess.Popen[bytes], unrevoked: int) -> int:
-        """Stripe 0 lists the complete revocations. Gives when the last request was sent that found none."""
-        while True:
-            exited, asked = revoker.poll() is not None, time.monotonic_ns()
-            if first_stripe.last_revoked_life(self.seat) >= self.life:
-                return unrevoked
-            if exited:
-                raise RuntimeError("fablock revoke has exited, and stripe 0 does not list the life")
-            unrevoked = asked
-            time.sleep(0.0005)
-
 
 @contextmanager
-def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Holder]:
+def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[LocalHolder]:
     """Starts a holder, again if need be, until one has all its domains in a single life."""
     while True:
         words = client_command(role, region, host, folder)
@@ -146,7 +168,35 @@ def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Holde
                 process.kill()
                 continue
             try:
-                yield Holder(process, region, host, seat, life)
+                yield LocalHolder(region, host, seat, life, process)
                 return
             finally:
                 process.send_signal(signal.SIGCONT)
+
+
+def hold_until_cut_off(role: str, region: str, host: str, folder: Path) -> None:
+    with holder_in(role, region, host, folder) as holder:
+        with closing(Connection(region, Role.CONTROL)) as first_stripe:
+            while not holder.is_revoked(first_stripe):
+                time.sleep(0.2)
+
+
+def victim(role: str, region: str, host: str, folder: Path, ending: Ending) -> AbstractContextManager[Holder]:
+    if ending == Ending.CUT_OFF:
+        return nullcontext(distant_holder(role, region))
+    return holder_in(role, region, host, folder)
+
+
+def distant_holder(role: str, region: str) -> Holder:
+    """Waits until one life holds every domain of that role."""
+    everything = idle_domains(status(region, "--all"))
+    names = {domain["name"] for domain in everything} if role == "hoard" else set(KEPT)
+    while True:
+        holders = [
+            (domain["holder"]["host"], domain["holder"]["seat"], domain["holder"]["life"])
+            for domain in status(region)["domains"]
+            if domain["name"] in names and domain["state"] == "held"
+        ]
+        if len(holders) == len(names) and len(set(holders)) == 1:
+            return Holder(region, *holders[0])
+        time.sleep(0.3)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from audit.clients.holder import Ending, Holder, holder_in
+from audit.clients.holder import Ending, LocalHolder, holder_in
 from audit.clients.peer import Peer
 from audit.clients.reclaim import BY_LOCK, BY_TRY_LOCK, time_sweep, time_taking
 from audit.record import Recorder
@@ -24,7 +24,7 @@ EVERYBODY = [0, 1, 2, 3, 4, 5]
 
 
 @contextmanager
-def pausing(survivors: list[Holder], holder: Holder, places: list[int]) -> Iterator[None]:
+def pausing(survivors: list[LocalHolder], holder: LocalHolder, places: list[int]) -> Iterator[None]:
     ring = sorted(survivors, key=lambda survivor: (survivor.seat < holder.seat, survivor.seat))
     with ExitStack() as stack:
         for place in places:

@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from audit.clients.chores import insist
-from audit.clients.holder import Ending, Holder, holder_in, idle_domains
+from audit.clients.holder import Ending, Holder, holder_in, idle_domains, victim
 from audit.clients.lines import Lines
 from audit.clients.peer import Grant, Peer, status
 from audit.clients.snapshot import LocalServer
@@ -55,6 +55,11 @@ def reclaim(peer: Peer, folder: Path) -> None:
             peer.unlock(grant)
 
 
+def reclaim_after_cut_off(peer: Peer, folder: Path) -> None:
+    with victim("sit", peer.region, peer.host, folder, Ending.CUT_OFF) as holder:
+        time_taking(peer, holder, Ending.CUT_OFF, BY_LOCK, ", during lock", waiting=True)
+
+
 def looks(region: str) -> Generator[tuple[int, int, list[Fields]], None, None]:
     """The idle domains that are held or dirty, again and again, with two times that enclose each look."""
     with subprocess.Popen(
@@ -90,6 +95,7 @@ def watch_by_wire(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
     with every_stripe(holder.region, Role.OBSERVER) as stripes:
         lines = Lines(stripes)
         records = lines.records_held_by(holder.seat, holder.life)
+        began = time.monotonic_ns()
         with holder.ended(ending, recorder) as unrevoked:
             revoked = time.monotonic_ns()
             unfinished, finished, epochs = lines.await_freed(records, revoked + LIMIT_WHEN_BUSY)
@@ -98,6 +104,7 @@ def watch_by_wire(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
         "held": len(held),
         "freed": len(freed),
         "seen": sum(first < seen <= last for first, seen, last in zip(held, sorted(epochs), sorted(freed))),
+        "revoked_after": revoked - began,
         "at_least": max(0, unfinished - revoked),
         "at_most": finished - unrevoked,
     }
@@ -110,19 +117,26 @@ def time_sweep(recorder: Recorder, holder: Holder, ending: Ending, case: str) ->
         outputs.update(watch(recorder, holder, ending))
 
 
-def sweep(region: str, host: str, recorder: Recorder, folder: Path) -> None:
-    with holder_in("hoard", region, host, folder) as holder:
-        time_sweep(recorder, holder, Ending.OPERATOR, "")
+def sweep(region: str, host: str, recorder: Recorder, folder: Path, ending: Ending) -> None:
+    with victim("hoard", region, host, folder, ending) as holder:
+        time_sweep(recorder, holder, ending, "")
 
 
 def snapshot(
-    region: str, host: str, recorder: Recorder, folder: Path, server: LocalServer, delay: float
+    region: str,
+    host: str,
+    recorder: Recorder,
+    folder: Path,
+    ending: Ending,
+    server: LocalServer,
+    delay: float,
 ) -> None:
     """The same question for one moment. Nothing looks before then, so nothing slows the sweep."""
-    with holder_in("hoard", region, host, folder) as holder:
-        with recorder.call("snapshot", held=len(idle_domains(status(region)))) as outputs:
+    with victim("hoard", region, host, folder, ending) as holder:
+        with recorder.call("snapshot", case=ending, held=len(idle_domains(status(region)))) as outputs:
             began = time.monotonic_ns()
-            with holder.ended(Ending.OPERATOR, recorder):
+            with holder.ended(ending, recorder) as unrevoked:
+                began = unrevoked if ending == Ending.CUT_OFF else began
                 outputs["revoked_after"] = time.monotonic_ns() - began
                 time.sleep(max(0, delay - (time.monotonic_ns() - began) / SECOND))
                 stopped, report = server.snapshot()

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from audit.record import Recorder
-from audit.workload import CANNOT_JOIN, PATIENCE, STEADY_HOST, client_command
+from audit.workload import PATIENCE, START_AGAIN, STEADY_HOST, client_command
 
 
 def await_condition(condition: Callable[[], object], what: str) -> None:
@@ -106,7 +106,7 @@ class Fleet:
                 await_condition(lambda: self._has_ended(chore), f"the {role} client")
             finally:
                 os.killpg(chore.pid, signal.SIGKILL)
-            if self._note_exit(chore, role, host) not in (-signal.SIGKILL, CANNOT_JOIN):
+            if self._note_exit(chore, role, host) not in (-signal.SIGKILL, START_AGAIN):
                 break
         if chore.returncode != 0:
             raise RuntimeError(f"the {role} client ended with status {chore.returncode}")
