@@ -4,7 +4,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.drills import commands, python, rows, servers, stripes, tables, wire
+from audit.drills import commands, python, rows, servers, slips, stripes, tables, wire
 from audit.drills.drill import Drill
 from audit.record import Recorder
 
@@ -31,7 +31,12 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
         python.interrupted_wait_holds_nothing,
         python.busy_interpreter_lives,
     ],
-    "format": [commands.formatting_spares_or_revokes],
+    "format": [commands.formatting_spares_or_revokes, slips.reader_notices_a_format],
+    "slips": [
+        slips.closed_streams_spare_the_region,
+        slips.positions_mean_what_they_say,
+        slips.copy_of_a_direct_file_kills_nobody,
+    ],
     "run": [
         commands.command_ends_with_its_lock,
         commands.command_freezes_when_cut_off,
@@ -46,6 +51,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "refusals": [servers.strangers_are_refused, stripes.another_region_is_refused],
     "wire": [
         wire.bad_requests_are_refused,
+        wire.revocations_are_listed,
         wire.queued_writes_never_land,
         wire.greedy_clients_are_shut_out,
         wire.forged_frames_end_the_connection,

@@ -33,6 +33,7 @@ def pause_accuses_nobody(drill: Drill) -> None:
             domain, guard = other.domain("job"), holder.lock("job")
             server.pause()
             drill.expect("lock() returns while it is paused", outcome(lambda: domain.lock(0.1)), "timeout")
+            drill.expect("and so does try_lock()", outcome(domain.try_lock), "busy")
             time.sleep(3)
             server.send(signal.SIGCONT)
             drill.expect("the holder still holds", outcome(lambda: guard.write(0, b"mine")), None)

@@ -9,8 +9,20 @@ import fablock
 from audit.drills.drill import NEVER_DEAD_MS, Drill, visit
 from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
-from audit.wire import LARGEST_FRAME, LARGEST_READ, RUN, Connection, Rejected, Role, reading, writing
-from audit.workload import PATIENCE
+from audit.wire import (
+    BY_OPERATOR,
+    LARGEST_FRAME,
+    LARGEST_READ,
+    NO_SEAT,
+    READ_REVOCATIONS,
+    RUN,
+    Connection,
+    Rejected,
+    Role,
+    reading,
+    writing,
+)
+from audit.workload import PATIENCE, run_command
 
 OURS, THEIRS = (30, 1), (31, 1)  # Seats and lives that no table has taken.
 BLANK = bytes(8)
@@ -68,6 +80,23 @@ def bad_requests_are_refused(drill: Drill) -> None:
             drill.expect("what they left", observer.ask(RUN + reading(word, 8)).hex(), BLANK.hex())
         with fablock.Table(region) as table:
             drill.expect("others are served", visit(table, timeout=PATIENCE)[1], False)
+
+
+def revocations_are_listed(drill: Drill) -> None:
+    with Server(drill.region("listed", NEVER_DEAD_MS)) as server:
+        region = url([server.port])
+        with closing(Connection(region, Role.CONTROL)) as control:
+            drill.expect("a seat with no revocation", control.last_revoked_life(OURS[0]), 0)
+            control.revoke(OURS[0], 3)
+            control.revoke(OURS[0], 2)
+            drill.expect("after an earlier life is revoked", control.last_revoked_life(OURS[0]), 3)
+            found = status_of(lambda: Connection(region, Role.PEER, identity=OURS).ask(RUN))
+            drill.expect("a life before the revoked one", found, "REVOKED")
+            with fablock.Table(region) as table:
+                seat, life = table.identity
+                run_command("revoke", region, seat, check=True)
+                listed = struct.unpack("<IHH", control.ask(READ_REVOCATIONS + struct.pack("<II", seat, 1)))
+                drill.expect("an operator's revocation", list(listed), [life, NO_SEAT, BY_OPERATOR])
 
 
 def queued_writes_never_land(drill: Drill) -> None:

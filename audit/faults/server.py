@@ -17,7 +17,7 @@ def copy_disk(source: Path, target: Path) -> None:
     subprocess.run(["cp", "--sparse=always", source, target], check=True)
 
 
-def format_region(path: Path, dead_after_ms: int, *options: object, domains: int = 64) -> None:
+def format_region(path: Path | str, dead_after_ms: int, *options: object, domains: int = 64) -> None:
     sizes = ["--peers", 32, "--domains", domains, "--size", f"{48 + domains // 64}M"]
     run_command("init", path, *sizes, "--dead-after-ms", dead_after_ms, *options, check=True)
 
