@@ -9,7 +9,9 @@ import subprocess
 
 import pytest
 
-from harness import EX_DATAERR, EX_NOINPUT, EX_USAGE, PATIENCE, eventually, fablock
+from harness import EX_DATAERR, EX_NOINPUT, EX_USAGE, PATIENCE, eventually, fablock, state
+
+ROSTER_BELL_OFFSET = (2 << 20) + 64  # In the file: the region's second line.
 
 
 def appender(region, name):
@@ -134,6 +136,19 @@ def test_revoke_ends_only_the_life_that_was_asked_for(region):
     assert [peer["pid"] for peer in status["peers"]] == [bystander.pid]
     assert pick(*status["revocations"], "pid", "cause", "by_seat") == (holder.pid, "operator", None)
     fablock("revoke", region, seat, status=EX_NOINPUT)
+
+
+def test_revoke_rings_the_roster_bell_so_that_the_sweep_starts_at_once(region):
+    def bell():
+        with open(region.path, "rb") as file:
+            return os.pread(file.fileno(), 8, ROSTER_BELL_OFFSET)
+
+    victim = appender(region, "rows")
+    victim.send_signal(signal.SIGSTOP)  # No peer is left to ring.
+    eventually(lambda: state(victim.pid) == "T")
+    before = bell()
+    fablock("revoke", "--pid", victim.pid, region)
+    assert bell() != before
 
 
 def test_revoke_ends_every_peer_of_a_host(region):

@@ -135,6 +135,7 @@ TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
   for (const bool owned : {false, true}) {
     Crowd crowd({.seats = 4, .domains = 1, .profile = Profile::overlapped, .world = kSlowLinks});
     const Peer &victim = *crowd.peers[0], &idle = *crowd.peers[1], &slow = *crowd.peers[2];
+    crowd.peers[3]->lock().unlock().value();  // Its host now remembers an old door and an old claim.
     Guard held = victim.lock();
     if (owned) append(held, {}).value();
     crowd.stall_sweeper(idle);
