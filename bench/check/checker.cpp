@@ -64,17 +64,29 @@ void Checker::judge(DomainCheck& domain, Duration before) {
 // Judges the first of `calls`. The rest show who else was waiting.
 void Checker::judge_grant(DomainCheck& domain, std::span<const Event> calls) {
   const Event& grant = calls.front();
-  if (recovery_.expects_grant(grant.domain)) {
-    Duration first_called = grant.called;
-    for (const Event& later : calls.first(std::min<std::size_t>(calls.size(), findings_.rules.peers))) {
-      const bool earlier = later.clock == grant.clock && later.called < first_called;
-      if (earlier && recovery_.only_waited(later)) first_called = later.called;
+  const Duration last_granted = domain.grants.last_granted(grant.clock);
+  const bool recovering = recovery_.expects_grant(grant.domain);
+  if (recovering || StandstillCheck::is_long(grant.granted - std::max(grant.called, last_granted))) {
+    calls = calls.first(std::min<std::size_t>(calls.size(), findings_.rules.peers));
+    const Duration waiting_since = std::max(first_called(calls), last_granted);
+    if (recovering) recovery_.add_grant(grant, waiting_since, findings_.rules, findings_.verdict);
+    if (StandstillCheck::is_long(grant.granted - waiting_since) && recovery_.only_waited(grant)) {
+      const std::uint32_t faults = recovery_.faults_between(waiting_since, grant.granted, findings_.rules);
+      domain.standstills.explain(calls, waiting_since, faults, findings_.verdict);
     }
-    const Duration waiting_since = std::max(first_called, domain.grants.last_granted(grant.clock));
-    recovery_.add_grant(grant, waiting_since, findings_.rules, findings_.verdict);
   }
+  domain.standstills.add(grant);
   domain.grants.add(grant, findings_.rules, findings_.verdict);
   domain.contents.add_call(grant);
+}
+
+Duration Checker::first_called(std::span<const Event> calls) const {
+  Duration first = calls.front().called;
+  for (const Event& later : calls) {
+    const bool earlier = later.clock == calls.front().clock && later.called < first;
+    if (earlier && recovery_.only_waited(later)) first = later.called;
+  }
+  return first;
 }
 
 }  // namespace fablock::bench

@@ -4,6 +4,7 @@
 #include "check/contents.hpp"
 #include "check/grants.hpp"
 #include "check/recovery.hpp"
+#include "check/standstills.hpp"
 
 namespace fablock::bench {
 
@@ -26,10 +27,12 @@ class Checker {
     std::vector<Event> rows;
     GrantCheck grants;
     ContentCheck contents;
+    StandstillCheck standstills;
   };
 
   void judge(DomainCheck& domain, Duration before);
   void judge_grant(DomainCheck& domain, std::span<const Event> calls);
+  Duration first_called(std::span<const Event> calls) const;
 
   Findings findings_;
   std::vector<DomainCheck> domains_;

@@ -65,6 +65,9 @@ struct Event {
   Duration unlocking{};
   Duration ended{};
 
+  Duration absent{};      // The longest that the caller went without running, inside lock().
+  Duration audit_wait{};  // How long it held a full column, waiting for the audit.
+
   bool is_call() const { return op == Op::append || op == Op::read; }
   bool operator==(const Event&) const = default;
 };

@@ -41,6 +41,13 @@ void RecoveryCheck::add_grant(const Event& grant, Duration waiting_since, const 
   }
 }
 
+std::uint32_t RecoveryCheck::faults_between(Duration from, Duration to, const Rules& rules) const {
+  std::uint32_t count = 0;
+  for (std::uint32_t peer = 0; peer < rules.peers; ++peer)
+    count += std::distance(faults_.lower_bound({peer, from}), faults_.lower_bound({peer, to}));
+  return count;
+}
+
 void RecoveryCheck::finish(const Rules& rules, Verdict& verdict) const {
   std::set<std::pair<std::uint16_t, std::uint32_t>> lives;
   for (const auto& [sighting, revoked] : revoked_) {

@@ -14,6 +14,7 @@ class RecoveryCheck {
   bool expects_grant(std::uint32_t domain) const { return interrupted_.contains(domain); }
   // A caller that was struck itself, or that needed other domains too, has other reasons to be late.
   bool only_waited(const Event& call) const { return call.parts == 1 && fault_during(call) == nullptr; }
+  std::uint32_t faults_between(Duration from, Duration to, const Rules& rules) const;
   void finish(const Rules& rules, Verdict& verdict) const;
 
  private:

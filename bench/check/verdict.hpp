@@ -26,6 +26,20 @@ struct Rules {
   std::set<std::uint32_t> lost_peers{};  // Their histories are missing, and their rows are not.
 };
 
+// A long time in which a domain was wanted and not granted.
+struct Standstill {
+  std::uint32_t domain = 0;
+  std::uint64_t epoch = 0;  // Of the grant that ended it.
+  Duration since{};
+  Duration length{};
+  std::string_view cause{};
+  std::uint32_t faults = 0;  // That struck any peer meanwhile.
+  Duration held{};           // By an owner that lived to return,
+  Duration audit_wait{};     // and by one that waited for the audit.
+  Duration heir_absent{};
+  Duration waiter_absent{};  // The longest among the others, any of which may have been the repairer.
+};
+
 struct Verdict {
   struct Tally {
     std::uint64_t checked = 0;
@@ -68,6 +82,8 @@ struct Verdict {
   Histogram regrant;                        // From a revocation to a waiter's grant.
   Histogram sweep;                          // From a revocation until all is reclaimed.
   std::map<std::string, Histogram> outage;  // From a fault to a waiter's grant, by kind of fault.
+  std::map<std::string_view, std::uint64_t> standstills;  // By cause.
+  std::vector<Standstill> longest_standstills;
 };
 
 }  // namespace fablock::bench

@@ -103,6 +103,23 @@ Json recovery(const Results& results) {
           {"unsettled", results.figures.unsettled}};
 }
 
+Json standstills(const Verdict& verdict) {
+  Json longest = Json::array();
+  for (const Standstill& each : verdict.longest_standstills) {
+    longest.push_back({{"ms", milliseconds(each.length.count())},
+                       {"cause", each.cause},
+                       {"at_ms", milliseconds(each.since.count())},
+                       {"domain", each.domain},
+                       {"epoch", each.epoch},
+                       {"faults", each.faults},
+                       {"held_ms", milliseconds(each.held.count())},
+                       {"audit_wait_ms", milliseconds(each.audit_wait.count())},
+                       {"heir_absent_ms", milliseconds(each.heir_absent.count())},
+                       {"waiter_absent_ms", milliseconds(each.waiter_absent.count())}});
+  }
+  return {{"standstills", verdict.standstills}, {"longest_standstills", longest}};
+}
+
 Json checks(const Results& results) {
   const Verdict& verdict = results.verdict;
   Json promises;
@@ -143,7 +160,7 @@ Json happenings(const Results& results) {
 Json to_json(const Settings& settings, const Results& results) {
   Json report = describe(settings);
   for (const Json& section : {speed(settings, results.figures), costs(settings, results), recovery(results),
-                              checks(results), happenings(results)}) {
+                              standstills(results.verdict), checks(results), happenings(results)}) {
     report.update(section);
   }
   return report;

@@ -84,6 +84,7 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
 void Client::call(const Request& request) {
   before_ = host_.spent();
   set(&Event::called, now());
+  host_.longest_absence();
   log_.save(events_);
   if (events_.front().shared) append_sharing_the_grant();
   if (!events_.front().shared && lock()) request.read ? read(request.hold) : append(request.hold);
@@ -102,6 +103,7 @@ bool Client::lock() {
     guards ? guards_.swap(*guards) : void(error = guards.error().code());
   }
   const Duration granted = now();
+  set(&Event::absent, host_.longest_absence());
   for (Event& event : events_) event.announced = first_announced(event);
   if (error != Errc{}) {
     set(&Event::error, error);
@@ -159,6 +161,7 @@ void Client::append_sharing_the_grant() {
     return;
   }
   event.granted = event.written = event.unlocking = now();
+  event.absent = host_.longest_absence();
   event.announced = first_announced(event);
   event.epoch = receipt.outcome == Outcome::committed ? receipt.epoch : 0;
   event.dirty = receipt.dirty;
@@ -178,7 +181,11 @@ bool Client::recycle() {
       if (audited > rows->head) freed |= static_cast<bool>(truncate(guard, audited));
     }
     if (freed) return true;
+    if (events_.front().audit_wait == Duration{})
+      board_.status(peer_.number).counters.add("harness.waited_for_audit");
     host_.sleep_until(host_.now() + microseconds(100));
+    set(&Event::audit_wait, now() - events_.front().granted);
+    log_.save(events_);
   }
   return false;
 }

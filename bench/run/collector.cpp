@@ -33,6 +33,8 @@ Collector::Collector(Board& board, detail::Pool* memory, Rules rules, std::funct
 
 void Collector::add(const Event& event) {
   figures_.add(event);
+  if (event.is_call() && !event.repeat)
+    longest_wait_ = std::max(longest_wait_, event.granted - event.intended);
   if (history_) history_->write(event);
   if (!auditor_) return;
   gathering_.push_back(event);
@@ -136,9 +138,10 @@ void Collector::show_progress() {
   seconds_shown_ = seconds;
   Totals totals = board_.totals();
   fmt::print(stderr,
-             "{:5} s {:12} acquires {:5} killed {:5} paused {:5} restarted {:6} dirty {:3} violations\n",
+             "{:5} s {:12} acquires {:5} killed {:5} paused {:5} restarted {:6} dirty {:3} violations "
+             "{:6} ms longest wait\n",
              seconds, figures_.acquires, totals["fault.kill"], totals["fault.pause"], totals["fault.restart"],
-             dirty_grants_, violations_);
+             dirty_grants_, violations_, std::exchange(longest_wait_, {}) / milliseconds(1));
 }
 
 }  // namespace fablock::bench

@@ -39,6 +39,8 @@ class Host {
   virtual void keep_announcements_in(Announcements* announcements) = 0;
   // By the calling thread, so far.
   virtual Cost spent() = 0;
+  // The longest that the calling thread went between two looks at the clock, since it last asked.
+  virtual Duration longest_absence() { return {}; }
   // Stops the whole process, that many accesses from now, until the director resumes it. `before` runs first.
   virtual void stop_after(std::uint32_t accesses, std::function<void()> before) = 0;
   // The newest life of that seat that this peer knows to be revoked.

@@ -26,6 +26,22 @@ constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
 
 thread_local Announcements* thread_announcements = nullptr;
 
+// A waiter reads the clock between any two looks at its lock, so a gap is time off its core, or a sleep.
+class Attendance {
+ public:
+  Time look() {
+    const Time now = std::chrono::steady_clock::now();
+    longest_gap_ = std::max(longest_gap_, now - std::exchange(last_, now));
+    return now;
+  }
+  Duration take_longest_gap() { return std::exchange(longest_gap_, {}); }
+
+ private:
+  Time last_{};
+  Duration longest_gap_{};
+};
+thread_local constinit Attendance attendance;
+
 // The processor time of the library's own threads.
 std::uint64_t background_nanoseconds() {
   std::uint64_t total = 0;
@@ -51,6 +67,7 @@ std::uint64_t private_bytes() {
 class MarkedPlatform final : public detail::SystemPlatform {
  public:
   explicit MarkedPlatform(Witness& witness) : witness_(witness) {}
+  Time now() override { return attendance.look(); }
   void mark(std::string_view branch, std::uint64_t subject) override { witness_.on_mark(branch, subject); }
 
  private:
@@ -85,7 +102,7 @@ class RealHost final : public Host {
   }
   void join() { threads_.clear(); }
 
-  Time now() override { return std::chrono::steady_clock::now(); }
+  Time now() override { return attendance.look(); }
   void sleep_until(Time time) override { std::this_thread::sleep_until(time); }
   void wait_until(Time time) override {
     sleep_until(spins_ ? time - kLongestSpin : time);
@@ -126,6 +143,7 @@ class RealHost final : public Host {
   Announcements* announcements() override { return thread_announcements; }
   void keep_announcements_in(Announcements* announcements) override { thread_announcements = announcements; }
   Cost spent() override { return {ProbedPool::accesses(), detail::word::round_trips()}; }
+  Duration longest_absence() override { return attendance.take_longest_gap(); }
   void stop_after(std::uint32_t accesses, std::function<void()> before) override {
     ProbedPool::after_accesses(accesses, [before = std::move(before)] { before(), raise(SIGSTOP); });
   }
