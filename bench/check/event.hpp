@@ -36,7 +36,7 @@ struct Event {
   bool dirty = false;      // The grant's notice.
   bool abandoned = false;  // The holder certainly never unlocked.
   bool shared = false;     // Column::append did the locking, so `granted` is only the time of its return.
-  bool repeat = false;     // The request's wait was counted by an earlier call.
+  bool repeat = false;     // The request's wait is counted by another call.
   bool settled = false;    // The answer came from a token.
   bool host_lost = false;  // Of a fault: no peer of that host was left running.
   Errc error{};
@@ -64,9 +64,7 @@ struct Event {
   Duration written{};
   Duration unlocking{};
   Duration ended{};
-
-  Duration absent{};      // The longest that the caller went without running, inside lock().
-  Duration audit_wait{};  // How long it held a full column, waiting for the audit.
+  Duration absent{};  // The longest that the caller went without running, inside lock().
 
   bool is_call() const { return op == Op::append || op == Op::read; }
   bool operator==(const Event&) const = default;

@@ -7,12 +7,11 @@ namespace {
 
 constexpr std::size_t kKept = 5;
 
-// The first that accounts for half of the time. The earlier ones may bring on the later.
+// The first that accounts for half of the time.
 std::string_view cause_of(const Standstill& standstill) {
   const Duration half = standstill.length / 2;
-  if (standstill.audit_wait >= half) return "audit";
-  if (standstill.heir_absent >= half) return "heir_absent";
   if (standstill.held >= half) return "held";
+  if (standstill.heir_absent >= half) return "heir_absent";
   if (standstill.waiter_absent >= half) return "waiter_absent";
   return standstill.faults > 0 ? "faults" : "unknown";
 }
@@ -28,10 +27,7 @@ void StandstillCheck::explain(std::span<const Event> calls, Duration since, std:
                         .length = heir.granted - since,
                         .faults = faults};
   const auto within = [&](Duration time) { return std::clamp(time, Duration{}, standstill.length); };
-  if (owner_.clock == heir.clock) {
-    standstill.held = within(owner_.ended - since);
-    standstill.audit_wait = within(owner_.granted + owner_.audit_wait - since);
-  }
+  if (owner_.clock == heir.clock) standstill.held = within(owner_.ended - since);
   standstill.heir_absent = within(heir.absent);
   for (const Event& waiter : calls.subspan(1)) {
     if (waiter.clock == heir.clock && waiter.called < heir.granted)

@@ -14,7 +14,7 @@ class StandstillCheck {
   // Explains the time from `since` to the first of `calls`. The rest show who else was waiting.
   void explain(std::span<const Event> calls, Duration since, std::uint32_t faults, Verdict& verdict) const;
   // Calls come in order of their epochs, each after its own explanation.
-  void add(const Event& call) { owner_ = {call.clock, call.granted, call.ended, call.audit_wait}; }
+  void add(const Event& call) { owner_ = {call.clock, call.ended}; }
 
  private:
   // Twice what one fault costs with the default dead_after.
@@ -22,9 +22,7 @@ class StandstillCheck {
 
   struct Owner {
     std::uint16_t clock = 0;
-    Duration granted{};
     Duration ended{};  // 0 if it died.
-    Duration audit_wait{};
   };
 
   Owner owner_;

@@ -34,8 +34,7 @@ struct Standstill {
   Duration length{};
   std::string_view cause{};
   std::uint32_t faults = 0;  // That struck any peer meanwhile.
-  Duration held{};           // By an owner that lived to return,
-  Duration audit_wait{};     // and by one that waited for the audit.
+  Duration held{};           // By an owner that lived to return.
   Duration heir_absent{};
   Duration waiter_absent{};  // The longest among the others, any of which may have been the repairer.
 };

@@ -28,7 +28,7 @@ void plain_fields(auto& event, auto&& field) {
   each("announced_ns", &Event::announced), each("granted_ns", &Event::granted);
   each("written_ns", &Event::written), each("unlocking_ns", &Event::unlocking),
       each("ended_ns", &Event::ended);
-  each("absent_ns", &Event::absent), each("audit_wait_ns", &Event::audit_wait);
+  each("absent_ns", &Event::absent);
 }
 
 auto plain(auto value) { return value; }

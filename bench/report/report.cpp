@@ -113,7 +113,6 @@ Json standstills(const Verdict& verdict) {
                        {"epoch", each.epoch},
                        {"faults", each.faults},
                        {"held_ms", milliseconds(each.held.count())},
-                       {"audit_wait_ms", milliseconds(each.audit_wait.count())},
                        {"heir_absent_ms", milliseconds(each.heir_absent.count())},
                        {"waiter_absent_ms", milliseconds(each.waiter_absent.count())}});
   }

@@ -18,12 +18,23 @@ Client::Client(Peer& peer, std::uint32_t worker)
 }
 
 bool Client::serve(const Request& request, std::span<const std::uint32_t> domains, bool counted) {
-  for (const Duration give_up = std::max(request.at, now()) + timeout_;;) {
+  const Duration begun = std::max(request.at, now());
+  const Duration audit_overdue = begun + 10 * timeout_;
+  for (Duration give_up = begun + timeout_;;) {
     prepare(request, domains, counted);
     host_.wait_until(board_.origin + request.at);
     call(request);
 
     Event& first = events_.front();
+    const bool full = !heads_.empty() && first.error == Errc{};
+    if (full && first.ended < audit_overdue) {
+      set(&Event::repeat, true);  // The request's wait goes on until the grant that serves it.
+      log_.write(events_);
+      wait_for_audit(audit_overdue);
+      give_up = now() + timeout_;
+      continue;
+    }
+    if (full) set(&Event::error, Errc::column_full);
     const bool faulted = first.error == Errc::revoked || first.error == Errc::unavailable;
     const bool again = first.answer == Answer::refused && faulted && first.ended < give_up;
     const bool waited = first.shared ? first.answer != Answer::refused : first.epoch != 0;
@@ -72,6 +83,7 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
                                   .id = next_id_++,
                                   .intended = request.at});
   announcements_.clear();
+  heads_.clear();
   domains_.clear();
   for (std::size_t part = 0; part < domains.size(); ++part) {
     events_[part].part = part;
@@ -129,7 +141,12 @@ bool Client::lock() {
 
 void Client::append(Duration hold) {
   std::optional<Draft> draft(std::in_place, guards_, row_);
-  while (draft->error() && draft->error()->code() == Errc::column_full && recycle()) {
+  while (draft->error() && draft->error()->code() == Errc::column_full) {
+    if (!recycle()) {
+      draft.reset();
+      keep_holding({});
+      return unlock(Answer::refused);
+    }
     draft.emplace(guards_, row_);
   }
   keep_holding(hold);
@@ -144,10 +161,14 @@ void Client::read(Duration hold) {
     event.digest = digest(std::span(row_).first(event.position));
   }
   keep_holding(hold);
+  unlock(Answer::done);
+}
+
+void Client::unlock(Answer unless_failed) {
   for (Guard& guard : guards_) {
     if (const Result<> unlocked = guard.unlock(); !unlocked) set(&Event::error, unlocked.error().code());
   }
-  set(&Event::answer, events_.front().error == Errc{} ? Answer::done : Answer::refused);
+  set(&Event::answer, events_.front().error == Errc{} ? unless_failed : Answer::refused);
 }
 
 // Recycling takes a guard, so a call that finds its column full stops sharing.
@@ -169,25 +190,29 @@ void Client::append_sharing_the_grant() {
   take_receipt(receipt);
 }
 
-// Drops the rows that the audit has passed, waiting for it if there are none. False if that took too long.
+// Drops the rows that the audit has passed. False if there are none, and `heads_` then says where they start.
 bool Client::recycle() {
-  for (const Duration give_up = now() + 10 * timeout_; now() < give_up;) {
-    bool freed = false;
-    for (const Event& event : events_) {
-      Guard& guard = guards_[event.part];
-      const Result<Bounds> rows = bounds(guard);
-      if (!rows) return true;  // The append will meet the same error, and report it.
-      const Position audited = board_.settings.checked() ? board_.audited(event.domain).load() : rows->tail;
-      if (audited > rows->head) freed |= static_cast<bool>(truncate(guard, audited));
-    }
-    if (freed) return true;
-    if (events_.front().audit_wait == Duration{})
-      board_.status(peer_.number).counters.add("harness.waited_for_audit");
-    host_.sleep_until(host_.now() + microseconds(100));
-    set(&Event::audit_wait, now() - events_.front().granted);
-    log_.save(events_);
+  bool freed = false;
+  for (const Event& event : events_) {
+    Guard& guard = guards_[event.part];
+    const Result<Bounds> rows = bounds(guard);
+    freed |= !rows;  // The append will meet the same error, and report it.
+    if (!rows) break;
+    const Position audited = board_.settings.checked() ? board_.audited(event.domain).load() : rows->tail;
+    if (audited > rows->head) freed |= static_cast<bool>(truncate(guard, audited));
+    heads_.push_back(rows->head);
   }
-  return false;
+  if (freed) heads_.clear();
+  return freed;
+}
+
+// With no lock held, or a checker that fell behind would look like a lock that had stuck.
+void Client::wait_for_audit(Duration give_up) {
+  board_.status(peer_.number).counters.add("harness.waited_for_audit");
+  const auto passed = [&](const Event& event) { return board_.audited(event.domain) > heads_[event.part]; };
+  do {
+    host_.sleep_until(host_.now() + microseconds(100));
+  } while (board_.settings.checked() && std::ranges::none_of(events_, passed) && now() < give_up);
 }
 
 Duration Client::first_announced(const Event& event) const {

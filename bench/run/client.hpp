@@ -25,7 +25,8 @@ class Client {
   ~Client() { host_.keep_announcements_in(nullptr); }
 
   Duration now() const { return host_.now() - board_.origin; }
-  // Waits for the request's time. It tries again after a revocation, but not after a timeout. True if done.
+  // Waits for the request's time. It tries again after a revocation or a full column, but not after a
+  // timeout. True if done.
   bool serve(const Request& request, std::span<const std::uint32_t> domains, bool counted);
   // Logs a request that the run had no time left for.
   void miss(const Request& request);
@@ -37,8 +38,10 @@ class Client {
   bool lock();
   void append(Duration hold);
   void read(Duration hold);
+  void unlock(Answer unless_failed);
   void append_sharing_the_grant();
   bool recycle();
+  void wait_for_audit(Duration give_up);
   Duration first_announced(const Event& event) const;
   void keep_holding(Duration hold);
   void take_receipt(const Receipt& receipt);
@@ -64,6 +67,7 @@ class Client {
   std::vector<Guard> guards_;
   std::vector<Domain> domains_;
   std::vector<std::byte> row_;
+  std::vector<Position> heads_;  // Of each column, if one is full of rows that the audit has yet to read.
   Announcements announcements_;
   Host::Cost before_;
 };

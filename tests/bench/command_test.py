@@ -55,6 +55,23 @@ def test_full_columns_are_verified_and_recycled(bench, workers):
     assert report["timeouts"] == 0
 
 
+@pytest.mark.parametrize("domains", ["a", "a+b"])
+def test_a_full_column_waits_for_the_audit_with_no_lock_held_and_the_wait_counts(bench, tmp_path, domains):
+    # The column holds fewer rows than this, and the simulator audits once a millisecond.
+    trace = tmp_path / "trace.csv"
+    rows = "".join(f"0,{row % 2},append,{domains},64,0\n" for row in range(200))
+    trace.write_text("at_us,peer,op,domains,bytes,hold_us\n" + rows)
+    report = bench.report("--column-bytes 1024 --history", tmp_path / "history", "--trace", trace)
+    assert report["marks"]["harness.waited_for_audit"] > 0
+    assert (report["requests"], report["timeouts"]) == (200, 0)
+    assert report["appends_verified"] == report["acquires"]
+
+    events = [json.loads(line) for line in (tmp_path / "history").read_text().splitlines()]
+    appends = [event for event in events if event["op"] == "append"]
+    assert max(event["ended_ns"] - event["granted_ns"] for event in appends) < 100_000
+    assert all((event["answer"] == "done") != event.get("repeat", False) for event in appends)
+
+
 def test_the_wait_runs_from_the_intended_start(bench, tmp_path):
     trace = tmp_path / "trace.csv"
     trace.write_text("at_us,peer,op,domains,bytes,hold_us\n0,0,append,a,0,5000\n1000,0,append,b,3,0\n")
