@@ -16,10 +16,13 @@ std::vector<std::string> lock_names() {
   return names;
 }
 
-Locks::Locks(const Settings& settings, decltype(RivalSetting::fetch_and_add) fetch_and_add)
-    : host_words_(rival_words(hosts(settings), settings.domains)) {
-  if (!settings.faults.empty() && (settings.lock == "ticket" || settings.lock == "home")) {
-    detail::fail(Errc::invalid_argument, "--lock ", settings.lock, " cannot recover from --faults");
+Locks::Locks(const Plan& plan, decltype(RivalSetting::fetch_and_add) fetch_and_add)
+    : host_words_(rival_words(hosts(plan.settings()), plan.settings().domains)) {
+  const Settings& settings = plan.settings();
+  const bool has_faults = !settings.faults.empty() || !plan.faults().empty();
+  if (has_faults && (settings.lock == "ticket" || settings.lock == "home")) {
+    detail::fail(Errc::invalid_argument, "--lock ", settings.lock, " cannot recover from ",
+                 settings.faults.empty() ? "the faults in " + settings.trace : "--faults");
   }
   RivalSetting rival{.profile = settings.profile,
                      .domains = settings.domains,

@@ -1,9 +1,9 @@
 // The lock that a run measures.
 #pragma once
 
+#include "load/plan.hpp"
 #include "rivals/rivals.hpp"
 #include "run/shared_array.hpp"
-#include "settings.hpp"
 
 namespace fablock::bench {
 
@@ -13,7 +13,7 @@ std::vector<std::string> lock_names();
 class Locks {
  public:
   // Only the simulator has a fetch-and-add.
-  explicit Locks(const Settings& settings, decltype(RivalSetting::fetch_and_add) fetch_and_add = {});
+  explicit Locks(const Plan& plan, decltype(RivalSetting::fetch_and_add) fetch_and_add = {});
 
   const detail::Protocol& for_peer(std::uint32_t peer) const {
     return protocols_.empty() ? detail::default_protocol() : *protocols_[peer];

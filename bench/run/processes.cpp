@@ -34,7 +34,7 @@ std::size_t log_capacity(const Settings& settings) {
 class Session {
  public:
   explicit Session(const Plan& plan)
-      : board(plan, Clock::now(), log_capacity(plan.settings())), locks_(board.settings) {
+      : board(plan, Clock::now(), log_capacity(plan.settings())), locks_(plan) {
     for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { interrupted = 1; });
   }
   Session(const Session&) = delete;

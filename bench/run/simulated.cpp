@@ -124,7 +124,7 @@ class SimulatedCluster final : public Cluster {
 
 Results run_simulated(const Plan& plan) {
   sim::World world({.seed = plan.settings().seed});
-  const Locks locks(plan.settings(), [&](detail::Address address, std::uint64_t amount) {
+  const Locks locks(plan, [&](detail::Address address, std::uint64_t amount) {
     return world.fetch_and_add(address, amount);
   });
   world.format(plan.format_options(), locks.for_peer(0));

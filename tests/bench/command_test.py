@@ -108,6 +108,17 @@ def test_the_history_has_every_call(bench, tmp_path):
     assert sum(event["op"] == "append" for event in events) == report["requests"]
 
 
+@pytest.mark.parametrize("lock", ["ticket", "home"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "restart"])
+def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, lock, fault):
+    trace = tmp_path / "trace.csv"
+    trace.write_text("at_us,peer,op,domains,bytes,hold_us\n"
+                     f"0,0,append,a,8,9000\n100,1,append,a,8,0\n500,0,{fault},,0,80000\n")
+    done = bench.run("--lock", lock, "--trace", trace)
+    assert (done.returncode, done.stdout) == (2, "")
+    assert f"cannot recover from the faults in {trace}" in done.stderr
+
+
 @pytest.mark.parametrize("flags, cause", [
     ("--fabric rdma", "rdma is not"),
     ("--lock spin", "spin not in"),
