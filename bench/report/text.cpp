@@ -72,6 +72,7 @@ std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
   text += fill(report.at("fabric").get<std::string>().starts_with("tcp") ? kNetwork : kShim, report);
   text += fill(kFaults, report);
+  if (!report.at("standstills").empty()) text += fill("  Standstills   {/standstills}\n", report);
   text += report.at("checked") ? fill(kPromises, report) : "\nNothing was checked.\n";
   if (report.at("lost_peers") != 0) {
     text += fill("{/lost_peers} peers left no whole history, so the dirty notice was not checked.\n", report);

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 constexpr std::uint32_t kPeers = 4;
 constexpr std::uint32_t kRowBytes = 24;
@@ -184,6 +185,29 @@ TEST_F(History, WithASlowReclaimFailsInVirtualTimeAndIsOnlyCountedInRealTime) {
   rules.deadlines = false;
   EXPECT_THAT(broken(), IsEmpty());
   EXPECT_EQ(verdict.late_reclaims, 1);
+}
+
+TEST_F(History, WithAStandstillNamesItsCause) {
+  const auto causes = [&] {
+    EXPECT_THAT(broken(), IsEmpty());
+    return verdict.standstills;
+  };
+  EXPECT_THAT(causes(), IsEmpty());
+
+  for (Event* call : {&calls[10], &calls[11]}) {
+    for (Duration* time : {&call->granted, &call->written, &call->unlocking, &call->ended}) *time += 200ms;
+  }
+  EXPECT_THAT(causes(), ElementsAre(Pair("unknown", 1)));
+  EXPECT_EQ(verdict.longest_standstills.at(0).length, calls[10].granted - calls[10].called);
+
+  others.push_back({.op = Op::pause, .peer = calls[9].peer, .called = 50ms});
+  EXPECT_THAT(causes(), ElementsAre(Pair("faults", 1)));
+  calls[11].absent = 150ms;
+  EXPECT_THAT(causes(), ElementsAre(Pair("waiter_absent", 1)));
+  calls[10].absent = 150ms;
+  EXPECT_THAT(causes(), ElementsAre(Pair("heir_absent", 1)));
+  calls[9].ended += 150ms;
+  EXPECT_THAT(causes(), ElementsAre(Pair("held", 1)));
 }
 
 TEST_F(History, WithASlowSweepFails) {
