@@ -21,14 +21,14 @@ constexpr std::chrono::milliseconds kPollPause{1};
 
 }  // namespace
 
+// Every caller ends the links itself. A link with a write in doubt must not reconnect while an earlier caller
+// is still on its way to it.
 void WordFabric::Links::end(const Error& cause) {
-  {
-    const std::lock_guard lock(mutex);
-    if (error) return;
+  if (const std::lock_guard lock(mutex); !error) {
     error = cause;
     ended = true;
   }
-  for (const auto& link : all) link->end(cause);
+  for (const auto& link : all) link->end(*error);
 }
 
 WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach,
