@@ -24,6 +24,17 @@ std::string check_size(std::string& word) {
   return fmt::format("needs a whole number, which may end in K, M, G or T, not '{}'", word);
 }
 
+// Checks for a number from 0 to `most`, which may have a fraction.
+CLI::Validator at_most(double most) {
+  const auto complaint = [most](const std::string& word) {
+    char* end = nullptr;
+    const double number = std::strtod(word.c_str(), &end);
+    const bool good = !word.empty() && *end == '\0' && number >= 0 && number <= most;
+    return good ? std::string() : fmt::format("needs a number from 0 to {:.0f}, not '{}'", most, word);
+  };
+  return {complaint, ""};
+}
+
 }  // namespace
 
 Deadline deadline_after(const Patience& patience) {
@@ -89,16 +100,6 @@ void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanose
     duration = std::chrono::round<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
   };
   command.add_option_function<double>(name, store, description)->check(at_most(1e6))->type_name("SECONDS");
-}
-
-CLI::Validator at_most(double most) {
-  const auto complaint = [most](const std::string& word) {
-    char* end = nullptr;
-    const double number = std::strtod(word.c_str(), &end);
-    const bool good = !word.empty() && *end == '\0' && number >= 0 && number <= most;
-    return good ? std::string() : fmt::format("needs a number from 0 to {:.0f}, not '{}'", most, word);
-  };
-  return {complaint, ""};
 }
 
 CLI::Validator whole_number(std::uint64_t most) {

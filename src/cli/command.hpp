@@ -56,9 +56,7 @@ void add_position(CLI::App& command, const std::string& name, std::optional<std:
                   const std::string& description);
 void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanoseconds& duration,
                  const std::string& description);
-// Checks for a number from 0 to `most`. CLI11 alone would read -1 as a large unsigned number.
-CLI::Validator at_most(double most);
-// A transform for a decimal integer. CLI11 alone would also read 010 as 8.
+// A transform for a decimal integer. CLI11 alone would read 010 as 8, and -1 as a large unsigned number.
 CLI::Validator whole_number(std::uint64_t most = UINT32_MAX);
 void add_json_flag(CLI::App& command, bool& json);
 // Declares an option that takes a number of bytes, such as 4096, 64K or 2T.

@@ -118,11 +118,11 @@ Action declare_revoke(CLI::App& command) {
   const auto arguments = std::make_shared<RevokeArguments>();
   add_region(command, arguments->region);
   command.add_option("SEAT", arguments->seat, "The peer's seat, as status shows it")
-      ->check(at_most(kMaxPeers - 1));
+      ->transform(whole_number(kMaxPeers - 1));
   command.add_option("--life", arguments->life, "Only if the seat still has this life")
-      ->check(at_most(UINT32_MAX));
+      ->transform(whole_number());
   command.add_option("--of-host", arguments->host, "Every peer of this host");
-  command.add_option("--pid", arguments->pid, "The peers of this process")->check(at_most(UINT32_MAX));
+  command.add_option("--pid", arguments->pid, "The peers of this process")->transform(whole_number());
   add_seconds(command, "-w,--wait", arguments->patience,
               "How long to wait for the revocation to complete (default: 10)");
   add_seconds(command, "--grace", arguments->grace,

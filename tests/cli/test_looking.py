@@ -151,6 +151,14 @@ def test_revoke_rings_the_roster_bell_so_that_the_sweep_starts_at_once(region):
     assert bell() != before
 
 
+def test_revoke_reads_a_padded_number_as_decimal(region):
+    holder = region.hold("job")
+    seat = region.seat_of(holder)
+    fablock("revoke", "--life", "08", region, "09", status=EX_NOINPUT)
+    fablock("revoke", "--pid", f"0{holder.pid}", region, f"0{seat}")
+    assert holder.wait(PATIENCE) != 0
+
+
 def test_revoke_ends_every_peer_of_a_host(region):
     holders = [region.hold(name) for name in "ab"]
     fablock("revoke", "--of-host", "elsewhere", region, status=EX_NOINPUT)
