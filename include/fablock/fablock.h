@@ -97,6 +97,7 @@ bool fablock_dirty(const fablock_guard* guard);
 // Asks the fabric whether this life still has access.
 int fablock_check(fablock_guard* guard);
 // These copy from and to the domain's extent, and do their own flushing and invalidating.
+// A write that fails, unless for its arguments, does fablock_inconsistent().
 int fablock_read(fablock_guard* guard, uint64_t offset, void* into, size_t size);
 int fablock_write(fablock_guard* guard, uint64_t offset, const void* bytes, size_t size);
 

@@ -87,6 +87,7 @@ class Guard {
   Result<> read(std::uint64_t offset, std::span<std::byte> into);
   // Copies into the domain's extent. On success the bytes are in the pool, for every later owner to see.
   // A write far past all earlier ones takes time to clear whatever the space between them held before.
+  // One that fails, as on a full disk, does mark_dirty(). One that is refused for its arguments does not.
   Result<> write(std::uint64_t offset, std::span<const std::byte> bytes);
   // Asks the fabric whether this life still has access.
   Result<> check();

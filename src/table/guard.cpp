@@ -114,6 +114,7 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
       detail::fail(Errc::invalid_argument, "domain '", holding_->entry().name,
                    "' is a column, and a plain write would damage its rows");
     }
+    const bool was_dirty = std::exchange(dirty_, true);  // It stays so if the write fails.
     Fabric& fabric = holding_->fabric();
     const bool reaches_blank = in_use(*holding_, offset, bytes.size()) < bytes.size();
     const std::uint64_t cleared =
@@ -127,6 +128,7 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
     fabric.flush(address, bytes.size());
     if (reaches_blank) holding_->blank().shrink_to(cleared);
     fabric.complete();
+    dirty_ = was_dirty;
   });
 }
 

@@ -26,6 +26,25 @@ TEST(Life, ThatFailsAtAnyStoreOfALockOrAnUnlockLeavesTheDomainToOthers) {
   }
 }
 
+TEST(Life, ThatGivesUpAfterAFailedWriteLeavesTheDomainDirty) {
+  const TemporaryRegion region;
+  Countdown countdown;
+  Rig rig;
+  rig.before_store = [&] {
+    if (countdown.strikes()) detail::fail(Errc::no_space, "the disk is full");
+  };
+  const Domain domain = rig.open(region.path())->domain("orders").value();
+  {
+    Guard guard = domain.lock().value();
+    guard.write(0, bytes("first half")).value();
+    EXPECT_TRUE(guard.write(domain.size(), bytes("outside")).is(Errc::out_of_range));
+    EXPECT_FALSE(guard.dirty());
+    countdown.arm(0);
+    EXPECT_TRUE(guard.write(1 << 12, bytes("second half")).is(Errc::no_space));
+  }
+  EXPECT_TRUE(domain.lock()->dirty());
+}
+
 TEST(Life, ThatEndsFailsAThreadThatWaitsBehindAnIdleGuard) {
   const TemporaryRegion region;
   const Table table = region.open();
