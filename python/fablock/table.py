@@ -67,7 +67,7 @@ class Table:
         return self._by_name([name], start, timeout, lambda domains, left: domains[0].lock(left))
 
     def try_lock(self, name: str) -> Guard:
-        """Takes the domain if it is free, or raises Busy."""
+        """Takes the domain if it is free, or raises Busy. A name's first use may wait, as domain() does."""
         return self._by_name([name], time.monotonic(), None, lambda domains, _: domains[0].try_lock())
 
     def lock_all(self, names: Iterable[str], timeout: float | None = None) -> Guards:
