@@ -64,5 +64,6 @@ Each assumption was read off the code and then looked up.
 - lseek(2) does not say that a page dirtied through a mapping counts as data before it is written back. A blank
   extent relies on it to find an earlier domain's bytes. It held on ext4 and tmpfs, and no other was tried.
 - statx(2) lets a file system leave out the time of birth, and then a file's identity is its inode number alone. Where
-  that number changes from one mount to the next, a restart looks like a copy and is not refused.
+  that number changes from one mount to the next, a restart looks like a copy. That is refused only if the
+  mark of use, which is not synced, reached the disk.
 - A peer that is killed between making its lifeline's segment and marking it for removal leaves the segment behind.

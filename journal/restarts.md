@@ -11,7 +11,8 @@ Syncing each grant would put a disk write in a lock that takes microseconds, and
 So the loss is detected: the file holds its own identity and the boot id, synced once, and any other boot refuses it
 until a restore. A clean shutdown is refused too. No peer knows that it is the last, and a killed one could not sync.
 
-- **The identity** is there so that copies still open. Stripes are set up by copying a formatted file.
+- **The identity** is there so that copies still open. Stripes are set up by copying a formatted file. A backup of a used
+  file then granted epochs again, as clean, so the first joiner leaves a mark and a copy with that mark is refused.
 - **A third word** says that the sync finished. Otherwise a second opener could trust a stamp that was only in memory.
 - **Formatting stamps last.** A label that reached the disk as unfinished would let a later format replace a used table.
 - **Lives are skipped as well as epochs.** The revocations may be older than the seats' and slots' pages.

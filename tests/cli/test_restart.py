@@ -107,10 +107,23 @@ def test_a_restore_that_stops_half_way_leaves_it_refused(disk):
     assert disk.dirty("events")
 
 
-def test_a_copy_opens_as_it_is_and_is_then_watched_too(disk):
+def test_a_backup_that_is_put_back_grants_no_epoch_again(disk):
+    backup = shutil.copy(disk.path, disk.path + ".backup")
+    highest = disk.grant("events")[0]
+    shutil.move(backup, disk.path)
+    assert b"is a copy" in refusal("run", disk, "events", "--", "true")
+    assert fablock("cat", disk, "events").stdout == b"row"
+    fablock("restore", disk)
+    epoch, dirty = disk.grant("events")
+    assert epoch > highest and dirty
+
+
+def test_a_copy_that_was_never_joined_opens_as_it_is_and_is_then_watched_too(disk):
+    fablock("init", "--force", "--size", "16M", "--domains", 8, disk)
     restart(disk.path)
     copy = shutil.copy(disk.path, disk.path + ".copy")
-    fablock("append", copy, "events", stdin=b"more")
+    for _ in range(2):
+        fablock("append", copy, "events", stdin=b"more")
     restart(copy)
     assert b"restarted" in refusal("append", copy, "events")
 

@@ -126,7 +126,6 @@ TEST_F(Direct, NothingDoneToACopyKillsAPeerOfTheOriginal) {
   west->revoke(kWestSeat, {kRetiredLife, kNoSeat, Cause::reformatted});
   peer->send(SIGTERM);
   EXPECT_EQ(peer->wait(), 128 + SIGTERM);
-  EXPECT_NE(west->attach(kWestSeat + 1, 1), nullptr);
 }
 
 TEST(DirectProcess, HasExitedOnceItsNumberHasGoneToAThread) {

@@ -29,11 +29,6 @@ std::string fence_command(const OpenOptions& options) {
   return options.fence_command.empty() && inherited != nullptr ? inherited : options.fence_command;
 }
 
-[[noreturn]] void fail_copied(const Medium& medium) {
-  fail(Errc::bad_region, medium.path(), " is a copy of a region whose peers may still be running",
-       ": run `fablock restore` on the copy");
-}
-
 }  // namespace
 
 DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options)
@@ -56,11 +51,6 @@ Latency DirectPool::latency() const { return latency_of(Profile::overlapped); }
 
 std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
-  if (is_copy(file_.medium())) {
-    for (Seat any = 0; any < spec().seats; ++any) {
-      if (taken_in_original(any)) fail_copied(file_.medium());
-    }
-  }
   require_attachable(file_, life, board_.read(Stage::requested, seat).life);
   if (board_.owner(seat) != board_.require_here()) return nullptr;
   start_fencer();

@@ -13,6 +13,7 @@ enum Word : std::uint8_t {
   kBoot,
   kFile,
   kSyncedFile,  // The same once it is on disk. A stamper may die before then.
+  kJoined,      // Not 0 once a peer has joined this file, or the one that it was copied from.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -45,6 +46,11 @@ std::uint64_t boot_for(const Medium& medium) { return medium.in_memory() ? 1 : t
 
 bool is_copy(const Medium& medium) { return !medium.is_device() && get(medium, kFile) != medium.identity(); }
 
+void fail_copied(const Medium& medium) {
+  fail(Errc::bad_region, medium.path(), " is a copy of a region that was in use, and may lack later writes",
+       ": run `fablock restore` on the copy");
+}
+
 void require_this_boot(const Medium& medium) {
   if (medium.is_device() || is_copy(medium)) return;
   const std::uint64_t boot = get(medium, kBoot);
@@ -57,9 +63,12 @@ void require_this_boot(const Medium& medium) {
 
 void claim_for_this_boot(const Medium& medium) {
   if (medium.is_device()) return;
+  const bool joined = get(medium, kJoined) != 0;
   const bool stamped = get(medium, kSyncedFile) == medium.identity();
+  if (joined && is_copy(medium)) fail_copied(medium);
   require_this_boot(medium);
   if (!stamped) stamp_this_boot(medium);
+  if (!joined) put(medium, kJoined, 1);
 }
 
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
