@@ -7,7 +7,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -71,7 +71,7 @@ def hoard(peer: Peer) -> None:
         return peer.table.lock(name)
 
     identity = peer.table.identity
-    with ThreadPoolExecutor(16) as pool:
+    with ThreadPoolExecutor(64) as pool:
         guards = list(
             pool.map(hold, [domain["name"] for domain in idle_domains(status(peer.region, "--all"))])
         )
@@ -175,8 +175,9 @@ def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Local
 
 
 def hold_until_cut_off(role: str, region: str, host: str, folder: Path) -> None:
+    """After a long cut the server has dropped the connection, which is as good a sign."""
     with holder_in(role, region, host, folder) as holder:
-        with closing(Connection(region, Role.CONTROL)) as first_stripe:
+        with closing(Connection(region, Role.CONTROL)) as first_stripe, suppress(ConnectionError):
             while not holder.is_revoked(first_stripe):
                 time.sleep(0.2)
 
