@@ -74,6 +74,14 @@ py::str message_of(const Error& error) {
   return py::bytes(error.what()).attr("decode")("utf-8", "backslashreplace");
 }
 
+// Nothing says that the section of a guard that was never unlocked came to its end.
+SharedGuard::~SharedGuard() {
+  if (!guard_.held()) return;
+  guard_.mark_dirty();
+  const Unlocked unlocked;
+  const Guard dropped = std::move(guard_);
+}
+
 Guard& SharedGuard::get() {
   if (in_use_) throw std::runtime_error("another thread is using this guard");
   return guard_;

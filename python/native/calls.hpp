@@ -4,6 +4,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include <memory>
 #include <optional>
 
 #include "fablock/column.hpp"
@@ -30,6 +31,16 @@ class Unlocked {
  private:
   PyThreadState* thread_;
 };
+
+// Dropping the last handle of a peer makes it leave, which may wait for a word server.
+struct DeleteUnlocked {
+  void operator()(const auto* handle) const {
+    const Unlocked unlocked;
+    delete handle;
+  }
+};
+template <class Handle>
+using HandleClass = py::class_<Handle, std::unique_ptr<Handle, DeleteUnlocked>>;
 
 // From a thread that is Unlocked. True if a handler raised, and then its exception is pending.
 bool run_signal_handlers();
@@ -69,8 +80,7 @@ class SharedGuard {
  public:
   explicit SharedGuard(Guard guard) : guard_(std::move(guard)) {}
   SharedGuard(SharedGuard&&) = default;
-  // Nothing says that the section of a guard that was never unlocked came to its end.
-  ~SharedGuard() { guard_.mark_dirty(); }
+  ~SharedGuard();
 
   // Raises if another thread is inside use().
   Guard& get();

@@ -115,7 +115,7 @@ void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
       .def("__iter__",
            [](py::handle rows) { return py::reinterpret_steal<py::object>(PySeqIter_New(rows.ptr())); });
 
-  py::class_<Column>(module, "Column")
+  HandleClass<Column>(module, "Column")
       .def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
       .def_property_readonly("domain", &Column::domain)
       .def("append", append_alone, "row"_a, timeout)
@@ -123,7 +123,7 @@ void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
       .def("bounds", bounds_of, timeout);
   module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout);
 
-  py::class_<ColumnReader>(module, "ColumnReader")
+  HandleClass<ColumnReader>(module, "ColumnReader")
       .def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "")
       .def("read", read_seatless, start, max_bytes);
 

@@ -92,14 +92,14 @@ void bind_table(py::module_& module) {
              "backend"_a = "shim", "profile"_a = "serial", "stripes"_a = defaults.stripes,
              "overwrite"_a = defaults.overwrite, "hosts"_a = defaults.hosts);
 
-  py::class_<Domain>(module, "Domain")
+  HandleClass<Domain>(module, "Domain")
       .def_property_readonly("name", &Domain::name)
       .def_property_readonly("size", &Domain::size)
       .def("lock", lock, "timeout"_a = py::none())
       .def("try_lock", try_lock);
   module.def("lock_all", lock_all);
 
-  py::class_<Table>(module, "Peer")
+  HandleClass<Table>(module, "Peer")
       .def(py::init(&open))
       .def("domain", domain)
       .def("find", find)

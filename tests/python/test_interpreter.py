@@ -81,6 +81,27 @@ def test_a_signal_ends_a_guards_wait_for_a_paused_server_and_with_it_the_life(ta
     assert table.identity != life
 
 
+@pytest.mark.parametrize("region", ["tcp"], indirect=True)
+def test_other_threads_run_while_a_dropped_guard_waits_for_a_paused_server(table, child, server):
+    dropper = child(f"""
+        guards = [table.lock("a")]
+        def resume_the_server():
+            while guards:
+                time.sleep(0.001)
+            os.kill({server.process.pid}, signal.SIGCONT)
+        threading.Thread(target=resume_the_server).start()
+        print("holding", flush=True)
+        input()
+        guards.clear()
+        print("dropped", flush=True)
+    """)
+    assert dropper.stdout.readline() == "holding\n"
+    server.process.send_signal(signal.SIGSTOP)
+    os.waitpid(server.process.pid, os.WUNTRACED)
+    assert dropper.communicate("\n", timeout=PATIENCE)[0] == "dropped\n"
+    assert is_dirty(table, "a")
+
+
 def test_a_waiter_keeps_its_place_while_a_handler_runs(table, on_alarm):
     epochs = {}
 
