@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 #include "cli/report_json.hpp"
 #include "cli/run/eviction.hpp"
 #include "inspect/seats.hpp"
@@ -108,6 +109,7 @@ int revoke(const RevokeArguments& arguments) {
                       occupant.process.number,
                       complete ? "revoked" : "held up, so its domains stay locked: " + printable(obstacle)));
   }
+  if (status != EX_OK) complain("a revocation is not complete; run this again once nothing holds it up");
   if (arguments.json) print_json({{"revocations", report}});
   return status;
 }

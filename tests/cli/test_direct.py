@@ -71,7 +71,8 @@ def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why
     peer = stopped_peer_of_beta(region)
 
     revoke = ["revoke", "--host", "alpha", "--of-host", "beta", region]
-    assert b"no confirmed fence" in fablock(*revoke, "-w", "0.05", status=EX_TEMPFAIL).stdout
+    held_up = fablock(*revoke, "-w", "0.05", status=EX_TEMPFAIL)
+    assert b"no confirmed fence" in held_up.stdout and b"run this again" in held_up.stderr
     assert "no confirmed fence" in region.status()["peers"][0]["revocation_held_up"]
     assert b"no confirmed fence" in fablock("status", region).stdout
 
