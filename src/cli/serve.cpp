@@ -74,7 +74,7 @@ Action declare_serve(CLI::App& command) {
                   "The secret shared with peers (default: $FABLOCK_SECRET_FILE)")
       ->type_name("FILE");
   command.add_flag("--memory", options.memory, "Skip the disk, as fabric memory does");
-  command.add_flag("--moved", options.moved, "The file was copied after its server last stopped");
+  command.add_flag("--moved", options.moved, "The file was copied after its last use");
   command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)")
       ->transform(whole_number());
   command.add_option("--threads", options.threads, "Threads for data (default: one for each core)")

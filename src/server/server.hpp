@@ -20,7 +20,7 @@ struct ServerOptions {
   std::string listen = "127.0.0.1:0";  // Port 0 picks a free one. Anything but loopback needs a secret.
   std::string secret_file{};           // Empty means $FABLOCK_SECRET_FILE, or no secret.
   bool memory = false;                 // Acknowledge writes without waiting for the disk.
-  bool moved = false;                  // The file is a copy, made after its last server stopped for good.
+  bool moved = false;                  // The file is a copy, made after the original's last use.
   bool interleave = false;             // For tests: force other clients' accesses between the words of a run.
   std::uint32_t stripe = 0;
   unsigned threads = 0;  // For data. 0 means one for each core.

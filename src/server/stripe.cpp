@@ -4,7 +4,7 @@ namespace fablock::detail::word {
 
 Stripe::Stripe(const ServerOptions& options)
     : report(options.report),
-      file(options.region, options.stripe),
+      file(options.region, options.stripe, options.moved),
       words(file),
       warden(file, words, options),
       engine(options.memory ? make_memory_engine(words, warden)

@@ -32,7 +32,7 @@ bool soon(const std::function<bool()>& try_lock) {
 
 }  // namespace
 
-StripeFile::StripeFile(const std::string& path, std::uint32_t stripe)
+StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved)
     : medium_(path),
       label_(read_ready_label(medium_)),
       stripe_(stripe),
@@ -51,7 +51,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe)
   if (!soon([&] { return fcntl(medium_.descriptor(), F_OFD_SETLK, &mine) == 0; })) {
     fail(Errc::already_exists, "another server is serving stripe ", stripe, " of ", path);
   }
-  if (medium_.size() == label_.medium_bytes()) adopt();
+  if (medium_.size() == label_.medium_bytes()) adopt(moved);
   // If the file was cut short here, its ledger or log will be found wanting.
   if (medium_.size() < end() && ftruncate(medium_.descriptor(), static_cast<off_t>(end())) != 0) {
     fail_errno(path);
@@ -60,11 +60,14 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe)
 }
 
 // Takes over a file that was never served, with its revocations. Being longer then keeps mapped peers out.
-void StripeFile::adopt() const {
+void StripeFile::adopt(bool moved) const {
   std::vector<Revocation> revocations(spec().seats);
   MappedPool(Medium(medium_.path()), label_).read_revocations(0, revocations);
   if (!soon([&] { return flock(medium_.descriptor(), LOCK_EX | LOCK_NB) == 0; })) {
     fail(Errc::already_exists, medium_.path(), " is open in another process: stop its peers first");
+  }
+  if (!moved && may_be_backup(medium_)) {
+    fail_copied(medium_, "; if it was made after the last peer had closed, serve it with --moved");
   }
   require_this_boot(medium_);
   sync();  // The ledger must not reach the disk before the words that it vouches for.

@@ -17,8 +17,8 @@ class StripeFile {
   static constexpr std::uint64_t kLedgerBytes = 32 << 10;
   static constexpr std::uint64_t kMaxLogHalfBytes = 32 << 20;
 
-  // Fails if another server has the stripe, or if peers have the file mapped.
-  StripeFile(const std::string& path, std::uint32_t stripe);
+  // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.
+  StripeFile(const std::string& path, std::uint32_t stripe, bool moved = false);
 
   const Medium& medium() const { return medium_; }
   const Label& label() const { return label_; }
@@ -44,7 +44,7 @@ class StripeFile {
  private:
   std::uint64_t area(std::uint32_t stripe) const;
   void write(std::uint64_t offset, View bytes, int flags) const;
-  void adopt() const;
+  void adopt(bool moved) const;
 
   const Medium medium_;
   const Label label_;

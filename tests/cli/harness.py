@@ -55,9 +55,9 @@ class Region:
         if served:
             self.serve()
 
-    def serve(self):
+    def serve(self, *options):
         self.server = self.start("serve", self.path, "--listen", "127.0.0.1:0", "--memory", "--threads", 2,
-                                 stderr=subprocess.STDOUT)
+                                 *options, stderr=subprocess.STDOUT)
         self.name = next(found[0] for line in self.server.stdout
                          if (found := re.search(r"tcp://[\d.]+:\d+", line.decode())))
 

@@ -118,6 +118,15 @@ def test_a_backup_that_is_put_back_grants_no_epoch_again(disk):
     assert epoch > highest and dirty
 
 
+def test_a_backup_is_served_only_if_it_is_said_to_be_the_latest_state(regions):
+    used = regions()
+    epoch = used.grant("events")[0]
+    used.path = shutil.copy(used.path, used.path + ".backup")
+    assert b"--moved" in refusal("serve", used.path, "--listen", "127.0.0.1:0")
+    used.serve("--moved")
+    assert used.grant("events") == (epoch + 1, False)
+
+
 def test_a_copy_that_was_never_joined_opens_as_it_is_and_is_then_watched_too(disk):
     fablock("init", "--force", "--size", "16M", "--domains", 8, disk)
     restart(disk.path)

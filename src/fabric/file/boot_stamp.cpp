@@ -46,9 +46,14 @@ std::uint64_t boot_for(const Medium& medium) { return medium.in_memory() ? 1 : t
 
 bool is_copy(const Medium& medium) { return !medium.is_device() && get(medium, kFile) != medium.identity(); }
 
-void fail_copied(const Medium& medium) {
+// The mark is read first: whoever sets it has stamped this file before.
+bool may_be_backup(const Medium& medium) {
+  return !medium.is_device() && get(medium, kJoined) != 0 && is_copy(medium);
+}
+
+void fail_copied(const Medium& medium, std::string_view other_remedy) {
   fail(Errc::bad_region, medium.path(), " is a copy of a region that was in use, and may lack later writes",
-       ": run `fablock restore` on the copy");
+       ": run `fablock restore` on the copy", other_remedy);
 }
 
 void require_this_boot(const Medium& medium) {
@@ -63,12 +68,11 @@ void require_this_boot(const Medium& medium) {
 
 void claim_for_this_boot(const Medium& medium) {
   if (medium.is_device()) return;
-  const bool joined = get(medium, kJoined) != 0;
+  if (may_be_backup(medium)) fail_copied(medium);
   const bool stamped = get(medium, kSyncedFile) == medium.identity();
-  if (joined && is_copy(medium)) fail_copied(medium);
   require_this_boot(medium);
   if (!stamped) stamp_this_boot(medium);
-  if (!joined) put(medium, kJoined, 1);
+  if (get(medium, kJoined) == 0) put(medium, kJoined, 1);
 }
 
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }

@@ -11,7 +11,9 @@ namespace fablock::detail {
 
 // True if the stamp is another file's. Then nobody has joined through this one.
 bool is_copy(const Medium& medium);
-[[noreturn]] void fail_copied(const Medium& medium);
+// True for a copy of a file that a peer had joined.
+bool may_be_backup(const Medium& medium);
+[[noreturn]] void fail_copied(const Medium& medium, std::string_view other_remedy = "");
 
 // Fails with Errc::bad_region if this very file was written under another boot, or is being restored.
 void require_this_boot(const Medium& medium);
