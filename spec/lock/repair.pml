@@ -1,4 +1,4 @@
-/* src/lock/repair.cpp, and the sweep of census.cpp and sweep.cpp for one dead life at a time. */
+/* src/lock/repair.cpp, and the sweep of suspects.cpp and sweep.cpp for one dead life at a time. */
 #define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
