@@ -14,6 +14,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
         tables.revocation_reaches_waiters,
         tables.revocation_can_be_final,
         tables.every_revocation_is_told,
+        stripes.revocation_needs_every_stripe,
     ],
     "last-peer": [tables.newcomer_reclaims_everything],
     "fencing": [tables.unfenced_host_keeps_its_domains],
@@ -29,6 +30,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "python": [
         python.forgotten_guards_are_dirty,
         python.interrupted_wait_holds_nothing,
+        python.dropped_handles_release_the_gil,
         python.busy_interpreter_lives,
     ],
     "format": [commands.formatting_spares_or_revokes, slips.reader_notices_a_format],
@@ -56,7 +58,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
         wire.greedy_clients_are_shut_out,
         wire.forged_frames_end_the_connection,
     ],
-    "old-disk": [servers.copy_is_refused, servers.old_disk_is_refused],
+    "old-disk": [servers.copy_is_refused, servers.old_disk_is_refused, slips.backup_grants_no_epoch_again],
     "restore": [servers.restore_goes_past_every_epoch, stripes.lost_stripe_is_restored],
 }
 

@@ -1,5 +1,6 @@
 """What the Python module promises beyond the library."""
 
+import select
 import signal
 
 import fablock
@@ -7,6 +8,7 @@ import fablock
 from audit.clients.peer import status
 from audit.drills.drill import NEVER_DEAD_MS, Drill, start_script, visit
 from audit.faults.fleet import await_condition
+from audit.faults.server import Server, url
 from audit.workload import PATIENCE
 
 INTERRUPTED = """
@@ -16,6 +18,16 @@ try:
 except KeyboardInterrupt:
     print("interrupted", flush=True)
     input()
+"""
+
+DROPPING = """
+import threading, time
+del table
+print(flush=True)
+input()
+threading.Thread(target=kept.clear).start()
+time.sleep(0.1)
+print(flush=True)
 """
 
 # A call through PyDLL keeps the GIL.
@@ -48,6 +60,20 @@ def interrupted_wait_holds_nothing(drill: Drill) -> None:
             guard.unlock()
             drill.expect("the next grant is clean", visit(table, timeout=PATIENCE / 3)[1], False)
             script.communicate("\n")
+
+
+def dropped_handles_release_the_gil(drill: Drill) -> None:
+    """Dropping either reaches the server, which is paused. The script's other thread must go on."""
+    for name, holding in [("guard", 'table.lock("job")'), ("table", "table")]:
+        with Server(drill.region(f"dropped-{name}", NEVER_DEAD_MS)) as server:
+            with start_script(url([server.port]), f"kept = [{holding}]" + DROPPING) as script:
+                assert script.stdin and script.stdout
+                script.stdout.readline()
+                server.pause()
+                print(file=script.stdin, flush=True)
+                heard = select.select([script.stdout], [], [], PATIENCE / 3)[0]
+                script.kill()
+                drill.expect(f"another thread runs while a {name} is dropped", bool(heard), True)
 
 
 def busy_interpreter_lives(drill: Drill) -> None:

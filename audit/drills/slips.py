@@ -1,7 +1,7 @@
 """A user's slips, none of which may cost data or a healthy peer."""
 
 import subprocess
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import cast
 
 import fablock
@@ -24,9 +24,9 @@ def closed_streams_spare_the_region(drill: Drill) -> None:
     for fabric in ("shim", "direct"):
         region = drill.region(f"closed-{fabric}", NEVER_DEAD_MS, "--fabric", fabric)
         run_command("append", region, "rows", input="row" * 5000, check=True)
-        for closing in (">&-", "<&- >&-", ">&- 2>&-", "<&- >&- 2>&-"):
+        for closed in (">&-", "<&- >&-", ">&- 2>&-", "<&- >&- 2>&-"):
             for words in (["cat", region, "rows"], ["run", region, "job", "--", "echo", "x" * 5000]):
-                shell = ["sh", "-c", f'"$@" {closing}', "sh", *command(*words)]
+                shell = ["sh", "-c", f'"$@" {closed}', "sh", *command(*words)]
                 subprocess.run(shell, stderr=subprocess.DEVNULL, timeout=PATIENCE)
         intact = run_command("cat", region, "rows").stdout == "row" * 5000
         drill.expect(f"{fabric}: the row is intact", intact, True)
@@ -59,6 +59,22 @@ def reader_notices_a_format(drill: Drill) -> None:
     drill.expect("by path", read_across_a_format(str(drill.region("reader", NEVER_DEAD_MS))), "bad_region")
     with Server(drill.region("reader-served", NEVER_DEAD_MS)) as server:
         drill.expect("through a server", read_across_a_format(url([server.port])), "refused")
+
+
+def backup_grants_no_epoch_again(drill: Drill) -> None:
+    for fabric in ("shim", "direct"):
+        region = drill.region(f"backed-up-{fabric}", NEVER_DEAD_MS, "--fabric", fabric)
+        run_command("append", region, "job", input="kept", check=True)
+        copy_disk(region, backup := region.with_suffix(".backup"))
+        highest = int(visit_as_newcomer(region).stdout.split()[0])
+        drill.expect(f"{fabric}: joining a backup", visit_as_newcomer(backup).returncode, BAD_REGION)
+        with closing(Server(backup)) as server:
+            granted = server.start() and visit_as_newcomer(url([server.port])).returncode == 0
+            drill.expect(f"{fabric}: a grant from a server on it", granted, False)
+        drill.expect(f"{fabric}: reading it", run_command("cat", backup, "job").stdout, "kept")
+        run_command("restore", backup, check=True)
+        epoch, dirty = visit_as_newcomer(backup).stdout.split()
+        drill.expect(f"{fabric}: once restored", [int(epoch) > highest, dirty], [True, "1"])
 
 
 def copy_of_a_direct_file_kills_nobody(drill: Drill) -> None:

@@ -1,6 +1,7 @@
 """A region on two word servers, one of which is out, is replaced, or loses its disk."""
 
 import signal
+import struct
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -10,6 +11,7 @@ import fablock
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, refusal, visit
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk, url
+from audit.wire import REVOKE
 from audit.workload import PATIENCE, run_command
 
 NAMES = ["job", "other"]  # Domains are dealt to the stripes in turn.
@@ -47,6 +49,25 @@ def cut_off_stripe_costs_no_life(drill: Drill) -> None:
             for name, guard in zip(NAMES, guards):
                 drill.expect(f"{name}, after the cut", outcome(lambda: guard.write(0, b"mine")), None)
                 outcome(guard.unlock)
+
+
+def revocation_needs_every_stripe(drill: Drill) -> None:
+    """The operator's request is held up on its way to stripe 1, to which the victim can still write."""
+    with two_servers(drill, "held-up") as (first, second, region), closing(Link([second.port])) as link:
+        with fablock.Table(region, host="victim") as victim, fablock.Table(region, host="next") as table:
+            on_second, on_first = (table.domain(name) for name in NAMES)
+            guard, _ = victim.lock_all(NAMES)
+            seat, life = victim.identity
+            link.cut_at(REVOKE + struct.pack("<II", seat, life))
+            delayed = url([first.port, *link.ports])
+            done = run_command("revoke", "--wait", 0.3, delayed, seat)
+            drill.expect("revoke's exit status", done.returncode, 75)
+            for domain in (on_first, on_second):
+                drill.expect(f"{domain.name} meanwhile", outcome(lambda: domain.lock(0.2).epoch), "timeout")
+            link.heal()
+            drill.expect("run again", run_command("revoke", delayed, seat).returncode, 0)
+            drill.expect("the next grant", outcome(lambda: visit(table, NAMES[1], PATIENCE / 3)[1]), True)
+            drill.expect("the victim's write", outcome(lambda: guard.write(0, b"late")), "revoked")
 
 
 def another_region_is_refused(drill: Drill) -> None:

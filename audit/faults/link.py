@@ -11,6 +11,7 @@ class Link:
 
     def __init__(self, server_ports: list[int], round_trip: float = 0) -> None:
         self._delay = round_trip / 2
+        self._tripwire = b""
         self._loop = asyncio.new_event_loop()
         self._flowing = {(port, way): asyncio.Event() for port in server_ports for way in ("up", "down")}
         self._connections: set[object] = set()  # The loop itself keeps no task alive.
@@ -26,7 +27,12 @@ class Link:
             if direction in directions and only_port in (None, port):
                 self._soon(flowing.clear)
 
+    def cut_at(self, pattern: bytes) -> None:
+        """Cuts a direction to a stripe just before the first of its bytes that match."""
+        self._tripwire = pattern
+
     def heal(self) -> None:
+        self._tripwire = b""
         for flowing in self._flowing.values():
             self._soon(flowing.set)
 
@@ -77,6 +83,8 @@ class Link:
     ) -> None:
         with suppress(OSError):
             while data := await source.read(1 << 16):
+                if self._tripwire and self._tripwire in data:
+                    flowing.clear()
                 await flowing.wait()
                 self._loop.call_later(self._delay, self._deliver, sink, data)
                 await sink.drain()
