@@ -54,6 +54,12 @@ class Peer:
             except fablock.Error as error:
                 outputs["result"] = error_name(error)
 
+    def find(self, name: str) -> fablock.Domain:
+        """A peer that was revoked while it did nothing hears of it here."""
+        while True:
+            with self.call("open", domain=name):
+                return self.table.find(name)
+
     def lock(self, domain: fablock.Domain, timeout: float | None = USUAL_TIMEOUT) -> Grant | None:
         """With no timeout this is try_lock()."""
         limit = {} if timeout is None else {"timeout": int(timeout * SECOND)}

@@ -26,7 +26,7 @@ def time_taking(
     peer: Peer, holder: Holder, ending: Ending, timeouts: list[float | None], case: str, waiting: bool = False
 ) -> None:
     """Takes each kept domain on a thread. With `waiting`, they ask while the holder is still well."""
-    domains = [peer.table.find(name) for name in KEPT]
+    domains = [peer.find(name) for name in KEPT]
     detection = status(peer.region)["dead_after_ms"] * SECOND // 1000 if ending == Ending.SILENCE else 0
     with ThreadPoolExecutor(len(KEPT)) as pool:
 
