@@ -93,8 +93,8 @@ class ReportingProtocol final : public detail::Protocol {
 
   std::size_t reclaim(std::span<const detail::Abandoned> domains) const override {
     std::vector<detail::Abandoned> inner;
-    for (const auto& [lock, record] : domains)
-      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record});
+    for (const auto& [lock, record, sign] : domains)
+      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record, sign});
     return lock_.reclaim(inner);
   }
 

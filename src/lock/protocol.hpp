@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lock/record.hpp"
+#include "lock/signs.hpp"
 #include "membership/member.hpp"
 
 namespace fablock::detail {
@@ -49,11 +50,13 @@ struct Suspect {
   Record record{};
   bool attended = false;        // A live peer may hold it or is repairing it, so a repair would fail.
   std::vector<Seat> holders{};  // No other dead seat may hold it. Empty if that is not known.
+  Sign sign = Sign::blank();    // The one that a repairer would overwrite.
 };
 
 struct Abandoned {
   DomainLock* lock;
-  Record record;  // The one that made it a suspect.
+  Record record;              // The one that made it a suspect.
+  Sign sign = Sign::blank();  // As it was then.
 };
 
 enum class Look {

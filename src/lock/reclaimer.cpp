@@ -70,7 +70,7 @@ bool Reclaimer::repair(const Suspects& suspects) {
   for (std::size_t i = 0; i < opened.size(); ++i) {
     if (!opened[i]->gate.try_enter()) continue;
     passages.emplace_back(opened[i]->gate, member_.platform);
-    idle.push_back({opened[i]->lock.get(), unattended[i].record});
+    idle.push_back({opened[i]->lock.get(), unattended[i].record, unattended[i].sign});
   }
   return locks_.protocol().reclaim(idle) == suspects.size();
 }

@@ -54,16 +54,34 @@ class RelayProtocol final : public Protocol {
  private:
   static Board& board_of(const Abandoned& domain) { return static_cast<RelayLock*>(domain.lock)->board(); }
 
+  static void request_sign(const Abandoned& domain) {
+    domain.record.owned ? board_of(domain).request_claim() : board_of(domain).request_door();
+  }
+
+  static bool another_began_repairing(const Abandoned& domain) {
+    const Sign sign = domain.record.owned ? board_of(domain).load_claim() : board_of(domain).load_door();
+    return sign != domain.sign && sign == Sign::repair(domain.record.holder_epoch(), sign.seat());
+  }
+
   static std::size_t repair_together(std::span<const Abandoned> domains) {
-    for (const Abandoned& domain : domains) board_of(domain).request_record();
+    // There the look is several round trips old. Two repairers that meet may both give way, and the later can
+    // shut a door that the earlier has opened, which takes a third repair.
+    const bool look_again = board_of(domains.front()).over_network();
+    for (const Abandoned& domain : domains) {
+      if (look_again) request_sign(domain);
+      board_of(domain).request_record();
+    }
     board_of(domains.front()).fence();
     std::vector<Abandoned> stuck;
+    std::size_t moved = 0;
     for (const Abandoned& domain : domains) {
-      if (board_of(domain).load_record() == domain.record) {
+      Board& board = board_of(domain);
+      if (board.load_record() != domain.record) {
+        board.secure_record();
+        board.mark("sweep.record_moved");
+        ++moved;
+      } else if (!look_again || !another_began_repairing(domain)) {
         stuck.push_back(domain);
-      } else {
-        board_of(domain).secure_record();
-        board_of(domain).mark("sweep.record_moved");
       }
     }
 
@@ -74,8 +92,7 @@ class RelayProtocol final : public Protocol {
     for (Repair& repair : repairs) {
       if (repair.scan(nullptr)) unopposed.push_back(&repair);
     }
-    const auto repaired = std::ranges::count_if(unopposed, [](Repair* repair) { return repair->finish(); });
-    return domains.size() - stuck.size() + repaired;
+    return moved + std::ranges::count_if(unopposed, [](Repair* repair) { return repair->finish(); });
   }
 };
 

@@ -35,7 +35,7 @@ Seats with_signer(Seats seats, const Census& census, const Layout& layout) {
 }
 
 Suspect describe(const Roster& roster, const Census& census, Look look) {
-  Suspect suspect{census.index, census.record, attended(roster, census)};
+  Suspect suspect{census.index, census.record, attended(roster, census), {}, census.sign};
   // Whoever tore the record need not be among its holders.
   if (look == Look::thorough && !census.torn && census.damage.empty()) {
     for (const SeatedSlot& holder : census.holders) suspect.holders.push_back(holder.seat);

@@ -149,6 +149,26 @@ TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
   }
 }
 
+TEST(Sweep, LeavesARepairAloneThatBeganAfterItsLook) {
+  for (const bool owned : {false, true}) {
+    Crowd crowd({.seats = 3, .domains = 2, .profile = Profile::overlapped, .world = kSlowLinks});
+    const Peer &victim = *crowd.peers[0], &early = *crowd.peers[1], &late = *crowd.peers[2];
+    if (owned) append(crowd.held.front(), {}).value();
+    const detail::DomainLines lines = crowd.world.layout().domain(kDomainIndex + 1);
+    // A sweeper reads its own slot as it opens a suspect. Both have looked by the time that one goes on.
+    early.process.before_read(lines.slot(early.seat()), [&] { early.process.sleep_for(80ms); });
+    late.process.before_read(lines.slot(late.seat()), [&] { late.process.sleep_for(120ms); });
+    early.process.at_mark("repair.dead_holder", [&] { early.process.sleep_for(100ms); });
+    const auto repairs = std::make_shared<int>(0);
+    crowd.world.on_mark([repairs](sim::Process&, std::string_view branch, std::uint64_t) {
+      *repairs += branch == "repair.began" ? 1 : 0;
+    });
+    crowd.crash(victim);
+    crowd.await_mark("sweep.finished");
+    EXPECT_EQ(*repairs, 1);
+  }
+}
+
 TEST(Sweep, ByALoneSurvivorOfDozensIsInTime) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   Crowd crowd({.seats = 64, .domains = 4096});
