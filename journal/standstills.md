@@ -53,7 +53,7 @@ Only the last was measured. The others were dropped on paper.
   runs of 130 s, three on each version, had no standstill and no late reclaim, and their longest waits followed the time
   that the VM's cores waited for the host's:
 
-  | Steal | 0.02% | 0.05% | 0.6% | 1.1% | 1.6% | 2.5% |
+  | Steal | 0.02% | 0.05% | 0.6% | 1.1% | 1.6% | 2.4% |
   |---|---|---|---|---|---|---|
   | Longest wait, s | 0.16 | 0.18 | 1.5 | 3.5 | 7.0 | 20 |
 
@@ -64,8 +64,9 @@ Only the last was measured. The others were dropped on paper.
 
 ## What is left
 
-[The long runs](../docs/testing.md#real-processes) on the final code had no late reclaim, even while the host stole over half
-of the time. Their standstills lasted 101 to 107 ms and each had a fault inside it, which fits two detections of 50 ms in a row.
+[The long runs](../docs/testing.md#real-processes) on the final code had no late reclaim, even one in which the host stole up to a
+third of a half-minute. Their 11 standstills lasted 101 to 118 ms and each had a fault inside it, which fits two detections of 50 ms
+in a row. We did not trace them further.
 Three simulated runs of 100 s had none, and their longest regrant took 50 ms.
 
 The convoy stays. Its one known cure, holding back, was [given up for the fifth promise](busy-hosts.md#holding-back-which-was-faster-and-lost).
