@@ -70,7 +70,7 @@ turn.
 On the finished code the first ten runs gave 0.3 to 3.9 s, no better than before the dash. Hosts were stealing up to half
 of some machines' time. We also found our own script polling stripe 0's machine hard enough to fill its cores, the very mistake
 of the last attempt; mending that did not rescue those runs. Twenty minutes later, on machines picked by a probe, six runs with 8
-servers gave 42 to 88 ms. [word-server.md](../docs/word-server.md#32-machines) has them all. The target is met where a round trip
+servers gave 42 to 88 ms. [word-cpu.md](word-cpu.md#on-32-machines) has them all. The target is met where a round trip
 really takes 2 ms, with little room for a host that takes a machine's cores away.
 
 ## The hot domain

@@ -1,7 +1,7 @@
 # The processor time of the word client and server
 
 Two results raised the question. 100,000 appends a second with a p99 wait of 100 ms needed 8 servers, and with 4 the p99 was
-102 to 137 ms on quiet machines of 2 cores ([word-server.md](../docs/word-server.md#32-machines)). And behind a loaded durable
+102 to 137 ms on quiet machines of 2 cores ([below](#on-32-machines)). And behind a loaded durable
 server, a sweep of 4,096 domains often took over 250 ms ([audit.md](../docs/audit.md#reclaim-between-machines)). In both, hosts took
 time from the machines, so we tried to need less of it.
 
@@ -68,7 +68,30 @@ rounds. Its workers wait for each lock, so they achieve less than that rate. The
 
 D made no sweep faster. Its processor times are a little lower, by less than equal runs differ. It adds a second place where a run
 waits, and stops reading the connection meanwhile, so we dropped it. No build came near 250 ms here: this load does not reproduce
-the slow sweeps between machines, and their cause is still unknown.
+the slow sweeps between machines, whose causes are in [their own entry](sweep-between-machines.md).
+
+## On 32 machines
+
+The figures that started this came from hosts that stole up to half of some machines' time. "Quiet" meant the best of 1.4 times as many.
+Each run offered 103,000 appends a second with `--memory`.
+
+| Machines | Servers | p99 wait, ms |
+|---|---|---|
+| Quiet | 8 | 61, 42, 49, 50, 69, 88 |
+| Quiet | 4 | 137, 102, 108 |
+| As they came | 8 | 1,359, 160, 128 |
+| As they came | 4 | 136, 162, 203 |
+| At a busier hour, 10 runs | 8 or 4 | 332 to 3,943 |
+
+Later we got machines that lost no time at all, and ran the old and new builds in turn for 5 s.
+
+| Servers | Before: p99 wait, ms | A to C | A peer machine's busy share at the median: before, after |
+|---|---|---|---|
+| 1 | 40, 33, 32 | 35, 26, 25 | 17 to 18%, 14 to 16% |
+| 4 | 28, 31, 28 | 29, 28, 30 | 28%, 26 to 29% |
+
+So the old code met the target there too, with one server. **Nearly all of the gain over the first table is the machines', and not
+ours.** Our belief that the target needed 8 servers was wrong.
 
 ## What is left
 
