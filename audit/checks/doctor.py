@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from audit.checks import columns, ledger, locks, progress
 from audit.record import SECOND, Call, Fields, History
-from audit.workload import LEDGERS
+from audit.workload import KEPT, LEDGERS
 
 # A doctor offers calls, each with the fields to change. The first is used.
 Forgeries = Iterator[tuple[Call, Fields]]
@@ -21,13 +21,18 @@ def changing(operation: str, having: Fields, **changes: object) -> Doctor:
     return doctor
 
 
+def busiest_grants(history: History) -> list[Call]:
+    grants = history.grants()
+    return max((grants[name] for name in LEDGERS + KEPT), key=len)
+
+
 def repeat_an_epoch(history: History) -> Forgeries:
-    for earlier, later in pairwise(history.grants()[LEDGERS[0]]):
+    for earlier, later in pairwise(busiest_grants(history)):
         yield later, {"epoch": earlier["epoch"]}
 
 
 def lower_an_epoch(history: History) -> Forgeries:
-    for earlier, later in pairwise(history.grants()[LEDGERS[0]]):
+    for earlier, later in pairwise(busiest_grants(history)):
         if earlier.client.machine == later.client.machine and earlier["end"] < later["start"]:
             yield later, {"epoch": 0}
 
@@ -41,7 +46,7 @@ def land_a_late_write(history: History) -> Forgeries:
 
 
 def serve_a_stale_read(history: History) -> Forgeries:
-    for first, second in pairwise(ledger.replay(history.grants()[LEDGERS[0]], recreated=False)):
+    for first, second in pairwise(ledger.replay(busiest_grants(history), recreated=False)):
         if first.grant is second.grant:
             yield second.call, {"words": first.call["words"]}
 
