@@ -49,6 +49,12 @@ WAITED = {"wait": int(USUAL_TIMEOUT * SECOND)}
 OF_RECLAIM = [
     Promise("reclaim", progress.domains_are_reclaimed, doctor.delay("reclaim", "taken", having="unrevoked")),
     Promise("sweep", progress.domains_are_swept, doctor.delay("sweep", "at_most", having="held")),
+    Promise(
+        "one-repair",
+        progress.sweeps_repair_once,
+        changing("sweep", {"result": "ok", "repeated": 0}, repeated=1),
+        needs_quiet=True,
+    ),
     Promise("revoke", locks.revocation_is_complete, doctor.outlive_a_revocation),
 ]
 

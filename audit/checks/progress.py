@@ -119,6 +119,14 @@ def domains_are_swept(history: History, verdict: Verdict) -> None:
         verdict.require(call.get("seen", call["held"]) == call["held"], "the lock lines say otherwise", call)
 
 
+def sweeps_repair_once(history: History, verdict: Verdict) -> None:
+    """On a busy machine a sweeper may be revoked in mid-repair, which calls for another."""
+    sweeps = [call for call in history.calls("sweep") if call.ok]
+    for call in sweeps if verdict.quiet else []:
+        verdict.require(not call["repeated"], "domains were repaired more than once", call)
+    verdict.worst = f"{max((call['repeated'] for call in sweeps), default=0)} repeated"
+
+
 def snapshots_show_no_holder(history: History, verdict: Verdict) -> None:
     snapshots = [call for call in history.calls("snapshot") if call.ok]
     for call in snapshots:

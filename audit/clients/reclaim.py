@@ -110,11 +110,24 @@ def watch_by_wire(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
     }
 
 
+def count_repeated_repairs(holder: Holder, held: dict[str, int]) -> int:
+    """Once the life is marked as swept. One repair leaves the epoch after the holder's."""
+    deadline = time.monotonic_ns() + LIMIT_WHEN_BUSY
+    while time.monotonic_ns() < deadline and any(
+        [each["seat"], each["life"], each["reclaimed"]] == [holder.seat, holder.life, False]
+        for each in status(holder.region)["revocations"]
+    ):
+        time.sleep(0.01)
+    return sum(domain["epoch"] > held[domain["name"]] + 1 for domain in idle_domains(status(holder.region)))
+
+
 def time_sweep(recorder: Recorder, holder: Holder, ending: Ending, case: str) -> None:
     """Watches domains that nobody asks for. It takes no seat, so it does not help."""
     watch = watch_by_wire if addresses(holder.region) else watch_by_top
     with recorder.call("sweep", case=f"{ending}{case}") as outputs:
+        held = {domain["name"]: domain["epoch"] for domain in idle_domains(status(holder.region))}
         outputs.update(watch(recorder, holder, ending))
+        outputs["repeated"] = count_repeated_repairs(holder, held)
 
 
 def sweep(region: str, host: str, recorder: Recorder, folder: Path, ending: Ending) -> None:
