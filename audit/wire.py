@@ -107,6 +107,9 @@ class Connection:
         servers = addresses(region)
         self.socket = socket.create_connection(servers[stripe], PATIENCE)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # During a cut the server may drop a connection with no reset, and only a probe finds that out.
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         self._replies = self.socket.makefile("rb")
         key = shared_key(secret_file)
         greeting = struct.pack("<8sII32s", MAGIC, VERSION, bool(key), os.urandom(32) if key else b"")
