@@ -35,7 +35,12 @@ servers with their true disks. The findings were at the edges, or about time.
 | 7 | `fablock append -w` exits with 71, "the operating system refused", when its wait ends with the row's fate unknown | Once, on separate machines; then 4 times in 48 local outages | Documented, and `fablock settle` takes its token. It must not be 75, which invites a second append |
 | 8 | The grace that a deadline gives a server is for each answer, so an append to three columns was 498 ms late | A server's disk capped at 100 operations a second | Documented |
 | 9 | An eighth of a revoked holder's 4,096 domains were still orphaned after 60 s | The first run with many domains, 2 ms links and short commands coming and going. With 64 domains a sweep once took 1.04 s | Sweepers blocked each other while each asked the control plane once for every domain. Fixed |
-| 10 | Behind a loaded durable server 2 ms away, 4,096 such domains are often not all free within 250 ms | Snapshots of a frozen server | Open. The manual gives the figures |
+| 10 | Behind a loaded durable server 2 ms away, 4,096 such domains are often not all free within 250 ms | Snapshots of a frozen server | Sweepers now keep out of each other's batches. See [below](#sweeps-between-machines) |
+| 11 | News of an operator's revocation took `dead_after` / 6 to reach idle peers, so with a long `dead_after` sweeps missed 250 ms | A region with a `dead_after` of an hour and no load | Fixed. The `idle` parts keep trying it |
+| 12 | The wire format did not give the causes of a revocation | Writing a client from that page | Documented |
+| 13 | The manual said that a request of `fablock revoke` stands after status 75. Held up on its way to one stripe, it never reached stripe 0, and the victim kept its locks | A proxy that cuts the link at that request | The promise was wrong, since a request may reach no server. The manual and the command say to run it again |
+| 14 | Dropping a Python guard kept the GIL, so a paused server froze every thread | A drill of "every call releases the GIL" | Fixed |
+| 15 | Sweepers repaired hundreds of domains two to four times | `status` showed domains as orphaned whose records had just been read as free | A sweeper now looks again just before its batch. Far fewer are repeated, and [some still are](../docs/audit.md#reclaim-between-machines) |
 
 ## The audit's own mistakes
 
@@ -49,6 +54,10 @@ servers with their true disks. The findings were at the edges, or about time.
 - On the direct back end a command ended by SIGKILL was reported as an undocumented result. Revocation kills there.
 - With disks on a busy file system an append took about 30 ms, and few calls met each fault. The disks are now in memory,
   which loses nothing: killing a process does not test `fsync`. Power loss on separate machines does.
+- With `dead_after` at 2 ms on a busy machine, a run ended because the reclaim client failed to start ten times. It had been
+  revoked while it waited for its holder, and took the documented error of its next lookup for a failure to join.
+- Twice a holder never took its domains again after a one-way cut, which looked like a hung `lock()`. A stack trace showed the
+  audit's own wire client, waiting on a connection that the server had dropped during the cut. It now sends keep-alive probes.
 
 ## Timing a sweep from outside
 
@@ -69,6 +78,34 @@ other machines, only 2 of 4, 3 of 9 and 10 of 16 snapshots showed a finished swe
 230 ms once the command has run, so the near misses refute nothing. One with 1,486 of 4,096 free is no near miss. We did
 not separate the share of the load, of the disk and of the time that the host stole.
 
+A fourth observer has since replaced `top` over word servers: a client written from the wire format. It polls stripe 0's list
+of revocations, and then 32 of the holder's lock records at a time. That puts both ends of a sweep within a round trip, and
+lets the clock start where the promise does. The old clock started at the stop, and so also counted `fablock revoke`: 6 to 9 ms
+beside the server, and about 60 ms from a peer's machine. It could not time a cut-off at all. Snapshots after a stop keep it.
+
+## Sweeps between machines
+
+A holder of 4,096 domains, one durable server with two stripes 2 ms away, and snapshots at 240 ms.
+
+| Library | Clients | The server's cores, and time lost to its host | Snapshots with all free | Fewest free | Timed sweeps, ms |
+|---|---|---|---|---|---|
+| `8e83fbd` | 20 | 4, not recorded | 8 of 8 | 4,096 | |
+| `5746c9d` | 25 | 4, 5% | 2 of 4 | 3,075 | 319 to 478, by `top` |
+| `a63dde7` | 25 | 8, 22% | 3 of 9 | 1,486 | 347 to 513 and 419 to 584, by `top` |
+| `cec69aa` | 25 | 8, 12% | 10 of 16 | 2,373 | Four by `top`, of which two took over 260 |
+| `6eea87b` | 25 | 8, 0.02% | 32 of 32 | 4,096 | 32 after a stop: 61 to 245. 36 after a cut-off: one of 254, the rest 75 to 165 |
+| `9195bab` | 25 | The same machines, 0.01% | 35 of 35 | 4,096 | 32 after a stop: 68 to 177. 16 after a cut-off: 78 to 188 |
+
+The last two rows' machines lost no time, so they do not separate the library's share of the gain from theirs.
+
+In 7 of those 36 cut-offs the `sweep` check failed for another reason. After every record had been read as free, `status` showed
+1 to 315 domains as orphaned. We first suspected the next holder, but it had started seconds later. The epochs settled it: one
+repair adds 1, and up to 752 domains had gained 3, 5 or 7. That is finding 15. It needed no cut-off, and showed in 14 of 16
+sweeps after a stop. The slowest of those, 245 ms, had the most repeats. By the old clock it and one other took about 300 ms.
+
+After the fix, the most in one sweep was 210, and no `status` showed an orphan again. The `one-repair` check allows none, and
+was left failing between machines. Sixteen cut-offs are too few to rule out a miss that came once in 36.
+
 ## A review of the checks that were loose
 
 | Check | What it let through | Now |
@@ -84,7 +121,8 @@ not separate the share of the load, of the disk and of the time that the host st
 
 One check was too strict, and was loosened. Fairness took N from the look that showed the waiter, and failed with 6 grants
 for 5 peers. A host with two more peers had been killed 17 ms into the wait, during that look. The manual counts every peer
-that is live at some time during the wait, so now the audit does.
+that is live at some time during the wait, so now the audit does. At first it counted any client that made a call then, even a
+revoked one. Now a client counts only if a list of peers around the wait names it, or a call of its that needs a life succeeded.
 
 ## A machine with nothing installed
 
