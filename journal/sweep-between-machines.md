@@ -49,3 +49,25 @@ Milliseconds from stopping the holder, so they include `fablock revoke`. With th
 After the change, with 60 peers and no busy loops, the last repair came at 99, 102, 93 and 83 ms. With the server's link capped at
 1 Gbit/s it came at 215, 204, 207 and 183 ms. That is the wire: a line for each peer and domain is about 19 MB with its framing. So
 volume is the next limit after all, and more servers divide it.
+
+## Sweepers still met
+
+I had counted repairs in a handful of traces, and thought the duplicates gone. The audit compared each domain's epochs instead. In 14
+of 16 sweeps, 18 to 752 domains had been repaired two to four times, and one of 36 sweeps after a cut-off took 254 ms.
+
+A look is three round trips old when its repair begins, and a slower survivor can sign in between. The later repairer then shuts a door
+that the earlier has just opened. The dead life's dash names no epoch, so behind a shut door the domain looks abandoned again.
+
+The batch already read each record once more before it began. Over a network it now reads the sign in the same round trip, and leaves a
+domain that another repairer has signed since the look. Only a *changed* sign counts, so a dead repairer's costs one retry.
+
+| | Before | After |
+|---|---|---|
+| Loopback, 24 survivors on 6 cores: sweeps with a repeat | 6 of 24 | 0 of 24 |
+| Machines: most domains repaired again in a sweep | 752 | 210, and some in 29 of 48 sweeps |
+| Machines: slowest sweep | 254 ms | 188 ms |
+
+What is left is two batches that start within one round trip, which no read can show. It costs time only, and we left it.
+
+These machines lost no time to their hosts, and those of the first misses lost 5 to 22%. Only the runs beside busy loops, above, speak
+for such machines.

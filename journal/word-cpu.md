@@ -70,6 +70,18 @@ D made no sweep faster. Its processor times are a little lower, by less than equ
 waits, and stops reading the connection meanwhile, so we dropped it. No build came near 250 ms here: this load does not reproduce
 the slow sweeps between machines, whose causes are in [their own entry](sweep-between-machines.md).
 
+## On a machine of its own
+
+16 peers of 32 workers on loopback, offered 400,000 appends a second for 3 s. Three runs of each, in turn, on an idle 32-core VM.
+
+| Held, 1,000 a second | Before | After |
+|---|---|---|
+| `--column-bytes 131072`, which holds the whole run | 161, 165, 163 | 233, 214, 225 |
+| The default columns, which fill after a second | 70, 69, 69 | 24, 34, 31 |
+
+The second row looked like a loss of more than half. But once columns fill, the checker sets the pace, since it reads them back one at
+a time. The two builds' workers also [wait for it differently](standstills.md). We did not trace why the new way is slower there.
+
 ## On 32 machines
 
 The figures that started this came from hosts that stole up to half of some machines' time. "Quiet" meant the best of 1.4 times as many.
