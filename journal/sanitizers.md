@@ -19,4 +19,9 @@ all of `src/fabric/word`. That hid more than it had to, and `tests/ubsan.supp` n
 `<system_error>` alone. The exit test failed 3 runs of 6 with no suppression, 3 of 6 with one by type, and none of
 18 with this one.
 
-Python's tests run under both sanitizers too, with the runtime preloaded into an ordinary interpreter.
+**A forked child hung in the address sanitizer.** On a crowded machine, a Python child once waited for ever inside `malloc`. Its
+stack showed the lock of one of the sanitizer's size classes, and it had no other thread: one of the parent's had held that lock at
+the `fork`. glibc's allocator guards against this, and GCC 12's sanitizer does not. Python's tests that fork now run in the other
+builds only. The C++ tests that fork have the same risk, and have not met it.
+
+Python's other tests run under both sanitizers too, with the runtime preloaded into an ordinary interpreter.

@@ -8,6 +8,7 @@ set(selection "")
 # The interpreter is not built with the sanitizer, so its runtime has to be loaded first.
 if(FABLOCK_SANITIZE MATCHES address)
   list(APPEND environment "LD_PRELOAD=set:libasan.so.8 libstdc++.so.6" ASAN_OPTIONS=set:detect_leaks=0)
+  set(selection "not forked")  # That sanitizer's allocator can stay locked in the child of a threaded parent.
 elseif(FABLOCK_SANITIZE MATCHES thread)
   list(APPEND environment LD_PRELOAD=set:libtsan.so.2)
   set(selection "not forked_workers")  # That sanitizer cannot start threads in the child of a threaded parent.
