@@ -1,5 +1,7 @@
 // What a read may report: nothing stale, nothing that a crash can take back, and nothing of a later owner's.
 #include "column/ring.hpp"
+#include "fablock/column.hpp"
+#include "lock/census.hpp"
 #include "membership/seats.hpp"
 #include "region/header.hpp"
 #include "table/assemble.hpp"
@@ -57,6 +59,20 @@ TEST_F(Sight, OfANeighboursUnflushedRecordMakesItOutlastTheirHost) {
   detail::write_line(memory, line, before);
   ASSERT_EQ(highest_index(*fabric, layout), 2U) << kSceneNotSet;
   EXPECT_EQ(highest_index(memory, layout), 2U);
+}
+
+TEST_F(Sight, OfAnOwnedDomainsClaimShowsARepairerThatSignedSinceTheLastCensus) {
+  Guard held = peer.lock();
+  append(held, {}).value();
+  ASSERT_TRUE(record().owned) << kSceneNotSet;
+  const auto sign = [&] {
+    const auto none_swept = [](detail::Seat) { return detail::Life{0}; };
+    return take_census(*fabric, layout, std::array{kDomainIndex}, {}, none_swept)[0].sign;
+  };
+  const auto repairers = detail::Sign::repair(record().holder_epoch(), spare);
+  EXPECT_NE(sign(), repairers);
+  detail::write_word(memory, lines().claim(), repairers.word());
+  EXPECT_EQ(sign(), repairers);
 }
 
 // The sweep of a life that has found the domain abandoned, though another peer has since been through it.
