@@ -1,10 +1,10 @@
 #include "table/peer.hpp"
 
 #include "fabric/access.hpp"
-#include "lock/sweeper.hpp"
 #include "membership/heartbeat.hpp"
 #include "membership/join.hpp"
 #include "membership/patience.hpp"
+#include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
 

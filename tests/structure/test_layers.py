@@ -5,7 +5,7 @@ from pathlib import Path
 
 CHECKOUT = Path(__file__).parents[2]
 
-LIBRARY = ["platform", "fabric", "region", "membership", "lock", "table", "column"]
+LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "migrate", "table", "column"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],

@@ -15,7 +15,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-UPPER_LAYERS = ("region", "membership", "lock", "table", "column")
+UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "migrate", "table", "column")
 
 HARMLESS_C = re.compile(
     r"_?_?(mem(cpy|move|set|cmp|chr)|str(n?len|n?cmp|chr))(_chk)?|bcmp|abort|pthread_self"

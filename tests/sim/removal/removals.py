@@ -12,6 +12,7 @@ ACCESS_FILES = (
     "src/region/*",
     "src/membership/*",
     "src/lock/*",
+    "src/reclaim/*",
     "src/table/*",
     "src/table/catalogue/*",
     "src/column/*",
@@ -29,8 +30,8 @@ DECISION_FILES = (
     "src/lock/repair.cpp",
     "src/lock/torn_record.cpp",
     "src/lock/successor.hpp",
-    "src/lock/baton.cpp",
-    "src/lock/sweep.cpp",
+    "src/reclaim/baton.cpp",
+    "src/reclaim/sweep.cpp",
 )
 
 VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request|post|write|ring|secure)"

@@ -1,4 +1,4 @@
-#include "lock/reclaimer.hpp"
+#include "reclaim/reclaimer.hpp"
 
 #include <algorithm>
 

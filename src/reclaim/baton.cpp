@@ -1,4 +1,4 @@
-#include "lock/baton.hpp"
+#include "reclaim/baton.hpp"
 
 #include "fabric/access.hpp"
 #include "lock/record.hpp"

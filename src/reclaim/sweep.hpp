@@ -1,8 +1,8 @@
 // When one survivor goes over which domains of one part of the table.
 #pragma once
 
-#include "lock/baton.hpp"
-#include "lock/reclaimer.hpp"
+#include "reclaim/baton.hpp"
+#include "reclaim/reclaimer.hpp"
 
 namespace fablock::detail {
 

@@ -1,4 +1,4 @@
-#include "lock/sweep.hpp"
+#include "reclaim/sweep.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "lock/sweeper.hpp"
+#include "reclaim/sweeper.hpp"
 
 #include <algorithm>
 

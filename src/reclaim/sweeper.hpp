@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "lock/sweep.hpp"
+#include "reclaim/sweep.hpp"
 
 namespace fablock::detail {
 
