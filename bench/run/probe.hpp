@@ -17,6 +17,8 @@ class ProbedPool final : public detail::Pool {
 
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
   detail::Latency latency() const override { return pool_->latency(); }
+  detail::Costs costs() const override { return pool_->costs(); }
+  detail::Time recovered_at() const override { return pool_->recovered_at(); }
   std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override;
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }

@@ -1,6 +1,7 @@
 // The one interface between the library and shared memory. It has no read-modify-write.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -61,6 +62,17 @@ class Fabric {
     complete();
   }
 
+  // Stores and flushes zeros over whole lines of one stripe's data, and gives their space back where the back
+  // end can. Like any write it may be left half done, and never lands after the life's revocation.
+  virtual void discard(Address address, std::uint64_t size) {
+    static constexpr std::array<std::byte, 4096> kZeros{};
+    for (const Address end = address + size; address < end; address += kZeros.size()) {
+      const std::size_t piece = std::min<std::uint64_t>(kZeros.size(), end - address);
+      store(address, std::span(kZeros).first(piece));
+      flush(address, piece);
+    }
+  }
+
   // A fresh read that comes before the thread's later accesses, though the thread does not wait for it until
   // it calls the result. So a line can be read and then overwritten in one round trip.
   virtual LateLine read_later(Address line) {
@@ -107,6 +119,16 @@ struct Latency {
   bool over_network() const { return first_line > std::chrono::microseconds(5); }
 };
 
+// What a back end declares about itself. It steers waiting and fast paths, never safety.
+struct Costs {
+  bool network = false;        // Each wait is a round trip, far dearer than the accesses that share it.
+  bool cheap_batches = false;  // A further line of a batch costs a small part of the first.
+  // A store may rewrite this many aligned bytes, so two writers must not share them.
+  std::uint32_t store_granule = kLineBytes;
+  Duration access{600};     // A typical fresh read. Over a network it is measured, and so it drifts.
+  Duration next_line{600};  // Each further line of a batch.
+};
+
 enum class Cause : std::uint8_t { none, left, silent, exited, link_lost, by_operator, reformatted, restored };
 
 inline constexpr Seat kNoSeat = ~Seat{0};
@@ -120,6 +142,9 @@ struct Revocation {
   Cause cause = Cause::none;
 };
 
+// How much later than one peer another may find a stripe's new server.
+inline constexpr Duration kRecoverySpread = std::chrono::milliseconds(250);
+
 // The shared memory and its control plane. Thread-safe, and it outlives the Fabrics that it gives out.
 // A call that cannot reach the memory throws Errc::unavailable within a bounded time.
 class Pool {
@@ -128,6 +153,15 @@ class Pool {
 
   virtual const PoolSpec& spec() const = 0;
   virtual Latency latency() const = 0;
+  virtual Costs costs() const {
+    const Latency now = latency();
+    return {now.over_network(), now.next_line * 4 <= now.first_line, kLineBytes, now.first_line,
+            now.next_line};
+  }
+  // When this process last found the memory again, after a failover, a server's restart or a broken
+  // connection. Every peer was cut off with it, so silence before kRecoverySpread past this accuses nobody.
+  // It reads no memory and never waits.
+  virtual Time recovered_at() const { return Time::min(); }
 
   // Access as that life. Several joiners may attach as the same one. Null if this process may never sit
   // there, or not now: real hardware gives seats to hosts.

@@ -48,6 +48,12 @@ class Platform {
   virtual void wake(const std::atomic<std::uint32_t>* word) = 0;
 
   virtual std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) = 0;
+  // Like a thread, but cheap. A process's tasks share one thread, and take turns where they call wait(),
+  // sleep_until() or yield(), or wait for a word server. So a task must block in no other way, and must not
+  // use thread_local. wake() works between tasks and threads, and either may destroy the Activity.
+  virtual std::unique_ptr<Activity> start_task(std::function<void()> body) {
+    return start_thread("fablock-task", std::move(body));
+  }
   // A number by which other processes of this kernel can hear of the calling thread's end, or 0.
   virtual std::uint32_t lifeline() { return 0; }
   // Calls `on_exit`, on any thread, once that process of this kernel has exited, or sooner if the thread that

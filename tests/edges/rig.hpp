@@ -90,6 +90,8 @@ class Rig : public detail::SystemPlatform {
 
     const detail::PoolSpec& spec() const override { return inner_->spec(); }
     detail::Latency latency() const override { return inner_->latency(); }
+    detail::Costs costs() const override { return inner_->costs(); }
+    detail::Time recovered_at() const override { return inner_->recovered_at(); }
     std::unique_ptr<Fabric> attach(detail::Seat seat, detail::Life life) override {
       return std::make_unique<HookedFabric>(rig_, inner_->attach(seat, life));
     }

@@ -17,6 +17,7 @@ class WordPool : public Pool {
 
   const PoolSpec& spec() const override { return spec_; }
   Latency latency() const override;
+  Costs costs() const override { return {true, true, kWordBytes, latency().first_line, latency().next_line}; }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
