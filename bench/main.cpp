@@ -41,6 +41,11 @@ void declare_load(CLI::App& app, Settings& settings) {
         return known ? "" : name + " is not sim, shm, tcp or tcp://HOST:PORT";
       });
   add("--lock", settings.lock, "The lock to measure")->check(CLI::IsMember(lock_names()));
+  const std::map<std::string, Api> apis{{"lock", Api::lock}, {"append", Api::append}};
+  app.add_option_function<std::string>(
+         "--api", [=, &settings](const std::string& name) { settings.api = apis.at(name); },
+         "How a row is added [lock, or append with several workers]")
+      ->check(CLI::IsMember(apis));
   const std::map<std::string, Profile> profiles{
       {"serial", Profile::serial}, {"overlapped", Profile::overlapped}, {"free", Profile::free}};
   app.add_option_function<std::string>(
@@ -56,6 +61,7 @@ void declare_load(CLI::App& app, Settings& settings) {
   app.add_option("--seconds", settings.seconds, "Length of the load [1 on sim, otherwise 5]")
       ->check(between(1e-6, 86'400));
   add("--seed", settings.seed, "Fixes the load and the faults, and on sim the whole run");
+  add("--busy", settings.busy, "Other programs that each want a whole core")->check(between(0, 4096));
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));
@@ -106,6 +112,10 @@ void complete(const CLI::App& app, Command& command) {
   Settings& settings = command.settings;
   if (app.count("--seconds") == 0 && !settings.simulated()) settings.seconds = 5;
   if (app.count("--peers") == 0 && !settings.trace.empty()) settings.peers = 0;
+  if (app.count("--api") == 0 && settings.workers > 1) settings.api = Api::append;
+  if (settings.busy != 0 && settings.simulated()) {
+    throw CLI::ValidationError("--busy needs real processes: give --fabric shm or tcp");
+  }
   const bool served = settings.fabric.starts_with("tcp://");
   if ((command.prepare || !command.part.empty() || !command.merge.empty()) && !served) {
     throw CLI::ValidationError("--prepare, --part and --merge need --fabric tcp://HOST:PORT");

@@ -1,6 +1,7 @@
 // What one run of the benchmark is asked to do. The defaults are the headline load.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -14,9 +15,14 @@ using detail::Time;
 
 enum class Fault : std::uint8_t { kill, pause, restart };
 
+// How a worker adds a row: lock, write and unlock; Column::append; or Column::submit.
+enum class Api : std::uint8_t { lock, append, submit };
+inline constexpr std::array<std::string_view, 3> kApiNames{"lock", "append", "submit"};
+
 struct Settings {
   std::string fabric = "sim";
   std::string lock = "fablock";
+  Api api = Api::lock;
   Profile profile = Profile::serial;
   std::uint32_t peers = 64;
   std::uint32_t workers = 1;
@@ -31,6 +37,7 @@ struct Settings {
   std::uint64_t pool_gb = 2048;
   std::uint64_t column_bytes = 0;  // 0 sizes each column by its traffic.
 
+  std::uint32_t busy = 0;  // Other programs, each of which wants a whole core.
   std::vector<Fault> faults{};
   double fault_rate = 6;
   std::uint32_t pause_ms = 80;

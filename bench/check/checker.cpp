@@ -50,7 +50,7 @@ void Checker::judge(DomainCheck& domain, Duration before) {
   const std::span rows(domain.rows.begin(), rows_end);
   for (const Event& row : rows) complete_through = std::max(complete_through, row.epoch);
 
-  std::ranges::sort(domain.calls, {}, &Event::epoch);
+  std::ranges::sort(domain.calls, {}, [](const Event& call) { return std::pair(call.epoch, call.position); });
   auto call = domain.calls.begin();
   for (; call != domain.calls.end() && call->epoch <= complete_through; ++call) {
     judge_grant(domain, {call, domain.calls.end()});

@@ -37,6 +37,7 @@ struct Event {
   bool abandoned = false;  // The holder certainly never unlocked.
   bool shared = false;     // Column::append did the locking, so `granted` is only the time of its return.
   bool repeat = false;     // The request's wait is counted by another call.
+  bool last_try = false;   // The request ended with this call.
   bool settled = false;    // The answer came from a token.
   bool host_lost = false;  // Of a fault: no peer of that host was left running.
   Errc error{};

@@ -10,7 +10,8 @@ constexpr Duration kMemory = std::chrono::seconds(3);
 }  // namespace
 
 void GrantCheck::add(const Event& call, const Rules& rules, Verdict& verdict) {
-  const bool same_grant = call.epoch == epoch_ && call.peer == peer_ && call.shared && shared_;
+  // A holder commits other peers' rows too, but never while its caller has a guard.
+  const bool same_grant = call.epoch == epoch_ && call.shared && shared_;
   ClockView& view = clocks_[call.clock];
   if (same_grant) return check_bypass(call, view, rules, verdict);
 

@@ -8,6 +8,8 @@ void Figures::add(const Event& event) {
   revoked_calls += event.error == Errc::revoked ? 1 : 0;
   settled_by_token += event.settled ? 1 : 0;
   unsettled += event.answer == Answer::unknown ? 1 : 0;
+  appends += event.op == Op::append && event.answer == Answer::done ? 1 : 0;
+  if (event.op == Op::append && event.last_try) commit.add(event.ended - event.intended);
   if (event.repeat) return;
 
   const bool granted = event.epoch != 0 || (event.shared && event.settled);

@@ -22,12 +22,14 @@ class Figures {
 
   std::uint64_t requests = 0;
   std::uint64_t acquires = 0;  // A request for several domains counts each.
+  std::uint64_t appends = 0;   // Rows that were acknowledged.
   std::uint64_t timeouts = 0;
   std::uint64_t crashed_calls = 0;
   std::uint64_t revoked_calls = 0;
   std::uint64_t settled_by_token = 0;
   std::uint64_t unsettled = 0;
-  Histogram wait;  // A timeout counts with the time that it took.
+  Histogram wait;    // A timeout counts with the time that it took.
+  Histogram commit;  // Until the receipt, whatever it says.
   std::array<Histogram, kStages> stages;
   Histogram accesses;
   Histogram lock_trips;

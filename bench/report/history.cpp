@@ -22,6 +22,7 @@ void plain_fields(auto& event, auto&& field) {
   each("epoch", &Event::epoch), each("position", &Event::position), each("digest", &Event::digest);
   each("dirty", &Event::dirty), each("abandoned", &Event::abandoned), each("shared", &Event::shared);
   each("repeat", &Event::repeat), each("settled", &Event::settled), each("host_lost", &Event::host_lost);
+  each("last_try", &Event::last_try);
   each("seat", &Event::seat), each("life", &Event::life), each("accesses", &Event::accesses);
   each("lock_trips", &Event::lock_trips), each("trips", &Event::trips);
   each("intended_ns", &Event::intended), each("called_ns", &Event::called);

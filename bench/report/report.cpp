@@ -25,12 +25,14 @@ Json describe(const Settings& settings) {
   constexpr std::array kProfileNames{"", "serial", "overlapped", "free"};
   return {{"fabric", settings.fabric},
           {"lock", settings.lock},
+          {"api", kApiNames.at(static_cast<std::size_t>(settings.api))},
           {"profile", kProfileNames.at(static_cast<std::size_t>(settings.profile))},
           {"peers", settings.peers},
           {"workers", settings.workers},
           {"domains", settings.domains},
           {"seconds", settings.seconds},
           {"seed", settings.seed},
+          {"busy", settings.busy},
           // A part is checked when it is merged.
           {"checked", settings.checked() && settings.parts == 0}};
 }
@@ -46,6 +48,11 @@ Json speed(const Settings& settings, const Figures& figures) {
             {"wait_p99_us", microseconds(figures.wait.quantile(0.99))},
             {"wait_p999_us", microseconds(figures.wait.quantile(0.999))},
             {"wait_max_us", microseconds(figures.wait.max())}};
+  json.update({{"appends_per_s", std::round(figures.appends / seconds)},
+               {"commit_p50_us", microseconds(figures.commit.quantile(0.5))},
+               {"commit_p99_us", microseconds(figures.commit.quantile(0.99))},
+               {"commit_p999_us", microseconds(figures.commit.quantile(0.999))},
+               {"commit_max_us", microseconds(figures.commit.max())}});
   const Figures::Stages typical = figures.stages_between(0.45, 0.55);
   const Figures::Stages tail = figures.stages_between(0.985, 0.995);
   Json where;

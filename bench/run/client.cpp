@@ -19,6 +19,7 @@ Client::Client(Peer& peer, std::uint32_t worker)
 
 bool Client::serve(const Request& request, std::span<const std::uint32_t> domains, bool counted) {
   const Duration begun = std::max(request.at, now());
+  const bool timed = counted;
   const Duration audit_overdue = begun + 10 * timeout_;
   for (Duration give_up = begun + timeout_;;) {
     prepare(request, domains, counted);
@@ -39,6 +40,7 @@ bool Client::serve(const Request& request, std::span<const std::uint32_t> domain
     const bool again = first.answer == Answer::refused && faulted && first.ended < give_up;
     const bool waited = first.shared ? first.answer != Answer::refused : first.epoch != 0;
     if (again && !waited) set(&Event::repeat, true);
+    set(&Event::last_try, timed && !again);
     log_.write(events_);
 
     if (faulted) {
@@ -62,6 +64,7 @@ bool Client::serve(const Request& request, std::span<const std::uint32_t> domain
 void Client::miss(const Request& request) {
   prepare(request, board_.plan.domains(request), /*counted=*/true);
   set(&Event::shared, false);
+  set(&Event::last_try, true);
   set(&Event::called, now());
   set(&Event::ended, now());
   set(&Event::error, Errc::timeout);
@@ -75,7 +78,7 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
   log_.complete_before(std::max(request.at, now()));
   const bool plain_append = !request.read && domains.size() == 1 && request.hold == Duration{};
   events_.assign(domains.size(), {.op = request.read ? Op::read : Op::append,
-                                  .shared = plain_append && board_.settings.workers > 1,
+                                  .shared = plain_append && board_.settings.api != Api::lock,
                                   .repeat = !counted,
                                   .peer = static_cast<std::uint16_t>(peer_.number),
                                   .parts = static_cast<std::uint16_t>(domains.size()),

@@ -17,6 +17,7 @@ PARTS = "--peers 4 --workers 2 --domains 8 --rate 400 --seconds 3"
 @pytest.mark.parametrize("flags", [
     f"--fabric shm --peers {PEERS} --rate {PEERS * 1000} --column-bytes 65536",
     f"--fabric shm --peers 4 --workers 3 --rate {PEERS * 500}",
+    "--fabric shm --peers 4 --rate 1000 --busy 1",
     "--fabric tcp --peers 4 --rate 500",
 ])
 def test_killed_and_paused_processes_break_no_promise(bench, flags, tmp_path):

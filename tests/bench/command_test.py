@@ -27,6 +27,13 @@ def test_every_append_under_a_real_lock_is_verified(bench, lock):
     assert report["appends_verified"] == report["requests"] > 1500
 
 
+@pytest.mark.parametrize("api", ["lock", "append"])
+def test_every_append_through_each_interface_is_verified(bench, api):
+    report = bench.report(SMALL, "--api", api)
+    assert report["appends_verified"] == report["requests"] > 1500
+    assert report["commit_p50_us"] >= report["wait_p50_us"] > 0
+
+
 def test_a_broken_lock_is_caught(bench):
     report = bench.report(SMALL, "--lock", "broken", status=1)
     assert report["promises"]["exclusion"]["broken"] > 0
@@ -131,6 +138,7 @@ def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, l
     ("--fabric shm --lock ticket", "simulator"),
     ("--fabric shm --lock home", "simulator"),
     ("--lock home --faults kill", "cannot recover"),
+    ("--busy 2", "needs real processes"),
     ("--prepare", "need --fabric tcp://"),
 ])
 def test_bad_input_is_refused_by_name(bench, flags, cause):
