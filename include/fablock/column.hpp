@@ -27,6 +27,9 @@ namespace detail {
 class SeatlessColumn;
 }  // namespace detail
 
+class Submission;
+struct SubmitOptions;
+
 using Bytes = std::span<const std::byte>;
 
 // Where a row starts. A column's positions begin at 0 and only grow, through truncations too.
@@ -42,6 +45,7 @@ struct Token {
   std::uint64_t generation = 0;
   std::uint64_t epoch = 0;
   Position position = 0;
+  std::uint64_t offer = 0;  // Names a row that was offered to another peer. It lies at `position` or later.
 
   // One word of letters, digits and dashes.
   std::string to_string() const;
@@ -118,10 +122,17 @@ class Column {
   // The bytes of the extent that a row of this size takes, when it is appended to one column.
   static std::uint64_t footprint(std::size_t row_bytes) noexcept;
 
-  // Locks, appends and unlocks. Threads of one peer that wait for the same column share a grant.
-  // The deadline bounds the wait for the lock; a commit that has begun is seen through.
+  // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the
+  // outcome is `unknown` if a holder may still commit it. This peer's own commit is seen through once begun.
   // A row that does not fit fails with Errc::column_full.
   Receipt append(Bytes row, Deadline deadline = Deadline::never()) const;
+
+  // Copies the row, and returns without waiting for another peer. See fablock/submit.hpp.
+  Result<Submission> submit(Bytes row) const;
+  Result<Submission> submit(Bytes row, const SubmitOptions& options) const;
+  // The same for rows that are committed side by side, or not at all. The receipt has the first's position.
+  Result<Submission> submit(std::span<const Bytes> rows) const;
+  Result<Submission> submit(std::span<const Bytes> rows, const SubmitOptions& options) const;
 
   // These take no lock and never delay a writer. They see committed rows only.
   Result<Bounds> bounds(Deadline deadline = Deadline::never()) const;

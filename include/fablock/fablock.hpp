@@ -5,4 +5,5 @@
 #include "fablock/error.hpp"
 #include "fablock/mutex.hpp"
 #include "fablock/options.hpp"
+#include "fablock/submit.hpp"
 #include "fablock/table.hpp"

@@ -5,7 +5,7 @@ from pathlib import Path
 
 CHECKOUT = Path(__file__).parents[2]
 
-LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "migrate", "table", "column"]
+LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "migrate", "table", "column", "offer", "submit"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],
@@ -15,7 +15,7 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
-          "column.hpp": "column", "fablock.hpp": "column", "fablock.h": "column"}
+          "column.hpp": "column", "submit.hpp": "submit", "fablock.hpp": "submit", "fablock.h": "submit"}
 
 
 def includes(folder):

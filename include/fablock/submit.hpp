@@ -1,0 +1,101 @@
+// What Column::submit gives back: the outcome of rows that are on their way. docs/submit.md is the manual.
+//
+// Order. One peer's rows for a column are committed in the order of its submits and appends.
+//
+// Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
+// not committed only for a lasting cause, such as a full or deleted column. Rows from a thread that holds a
+// Guard are the exception: they never land after that guard's life, and end with Errc::revoked instead.
+//
+// Closing. The last handle of a Table waits up to kCloseTimeout for its submissions. Those left end with
+// Errc::timeout, and if no receipt can say so, a line on standard error does.
+//
+// Threads. These are cheap handles that any number of threads may copy and use. They do not keep a Table
+// open.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "fablock/column.hpp"
+
+namespace fablock {
+
+namespace detail {
+struct Job;
+class ReceiptQueue;
+class Submitter;
+}  // namespace detail
+
+// What a peer queues before submit() waits for room. Each submission counts as its rows and 256 bytes more.
+// A larger one is taken once nothing else is queued.
+inline constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
+inline constexpr std::size_t kMaxQueuedBytesPerColumn = std::size_t{4} << 20;
+inline constexpr std::chrono::seconds kCloseTimeout{10};
+
+// One call of submit(). Dropping it cancels nothing.
+class Submission {
+ public:
+  // Whether the receipt is ready. It never waits.
+  bool done() const;
+  // Fails with Errc::timeout if the receipt is not ready by then. The rows stay on their way.
+  Result<Receipt> wait(Deadline deadline = Deadline::never()) const;
+
+ private:
+  friend class detail::Submitter;
+  explicit Submission(std::shared_ptr<detail::Job> job) : job_(std::move(job)) {}
+
+  std::shared_ptr<detail::Job> job_;
+};
+
+struct TaggedReceipt {
+  std::uint64_t tag = 0;
+  Receipt receipt;
+};
+
+// Collects the receipts of one table's submissions as they become ready. They stay until they are taken.
+class Receipts {
+ public:
+  explicit Receipts(const Table& table);
+
+  // Moves all that are ready to the end of `into`, and gives their number. With none ready it waits for the
+  // first, and gives 0 at the deadline.
+  Result<std::size_t> take(std::vector<TaggedReceipt>& into,
+                           Deadline deadline = std::chrono::seconds(0)) const;
+  // For an event loop: it is readable while receipts are ready. Do not read or close it.
+  Result<int> descriptor() const;
+
+ private:
+  friend class detail::Submitter;
+
+  std::shared_ptr<detail::ReceiptQueue> queue_;
+};
+
+struct SubmitOptions {
+  // How long to wait while the queue is full. Then submit() fails with Errc::timeout, and has taken nothing.
+  Deadline room = Deadline::never();
+  // Where the receipt goes too, with `tag`.
+  const Receipts* receipts = nullptr;
+  std::uint64_t tag = 0;
+};
+
+// Submits one row for each column. They are committed to all the columns or to none.
+Result<Submission> submit_all(std::span<const Column> columns, std::span<const Bytes> rows,
+                              const SubmitOptions& options = {});
+
+// Waits until every earlier submission of this peer has its receipt. If any since the last flush was not
+// committed, it fails with the first one's error, and says how many there were.
+Result<> flush(const Table& table, Deadline deadline = Deadline::never());
+
+// What Column::submit and Column::append have done in this peer.
+struct AppendCounts {
+  std::uint64_t rows = 0;     // Its own rows that were committed.
+  std::uint64_t offered = 0;  // Those of them that another peer committed.
+  std::uint64_t served = 0;   // Other peers' rows that it committed.
+  std::uint64_t grants = 0;   // The locks that it took for all these.
+};
+
+AppendCounts append_counts(const Table& table);
+
+}  // namespace fablock
