@@ -45,7 +45,6 @@ struct Token {
   std::uint64_t generation = 0;
   std::uint64_t epoch = 0;
   Position position = 0;
-  std::uint64_t offer = 0;  // Names a row that was offered to another peer. It lies at `position` or later.
 
   // One word of letters, digits and dashes.
   std::string to_string() const;

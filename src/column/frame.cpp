@@ -36,6 +36,41 @@ std::uint64_t header_checksum(const Ring& ring, Position at, const HeaderWords& 
   return hash(std::span(covered), ring.layout.salt());
 }
 
+// An offered row has no decider and no promises, so the offer's name takes their bits.
+struct OfferedHeader {
+  Epoch epoch = 0;
+  bool promises = false;
+  bool offered = true;
+  std::uint32_t name_high = 0;
+  std::uint32_t size = 0;
+  std::uint32_t name_low = 0;
+
+  static void fields(auto& self, auto&& field) {
+    field(self.epoch, kEpochBits);
+    field(self.promises, 1);
+    field(self.offered, 1);
+    field(self.name_high, 14);
+    field(self.size, 32);
+    field(self.name_low, 32);
+  }
+};
+
+HeaderWords encode(const FrameHeader& header) {
+  if (header.offer == 0) return pack(header);
+  return pack(OfferedHeader{.epoch = header.epoch,
+                            .name_high = static_cast<std::uint32_t>(header.offer >> 32),
+                            .size = header.size,
+                            .name_low = static_cast<std::uint32_t>(header.offer)});
+}
+
+FrameHeader decode(const HeaderWords& words) {
+  const auto header = unpack<OfferedHeader>(words);
+  if (!header.offered) return unpack<FrameHeader>(words);
+  return {.epoch = header.epoch,
+          .size = header.size,
+          .offer = OfferName{header.name_high} << 32 | header.name_low};
+}
+
 Trailer trailer_for(const HeaderWords& header, Bytes contents) {
   return {static_cast<std::uint32_t>(contents.size()), static_cast<std::uint32_t>(hash(contents, header[2]))};
 }
@@ -51,7 +86,7 @@ void overlay(std::span<std::byte> window, std::size_t window_offset, Bytes piece
 
 Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents) {
   header.size = contents.size();
-  HeaderWords words = pack(header);
+  HeaderWords words = encode(header);
   words[2] = header_checksum(ring, at, words);
   const Trailer trailer = trailer_for(words, contents);
   const std::uint64_t lines = frame_lines(contents.size());
@@ -79,7 +114,7 @@ Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes co
 std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes frame) {
   const auto words = copy_from<HeaderWords>(frame);
   if (words[2] != header_checksum(ring, at, words)) return {};
-  return unpack<FrameHeader>(words);
+  return decode(words);
 }
 
 std::optional<Bytes> decode_contents(const Ring& ring, Position at, Bytes frame) {

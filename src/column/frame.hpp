@@ -14,11 +14,16 @@ constexpr std::uint64_t frame_lines(std::uint64_t size) {
   return (kHeaderBytes + size + kTrailerBytes + kLineBytes - 1) / kLineBytes;
 }
 
+// Names rows that one peer offered to another. 0 names none.
+using OfferName = std::uint64_t;
+inline constexpr unsigned kOfferNameBits = 43;
+
 struct FrameHeader {
   Epoch epoch = 0;
   std::uint32_t size = 0;
   DomainIndex decider = 0;  // The column whose record commits this row too, or 0.
   bool promises = false;    // Not a row, but a list of promises that lies just past the tail.
+  OfferName offer = 0;      // Set in the first row of an offer.
 
   static void fields(auto& self, auto&& field) {
     field(self.epoch, kEpochBits);
