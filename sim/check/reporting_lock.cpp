@@ -6,6 +6,7 @@ namespace {
 using detail::DomainLock;
 using detail::Grant;
 using detail::Member;
+using detail::Visit;
 
 class ReportingLock final : public DomainLock {
  public:
@@ -17,49 +18,61 @@ class ReportingLock final : public DomainLock {
   void sign_in() override { lock_->sign_in(); }
 
   std::optional<Grant> acquire(Time deadline) override {
-    checker_.called(party_, index_, deadline);
-    std::optional<Grant> grant;
-    try {
-      grant = lock_->acquire(deadline);
-    } catch (...) {
-      checker_.returned(party_, index_, std::nullopt);
-      throw;
-    }
-    checker_.returned(party_, index_, grant);
-    return grant;
+    return report(deadline, [&] { return Visit{lock_->acquire(deadline)}; }).grant;
+  }
+
+  Visit visit(Time deadline, detail::Epoch since) override {
+    return report(deadline, [&] { return lock_->visit(deadline, since); });
   }
 
   void commit(detail::Cargo cargo) override {
     checker_.committing(party_, index_, cargo);
     lock_->commit(cargo);
-    report_durable();
+    checker_.made_durable(party_, index_);
   }
 
   void release(const Grant& outcome) override {
     checker_.releasing(party_, index_, outcome);
     lock_->release(outcome);
-    report_durable();
+    checker_.made_durable(party_, index_);
   }
 
-  void prepare_release() override { lock_->prepare_release(); }
-  void skip_next_wait() override {
-    skips_wait_ = true;
-    lock_->skip_next_wait();
+  // A write that was not waited for stays in doubt.
+  void post_commit(detail::Cargo cargo) override {
+    checker_.committing(party_, index_, cargo);
+    lock_->post_commit(cargo);
   }
 
+  void post_release(const Grant& outcome) override {
+    checker_.releasing(party_, index_, outcome);
+    lock_->post_release(outcome);
+  }
+
+  bool can_serve() const override { return lock_->can_serve(); }
+  void serve() override { lock_->serve(); }
+  void request_bell() override { lock_->request_bell(); }
+  bool wanted() override { return lock_->wanted(); }
   bool handed_to_the_dead() const override { return lock_->handed_to_the_dead(); }
 
  private:
-  // A write that was not waited for stays in doubt.
-  void report_durable() {
-    if (!std::exchange(skips_wait_, false)) checker_.made_durable(party_, index_);
+  template <class Ask>
+  Visit report(Time deadline, Ask&& ask) {
+    checker_.called(party_, index_, deadline);
+    Visit visit;
+    try {
+      visit = ask();
+    } catch (...) {
+      checker_.returned(party_, index_, std::nullopt);
+      throw;
+    }
+    checker_.returned(party_, index_, visit.grant);
+    return visit;
   }
 
   Checker& checker_;
   Checker::Party party_;
   DomainIndex index_;
   std::unique_ptr<DomainLock> lock_;
-  bool skips_wait_ = false;
 };
 
 class ReportingProtocol final : public detail::Protocol {

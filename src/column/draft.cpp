@@ -107,12 +107,13 @@ Result<> commit_draft(Guard& guard, bool unlock, std::uint64_t flags = 0) {
   return holding.call([&] { holding.hold().commit(cargo); });
 }
 
-// The same after the decision, when the receipt will not mention a failure.
-bool follow_decision(Guard& guard, bool unlock) {
+// The same after the decision, when the receipt will not mention a failure. It does not wait: the decider's
+// next write is fenced after this one, so it lands only if this one has.
+bool post_decision(Guard& guard, bool unlock) {
   Holding& holding = holding_of(guard);
   const Cargo cargo = draft_cargo(holding);
-  if (unlock) return Access::release_unheard(guard, cargo);
-  return bool(attempt([&] { holding.hold().commit(cargo); }));
+  if (unlock) return Access::post_release(guard, cargo);
+  return bool(attempt([&] { holding.hold().post_commit(cargo); }));
 }
 
 // Going from one stripe to another costs a round trip, so each stripe's columns go together, the decider's
@@ -129,9 +130,7 @@ bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock
   bool kept = true;
   for (Guard* guard : order) {
     if (guard == &decider) continue;
-    // The decider's next write is fenced after this one, so it lands only if this one has.
-    holding_of(*guard).hold().skip_next_wait();
-    if (!follow_decision(*guard, unlock)) kept = false;
+    if (!post_decision(*guard, unlock)) kept = false;
   }
   return kept;
 }
@@ -139,7 +138,9 @@ bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock
 // Fails only if the decider's commit does. After that, the row is in every column whatever else goes wrong.
 Result<> commit_together(std::span<Guard> guards, Guard& decider, bool unlock) {
   if (Result<> decided = commit_draft(decider, false, kPromising); !decided) return decided;
-  if (follow_in_every_column(guards, decider, unlock)) follow_decision(decider, unlock);
+  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
+  if (follow_in_every_column(guards, decider, unlock) && post_decision(decider, unlock))
+    std::ignore = attempt([&] { holding->fabric().complete(); });
   return {};
 }
 
@@ -199,7 +200,7 @@ void Draft::decide(bool unlock) {
     }
     for (const Guard& guard : guards_) Owner(holding_of(guard)).require_no_plain_data();
     if (!unlock || guards_.size() == 1) return;
-    for (const Guard& guard : guards_) holding_of(guard).hold().prepare_release();
+    for (const Guard& guard : guards_) holding_of(guard).hold().request_bell();
   });
   if (receipt_.error) return;
 

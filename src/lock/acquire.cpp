@@ -5,14 +5,13 @@
 
 namespace fablock::detail {
 
-std::optional<Grant> RelayLock::acquire(Time deadline) {
+template <class Ask>
+std::optional<Grant> RelayLock::contend(Time deadline, Ask&& ask) {
   const ScopedDeadline bounded(board_.member().fabric, deadline);
-  if (board_.over_network()) return contend(RemoteContender(board_, splitter_, habits_, record_, deadline));
-  return contend(LocalContender(board_, splitter_, habits_, record_, deadline));
-}
-
-std::optional<Grant> RelayLock::contend(Contender&& contender) {
-  const Result<std::optional<Record>> entered = attempt([&] { return contender.run(); });
+  LocalContender local(board_, splitter_, habits_, record_, deadline);
+  RemoteContender remote(board_, splitter_, habits_, record_, deadline);
+  Contender& contender = board_.over_network() ? static_cast<Contender&>(remote) : local;
+  const Result<std::optional<Record>> entered = attempt([&] { return ask(contender); });
   if (!entered || !*entered) {
     record_.biased = false;
     habits_.turned_away();
@@ -26,11 +25,24 @@ std::optional<Grant> RelayLock::contend(Contender&& contender) {
   board_.restart_slot_age();
   record_ = **entered;
   by_splitter_ = !record_.owned;
+  serving_ = false;
   foresight_ = contender.foresight();
   successor_ = contender.successor();
   entered_at_ = board_.member().platform.now();
   habits_.visited(record_.holder_epoch(), entered_at_);
   return Grant{record_.holder_epoch(), record_.dirty, record_.cargo};
+}
+
+std::optional<Grant> RelayLock::acquire(Time deadline) {
+  return contend(deadline, [](Contender& contender) { return contender.run(); });
+}
+
+Visit RelayLock::visit(Time deadline, Epoch since) {
+  Visit visit;
+  visit.grant =
+      contend(deadline, [&](Contender& contender) { return contender.visit(since, stillness_, visit); });
+  if (visit.contended) habits_.turned_away();
+  return visit;
 }
 
 }  // namespace fablock::detail

@@ -125,9 +125,9 @@ class Board {
   Record examine(const Bits& bits) {
     const auto record = unpack<Record>(bits);
     if (record_torn()) {
-      limit_tear(record_tear_, record.epoch, lines_.record());
+      limit_tear(record_tear_, record.epoch + record.cargo.value, lines_.record());
     } else {
-      record_tear_.mended(record.epoch);
+      record_tear_.mended(record.epoch + record.cargo.value);
     }
     return record;
   }

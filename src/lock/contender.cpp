@@ -20,7 +20,57 @@ constexpr int kBriefRepair = 8;
 
 std::optional<Record> Contender::run() {
   require_room();
+  return arrive() ? seen_ : wait();
+}
+
+std::optional<Record> Contender::visit(Epoch since, Stillness& stillness, Visit& visit) {
+  require_room();
   if (arrive()) return seen_;
+  visit.contended = true;
+  Pace pace(member_, deadline_);
+  for (;;) {
+    step_back();
+    if (since == 0 && whole_) since = whole_->holder_epoch();
+    visit.overdue = whole_ && whole_->holder_epoch() >= since + kOverdueEpochs;
+    if (visit.overdue && deadline_ == kNever) return wait();
+    if (visit.overdue || served_by_the_living() || !pace.pause()) break;
+
+    if (look() && wins()) return seen_;
+    if (seen_ != stillness.record) {
+      if (seen_.holder_epoch() != stillness.record.holder_epoch()) pace.moved();
+      stillness = {seen_, now()};
+      start_waiting();
+    } else {
+      asked_at_ = stillness.since;
+      if (out_of_patience() && stuck()) repair(&pace);
+      stillness.since = asked_at_;
+    }
+  }
+  board_.secure_record();
+  visit.record = whole_;
+  return std::nullopt;
+}
+
+// A visitor that has lost takes its claim back. If it shut the door too, the winner must hear of that, or it
+// would leave the door shut.
+void Contender::step_back() {
+  Slot slot = board_.mine();
+  if (slot.request != request_ || !(slot.claiming || slot.dashing) || splitter_.won(seen_)) return;
+  if (slot.claiming) board_.write_bell(Bell::knock(slot.epoch));
+  slot.stop_claiming();
+  board_.write_slot(slot);
+}
+
+// The record names no life. Unless the seat has an unswept death, it can only be the present one.
+bool Contender::served_by_the_living() {
+  if (!whole_ || !whole_->serving() || whole_->seat == board_.me()) return false;
+  const SeatState state = member_.roster.state(whole_->seat);
+  if (!state.live() || !state.needs_sweep()) return state.live();
+  const Slot slot = board_.read_slot(whole_->seat);
+  return slot.life == state.life && slot.may_hold(whole_->seat, *whole_);
+}
+
+std::optional<Record> Contender::wait() {
   Pace pace(member_, deadline_);
   start_waiting();
   while (!member_.platform.expired(deadline_)) {
@@ -28,7 +78,7 @@ std::optional<Record> Contender::run() {
     const Record before = seen_;
     if (look() && wins()) return seen_;
     if (seen_ != before) {
-      pace.moved();
+      if (seen_.holder_epoch() != before.holder_epoch()) pace.moved();
       start_waiting();
     } else if (out_of_patience()) {
       if (board_.record_torn()) say_outside(true);
@@ -59,6 +109,7 @@ bool Contender::look() {
 void Contender::see(const Record& record) {
   if (record != seen_) successor_.follow(seen_, record);
   seen_ = record;
+  if (!board_.record_torn()) whole_ = record;
   require_room();
 }
 

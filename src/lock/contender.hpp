@@ -3,6 +3,7 @@
 
 #include "lock/habits.hpp"
 #include "lock/pace.hpp"
+#include "lock/protocol.hpp"
 #include "lock/splitter.hpp"
 #include "lock/successor.hpp"
 
@@ -12,6 +13,12 @@ namespace fablock::detail {
 struct Foresight {
   bool bell = false;
   Seat turns_end = 0;  // The slots from the cursor up to here.
+};
+
+// How long a visitor has seen one record. It outlasts the call, so that short visits repair too.
+struct Stillness {
+  Record record;
+  Time since{};
 };
 
 // How best to read the record and enter a free domain depends on what accesses cost, and is left to a
@@ -30,6 +37,8 @@ class Contender {
 
   // The record under which this life is inside, or nothing at the deadline.
   std::optional<Record> run();
+  // The same for DomainLock::visit(). It fills in all of `visit` but the grant.
+  std::optional<Record> visit(Epoch since, Stillness& stillness, Visit& visit);
   // After this the request is never granted, or if it is, never entered (I3).
   void withdraw();
   // Once run() has entered.
@@ -65,6 +74,9 @@ class Contender {
   Record seen_;
 
  private:
+  std::optional<Record> wait();
+  void step_back();
+  bool served_by_the_living();
   bool announce();
   bool say_outside(bool outside);
   void start_waiting();
@@ -76,6 +88,7 @@ class Contender {
   void require_room() const;
 
   Successor successor_{board_};
+  std::optional<Record> whole_;  // The last record that this call saw whole.
   Epoch rung_for_ = 0;
   Time asked_at_{};
   int early_questions_ = 0;

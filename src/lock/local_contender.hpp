@@ -12,7 +12,7 @@ class LocalContender final : public Contender {
  private:
   // It takes the cheapest path that the domain's traffic allows.
   bool arrive() override {
-    if (seen_.biased) {
+    if (seen_.favours()) {
       const Record left = seen_;  // While it stands, a challenger is under way.
       return splitter_.come_back(seen_, request_) || (look_twice() && enters(seen_ == left));
     }

@@ -16,6 +16,22 @@ void Hold::commit(Cargo cargo) {
   local_->table->member().or_end([&] { local_->lock->commit(cargo); });
 }
 
+void Hold::post_commit(Cargo cargo) {
+  grant_.cargo = cargo;
+  local_->table->member().or_end([&] { local_->lock->post_commit(cargo); });
+}
+
+bool Hold::wanted() {
+  return local_->table->member().or_end([&] { return local_->lock->wanted(); });
+}
+
+void Hold::post_release(const Grant& outcome) {
+  LocalLock& local = *std::exchange(local_, nullptr);
+  Member& member = local.table->member();
+  const Passage passage(local.gate, member.platform);
+  member.or_end([&] { local.lock->post_release(outcome); });
+}
+
 void Hold::release(const Grant& outcome) {
   LocalLock& local = *std::exchange(local_, nullptr);
   Member& member = local.table->member();
@@ -64,18 +80,26 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   return result;
 }
 
-std::optional<Hold> LockTable::acquire(LocalLock& local, Time deadline) {
+template <class Ask>
+Visit LockTable::behind_gate(LocalLock& local, Time deadline, Ask&& ask) {
   if (!local.gate.enter(member_.platform, deadline)) {
     member_.require_alive();
-    return std::nullopt;
+    return {.contended = true};
   }
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
-  const std::optional<Grant> grant = member_.or_end([&] { return local.lock->acquire(deadline); },
-                                                    {Errc::timeout, Errc::corrupt, Errc::exhausted});
-  if (!grant) return std::nullopt;
-  passage.stay();
-  return Hold(local, *grant);
+  const Visit visit = member_.or_end(ask, {Errc::timeout, Errc::corrupt, Errc::exhausted});
+  if (visit.grant) passage.stay();
+  return visit;
+}
+
+std::optional<Hold> LockTable::acquire(LocalLock& local, Time deadline) {
+  const Visit visit = behind_gate(local, deadline, [&] { return Visit{local.lock->acquire(deadline)}; });
+  return visit.grant ? std::optional(Hold(local, *visit.grant)) : std::nullopt;
+}
+
+Visit LockTable::visit(LocalLock& local, Time deadline, Epoch since) {
+  return behind_gate(local, deadline, [&] { return local.lock->visit(deadline, since); });
 }
 
 std::vector<DomainIndex> LockTable::handed_to_the_dead() {

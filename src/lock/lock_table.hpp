@@ -35,9 +35,15 @@ class Hold {
   void commit(Cargo cargo);
   // The hold is over even if this throws, and then so is the life.
   void release(const Grant& outcome);
-  // See DomainLock.
-  void prepare_release() { local_->lock->prepare_release(); }
-  void skip_next_wait() { local_->lock->skip_next_wait(); }
+  // See DomainLock. If the Fabric::complete() after a posted write fails, the life must end.
+  void post_commit(Cargo cargo);
+  void post_release(const Grant& outcome);
+  bool can_serve() const { return local_->lock->can_serve(); }
+  void serve() { local_->lock->serve(); }
+  void request_bell() { local_->lock->request_bell(); }
+  bool wanted();
+  // Whether a thread of this peer waits for the domain.
+  bool wanted_locally() const { return local_->gate.has_waiters(); }
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 
@@ -59,6 +65,9 @@ class LockTable {
 
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
+  // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
+  // own threads it waits in turn, and at the deadline has seen no record.
+  Visit visit(LocalLock& local, Time deadline, Epoch since);
 
   // Open domains that this life handed to one that has since been revoked.
   std::vector<DomainIndex> handed_to_the_dead();
@@ -74,6 +83,8 @@ class LockTable {
   friend class Hold;
   using Owed = std::pair<LocalLock*, Grant>;
 
+  template <class Ask>
+  Visit behind_gate(LocalLock& local, Time deadline, Ask&& ask);
   // False if it is still owed.
   bool try_release(const Owed& owed, Time deadline);
 

@@ -24,7 +24,15 @@ class Pace {
     if (!still_since_) still_since_ = now;
     const Duration still = now - *still_since_;
     const bool beside_stranger = member_.courtesy.beside_stranger();
-    if (still < (beside_stranger ? kSpinBesideStranger : kYieldAfter)) return true;
+    if (!spinning_since_) spinning_since_ = now;
+    // Other tasks of this thread run only when it yields.
+    if (still < (beside_stranger ? kSpinBesideStranger : kYieldAfter)) {
+      if (now - *spinning_since_ < kLongestSpin) return true;
+      if (!beside_stranger) member_.courtesy.yield();
+      spinning_since_.reset();
+      return true;
+    }
+    spinning_since_.reset();
     const Latency latency = member_.pool.latency();
     // A look over a network sleeps for its answer, and any further pause would make it miss the next batch.
     if (latency.over_network() && still < kEagerRoundTrips * latency.first_line) return true;
@@ -41,6 +49,7 @@ class Pace {
   static constexpr int kEagerRoundTrips = 32;
   static constexpr Duration kYieldAfter = std::chrono::microseconds(5);
   static constexpr Duration kSpinBesideStranger = std::chrono::microseconds(50);
+  static constexpr Duration kLongestSpin = std::chrono::microseconds(50);
   static constexpr Duration kSleepAfter = std::chrono::milliseconds(8);
   static constexpr Duration kShortSleep = std::chrono::microseconds(30);
   static constexpr Duration kLongSleep = std::chrono::milliseconds(1);
@@ -48,6 +57,7 @@ class Pace {
   Member& member_;
   Time deadline_;
   std::optional<Time> still_since_;
+  std::optional<Time> spinning_since_;
 };
 
 }  // namespace fablock::detail

@@ -17,6 +17,17 @@ struct Grant {
   Cargo cargo{};
 };
 
+// A visitor stops once the domain has gone through this many epochs without it.
+inline constexpr Epoch kOverdueEpochs = 4;
+
+// What came of DomainLock::visit().
+struct Visit {
+  std::optional<Grant> grant{};
+  std::optional<Record> record{};  // With no grant: the last that was seen whole, if any.
+  bool contended = false;          // The first try failed.
+  bool overdue = false;            // The record has reached `since` + kOverdueEpochs.
+};
+
 // One life's side of one domain's lock. One thread uses it at a time, and it holds at most one grant.
 class DomainLock {
  public:
@@ -34,11 +45,24 @@ class DomainLock {
   // least the grant's.
   virtual void release(const Grant& outcome) = 0;
 
-  // These let the commits of several domains share round trips. The first starts the reads of a release that
-  // is about to follow. After the second, the next commit or release only fences its writes, and a later one
-  // of the same thread makes them durable.
-  virtual void prepare_release() {}
-  virtual void skip_next_wait() {}
+  // These let many domains share round trips. Each only fences its writes, and the calling thread's next
+  // Fabric::complete() makes them durable. A posted release needs request_bell() and a fence shortly before.
+  virtual void post_commit(Cargo cargo) { commit(cargo); }
+  virtual void post_release(const Grant& outcome) { release(outcome); }
+
+  // For a caller that would rather offer its rows than wait. It asks without announcing itself, so it holds
+  // up nobody and has no place in the queue. It returns when it enters, when it sees a record served by a
+  // life not known to be revoked, or at the deadline; one that has passed gets one try and no repair. Once
+  // overdue it returns too, or with no deadline goes on as acquire(). `since` is a holder's epoch, or 0 for
+  // the first that it sees.
+  virtual Visit visit(Time deadline, Epoch /*since*/) { return {.grant = acquire(deadline)}; }
+  virtual bool can_serve() const { return false; }
+  // From the next commit on, the record says that this hold is serving. Only its end takes that back.
+  virtual void serve() {}
+  // Whether another peer is announced and waiting. Each call needs request_bell() and a fence before it. It
+  // reads a few slots at a time, so a waiter that is not running may take several calls to find.
+  virtual void request_bell() {}
+  virtual bool wanted() { return false; }
 
   // Whether the last release went to a life that is now known to be revoked. Any thread may ask.
   virtual bool handed_to_the_dead() const { return false; }

@@ -30,12 +30,16 @@ struct Record {
   Seat seat = 0;        // The owner, or the last owner.
   Request request = 0;  // The owner's.
   bool dirty = false;
-  bool biased = false;  // Free, and `seat` may come back without the splitter.
+  bool biased = false;  // Read it through favours() and serving().
   Seat cursor = 0;      // The next seat whose slot a releaser looks at. 0 between rounds.
   Cargo cargo{};
 
   // The epoch that somebody holds, if anybody does, while the record stands like this.
   Epoch holder_epoch() const { return owned ? epoch : epoch + 1; }
+  // Free, and `seat` may come back without the splitter.
+  bool favours() const { return !owned && biased; }
+  // The owner takes other peers' offers.
+  bool serving() const { return owned && biased; }
   bool operator==(const Record&) const = default;
 
   static void fields(auto& self, auto&& field) {

@@ -22,18 +22,24 @@ class RelayLock final : public DomainLock {
   std::optional<Grant> acquire(Time deadline) override;
   void commit(Cargo cargo) override;
   void release(const Grant& outcome) override;
-  void prepare_release() override;
-  void skip_next_wait() override { skips_wait_ = true; }
+  void post_commit(Cargo cargo) override;
+  void post_release(const Grant& outcome) override;
+  Visit visit(Time deadline, Epoch since) override;
+  bool can_serve() const override { return true; }
+  void serve() override { serving_ = true; }
+  void request_bell() override { board_.request_bell(); }
+  bool wanted() override;
   bool handed_to_the_dead() const override { return board_.handed_to_the_dead(); }
 
  private:
-  std::optional<Grant> contend(Contender&& contender);
-  std::optional<Heir> choose_heir(Seat& cursor, bool& contested);
+  template <class Ask>
+  std::optional<Grant> contend(Time deadline, Ask&& ask);
+  void hand_on(const Grant& outcome, bool bell_requested);
+  std::optional<Heir> choose_heir(Seat& cursor, bool bell_requested, bool& contested);
   Seat fetch_turns(Seat cursor, bool bell_cleared);
   std::optional<Heir> move_cursor(Seat& cursor, Seat end);
   std::optional<Heir> waiter_in(Seat seat);
   std::optional<Heir> answer(const Bell& bell);
-  void finish_writes();
   bool rings_stand() const;
   bool held_long() const { return held_for(kLongHoldInAccesses); }
   bool held_for(double accesses) const { return board_.longer_ago(entered_at_, accesses); }
@@ -47,8 +53,8 @@ class RelayLock final : public DomainLock {
   Time entered_at_{};
   std::uint64_t revoked_before_rings_ = 0;  // The roster's count at this life's last release.
   bool by_splitter_ = false;
-  bool bell_requested_ = false;
-  bool skips_wait_ = false;
+  bool serving_ = false;
+  Stillness stillness_;
 };
 
 }  // namespace fablock::detail

@@ -12,34 +12,60 @@ constexpr double kPromptHoldInAccesses = 0.5;
 }  // namespace
 
 void RelayLock::commit(Cargo cargo) {
+  post_commit(cargo);
+  board_.complete();
+}
+
+void RelayLock::post_commit(Cargo cargo) {
   record_.epoch = record_.holder_epoch();
   record_.owned = true;
-  record_.biased = false;
+  record_.biased = serving_;
   record_.seat = board_.me();
   record_.request = board_.mine().request;
   record_.cargo = cargo;
   board_.write_record(record_);
-  finish_writes();
 }
 
-void RelayLock::finish_writes() {
-  if (std::exchange(skips_wait_, false)) return board_.fence();
-  board_.complete();
-}
-
-void RelayLock::prepare_release() {
-  bell_requested_ = board_.over_network();
-  if (bell_requested_) board_.request_bell();
+// It moves the cursor as a release would, but stops short of a waiter (I5).
+bool RelayLock::wanted() {
+  const Bell bell = board_.load_bell();
+  const std::optional<Heir> ringer = board_.live_ringer(bell);
+  if (ringer) {
+    board_.request_slot(ringer->seat);
+    board_.fence();
+    if (waiter_in(ringer->seat)) return true;
+  }
+  Seat& cursor = record_.cursor;
+  const bool resting = cursor == 0 || !board_.turn_from(cursor);
+  if (resting) {
+    cursor = 0;
+    if (!bell.rung()) return false;
+    board_.write_bell(Bell());
+    splitter_.doubt_door();
+  }
+  foresight_ = {};
+  const std::optional<Heir> waiter = move_cursor(cursor, fetch_turns(cursor, resting));
+  if (!waiter) return false;
+  cursor = waiter->seat;
+  board_.write_bell({record_.holder_epoch(), *waiter});
+  return true;
 }
 
 void RelayLock::release(const Grant& outcome) {
+  hand_on(outcome, /*bell_requested=*/false);
+  board_.complete();
+}
+
+void RelayLock::post_release(const Grant& outcome) { hand_on(outcome, /*bell_requested=*/true); }
+
+void RelayLock::hand_on(const Grant& outcome, bool bell_requested) {
   Record next{.epoch = outcome.epoch,
               .seat = board_.me(),
               .dirty = outcome.dirty,
               .cursor = record_.cursor,
               .cargo = outcome.cargo};
   bool contested = false;
-  const std::optional<Heir> heir = choose_heir(next.cursor, contested);
+  const std::optional<Heir> heir = choose_heir(next.cursor, bell_requested, contested);
   if (heir) {
     board_.secure_slot(heir->seat);
     next.epoch += 1;
@@ -59,17 +85,16 @@ void RelayLock::release(const Grant& outcome) {
   if (Slot slot = board_.mine(); slot.waiting || slot.dashing) {
     slot.waiting = false;
     slot.stop_claiming();
-    board_.post_slot(slot);
+    board_.write_slot(slot);
   }
-  finish_writes();
   board_.remember_heir(heir);
 }
 
 // The cursor gives the bound, and the bell gives speed. The cursor rests at 0 until the bell has rung; then
 // the bell is cleared and the cursor makes one whole round, at least a seat at each release (I5).
-std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool& contested) {
+std::optional<Heir> RelayLock::choose_heir(Seat& cursor, bool bell_requested, bool& contested) {
   const Foresight known = held_for(kPromptHoldInAccesses) ? Foresight{} : foresight_;
-  const bool has_bell = std::exchange(bell_requested_, false) || known.bell;
+  const bool has_bell = bell_requested || known.bell;
   if (const auto waiter = move_cursor(cursor, known.turns_end)) return waiter;
 
   const bool resting = cursor == 0 || !board_.turn_from(cursor);

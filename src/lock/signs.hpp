@@ -54,6 +54,9 @@ class Bell {
     line_[0] = holder_epoch;
   }
 
+  // A ring that names nobody.
+  static Bell knock(Epoch holder_epoch) { return Bell(Line{holder_epoch}); }
+
   const Line& line() const { return line_; }
   bool rung() const { return line_ != Line{}; }
   // For this holder or the one before it.

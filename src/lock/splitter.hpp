@@ -35,6 +35,9 @@ class Splitter {
   // Whether the door will be open as soon as the record says that this life has left `epoch`.
   bool left_door_ready(Epoch epoch) const { return door_shut_ == epoch; }
 
+  // Somebody else may have written it since.
+  void doubt_door() { door_shut_ = 0; }
+
  private:
   bool claim(const Record& free, bool look_first);
   void pass_door(const Record& free, Request request);

@@ -31,6 +31,7 @@ bool Gate::try_enter() {
 
 bool Gate::enter(Platform& platform, Time deadline) {
   if (try_enter()) return true;
+  if (platform.expired(deadline)) return false;
   Waiter me;
   {
     const std::lock_guard lock(queue_mutex(this));
@@ -56,6 +57,12 @@ bool Gate::stop_waiting(Waiter& waiter) {
 void Gate::leave(Platform& platform) {
   State expected = kTaken;
   if (!state_.compare_exchange_strong(expected, kOpen)) answer_first(platform, kAdmitted);
+}
+
+bool Gate::has_waiters() const {
+  if (state_ != kQueued) return false;
+  const std::lock_guard lock(queue_mutex(this));
+  return first_ != nullptr;
 }
 
 void Gate::shut(Platform& platform) {

@@ -13,6 +13,7 @@ class Gate {
   // False if the deadline passed first, or the gate is shut.
   bool enter(Platform& platform, Time deadline);
   void leave(Platform& platform);
+  bool has_waiters() const;
   // Turns away every waiter, now and later.
   void shut(Platform& platform);
 

@@ -63,6 +63,11 @@ bool detail::Access::release_unheard(Guard& guard, std::optional<Cargo> cargo) {
   }));
 }
 
+bool detail::Access::post_release(Guard& guard, Cargo cargo) {
+  const std::shared_ptr<Holding> holding = take(guard.holding_);
+  return bool(holding->peer().call([&] { holding->post_release({guard.epoch_, guard.dirty_, cargo}); }));
+}
+
 void detail::Access::give_back(Guard& guard, Time deadline) {
   const std::shared_ptr<Holding> holding = take(guard.holding_);
   std::ignore = holding->peer().call([&] { holding->give_back(deadline); });

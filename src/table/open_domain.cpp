@@ -19,17 +19,27 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
 
 bool Holding::acquire(Time deadline) {
   std::optional<Hold> hold = tenure_->locks.acquire(local_, deadline);
-  if (!hold) return false;
-  const Grant grant = hold->grant();
+  return hold && keep(*std::move(hold), deadline);
+}
+
+Visit Holding::visit(Time deadline, Epoch since) {
+  Visit visit = tenure_->locks.visit(local_, deadline, since);
+  if (visit.grant && !keep(Hold(local_, *visit.grant), deadline)) visit.grant.reset();
+  return visit;
+}
+
+// False if the deadline passes before the domain is known to exist.
+bool Holding::keep(Hold hold, Time deadline) {
+  const Grant grant = hold.grant();
   const Result<bool> alive = attempt([&] { return exists(grant, deadline); });
   if (!alive || !*alive) {
-    hold->release_by(grant, deadline);
+    hold.release_by(grant, deadline);
     if (alive.is(Errc::timeout)) return false;
     alive.value();
     fail_deleted();
   }
   existed_at_ = grant.epoch;
-  hold_.emplace(std::move(*hold));
+  hold_.emplace(std::move(hold));
   return true;
 }
 
@@ -43,9 +53,19 @@ bool Holding::exists(const Grant& grant, Time deadline) const {
 
 void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_->name, "' was deleted"); }
 
-void Holding::release(Grant outcome) {
+Grant Holding::noting_repair(Grant outcome) const {
   if (hold_->grant().dirty && !outcome.dirty) outcome.cargo.value |= kPassedOver;
+  return outcome;
+}
+
+void Holding::release(Grant outcome) {
+  outcome = noting_repair(outcome);
   take_hold().release(outcome);
+}
+
+void Holding::post_release(Grant outcome) {
+  outcome = noting_repair(outcome);
+  take_hold().post_release(outcome);
 }
 
 void Holding::give_back(Time deadline) {

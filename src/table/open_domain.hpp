@@ -26,8 +26,12 @@ class Holding {
 
   // False if the deadline passes. Fails with Errc::deleted if the domain is gone.
   bool acquire(Time deadline);
+  // See DomainLock. If the visit has a grant, hold() has it too.
+  Visit visit(Time deadline, Epoch since);
   // Ends the grant with this outcome, even if it throws.
   void release(Grant outcome);
+  // The same, as Hold::post_release().
+  void post_release(Grant outcome);
   // Ends the grant unchanged, for a call that is failing and must keep its deadline.
   void give_back(Time deadline);
   Hold take_hold();
@@ -42,6 +46,8 @@ class Holding {
   std::thread::id locked_by;  // Set only if that thread was handling an exception.
 
  private:
+  bool keep(Hold hold, Time deadline);
+  Grant noting_repair(Grant outcome) const;
   bool exists(const Grant& grant, Time deadline) const;
   [[noreturn]] void fail_deleted() const;
 
@@ -87,10 +93,13 @@ struct Access {
   static Guard guard(std::shared_ptr<Holding> holding);
   // Null unless the guard is held.
   static Holding* holding(const Guard& guard) { return guard.holding_.get(); }
+  static std::shared_ptr<Holding> shared_holding(const Guard& guard) { return guard.holding_; }
   // Guard::unlock() with another cargo.
   static Result<> release(Guard& guard, Cargo cargo);
   // For an unlock whose failure nobody will see, so that the peer's next call still tells of a revocation.
   static bool release_unheard(Guard& guard, std::optional<Cargo> cargo = {});
+  // The same, as Hold::post_release().
+  static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
 };
 
