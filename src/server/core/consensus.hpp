@@ -1,0 +1,60 @@
+// The seam between the front end, which turns requests into entries, and whatever makes an entry committed:
+// one disk, or a majority of mirrors.
+//
+// The front end judges each request against all the entries that it has proposed, so entries are
+// unconditional. That is sound because an entry is only ever committed after the same entries that preceded
+// it in its leader's log.
+#pragma once
+
+#include <optional>
+
+#include "server/core/entry.hpp"
+
+namespace fablock::detail::server {
+
+class Store;
+
+class Consensus {
+ public:
+  // It is never called from inside propose() or confirm().
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // This server leads, and has applied to the store every entry with commands that its log holds.
+    virtual void on_leading(Store& store) = 0;
+    // It leads no longer, or its store has a fault. Proposals are in doubt, and confirmations are dropped.
+    virtual void on_deposed() = 0;
+    // Follows each Store::apply() while it leads.
+    virtual void on_applied() = 0;
+    // wants_entry() may have become true.
+    virtual void on_room() = 0;
+  };
+
+  virtual ~Consensus() = default;
+
+  virtual void start(Listener& listener) = 0;
+
+  // These three are called only while it leads.
+
+  // Whether the pipeline has room. While it has none, requests gather for the next entry.
+  virtual bool wants_entry() const = 0;
+  virtual Index propose(Bytes payload) = 0;
+  // Calls `confirmed`, perhaps at once, when no other server can have led between on_leading() and this call.
+  // Confirmations come in the order of asking.
+  virtual void confirm(Step confirmed) = 0;
+
+  // The whole reply for a client while it does not lead: a redirect, or a refusal.
+  virtual Bytes turn_away() const = 0;
+  // Takes a connection whose first message is no attach, by Network::hand_over(). False if it has no use for
+  // it.
+  virtual bool take_connection(ConnectionId /*connection*/, View /*first_message*/) { return false; }
+
+  // While it does not lead: the store, if a restore could put it back into service.
+  virtual const Store* restorable() const { return nullptr; }
+  // Called before a restore begins, whether or not it leads. It leads by the time that it calls `ready`, and
+  // on_deposed() cancels the call.
+  virtual void prepare_restore(Step ready) { ready(); }
+};
+
+}  // namespace fablock::detail::server

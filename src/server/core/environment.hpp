@@ -1,0 +1,90 @@
+// The outside world, as a word server's core sees it: a loop, a disk and a network. server/io has the real
+// ones, and tests and the simulator have hostile ones.
+//
+// The core runs on the loop's one thread and has no locks. Its owner stops the loop before destroying it.
+#pragma once
+
+#include <functional>
+
+#include "fabric/word/wire.hpp"
+
+namespace fablock::detail::server {
+
+using word::Bytes;
+using word::View;
+using Step = std::function<void()>;
+
+// A worker does its jobs one at a time, in order.
+enum class Worker : std::uint8_t { log, checkpoint };
+
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  virtual Time now() = 0;
+  // Runs the step after the events that are already waiting.
+  virtual void post(Step step) = 0;
+  // It cannot be cancelled.
+  virtual void post_at(Time time, Step step) = 0;
+  // Runs `job`, which may block on the disk and must not throw, away from the loop. Then posts `done`.
+  virtual void offload(Worker worker, Step job, Step done) = 0;
+};
+
+// A sparse file, which the loop and the workers may use at once. Every call blocks, and may throw an Error.
+//
+// Until it is synced, any 512 bytes of a write may be lost with the power. So may those of a write or a sync
+// that failed, whatever later syncs say.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Holes read as zeros.
+  virtual void read(std::uint64_t offset, std::span<std::byte> into) = 0;
+  virtual void write(std::uint64_t offset, View bytes) = 0;
+  // Returns once these bytes are synced, without waiting for any others.
+  virtual void write_through(std::uint64_t offset, View bytes) = 0;
+  // Makes a hole. It is a write of zeros that gives the space back.
+  virtual void discard(std::uint64_t offset, std::uint64_t size) = 0;
+  virtual void sync() = 0;
+
+  // The first offset from there on that is not in a hole. Past the file's end if there is none.
+  virtual std::uint64_t next_data(std::uint64_t offset) = 0;
+  virtual std::uint64_t free_bytes() = 0;
+};
+
+using ConnectionId = std::uint64_t;  // Never 0, and never used twice.
+
+// Connections that carry whole messages, in order, between parties that may trust each other. No call blocks,
+// fails or calls a handler, and one on a connection that has ended does nothing.
+class Network {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // An incoming connection shows itself by its first message.
+    virtual void on_message(ConnectionId connection, View message) = 0;
+    // What the connection could not take at once has now gone.
+    virtual void on_drained(ConnectionId /*connection*/) {}
+    // The last call for a connection that broke or could not be made. None follows close().
+    virtual void on_closed(ConnectionId connection, const Error& why) = 0;
+  };
+
+  virtual ~Network() = default;
+
+  // The handler gets every incoming connection.
+  virtual void listen(Handler& handler) = 0;
+  // To HOST:PORT. Messages may be sent at once.
+  virtual ConnectionId connect(const std::string& address, Handler& handler) = 0;
+  virtual void hand_over(ConnectionId connection, Handler& handler) = 0;
+
+  // One message, of both parts. They are copied.
+  virtual void send(ConnectionId connection, View head, View body = {}) = 0;
+  virtual std::size_t unsent_bytes(ConnectionId connection) = 0;
+  // While it is paused, a connection delivers no message.
+  virtual void set_paused(ConnectionId connection, bool paused) = 0;
+  // What was sent still goes, if the connection takes it at once.
+  virtual void close(ConnectionId connection) = 0;
+};
+
+}  // namespace fablock::detail::server

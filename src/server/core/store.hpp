@@ -1,0 +1,130 @@
+// All that a server keeps of one stripe: a log, the state machine that its entries drive, and the checkpoints
+// that let the log be trimmed.
+//
+// Invariants:
+//   1. The region's pages in the file change only at a checkpoint, and only by entries that were committed.
+//   2. Every stored byte is under a checksum. Nothing that rests on a damaged byte is answered or
+//   checkpointed.
+//   3. Opening writes nothing, so a disk that is refused stays as it was.
+#pragma once
+
+#include <optional>
+
+#include "fabric/file/label.hpp"
+#include "server/core/entry.hpp"
+
+namespace fablock::detail::server {
+
+class StateMachine;
+
+// Why a store cannot be served as it is.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    empty = 1,   // It was wiped, and the copy into it has not finished.
+    damaged,     // A checksum failed, or the log has a gap.
+    lost_power,  // It ran with --memory under another boot.
+    copied,      // The file is not the one that was last served.
+    old_disk,
+    disk_failed,  // A read, a write or a sync failed for another reason than space. Restarting may help.
+  };
+
+  Kind kind;
+  std::string detail{};
+};
+
+struct StoreOptions {
+  Label label;
+  std::uint32_t stripe = 0;
+  bool memory = false;     // An entry counts as durable once it is written, unless it revokes or restores.
+  std::uint64_t boot = 1;  // Not 0, and different after each power loss.
+  std::uint64_t home = 0;  // Tells the file from its copies.
+  bool moved = true;       // A copy is no fault.
+  std::size_t cache_bytes = std::size_t{256} << 20;
+};
+
+// Consecutive pages of the region, as the file holds them.
+struct StoredPages {
+  Address address = 0;
+  Bytes bytes;
+};
+
+class Store {
+ public:
+  // It is called from the loop, never from inside a call of the store.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // This entry and all that were appended before it are on disk. It may have been overwritten since.
+    virtual void on_durable(Position last) = 0;
+    // checkpointed() has moved, and congested() or may_apply() may have changed.
+    virtual void on_checkpoint() = 0;
+    // fault() has appeared.
+    virtual void on_fault() = 0;
+  };
+
+  // Gives a disk that has only the region's pages a stripe at kFirstPosition, with nobody revoked. It blocks.
+  static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes);
+
+  // Reads the last checkpoint and the log. What is wrong with them shows in fault().
+  Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener);
+  ~Store();
+
+  const StoreOptions& options() const;
+  // Look after each apply() and read_stored(), which may find damage. While there is one, nothing is
+  // checkpointed.
+  const std::optional<Fault>& fault() const;
+  // The entries after applied() that the log had on opening. They may not be committed.
+  std::vector<Entry> take_unapplied();
+  // Records a start, and makes sure that what was read is on disk. It blocks, and may throw. It must precede
+  // every call below.
+  void start();
+  // Checkpoints everything that is applied, and records a clean stop.
+  void close(std::function<void(Result<>)> done);
+
+  // The log. An entry at or below the last one's index overwrites the suffix from there.
+  void append(Entry entry);
+  // True while the disk lags or is full. A leader should propose nothing, and a follower may take no entries.
+  bool congested() const;
+
+  // A small record of the Consensus's own, of up to 4,000 bytes. It is empty in a new store, and if damaged.
+  View hard_state() const;
+  // It reaches the disk before any entry that is appended later, with --memory too.
+  void save_hard_state(Bytes state, Step saved);
+
+  // The state machine. Entries are applied in order, once they are committed and appended, durable or not.
+  // If may_apply() is false for the next one, wait for on_durable() or on_checkpoint().
+  bool may_apply(Index index) const;
+  void apply(const Entry& entry);
+  Position applied() const;
+  Position checkpointed() const;
+  StateMachine& machine();
+  const StateMachine& machine() const;
+
+  // Copying a stripe out. Both show it as it is at applied().
+  Bytes save_state() const;  // All but the pages: revocations, the restore, run numbers and saved answers.
+  // The first stored pages from an address on, or no bytes if there are none. Start at 0.
+  StoredPages read_stored(Address from, std::size_t max_bytes);
+
+  // Copying one in. From wipe()'s `done` until finish_copy()'s, the fault is `empty`, after a restart too,
+  // and the log is out of use. Pages and entries may be mixed, if they come in the order in which the source
+  // read and applied them. Take neither while congested(). The hard state stays.
+  void wipe(Step done);
+  void put_pages(Address address, View bytes);
+  void finish_copy(Position position, View state, Step done);
+
+  // For a restore: goes on from whatever has survived, above `index`, with no fault but closed to all except
+  // a restore. Gives a sentence for each loss that it found.
+  void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);
+
+  // Why a write may not be logged now, which is that the disk is full.
+  std::optional<Error> lack_of_space(bool takes_new_pages) const;
+  // Whether lack_of_space(true) would object.
+  bool short_of_space() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace fablock::detail::server
