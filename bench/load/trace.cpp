@@ -8,9 +8,9 @@
 #include <fstream>
 #include <unordered_map>
 
+#include "catalogue/catalogue.hpp"
 #include "fablock/column.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::bench {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "catalogue/catalogue.hpp"
 #include "sim/search/stage.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::sim {
 namespace {

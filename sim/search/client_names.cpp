@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
+#include "catalogue/catalogue.hpp"
 #include "fabric/access.hpp"
 #include "platform/fail.hpp"
 #include "sim/search/stage.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::sim {
 

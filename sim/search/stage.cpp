@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "table/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 
 namespace fablock::sim {
 namespace {

@@ -2,12 +2,12 @@
 #include <sysexits.h>
 #include <unistd.h>
 
+#include "catalogue/catalogue.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
 #include "fablock/column.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::cli {
 namespace {

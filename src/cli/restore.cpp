@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include "catalogue/change.hpp"
+#include "catalogue/lines.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "fabric/locate.hpp"
@@ -11,8 +13,6 @@
 #include "region/header.hpp"
 #include "server/server.hpp"
 #include "table/blank.hpp"
-#include "table/catalogue/change.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::cli {
 namespace {

@@ -1,7 +1,7 @@
+#include "catalogue/catalogue.hpp"
 #include "cli/command.hpp"
 #include "cli/run/job.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::cli {
 

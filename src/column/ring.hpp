@@ -2,8 +2,8 @@
 // A position counts lines from the column's creation, and lies at that count modulo the ring's capacity.
 #pragma once
 
+#include "catalogue/catalogue.hpp"
 #include "fablock/column.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::detail {
 

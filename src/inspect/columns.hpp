@@ -1,8 +1,8 @@
 // Reads every row of some columns, to verify their checksums.
 #pragma once
 
+#include "catalogue/catalogue.hpp"
 #include "inspect/check.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::inspect {
 

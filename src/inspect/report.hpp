@@ -1,8 +1,8 @@
 // What a look at a region found. The region is not stopped meanwhile, so this is no snapshot.
 #pragma once
 
+#include "catalogue/catalogue.hpp"
 #include "inspect/seats.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::inspect {
 

@@ -32,6 +32,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
   for (Address line = Layout::roster_bell(); line < layout.entry(0); line += kLineBytes)
     post_line(*fabric, line, {});
   post_line(*fabric, layout.baton(), {});
+  format_catalogue(*fabric, layout);
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
   fabric->complete();
   write_header(*fabric, layout.geometry());

@@ -8,9 +8,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr unsigned kCountBits = 40;                         // A checksum fills the word.
-constexpr std::uint64_t kCounted = std::uint64_t{1} << 63;  // A word of zeros is no count: nothing is blank.
-
 // Clearing ahead by a share of what is in use lets a run of small writes move the count only now and then.
 constexpr std::uint64_t kShareAhead = 8;
 constexpr std::uint64_t kMostBytesAhead = 256 << 10;
@@ -20,27 +17,7 @@ constexpr std::array<std::byte, 16 << 10> kZeros{};
 std::uint64_t round_down(std::uint64_t offset) { return offset / kLineBytes * kLineBytes; }
 std::uint64_t round_up(std::uint64_t offset) { return round_down(offset + kLineBytes - 1); }
 
-std::uint64_t encode(const Layout& layout, const DomainEntry& entry, std::uint64_t start) {
-  const std::uint64_t count = (round_up(entry.extent.size) - start) / kLineBytes;
-  return count | hash(std::span(&count, 1), layout.salt() + entry.index) << kCountBits | kCounted;
-}
-
 }  // namespace
-
-void post_all_blank(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
-  Line line{};
-  line[kBlankWord] = encode(layout, entry, 0);
-  post_line(fabric, blank_line(layout, entry.index), line);
-}
-
-std::uint64_t decode_blank_start(const Layout& layout, const DomainEntry& entry, const Line& line) {
-  const std::uint64_t word = line[kBlankWord];
-  const std::uint64_t start = round_up(entry.extent.size) - (word & low_bits(kCountBits)) * kLineBytes;
-  if (word != 0 && word != encode(layout, entry, start)) {
-    fail(Errc::corrupt, "the count of unwritten lines of domain '", entry.name, "' is damaged");
-  }
-  return start;
-}
 
 void Blank::request() const { request_line(member_.fabric, blank_line(member_.layout, entry_.index)); }
 
@@ -76,7 +53,7 @@ std::uint64_t Blank::clear_around(std::uint64_t offset, std::uint64_t end) const
 
 void Blank::shrink_to(std::uint64_t start) {
   member_.fabric.fence();
-  line_[kBlankWord] = encode(member_.layout, entry_, start);
+  line_[kBlankWord] = encode_blank_start(member_.layout, entry_, start);
   write_line(member_.fabric, blank_line(member_.layout, entry_.index), line_);
   start_ = start;
 }

@@ -4,19 +4,10 @@
 // there first clears what it skips, and moves the word last, so a crash leaves the blank part blank.
 #pragma once
 
+#include "catalogue/blank_count.hpp"
 #include "membership/member.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::detail {
-
-// The count shares its line with a column's promised tail, whose delivery wipes it. A column needs no count.
-inline constexpr std::size_t kBlankWord = 1;
-inline Address blank_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(1); }
-
-// For a domain that nobody can see yet.
-void post_all_blank(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
-// The offset at which the blank part starts. Fails with Errc::corrupt if the word is damaged.
-std::uint64_t decode_blank_start(const Layout& layout, const DomainEntry& entry, const Line& line);
 
 // One life's view of a domain's blank part. Only the domain's owner may use it.
 class Blank {

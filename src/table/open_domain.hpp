@@ -3,9 +3,9 @@
 
 #include <thread>
 
+#include "catalogue/catalogue.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
-#include "table/catalogue.hpp"
 #include "table/peer.hpp"
 
 namespace fablock::detail {

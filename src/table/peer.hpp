@@ -1,11 +1,11 @@
 // A process's presence in a region, from life to life.
 #pragma once
 
+#include "catalogue/catalogue.hpp"
 #include "fablock/table.hpp"
 #include "lock/lock_table.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
-#include "table/catalogue.hpp"
 
 namespace fablock::detail {
 

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "catalogue/lines.hpp"
 #include "column/ring.hpp"
 #include "inspect/watch.hpp"
-#include "table/catalogue/lines.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::inspect {

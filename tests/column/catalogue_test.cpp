@@ -1,6 +1,7 @@
 #include <map>
 
-#include "table/catalogue/lines.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -50,6 +51,24 @@ TEST(Catalogue, EveryDomainGetsTheDefaultShareAndThenTheTableIsFull) {
   }
 }
 
+TEST(Catalogue, EachStripeSetsSpaceAsideForOffersThatNoDomainTouches) {
+  Scene scene(1, {.peers = 2, .domains = 20, .size = 1 << 26, .stripes = 3});
+  const Table& table = scene.join().table;
+  const detail::Layout& layout = scene.world.layout();
+  for (int i = 0; i < 20; ++i) table.domain(text("d", i)).value();
+  for (const detail::DomainEntry& entry : detail::list_domains(scene.world.memory(), layout)) {
+    const std::uint32_t stripe = layout.stripe_of(entry.index);
+    const detail::Extent offers = detail::offer_space(scene.world.memory(), layout, stripe);
+    EXPECT_EQ(offers, (detail::Extent{layout.data(stripe).address, 4 * (128 << 10)}));
+    EXPECT_GE(entry.extent.address, offers.address + offers.size);
+  }
+}
+
+TEST(Catalogue, ARegionThatIsTooSmallHasNoSpaceForOffers) {
+  Scene scene;
+  EXPECT_EQ(detail::offer_space(scene.world.memory(), scene.world.layout(), 0).size, 0U);
+}
+
 TEST(Catalogue, FreedNeighboursMergeIntoOneExtent) {
   Scene scene;
   const Table& table = scene.join().table;
@@ -69,7 +88,8 @@ TEST(Catalogue, RandomChurnFailsOnlyWhenNoGapFits) {
   Scene scene(5, {.peers = 2, .domains = 40, .size = 1 << 20});
   const Table& table = scene.join().table;
   const detail::Extent pool = scene.world.layout().data(0);
-  std::map<std::string, detail::Extent> live;
+  std::map<std::string, detail::Extent> live{
+      {"(offers)", detail::offer_space(scene.world.memory(), scene.world.layout(), 0)}};
   const auto largest_gap = [&] {
     std::map<std::uint64_t, std::uint64_t> taken{{pool.address + pool.size, 0}};
     for (const auto& entry : live) taken[entry.second.address] = entry.second.size;

@@ -5,10 +5,10 @@
 
 #include <deque>
 
+#include "catalogue/catalogue.hpp"
 #include "fablock/column.hpp"
 #include "platform/fail.hpp"
 #include "sim/world.hpp"
-#include "table/catalogue.hpp"
 #include "tests/support/every_step.hpp"
 
 namespace fablock::test {

@@ -1,6 +1,6 @@
 // Chains of chances that end in two owners if one step is missing, and are too long for the searches.
+#include "catalogue/lines.hpp"
 #include "fablock/column.hpp"
-#include "table/catalogue/lines.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {

@@ -1,11 +1,11 @@
 // What a read may report: nothing stale, nothing that a crash can take back, and nothing of a later owner's.
+#include "catalogue/lines.hpp"
 #include "column/ring.hpp"
 #include "fablock/column.hpp"
 #include "lock/census.hpp"
 #include "membership/seats.hpp"
 #include "region/header.hpp"
 #include "table/assemble.hpp"
-#include "table/catalogue/lines.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {

@@ -14,7 +14,7 @@ ACCESS_FILES = (
     "src/lock/*",
     "src/reclaim/*",
     "src/table/*",
-    "src/table/catalogue/*",
+    "src/catalogue/*",
     "src/column/*",
 )
 # In these, every decision that cuts a step short is removed too.

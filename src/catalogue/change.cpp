@@ -1,11 +1,11 @@
-#include "table/catalogue/change.hpp"
+#include "catalogue/change.hpp"
 
 #include <algorithm>
 #include <cstring>
 
+#include "catalogue/lines.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -37,7 +37,7 @@ struct alignas(kLineBytes) Log {
     return hash(used_lines().first(used_bytes()).subspan(sizeof(header.checksum)), layout.salt());
   }
 };
-static_assert(kLogLine + sizeof(Log) <= Layout::catalogue(Layout::kCatalogueLines));
+static_assert(kLogLine + sizeof(Log) <= kShareLine);
 
 void read_log(Fabric& fabric, Log& log) {
   const std::span<std::byte> bytes = log.used_lines();

@@ -1,16 +1,23 @@
 // The catalogue's fixed lines, entries and buckets. docs/catalogue-format.md describes them.
 #pragma once
 
-#include "table/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 
 namespace fablock::detail {
 
 inline constexpr unsigned kIndexBits = 21;
+inline constexpr unsigned kPageBits = 32;
 inline constexpr unsigned kGenerationBits = 42;
 static_assert(kMaxDomains <= low_bits(kIndexBits));
 
 constexpr Address kRootLine = Layout::catalogue(0);
 constexpr Address kLogLine = Layout::catalogue(1);  // The log goes on through the following lines.
+// The default size of a domain, once every stripe has set space aside for offers.
+constexpr Address kShareLine = Layout::catalogue(32);
+// Where that space starts. The line after it has its links. They lie in the stripe itself.
+inline Address offers_line(const Layout& layout, std::uint32_t stripe) {
+  return stripe * layout.stripe_bytes() + Layout::catalogue(33);
+}
 
 struct Root {
   // No deleted domain had a higher epoch. New ones start here, so a name's epochs rise at any index.

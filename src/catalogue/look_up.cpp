@@ -1,6 +1,6 @@
 // Reading the catalogue without its lock.
+#include "catalogue/lines.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::detail {
 namespace {

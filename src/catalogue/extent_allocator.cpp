@@ -1,10 +1,10 @@
-#include "table/catalogue/ledger.hpp"
+#include "catalogue/extent_allocator.hpp"
 
 #include <algorithm>
 #include <set>
 
+#include "catalogue/lines.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -13,46 +13,47 @@ std::size_t class_of(std::uint64_t pages) { return std::bit_width(pages) - 1; }
 
 }  // namespace
 
-std::vector<Address> Ledger::lines() const {
-  std::vector<Address> lines{indices_line()};
+std::vector<Address> ExtentAllocator::lines() const {
+  std::vector<Address> lines{indices_line(), line_of(kOrigin)};
   const std::size_t largest = class_of(pages_for(layout_.data(stripe_).size));
   for (std::size_t first = 0; first <= largest; first += kClassesPerLine) lines.push_back(class_line(first));
   return lines;
 }
 
-Address Ledger::class_line(std::size_t size_class) const {
+Address ExtentAllocator::class_line(std::size_t size_class) const {
   return indices_line() + (2 + size_class / kClassesPerLine) * kLineBytes;
 }
 
-Address Ledger::line_of(Node node) const {
+Address ExtentAllocator::line_of(Node node) const {
+  if (node == kOffers) return offers_line(layout_, stripe_) + kLineBytes;
   return node == kOrigin ? indices_line() + kLineBytes : links_line(layout_, node);
 }
 
-void Ledger::set(Node node, Node Links::*field, Node value) {
+void ExtentAllocator::set(Node node, Node Links::*field, Node value) {
   if (node != 0) change_.edit<Links>(line_of(node), [&](Links& links) { links.*field = value; });
 }
 
-Ledger::Node Ledger::first_in_class(std::size_t size_class) {
+ExtentAllocator::Node ExtentAllocator::first_in_class(std::size_t size_class) {
   return change_.get<ClassLine>(class_line(size_class))[size_class % kClassesPerLine];
 }
 
-void Ledger::set_first_in_class(std::size_t size_class, Node node) {
+void ExtentAllocator::set_first_in_class(std::size_t size_class, Node node) {
   change_.edit<ClassLine>(class_line(size_class),
                           [&](ClassLine& line) { line[size_class % kClassesPerLine] = node; });
 }
 
 // Stripe 0 starts one round later, since index 0 is the catalogue's.
-DomainIndex Ledger::nth_index(std::uint64_t number) const {
+DomainIndex ExtentAllocator::nth_index(std::uint64_t number) const {
   return (number + (stripe_ == 0 ? 1 : 0)) * layout_.geometry().stripes + stripe_;
 }
 
-DomainIndex Ledger::next_index() {
+DomainIndex ExtentAllocator::next_index() {
   const auto indices = change_.get<Indices>(indices_line());
   const Node index = indices.first_free != 0 ? indices.first_free : nth_index(indices.used);
   return index <= layout_.geometry().domains ? index : 0;
 }
 
-DomainIndex Ledger::take_index() {
+DomainIndex ExtentAllocator::take_index() {
   const DomainIndex index = next_index();
   change_.edit<Indices>(indices_line(), [&](Indices& indices) {
     if (indices.first_free == 0) {
@@ -65,13 +66,13 @@ DomainIndex Ledger::take_index() {
 }
 
 // Formatting leaves zeros. The whole stripe becomes one gap with its first domain.
-void Ledger::open_if_new() {
-  if (change_.get<Indices>(indices_line()).used != 0) return;
+void ExtentAllocator::open_if_new() {
+  if (links(kOrigin).gap_address != 0) return;
   change_.put(line_of(kOrigin), Links{.gap_address = layout_.data(stripe_).address});
   resize_gap(kOrigin, pages_for(layout_.data(stripe_).size));
 }
 
-void Ledger::resize_gap(Node node, std::uint64_t pages) {
+void ExtentAllocator::resize_gap(Node node, std::uint64_t pages) {
   const Links old = links(node);
   set(node, &Links::gap_pages, pages);
   if (std::bit_width(old.gap_pages) == std::bit_width(pages)) return;
@@ -89,10 +90,10 @@ void Ledger::resize_gap(Node node, std::uint64_t pages) {
   }
 }
 
-Ledger::Node Ledger::find_gap(std::uint64_t pages) {
+ExtentAllocator::Node ExtentAllocator::find_gap(std::uint64_t pages) {
   const std::uint64_t most = pages_for(layout_.data(stripe_).size);
   if (pages > most) return 0;
-  if (change_.get<Indices>(indices_line()).used == 0) return kOrigin;
+  open_if_new();
 
   // A gap of the same class may be too small. Search those only when no larger class has one.
   Node alike = first_in_class(class_of(pages));
@@ -104,9 +105,12 @@ Ledger::Node Ledger::find_gap(std::uint64_t pages) {
   return alike;
 }
 
-Address Ledger::take(Node host, std::uint64_t pages) {
+Address ExtentAllocator::take(Node host, std::uint64_t pages) { return place(take_index(), host, pages); }
+
+std::uint64_t ExtentAllocator::gap_pages(Node node) { return links(node).gap_pages; }
+
+Address ExtentAllocator::place(Node index, Node host, std::uint64_t pages) {
   open_if_new();
-  const DomainIndex index = take_index();
   const Links old = links(host);
   resize_gap(host, 0);
   change_.put(
@@ -118,7 +122,7 @@ Address Ledger::take(Node host, std::uint64_t pages) {
   return old.gap_address;
 }
 
-void Ledger::give_back(const DomainEntry& entry) {
+void ExtentAllocator::give_back(const DomainEntry& entry) {
   const Links old = links(entry.index);
   require(old.before != 0, "has no place for a domain's extent");
   resize_gap(entry.index, 0);
@@ -130,11 +134,11 @@ void Ledger::give_back(const DomainEntry& entry) {
   });
 }
 
-void Ledger::require(bool holds, std::string_view otherwise) const {
+void ExtentAllocator::require(bool holds, std::string_view otherwise) const {
   if (!holds) fail(Errc::corrupt, "the catalogue's ledger of stripe ", stripe_, " ", otherwise);
 }
 
-void Ledger::audit(std::span<const DomainEntry> domains) {
+void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& offers) {
   open_if_new();
   std::vector<DomainEntry> extents{
       {.name = {}, .index = kOrigin, .extent = {layout_.data(stripe_).address, 0}}};
@@ -144,6 +148,8 @@ void Ledger::audit(std::span<const DomainEntry> domains) {
     extents.push_back(entry);
     wanted.push_back(line_of(entry.index));
   }
+  std::uint64_t known = extents.size() - 1;
+  if (offers.size != 0) extents.push_back({.name = "(offers)", .index = kOffers, .extent = offers});
   change_.prefetch(wanted);
   std::stable_sort(extents.begin(), extents.end(), [](const auto& one, const auto& other) {
     return one.extent.address < other.extent.address;
@@ -172,7 +178,6 @@ void Ledger::audit(std::span<const DomainEntry> domains) {
   require(gaps.empty(), "has lost a gap");
 
   const auto indices = change_.get<Indices>(indices_line());
-  std::uint64_t known = extents.size() - 1;
   for (Node node = indices.first_free; node != 0 && known <= indices.used; node = links(node).next_free)
     ++known;
   require(known == indices.used, "has lost or shared an index");

@@ -1,8 +1,9 @@
 // Creating and deleting domains.
+#include "catalogue/blank_count.hpp"
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
 #include "platform/fail.hpp"
-#include "table/blank.hpp"
-#include "table/catalogue/ledger.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -65,13 +66,13 @@ void place(Change& change, DomainEntry& entry, std::uint64_t turn) {
   const std::uint64_t pages = pages_for(entry.extent.size);
   bool has_index = false;
   for (std::uint32_t tried = 0; tried < geometry.stripes; ++tried) {
-    Ledger ledger(change, (turn + tried) % geometry.stripes);
-    change.prefetch(ledger.lines());
-    entry.index = ledger.next_index();
+    ExtentAllocator allocator(change, (turn + tried) % geometry.stripes);
+    change.prefetch(allocator.lines());
+    entry.index = allocator.next_index();
     if (entry.index == 0) continue;
     has_index = true;
-    if (const Ledger::Node host = ledger.find_gap(pages)) {
-      entry.extent.address = ledger.take(host, pages);
+    if (const ExtentAllocator::Node host = allocator.find_gap(pages)) {
+      entry.extent.address = allocator.take(host, pages);
       return;
     }
   }
@@ -141,12 +142,18 @@ std::uint64_t plan_deletion(Change& change, const DomainEntry& entry, Epoch epoc
   EntryState state = state_of(change, entry.index);
   change.edit<Root>(kRootLine, [&](Root& root) { root.epoch_floor = std::max(root.epoch_floor, epoch); });
   unchain(change, entry, state.next);
-  Ledger(change, change.layout().stripe_of(entry.index)).give_back(entry);
+  ExtentAllocator(change, change.layout().stripe_of(entry.index)).give_back(entry);
   state.live = false;
   return to_word(state);
 }
 
 }  // namespace
+
+void format_catalogue(Fabric& fabric, const Layout& layout) {
+  post_no_offer_space(fabric, layout);
+  fabric.fence();
+  reserve_offer_space(fabric, layout);
+}
 
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
   Hold hold = acquire(locks, kCatalogueIndex, deadline);
@@ -165,10 +172,11 @@ DomainEntry create_domain(LockTable& locks, std::string_view name, std::uint64_t
     entry = find_domain(member.fabric, member.layout, name);
   }
   if (entry) return *entry;
-  const Extent wanted{.size = size != 0 ? size : member.layout.default_extent_bytes()};
   with_catalogue(locks, deadline, [&](Hold& catalogue) {
     entry = find_domain(member.fabric, member.layout, name);
-    if (!entry) entry = add_domain(locks, catalogue, {.name = std::string(name), .extent = wanted}, deadline);
+    if (entry) return;
+    const Extent wanted{.size = size != 0 ? size : default_domain_bytes(member.fabric, member.layout)};
+    entry = add_domain(locks, catalogue, {.name = std::string(name), .extent = wanted}, deadline);
   });
   return *entry;
 }

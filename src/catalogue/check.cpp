@@ -2,9 +2,10 @@
 #include <algorithm>
 #include <iterator>
 
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
 #include "platform/fail.hpp"
-#include "table/catalogue/ledger.hpp"
-#include "table/catalogue/lines.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -55,12 +56,14 @@ Faults look_once(Fabric& fabric, const Layout& layout) {
     view.adopt_log();
     prefetch_chains(view, domains);
     note_damage(faults, [&] { view.get<Root>(kRootLine); });
+    note_damage(faults, [&] { default_domain_bytes(fabric, layout); });
     for (std::size_t line = 0; line < layout.bucket_lines(); ++line) {
       note_damage(faults, [&] { check_buckets(view, line); });
     }
     for (const DomainEntry& entry : domains) note_damage(faults, [&] { check_chained(view, entry); });
     for (std::uint32_t stripe = 0; all_listed && stripe < layout.geometry().stripes; ++stripe) {
-      note_damage(faults, [&] { Ledger(view, stripe).audit(domains); });
+      note_damage(faults,
+                  [&] { ExtentAllocator(view, stripe).audit(domains, reserved_on(fabric, layout, stripe)); });
     }
   });
   std::ranges::sort(faults);

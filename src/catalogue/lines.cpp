@@ -1,4 +1,4 @@
-#include "table/catalogue/lines.hpp"
+#include "catalogue/lines.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::size_t kSizeWord = kMaxNameLength / sizeof(std::uint64_t);
 constexpr std::size_t kPageWord = kSizeWord + 1;  // The first page, with the checksum above it.
-constexpr unsigned kPageBits = 32;
 
 std::uint64_t name_checksum(const Layout& layout, DomainIndex index, std::uint64_t generation, Line line) {
   line[kPageWord] &= low_bits(kPageBits);

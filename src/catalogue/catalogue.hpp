@@ -27,6 +27,9 @@ struct DomainEntry {
 // Fails with Errc::invalid_argument, naming the fault, unless a domain may have this name.
 void check_name(std::string_view name);
 
+// Makes garbage into an empty catalogue, in a region that nobody can open yet.
+void format_catalogue(Fabric& fabric, const Layout& layout);
+
 // These need no seat.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name);
 std::optional<DomainEntry> domain_at(Fabric& fabric, const Layout& layout, DomainIndex index);

@@ -4,7 +4,7 @@
 // gaps at once. Extents with a gap are also in one list for each power of two, so that a creation finds one.
 #pragma once
 
-#include "table/catalogue/change.hpp"
+#include "catalogue/change.hpp"
 
 namespace fablock::detail {
 
@@ -12,12 +12,14 @@ inline std::uint64_t pages_for(std::uint64_t bytes) {
   return bytes / Layout::kPageBytes + (bytes % Layout::kPageBytes != 0 ? 1 : 0);
 }
 
-class Ledger {
+class ExtentAllocator {
  public:
-  // An extent's place in the lists: a domain's index, kOrigin, or 0 for none.
+  // An extent's place in the lists: a domain's index, kOrigin, kOffers, or 0 for none.
   using Node = std::uint64_t;
+  static constexpr Node kOffers = kMaxDomains + 2;
 
-  Ledger(Change& change, std::uint32_t stripe) : change_(change), layout_(change.layout()), stripe_(stripe) {}
+  ExtentAllocator(Change& change, std::uint32_t stripe)
+      : change_(change), layout_(change.layout()), stripe_(stripe) {}
 
   // The lines that taking an index and pages always reads.
   std::vector<Address> lines() const;
@@ -27,10 +29,13 @@ class Ledger {
   Node find_gap(std::uint64_t pages);
   // Gives next_index() the start of that gap, and returns its address.
   Address take(Node host, std::uint64_t pages);
+  // The same for any node.
+  Address place(Node node, Node host, std::uint64_t pages);
+  std::uint64_t gap_pages(Node node);
   void give_back(const DomainEntry& entry);
 
   // Fails with Errc::corrupt unless the ledger and these domains account for every index and page.
-  void audit(std::span<const DomainEntry> domains);
+  void audit(std::span<const DomainEntry> domains, const Extent& offers);
 
  private:
   static constexpr Node kOrigin = kMaxDomains + 1;  // An empty extent at the start of the stripe's data.

@@ -8,7 +8,7 @@
 #include <bit>
 #include <map>
 
-#include "table/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 
 namespace fablock::detail {
 

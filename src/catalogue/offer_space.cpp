@@ -1,0 +1,99 @@
+#include "catalogue/offer_space.hpp"
+
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/lines.hpp"
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kBytesForEachPair = 128 << 10;
+constexpr std::uint64_t kLeastBytesForEachPair = 2 << 10;
+constexpr std::uint64_t kLargestShareOfStripe = 16;
+// A region in use gives up at most a quarter of one gap, so that the freed place still takes most domains.
+constexpr std::uint64_t kLargestShareOfGap = 4;
+
+// A count of pages, alone in its line. 0 means that it has not been set.
+CheckedWord pages_in(const Layout& layout, Address line) { return {line, 0, kPageBits, layout.salt()}; }
+
+std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) {
+  const Line line = read_line(fabric, address);
+  fabric.secure(address);
+  if (line == Line{}) return 0;
+  const auto pages = pages_in(layout, address).get(line);
+  if (!pages) fail(Errc::corrupt, "the catalogue's line at byte ", address, " is damaged");
+  return *pages;
+}
+
+// The largest share that lets as many default domains fit in the gap after the offers as before.
+std::uint64_t share_after_offers(const Layout& layout, std::uint64_t gap_pages) {
+  const Geometry& geometry = layout.geometry();
+  const std::uint64_t before = pages_for(layout.default_extent_bytes());
+  const std::uint64_t most = (geometry.domains + geometry.stripes - 1) / geometry.stripes;
+  const std::uint64_t sharers = std::clamp<std::uint64_t>(gap_pages / before, 1, most);
+  if (gap_pages < before) return before;
+  return std::min(before, (gap_pages - pages_for(wanted_offer_bytes(layout))) / sharers);
+}
+
+}  // namespace
+
+std::uint64_t wanted_offer_bytes(const Layout& layout) {
+  const std::uint64_t pairs = std::uint64_t{layout.seats()} * layout.seats();
+  const std::uint64_t pages =
+      std::min(pairs * kBytesForEachPair, layout.data(0).size / kLargestShareOfStripe) / Layout::kPageBytes;
+  return pages * Layout::kPageBytes < pairs * kLeastBytesForEachPair ? 0 : pages * Layout::kPageBytes;
+}
+
+std::uint64_t gap_needed_for_offers(const Layout& layout) {
+  return wanted_offer_bytes(layout) * kLargestShareOfGap;
+}
+
+Extent reserved_on(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  const std::uint64_t page = read_pages(fabric, layout, offers_line(layout, stripe));
+  return page == 0 ? Extent{} : Extent{page * Layout::kPageBytes, wanted_offer_bytes(layout)};
+}
+
+Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  return read_pages(fabric, layout, kShareLine) == 0 ? Extent{} : reserved_on(fabric, layout, stripe);
+}
+
+std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
+  const std::uint64_t pages = read_pages(fabric, layout, kShareLine);
+  return pages == 0 ? layout.default_extent_bytes() : pages * Layout::kPageBytes;
+}
+
+void post_no_offer_space(Fabric& fabric, const Layout& layout) {
+  const auto clear = [&](Address line) { post_word(fabric, line, pages_in(layout, line).encode(0)); };
+  clear(kShareLine);
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
+    clear(offers_line(layout, stripe));
+}
+
+void reserve_offer_space(Fabric& fabric, const Layout& layout) {
+  const std::uint64_t pages = pages_for(wanted_offer_bytes(layout));
+  if (pages == 0 || read_pages(fabric, layout, kShareLine) != 0) return;
+
+  std::map<std::uint32_t, ExtentAllocator::Node> hosts;
+  std::uint64_t share = pages_for(layout.default_extent_bytes());
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    Change view(fabric, layout);
+    ExtentAllocator allocator(view, stripe);
+    const bool done = reserved_on(fabric, layout, stripe).size != 0;
+    const ExtentAllocator::Node host =
+        done ? ExtentAllocator::kOffers : allocator.find_gap(pages_for(gap_needed_for_offers(layout)));
+    if (host == 0) return;
+    if (!done) hosts[stripe] = host;
+    share = std::min(share, share_after_offers(layout, allocator.gap_pages(host) + (done ? pages : 0)));
+  }
+  if (share == 0) return;
+
+  for (const auto& [stripe, host] : hosts) {
+    Change change(fabric, layout);
+    const Address address = ExtentAllocator(change, stripe).place(ExtentAllocator::kOffers, host, pages);
+    const Address line = offers_line(layout, stripe);
+    change.commit(line, pages_in(layout, line).encode(address / Layout::kPageBytes));
+  }
+  write_word(fabric, kShareLine, pages_in(layout, kShareLine).encode(share));
+}
+
+}  // namespace fablock::detail
