@@ -21,8 +21,8 @@ class ReportingLock final : public DomainLock {
     return report(deadline, [&] { return Visit{lock_->acquire(deadline)}; }).grant;
   }
 
-  Visit visit(Time deadline, detail::Epoch since) override {
-    return report(deadline, [&] { return lock_->visit(deadline, since); });
+  Visit visit(const detail::Call& call) override {
+    return report(call.deadline, [&] { return lock_->visit(call); });
   }
 
   void commit(detail::Cargo cargo) override {

@@ -5,13 +5,20 @@
 
 namespace fablock::detail {
 
-template <class Ask>
-std::optional<Grant> RelayLock::contend(Time deadline, Ask&& ask) {
-  const ScopedDeadline bounded(board_.member().fabric, deadline);
-  LocalContender local(board_, splitter_, habits_, record_, deadline);
-  RemoteContender remote(board_, splitter_, habits_, record_, deadline);
+Visit RelayLock::visit(const Call& call) {
+  const ScopedDeadline bounded(board_.member().fabric, call.deadline);
+  LocalContender local(board_, splitter_, habits_, record_, call);
+  RemoteContender remote(board_, splitter_, habits_, record_, call);
   Contender& contender = board_.over_network() ? static_cast<Contender&>(remote) : local;
-  const Result<std::optional<Record>> entered = attempt([&] { return ask(contender); });
+  const std::optional<Grant> grant = contend(contender);
+  Visit visit = contender.report();
+  visit.grant = grant;
+  if (visit.contended && call.manner != Manner::wait) habits_.turned_away();
+  return visit;
+}
+
+std::optional<Grant> RelayLock::contend(Contender& contender) {
+  const Result<std::optional<Record>> entered = attempt([&] { return contender.run(stillness_); });
   if (!entered || !*entered) {
     record_.biased = false;
     habits_.turned_away();
@@ -31,18 +38,6 @@ std::optional<Grant> RelayLock::contend(Time deadline, Ask&& ask) {
   entered_at_ = board_.member().platform.now();
   habits_.visited(record_.holder_epoch(), entered_at_);
   return Grant{record_.holder_epoch(), record_.dirty, record_.cargo};
-}
-
-std::optional<Grant> RelayLock::acquire(Time deadline) {
-  return contend(deadline, [](Contender& contender) { return contender.run(); });
-}
-
-Visit RelayLock::visit(Time deadline, Epoch since) {
-  Visit visit;
-  visit.grant =
-      contend(deadline, [&](Contender& contender) { return contender.visit(since, stillness_, visit); });
-  if (visit.contended) habits_.turned_away();
-  return visit;
 }
 
 }  // namespace fablock::detail

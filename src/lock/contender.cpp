@@ -18,22 +18,30 @@ constexpr int kBriefRepair = 8;
 
 }  // namespace
 
-std::optional<Record> Contender::run() {
-  require_room();
-  return arrive() ? seen_ : wait();
-}
-
-std::optional<Record> Contender::visit(Epoch since, Stillness& stillness, Visit& visit) {
+std::optional<Record> Contender::run(Stillness& stillness) {
   require_room();
   if (arrive()) return seen_;
-  visit.contended = true;
-  Pace pace(member_, deadline_);
+  contended_ = true;
+  return call_.manner == Manner::look ? watch(stillness) : wait();
+}
+
+Visit Contender::report() const {
+  return {
+      .record = whole_, .contended = contended_, .passed = whole_ ? whole_->holder_epoch() - first_seen_ : 0};
+}
+
+std::optional<Record> Contender::go_away() {
+  withdraw();
+  board_.secure_record();
+  return std::nullopt;
+}
+
+std::optional<Record> Contender::watch(Stillness& stillness) {
+  Pace pace(member_, call_.deadline, call_.cancel);
+  if (call_.deadline < now() + kBriefLook) pace.only_spin();
   for (;;) {
     step_back();
-    if (since == 0 && whole_) since = whole_->holder_epoch();
-    visit.overdue = whole_ && whole_->holder_epoch() >= since + kOverdueEpochs;
-    if (visit.overdue && deadline_ == kNever) return wait();
-    if (visit.overdue || served_by_the_living() || !pace.pause()) break;
+    if (report().passed >= kGrantsPastALook || served_by_the_living() || !pace.pause()) return go_away();
 
     if (look() && wins()) return seen_;
     if (seen_ != stillness.record) {
@@ -46,9 +54,6 @@ std::optional<Record> Contender::visit(Epoch since, Stillness& stillness, Visit&
       stillness.since = asked_at_;
     }
   }
-  board_.secure_record();
-  visit.record = whole_;
-  return std::nullopt;
 }
 
 // A visitor that has lost takes its claim back. If it shut the door too, the winner must hear of that, or it
@@ -71,9 +76,10 @@ bool Contender::served_by_the_living() {
 }
 
 std::optional<Record> Contender::wait() {
-  Pace pace(member_, deadline_);
+  Pace pace(member_, call_.deadline, call_.cancel);
   start_waiting();
-  while (!member_.platform.expired(deadline_)) {
+  while (!pace.expired()) {
+    if (call_.manner == Manner::queue && served_by_the_living()) return go_away();
     if (!announce()) pace.pause();
     const Record before = seen_;
     if (look() && wins()) return seen_;
@@ -85,7 +91,8 @@ std::optional<Record> Contender::wait() {
       if (stuck()) repair(&pace);
     }
   }
-  return last_try();
+  const std::optional<Record> entered = last_try();
+  return entered || call_.manner == Manner::wait ? entered : go_away();
 }
 
 void Contender::withdraw() {
@@ -109,7 +116,10 @@ bool Contender::look() {
 void Contender::see(const Record& record) {
   if (record != seen_) successor_.follow(seen_, record);
   seen_ = record;
-  if (!board_.record_torn()) whole_ = record;
+  if (!board_.record_torn()) {
+    if (!whole_) first_seen_ = record.holder_epoch();
+    whole_ = record;
+  }
   require_room();
 }
 

@@ -26,19 +26,19 @@ struct Stillness {
 class Contender {
  public:
   // `last` is the record as this life last knew it.
-  Contender(Board& board, Splitter& splitter, const Habits& habits, const Record& last, Time deadline)
+  Contender(Board& board, Splitter& splitter, const Habits& habits, const Record& last, const Call& call)
       : board_(board),
         splitter_(splitter),
         habits_(habits),
-        deadline_(deadline),
+        call_(call),
         request_(board.mine().request + 1),
         seen_(last) {}
   virtual ~Contender() = default;
 
   // The record under which this life is inside, or nothing at the deadline.
-  std::optional<Record> run();
-  // The same for DomainLock::visit(). It fills in all of `visit` but the grant.
-  std::optional<Record> visit(Epoch since, Stillness& stillness, Visit& visit);
+  std::optional<Record> run(Stillness& stillness);
+  // All but the grant.
+  Visit report() const;
   // After this the request is never granted, or if it is, never entered (I3).
   void withdraw();
   // Once run() has entered.
@@ -69,12 +69,14 @@ class Contender {
   Member& member_ = board_.member();
   Splitter& splitter_;
   const Habits& habits_;
-  const Time deadline_;
+  const Call call_;
   Request request_;
   Record seen_;
 
  private:
+  std::optional<Record> watch(Stillness& stillness);
   std::optional<Record> wait();
+  std::optional<Record> go_away();
   void step_back();
   bool served_by_the_living();
   bool announce();
@@ -89,6 +91,8 @@ class Contender {
 
   Successor successor_{board_};
   std::optional<Record> whole_;  // The last record that this call saw whole.
+  Epoch first_seen_ = 0;
+  bool contended_ = false;
   Epoch rung_for_ = 0;
   Time asked_at_{};
   int early_questions_ = 0;

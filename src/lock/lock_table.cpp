@@ -80,26 +80,23 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   return result;
 }
 
-template <class Ask>
-Visit LockTable::behind_gate(LocalLock& local, Time deadline, Ask&& ask) {
-  if (!local.gate.enter(member_.platform, deadline)) {
+Visit LockTable::visit(LocalLock& local, const Call& call) {
+  const bool brief = call.manner == Manner::look && call.deadline < member_.platform.now() + kBriefLook;
+  if (!(brief ? local.gate.try_enter() : local.gate.enter(member_.platform, call.deadline, call.cancel))) {
     member_.require_alive();
     return {.contended = true};
   }
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
-  const Visit visit = member_.or_end(ask, {Errc::timeout, Errc::corrupt, Errc::exhausted});
+  const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
+                                     {Errc::timeout, Errc::corrupt, Errc::exhausted});
   if (visit.grant) passage.stay();
   return visit;
 }
 
 std::optional<Hold> LockTable::acquire(LocalLock& local, Time deadline) {
-  const Visit visit = behind_gate(local, deadline, [&] { return Visit{local.lock->acquire(deadline)}; });
-  return visit.grant ? std::optional(Hold(local, *visit.grant)) : std::nullopt;
-}
-
-Visit LockTable::visit(LocalLock& local, Time deadline, Epoch since) {
-  return behind_gate(local, deadline, [&] { return local.lock->visit(deadline, since); });
+  const std::optional<Grant> grant = visit(local, {.deadline = deadline}).grant;
+  return grant ? std::optional(Hold(local, *grant)) : std::nullopt;
 }
 
 std::vector<DomainIndex> LockTable::handed_to_the_dead() {

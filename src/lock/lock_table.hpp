@@ -67,7 +67,7 @@ class LockTable {
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
   // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
   // own threads it waits in turn, and at the deadline has seen no record.
-  Visit visit(LocalLock& local, Time deadline, Epoch since);
+  Visit visit(LocalLock& local, const Call& call);
 
   // Open domains that this life handed to one that has since been revoked.
   std::vector<DomainIndex> handed_to_the_dead();
@@ -83,8 +83,6 @@ class LockTable {
   friend class Hold;
   using Owed = std::pair<LocalLock*, Grant>;
 
-  template <class Ask>
-  Visit behind_gate(LocalLock& local, Time deadline, Ask&& ask);
   // False if it is still owed.
   bool try_release(const Owed& owed, Time deadline);
 

@@ -12,14 +12,19 @@ namespace fablock::detail {
 // sleep.
 class Pace {
  public:
-  Pace(Member& member, Time deadline) : member_(member), deadline_(deadline) {}
+  Pace(Member& member, Time deadline, const std::atomic<bool>* cancel = nullptr)
+      : member_(member), deadline_(deadline), cancel_(cancel) {}
+
+  bool expired() const { return member_.platform.expired(deadline_) || (cancel_ != nullptr && *cancel_); }
+  void only_spin() { only_spin_ = true; }
 
   // The lock has changed hands.
   void moved() { still_since_.reset(); }
 
   // False once the deadline has passed.
   bool pause() {
-    if (member_.platform.expired(deadline_)) return false;
+    if (expired()) return false;
+    if (only_spin_) return true;
     const Time now = member_.platform.now();
     if (!still_since_) still_since_ = now;
     const Duration still = now - *still_since_;
@@ -56,6 +61,8 @@ class Pace {
 
   Member& member_;
   Time deadline_;
+  const std::atomic<bool>* cancel_;
+  bool only_spin_ = false;
   std::optional<Time> still_since_;
   std::optional<Time> spinning_since_;
 };

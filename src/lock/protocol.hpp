@@ -17,15 +17,30 @@ struct Grant {
   Cargo cargo{};
 };
 
-// A visitor stops once the domain has gone through this many epochs without it.
-inline constexpr Epoch kOverdueEpochs = 4;
+// A visitor that only looks goes away once this many grants have passed it.
+inline constexpr Epoch kGrantsPastALook = 4;
+// A look with less time than this keeps its thread: it does not yield, sleep or wait behind another thread.
+inline constexpr Duration kBriefLook = std::chrono::microseconds(100);
 
-// What came of DomainLock::visit().
+// How a caller asks for a domain. All but `wait` return as soon as a live holder is seen to be serving.
+enum class Manner {
+  wait,   // As DomainLock::acquire().
+  queue,  // It announces itself, and so has the bound on bypasses.
+  look,   // It never announces itself, so it holds up nobody. With no time it has one try, and no repair.
+};
+
+struct Call {
+  Manner manner = Manner::wait;
+  Time deadline = kNever;
+  const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
+};
+
+// What came of a call.
 struct Visit {
   std::optional<Grant> grant{};
   std::optional<Record> record{};  // With no grant: the last that was seen whole, if any.
   bool contended = false;          // The first try failed.
-  bool overdue = false;            // The record has reached `since` + kOverdueEpochs.
+  Epoch passed = 0;                // With no grant: how far the epoch was seen to move.
 };
 
 // One life's side of one domain's lock. One thread uses it at a time, and it holds at most one grant.
@@ -50,12 +65,8 @@ class DomainLock {
   virtual void post_commit(Cargo cargo) { commit(cargo); }
   virtual void post_release(const Grant& outcome) { release(outcome); }
 
-  // For a caller that would rather offer its rows than wait. It asks without announcing itself, so it holds
-  // up nobody and has no place in the queue. It returns when it enters, when it sees a record served by a
-  // life not known to be revoked, or at the deadline; one that has passed gets one try and no repair. Once
-  // overdue it returns too, or with no deadline goes on as acquire(). `since` is a holder's epoch, or 0 for
-  // the first that it sees.
-  virtual Visit visit(Time deadline, Epoch /*since*/) { return {.grant = acquire(deadline)}; }
+  // For a caller that would rather offer its rows than wait.
+  virtual Visit visit(const Call& call) { return {.grant = acquire(call.deadline)}; }
   virtual bool can_serve() const { return false; }
   // From the next commit on, the record says that this hold is serving. Only its end takes that back.
   virtual void serve() {}

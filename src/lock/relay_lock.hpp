@@ -19,12 +19,12 @@ class RelayLock final : public DomainLock {
 
   // So that a slot which damage has turned back one write still names this life.
   void sign_in() override { board_.write_slot(board_.mine()); }
-  std::optional<Grant> acquire(Time deadline) override;
+  std::optional<Grant> acquire(Time deadline) override { return visit({.deadline = deadline}).grant; }
   void commit(Cargo cargo) override;
   void release(const Grant& outcome) override;
   void post_commit(Cargo cargo) override;
   void post_release(const Grant& outcome) override;
-  Visit visit(Time deadline, Epoch since) override;
+  Visit visit(const Call& call) override;
   bool can_serve() const override { return true; }
   void serve() override { serving_ = true; }
   void request_bell() override { board_.request_bell(); }
@@ -32,8 +32,7 @@ class RelayLock final : public DomainLock {
   bool handed_to_the_dead() const override { return board_.handed_to_the_dead(); }
 
  private:
-  template <class Ask>
-  std::optional<Grant> contend(Time deadline, Ask&& ask);
+  std::optional<Grant> contend(Contender& contender);
   void hand_on(const Grant& outcome, bool bell_requested);
   std::optional<Heir> choose_heir(Seat& cursor, bool bell_requested, bool& contested);
   Seat fetch_turns(Seat cursor, bool bell_cleared);

@@ -24,7 +24,7 @@ class RemoteContender final : public Contender {
     if (!habits_.may_claim_unseen()) return look_twice() && wins();
     if (dash()) return true;
     const bool lone_holder = !seen_.owned && !seen_.biased && !board_.load_bell().rung();
-    return lone_holder && !member_.platform.expired(deadline_) && dash();
+    return lone_holder && !member_.platform.expired(call_.deadline) && dash();
   }
 
   // During hand-overs it also asks for the slots that this life would look at first if it were the heir. They

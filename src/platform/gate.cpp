@@ -8,6 +8,8 @@
 namespace fablock::detail {
 namespace {
 
+constexpr Duration kCancelPoll = std::chrono::milliseconds(5);
+
 std::array<std::mutex, 61> mutexes;
 // A thread that holds one does not follow a fork.
 [[maybe_unused]] const int fresh_in_children =
@@ -29,7 +31,7 @@ bool Gate::try_enter() {
   return state_.compare_exchange_strong(expected, kTaken);
 }
 
-bool Gate::enter(Platform& platform, Time deadline) {
+bool Gate::enter(Platform& platform, Time deadline, const std::atomic<bool>* cancel) {
   if (try_enter()) return true;
   if (platform.expired(deadline)) return false;
   Waiter me;
@@ -40,7 +42,10 @@ bool Gate::enter(Platform& platform, Time deadline) {
     *link_to(nullptr) = &me;
   }
   try {
-    while (me.answer == kNone && !platform.expired(deadline)) platform.wait(me.answer, kNone, deadline);
+    while (me.answer == kNone && !platform.expired(deadline) && (cancel == nullptr || !*cancel)) {
+      platform.wait(me.answer, kNone,
+                    cancel == nullptr ? deadline : std::min(deadline, platform.now() + kCancelPoll));
+    }
   } catch (...) {  // The thread is being cancelled.
     if (stop_waiting(me)) leave(platform);
     throw;

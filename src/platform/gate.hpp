@@ -10,8 +10,8 @@ namespace fablock::detail {
 class Gate {
  public:
   bool try_enter();
-  // False if the deadline passed first, or the gate is shut.
-  bool enter(Platform& platform, Time deadline);
+  // False if the deadline passed first, `cancel` was set, or the gate is shut.
+  bool enter(Platform& platform, Time deadline, const std::atomic<bool>* cancel = nullptr);
   void leave(Platform& platform);
   bool has_waiters() const;
   // Turns away every waiter, now and later.

@@ -22,9 +22,9 @@ bool Holding::acquire(Time deadline) {
   return hold && keep(*std::move(hold), deadline);
 }
 
-Visit Holding::visit(Time deadline, Epoch since) {
-  Visit visit = tenure_->locks.visit(local_, deadline, since);
-  if (visit.grant && !keep(Hold(local_, *visit.grant), deadline)) visit.grant.reset();
+Visit Holding::visit(const Call& call) {
+  Visit visit = tenure_->locks.visit(local_, call);
+  if (visit.grant && !keep(Hold(local_, *visit.grant), call.deadline)) visit.grant.reset();
   return visit;
 }
 

@@ -27,7 +27,7 @@ class Holding {
   // False if the deadline passes. Fails with Errc::deleted if the domain is gone.
   bool acquire(Time deadline);
   // See DomainLock. If the visit has a grant, hold() has it too.
-  Visit visit(Time deadline, Epoch since);
+  Visit visit(const Call& call);
   // Ends the grant with this outcome, even if it throws.
   void release(Grant outcome);
   // The same, as Hold::post_release().

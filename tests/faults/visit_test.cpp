@@ -8,14 +8,16 @@ namespace {
 using detail::Access;
 using detail::Hold;
 using detail::kNever;
+using detail::Manner;
 using detail::Time;
 using detail::Visit;
 
 // It gives a grant straight back.
-Visit visit(const Peer& peer, Time deadline, detail::Epoch since = 0) {
+Visit visit(const Peer& peer, Time deadline, Manner manner = Manner::look,
+            const std::atomic<bool>* cancel = nullptr) {
   detail::OpenDomain& domain = *Access::open(peer.domain);
   const auto holding = domain.bind(domain.peer().tenure(kNever), kNever);
-  const Visit visit = holding->visit(deadline, since);
+  const Visit visit = holding->visit({manner, deadline, cancel});
   if (visit.grant) holding->release(*visit.grant);
   return visit;
 }
@@ -82,18 +84,39 @@ TEST_P(Visiting, ADeadServersDomainRepairsItEvenInShortVisits) {
   EXPECT_FALSE(trio.record().serving());
 }
 
-TEST_P(Visiting, FourEpochsLateSaysSoOrQueues) {
-  const detail::Epoch since = trio.ann.lock().epoch();
-  trio.crowd();
-  Guard held = serve(trio.ann);
-  EXPECT_TRUE(visit(trio.bob, trio.world.now() + 1s, since).overdue);
-  EXPECT_EQ(trio.marks("lock.announced"), 0U);
+TEST_P(Visiting, ABusyDomainEndsALookAfterFourGrants) {
+  Guard held = trio.ann.lock();
+  auto looking = trio.bob.process.async([&] { return visit(trio.bob, kNever); });
+  trio.world.run_for(1ms);
+  trio.bob.process.pause();
+  held.unlock().value();
+  for (int turn = 0; turn < 2; ++turn) trio.hand_to(trio.eve, trio.ann);
+  held = trio.ann.lock();
+  trio.bob.process.resume();
+  EXPECT_EQ(looking.get().passed, 5U);
+}
 
-  auto queued = trio.bob.process.async([&] { return visit(trio.bob, kNever, since); });
+TEST_P(Visiting, AQueueEndsOnceTheHolderServes) {
+  const Guard held = trio.ann.lock();
+  auto queued = trio.bob.process.async([&] { return visit(trio.bob, kNever, Manner::queue); });
   trio.await_mark("lock.announced");
   EXPECT_TRUE(wanted(held));
-  held.unlock().value();
-  EXPECT_TRUE(queued.get().grant);
+  hold_of(held).serve();
+  hold_of(held).commit(hold_of(held).grant().cargo);
+  EXPECT_TRUE(queued.get().record.value().serving());
+  EXPECT_FALSE(wanted(held));
+}
+
+TEST_P(Visiting, EndsWhenCancelledBehindAPeerOrAThread) {
+  const Guard held = trio.ann.lock();
+  for (const Peer* peer : {&trio.ann, &trio.bob}) {
+    std::atomic<bool> cancel = false;
+    auto waiting = peer->process.async([&] { return visit(*peer, kNever, Manner::wait, &cancel); });
+    trio.world.run_for(20ms);
+    EXPECT_FALSE(waiting.done());
+    cancel = true;
+    EXPECT_FALSE(waiting.get().grant);
+  }
 }
 
 TEST_P(Visiting, AServerFindsAPausedWaiterWhoseRingWasOverwritten) {
