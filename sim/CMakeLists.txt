@@ -1,12 +1,8 @@
-find_package(Boost REQUIRED COMPONENTS context)
 find_package(fmt REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp)
 add_library(fablock_sim STATIC ${sources})
-target_link_libraries(fablock_sim PUBLIC fablock_internal Boost::context fmt::fmt)
-if(FABLOCK_SANITIZE MATCHES thread)
-  set_source_files_properties(fiber.cpp PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-DFABLOCK_THREAD_SANITIZER")
-endif()
+target_link_libraries(fablock_sim PUBLIC fablock_internal fmt::fmt)
 
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)

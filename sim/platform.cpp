@@ -6,6 +6,7 @@ namespace {
 using detail::Activity;
 
 constexpr Duration kYieldTime{50};
+constexpr Duration kTaskStartTime{500};
 // A dead process's calls soon fail by themselves, but for those that wait for a new life. Those are ended by
 // force, though not at their first waits, which may be in a destructor.
 constexpr unsigned kWaitsBeforeUnwinding = 16;
@@ -18,6 +19,7 @@ class LibraryThread final : public Activity {
   }
   ~LibraryThread() override {
     core_.scheduler.join(thread_);
+    if (thread_.core != nullptr) core_.scheduler.recycle(thread_);
     process_.spend(Duration::zero());
   }
 
@@ -53,6 +55,7 @@ class SimulatedPlatform final : public detail::Platform {
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
     const Duration longest = core_.options.longest_yield;
     process_.spend(longest > kYieldTime ? core_.chance.between(kYieldTime, longest) : kYieldTime);
+    if (core_.scheduler.current().core != nullptr) process_.wait(nullptr, now());
   }
 
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override {
@@ -65,6 +68,13 @@ class SimulatedPlatform final : public detail::Platform {
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override {
     return std::make_unique<LibraryThread>(core_, process_, process_.spawn(name, std::move(body)));
   }
+  std::unique_ptr<Activity> start_task(std::function<void()> body) override {
+    return start_on(task_core_, "fablock-task", std::move(body));
+  }
+  std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) override {
+    return start_on(urgent_core_, "fablock-urgent", std::move(body));
+  }
+  detail::Locals& locals() override { return core_.scheduler.current().locals; }
   std::unique_ptr<Activity> watch_exit(detail::ProcessId process, std::uint32_t /*lifeline*/,
                                        std::function<void()> on_exit) override {
     if (process.number < core_.exited.size() && !core_.exited[process.number]) {
@@ -80,6 +90,15 @@ class SimulatedPlatform final : public detail::Platform {
   void mark(std::string_view branch, std::uint64_t subject) override { process_.mark(branch, subject); }
 
  private:
+  std::unique_ptr<Activity> start_on(SharedCore& core, std::string_view name, std::function<void()> body) {
+    Thread& thread = process_.spawn(name, [this, body = std::move(body)] {
+      process_.spend(kTaskStartTime);
+      body();
+    });
+    thread.core = &core;
+    return std::make_unique<LibraryThread>(core_, process_, thread);
+  }
+
   void hurry_the_dead() {
     if (++core_.scheduler.current().waits_since_death > kWaitsBeforeUnwinding &&
         std::uncaught_exceptions() == 0) {
@@ -90,6 +109,7 @@ class SimulatedPlatform final : public detail::Platform {
 
   Core& core_;
   Process& process_;
+  SharedCore task_core_, urgent_core_;
 };
 
 }  // namespace

@@ -49,7 +49,11 @@ void Process::kill(Fate fate) {
   core_.timeline.add(number_, "KILLED");
   if (core_.device) core_.device->crash(number_, fate);
   resume();
-  for (const auto& [address, thread] : waiting_) core_.scheduler.wake(*thread);
+  // In the order of their waits, since that of addresses would not replay.
+  std::vector<Waiter> waiters;
+  for (const auto& [address, waiter] : waiting_) waiters.push_back(waiter);
+  std::ranges::sort(waiters, {}, &Waiter::number);
+  for (const Waiter& waiter : waiters) core_.scheduler.wake(*waiter.thread);
   core_.exited[number_] = true;
   for (const Core::ExitWatch* watch : std::vector(core_.exit_watches)) {
     if (watch->process == number_) watch->on_exit();
@@ -136,17 +140,18 @@ void Process::mark(std::string_view branch, std::uint64_t subject) {
 }
 
 void Process::wait(const void* address, Time deadline) {
-  const std::pair waiter(address, &core_.scheduler.current());
-  waiting_.push_back(waiter);
+  const auto waiter = waiting_.emplace(address, Waiter{++waits_, &core_.scheduler.current()});
+  core_.scheduler.leave_core();
   // A thread that spins on a deadline already past must not stop the clock.
   core_.scheduler.park(std::max(deadline, core_.scheduler.now() + Duration(1)));
-  std::erase(waiting_, waiter);
+  waiting_.erase(waiter);
+  core_.scheduler.take_core();
   stay_while_paused();
 }
 
 void Process::wake(const void* address) {
-  for (const auto& [awaited, thread] : waiting_) {
-    if (awaited == address) core_.scheduler.wake(*thread);
+  for (auto [next, end] = waiting_.equal_range(address); next != end; ++next) {
+    core_.scheduler.wake(*next->second.thread);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <future>
 #include <list>
+#include <map>
 
 #include "fablock/table.hpp"
 #include "sim/core.hpp"
@@ -90,6 +91,10 @@ class Process {
   void finish(Thread& thread);
 
  private:
+  struct Waiter {
+    std::uint64_t number;
+    Thread* thread;
+  };
   template <class... Event>
   struct Trigger {
     std::function<bool(Event...)> matches;
@@ -115,7 +120,8 @@ class Process {
   Duration background_time_{};
   Identity identity_;
   Waiters held_;  // By a pause.
-  std::vector<std::pair<const void*, Thread*>> waiting_;
+  std::multimap<const void*, Waiter> waiting_;
+  std::uint64_t waits_ = 0;
   std::list<Trigger<const Step&>> step_triggers_;
   std::list<Trigger<std::string_view>> mark_triggers_;
 };

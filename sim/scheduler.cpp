@@ -9,11 +9,21 @@ namespace {
 
 constexpr Duration kSoon = std::chrono::microseconds(2);
 
+// A search makes thousands of Worlds a second, so their stacks outlast them.
+thread_local detail::Stacks stacks;
+
 }  // namespace
 
 Thread& Scheduler::start(std::string_view name, Time time, std::function<void()> body) {
-  Thread& thread = threads_.emplace_back([this, body = std::move(body)]() mutable -> Fiber& {
+  if (spare_.empty()) spare_.push_back(&threads_.emplace_back());
+  Thread& thread = *spare_.back();
+  spare_.pop_back();
+  std::destroy_at(&thread);
+  std::construct_at(&thread, stacks, [this, body = std::move(body)]() mutable -> Fiber& {
+    take_core();
     run(std::exchange(body, nullptr));
+    current_->locals = {};
+    leave_core();
     current_->finished = true;
     wake_all(current_->joiners);
     return advance().fiber;
@@ -33,15 +43,40 @@ void Scheduler::run(std::function<void()> body) {
 }
 
 void Scheduler::join(Thread& thread) {
+  if (thread.finished) return;
+  leave_core();
   while (!thread.finished) wait(thread.joiners);
+  take_core();
 }
 
 void Scheduler::join_all(bool of_library_too) {
-  // By index, since the threads may start more.
-  for (std::size_t joined = 0; joined < threads_.size();) {
-    Thread& thread = threads_[joined++];
-    if (of_library_too || !thread.of_library) join(thread);
+  // By index, and again, since the threads may start more in any place.
+  for (bool waited = true; std::exchange(waited, false);) {
+    for (std::size_t joined = 0; joined < threads_.size();) {
+      Thread& thread = threads_[joined++];
+      if (thread.finished || (thread.of_library && !of_library_too)) continue;
+      join(thread);
+      waited = true;
+    }
   }
+}
+
+void Scheduler::take_core() {
+  SharedCore* const core = current_->core;
+  if (core == nullptr || !std::exchange(core->busy, true)) return;
+  core->queue.push_back(current_);
+  current_->queued = true;
+  while (current_->queued) park(kNever);
+}
+
+void Scheduler::leave_core() {
+  SharedCore* const core = current_->core;
+  if (core == nullptr) return;
+  core->busy = !core->queue.empty();
+  if (!core->busy) return;
+  core->queue.front()->queued = false;
+  wake(*core->queue.front());
+  core->queue.pop_front();
 }
 
 void Scheduler::park(Time deadline) {

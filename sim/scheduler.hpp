@@ -6,21 +6,28 @@
 #include <queue>
 #include <vector>
 
+#include "platform/fiber.hpp"
 #include "platform/platform.hpp"
-#include "sim/fiber.hpp"
 
 namespace fablock::sim {
 
 using detail::Duration;
+using detail::Fiber;
 using detail::kNever;
 using detail::Time;
 
 struct Thread;
 using Waiters = std::vector<Thread*>;
 
+// What a process's tasks take turns on.
+struct SharedCore {
+  bool busy = false;
+  std::deque<Thread*> queue;
+};
+
 struct Thread {
   Thread() = default;
-  explicit Thread(std::function<Fiber&()> body) : fiber(std::move(body)) {}
+  Thread(detail::Stacks& stacks, std::function<Fiber&()> body) : fiber(stacks, std::move(body)) {}
 
   Fiber fiber;
   std::uint64_t alarm = 0;  // The number of the one alarm that may wake it. 0 if there is none.
@@ -32,6 +39,9 @@ struct Thread {
   bool finished = false;
   unsigned waits_since_death = 0;
   Waiters joiners;
+  detail::Locals locals;
+  SharedCore* core = nullptr;  // Null for a thread that has one to itself.
+  bool queued = false;         // For that core.
   void* user_data = nullptr;
 };
 
@@ -47,10 +57,15 @@ class Scheduler {
   Thread& current() const { return *current_; }
   bool directing() const { return current_ == &director_; }
 
-  // The reference lasts as long as the scheduler.
+  // The reference lasts as long as the scheduler, or until recycle().
   Thread& start(std::string_view name, Time time, std::function<void()> body);
   void join(Thread& thread);
   void join_all(bool of_library_too);
+  void recycle(Thread& finished) { spare_.push_back(&finished); }
+
+  // A task has its core between these two. They do nothing for other threads.
+  void take_core();
+  void leave_core();
 
   // Waits until wake() or the deadline.
   void park(Time deadline);
@@ -98,6 +113,7 @@ class Scheduler {
   Thread director_;
   Thread* current_ = &director_;
   std::deque<Thread> threads_;
+  std::vector<Thread*> spare_;
   std::exception_ptr failure_;
 };
 

@@ -11,6 +11,8 @@
 #include <string>
 #include <string_view>
 
+#include "platform/locals.hpp"
+
 namespace fablock::detail {
 
 using Duration = std::chrono::nanoseconds;
@@ -38,6 +40,7 @@ class Platform {
   virtual Time now() = 0;
   // Whether a caller's deadline has come. A binding may say so early, to answer an interrupt.
   virtual bool expired(Time deadline) { return now() >= deadline; }
+  // A task that gives a time already past goes on once the other tasks are blocked.
   virtual void sleep_until(Time time) = 0;
   // Lets another runnable thread have the core.
   virtual void yield() = 0;
@@ -49,11 +52,13 @@ class Platform {
 
   virtual std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) = 0;
   // Like a thread, but cheap. A process's tasks share one thread, and take turns where they call wait(),
-  // sleep_until() or yield(), or wait for a word server. So a task must block in no other way, and must not
-  // use thread_local. wake() works between tasks and threads, and either may destroy the Activity.
-  virtual std::unique_ptr<Activity> start_task(std::function<void()> body) {
-    return start_thread("fablock-task", std::move(body));
-  }
+  // sleep_until() or yield(), or wait for a word server. So a task must block in no other way, and uses
+  // locals() for thread_local. wake() works between tasks and threads, and either may destroy the Activity.
+  virtual std::unique_ptr<Activity> start_task(std::function<void()> body) = 0;
+  // The same on a second thread, so that no busy task is ahead of it. It must do little between its waits.
+  virtual std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) = 0;
+  // Those of the calling thread or task.
+  virtual Locals& locals() = 0;
   // A number by which other processes of this kernel can hear of the calling thread's end, or 0.
   virtual std::uint32_t lifeline() { return 0; }
   // Calls `on_exit`, on any thread, once that process of this kernel has exited, or sooner if the thread that

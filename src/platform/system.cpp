@@ -1,10 +1,8 @@
 #include "platform/system.hpp"
 
-#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/random.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,12 +10,15 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include <utility>
 
 #include "platform/exit_watch.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/interruption.hpp"
 #include "platform/lifeline.hpp"
+#include "platform/no_cancel.hpp"
+#include "platform/tasks.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -36,15 +37,19 @@ class Thread : public Activity {
   Thread(std::string_view name, std::function<void()> body) {
     const SignalsBlocked blocked;
     try {
-      thread_ = std::jthread(std::move(body));
+      thread_ = std::thread(std::move(body));
     } catch (const std::system_error& error) {
       fail(Errc::system, "cannot start thread ", name, ": ", error.what());
     }
     pthread_setname_np(thread_.native_handle(), std::string(name.substr(0, 15)).c_str());
   }
+  ~Thread() override {
+    const NoCancel no_cancel;
+    thread_.join();
+  }
 
  private:
-  std::jthread thread_;
+  std::thread thread_;
 };
 
 std::string read_boot() {
@@ -82,24 +87,46 @@ bool SystemPlatform::expired(Time deadline) {
   return time >= deadline || (interruption != nullptr && interruption->poll(time));
 }
 
-void SystemPlatform::sleep_until(Time time) { std::this_thread::sleep_until(time); }
+void SystemPlatform::sleep_until(Time time) {
+  if (Task* const task = Task::current()) return task->wait(nullptr, 0, time);
+  const NoCancel no_cancel;
+  std::this_thread::sleep_until(time);
+}
 
-void SystemPlatform::yield() { std::this_thread::yield(); }
+void SystemPlatform::yield() {
+  if (Task* const task = Task::current()) return task->yield();
+  std::this_thread::yield();
+}
 
 void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
   if (Interruption::current() != nullptr) deadline = std::min(deadline, now() + Interruption::kPeriod);
-  const auto nanoseconds = Duration(deadline.time_since_epoch()).count();
-  const timespec until{nanoseconds / std::nano::den, nanoseconds % std::nano::den};
-  syscall(SYS_futex, &word, FUTEX_WAIT_BITSET_PRIVATE, expected, deadline == kNever ? nullptr : &until,
-          nullptr, FUTEX_BITSET_MATCH_ANY);
+  wait_for_word(word, expected, deadline);
 }
 
-void SystemPlatform::wake(const std::atomic<std::uint32_t>* word) {
-  syscall(SYS_futex, word, FUTEX_WAKE_PRIVATE, INT_MAX);
-}
+void SystemPlatform::wake(const std::atomic<std::uint32_t>* word) { wake_waiters(word); }
 
 std::unique_ptr<Activity> SystemPlatform::start_thread(std::string_view name, std::function<void()> body) {
   return std::make_unique<Thread>(name, std::move(body));
+}
+
+std::unique_ptr<Activity> SystemPlatform::start_task(std::function<void()> body) {
+  return TaskLoop::start(TaskLoop::ordinary, std::move(body));
+}
+
+std::unique_ptr<Activity> SystemPlatform::start_urgent_task(std::function<void()> body) {
+  return TaskLoop::start(TaskLoop::urgent, std::move(body));
+}
+
+Locals& SystemPlatform::locals() {
+  if (Task* const task = Task::current()) return task->locals();
+  // A thread's objects are destroyed before static ones, which may still unlock. Those get new Locals.
+  thread_local constinit Locals* locals = nullptr;
+  if (locals != nullptr) return *locals;
+  struct Tidy {
+    ~Tidy() { delete std::exchange(locals, nullptr); }
+  };
+  thread_local const Tidy tidy;
+  return *(locals = new Locals);
 }
 
 std::uint32_t SystemPlatform::lifeline() { return hold_lifeline(); }

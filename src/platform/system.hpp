@@ -16,6 +16,9 @@ class SystemPlatform : public Platform {
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void wake(const std::atomic<std::uint32_t>* word) override;
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override;
+  std::unique_ptr<Activity> start_task(std::function<void()> body) override;
+  std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) override;
+  Locals& locals() override;
   std::uint32_t lifeline() override;
   std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
                                        std::function<void()> on_exit) override;

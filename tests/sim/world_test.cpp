@@ -26,6 +26,28 @@ void store_line(Fabric& fabric, Address address, const Line& line) {
   fabric.store(address, std::as_bytes(std::span(line)));
 }
 
+TEST(World, TheTasksOfAProcessShareOneCoreAndItsThreadsDoNot) {
+  BareWorld world({.stall_one_in = 0});
+  Process& process = world.start_process();
+  const auto fabric = process.pool()->attach(0, 1);
+  const auto time_ten = [&](const auto& start) {
+    const Time began = world.now();
+    std::vector<std::unique_ptr<Activity>> workers;
+    for (Address line = 0; line < 10; ++line) {
+      workers.push_back(start([&, line] {
+        process.platform().sleep_until(began + 1ms);
+        for (int count = 0; count < 100; ++count) write_word(*fabric, line * kLineBytes, count);
+      }));
+    }
+    workers.clear();
+    return world.now() - began - 1ms;
+  };
+  EXPECT_LT(time_ten([&](auto body) { return process.platform().start_thread("worker", body); }), 70us);
+  const Duration tasks = time_ten([&](auto body) { return process.platform().start_task(body); });
+  EXPECT_GT(tasks, 550us);
+  EXPECT_LT(tasks, 700us);
+}
+
 TEST(World, AnAccessCostsItsPriceAndSometimesStalls) {
   BareWorld world;
   const auto fabric = world.start_process().pool()->attach(0, 1);

@@ -1,4 +1,4 @@
-#include "sim/fiber.hpp"
+#include "platform/fiber.hpp"
 
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
@@ -6,45 +6,26 @@
 
 #include <boost/context/protected_fixedsize_stack.hpp>
 #include <cstring>
-#include <vector>
 
-namespace fablock::sim {
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
 namespace {
 
 namespace context = boost::context;
 
 constexpr std::size_t kStackBytes = std::size_t{512} * 1024;
-
-// A search makes thousands of Worlds a second, and mapping a stack costs more than running one of them.
-class SpareStacks {
- public:
-  ~SpareStacks() {
-    for (auto& stack : stacks_) source_.deallocate(stack);
-  }
-
-  context::stack_context take() {
-    if (stacks_.empty()) return source_.allocate();
-    const context::stack_context stack = stacks_.back();
-    stacks_.pop_back();
-    return stack;
-  }
-
-  void give(const context::stack_context& stack) {
-    ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - kStackBytes, kStackBytes);
-    stacks_.push_back(stack);
-  }
-
- private:
-  context::protected_fixedsize_stack source_{kStackBytes};
-  std::vector<context::stack_context> stacks_;
-};
-
-thread_local SpareStacks spare_stacks;
+constexpr std::size_t kMostSpareStacks = 4096;
 
 #ifdef FABLOCK_THREAD_SANITIZER
 // That sanitizer keeps a call stack of its own, and with one for all fibers it grows without bound. This file
 // is not instrumented, so a finished fiber's is empty and can be used again.
-thread_local std::vector<void*> spare_call_stacks;
+struct CallStacks : std::vector<void*> {
+  ~CallStacks() {
+    for (void* const spare : *this) __tsan_destroy_fiber(spare);
+  }
+};
+thread_local CallStacks spare_call_stacks;
 
 void switch_call_stack(void*& from, void*& to, bool for_ever) {
   from = __tsan_get_current_fiber();
@@ -60,16 +41,33 @@ void switch_call_stack(void*& from, void*& to, bool for_ever) {
 
 }  // namespace
 
-struct Fiber::StackSource {
-  Fiber* fiber;
+Stacks::~Stacks() {
+  for (auto& stack : spare_) context::protected_fixedsize_stack(kStackBytes).deallocate(stack);
+}
 
-  context::stack_context allocate() const {
-    const context::stack_context stack = spare_stacks.take();
-    fiber->stack_bottom_ = static_cast<char*>(stack.sp) - kStackBytes;
-    fiber->stack_bytes_ = kStackBytes;
-    return stack;
-  }
-  static void deallocate(context::stack_context& stack) { spare_stacks.give(stack); }
+context::stack_context Stacks::take() try {
+  const std::lock_guard lock(mutex_);
+  if (spare_.empty()) return context::protected_fixedsize_stack(kStackBytes).allocate();
+  const context::stack_context stack = spare_.back();
+  spare_.pop_back();
+  return stack;
+} catch (const std::bad_alloc&) {
+  fail(Errc::system, "there is no memory for another task's stack");
+}
+
+void Stacks::give(context::stack_context stack) {
+  ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - kStackBytes, kStackBytes);
+  const std::lock_guard lock(mutex_);
+  if (spare_.size() < kMostSpareStacks) return spare_.push_back(stack);
+  context::protected_fixedsize_stack(kStackBytes).deallocate(stack);
+}
+
+struct Fiber::StackSource {
+  Stacks* stacks;
+  context::stack_context stack;
+
+  context::stack_context allocate() const { return stack; }
+  void deallocate(const context::stack_context& used) const { stacks->give(used); }
 };
 
 Fiber::Fiber() : running_exceptions_(abi::__cxa_get_globals()) {}
@@ -81,7 +79,10 @@ void Fiber::switch_to(Fiber& next) {
 
 void Fiber::create() {
   running_exceptions_ = abi::__cxa_get_globals();
-  context_ = context::fiber(std::allocator_arg, StackSource{this}, [this](context::fiber&& left) {
+  if (stack_.sp == nullptr) reserve_stack();
+  stack_bottom_ = static_cast<char*>(stack_.sp) - kStackBytes;
+  stack_bytes_ = kStackBytes;
+  context_ = context::fiber(std::allocator_arg, StackSource{stacks_, stack_}, [this](context::fiber&& left) {
     arrive(std::move(left));
     Fiber& next = body_();
     depart(next, true);
@@ -109,4 +110,4 @@ void Fiber::arrive(context::fiber&& left) {
   std::memcpy(running_exceptions_, &exceptions_, sizeof exceptions_);
 }
 
-}  // namespace fablock::sim
+}  // namespace fablock::detail

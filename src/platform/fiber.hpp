@@ -3,17 +3,38 @@
 
 #include <boost/context/fiber.hpp>
 #include <functional>
+#include <mutex>
+#include <vector>
 
-namespace fablock::sim {
+namespace fablock::detail {
 
+// Stacks with a guard page. Mapping one costs far more than most fibers run for, so they are used again.
+class Stacks {
+ public:
+  Stacks() = default;
+  Stacks(const Stacks&) = delete;
+  ~Stacks();
+
+  // Fails with Errc::system if there is no memory for another.
+  boost::context::stack_context take();
+  void give(boost::context::stack_context stack);
+
+ private:
+  std::mutex mutex_;
+  std::vector<boost::context::stack_context> spare_;
+};
+
+// A fiber stays on the thread that first runs it.
 class Fiber {
  public:
   // The calling thread's own stack.
   Fiber();
   // `body` starts at the first switch to this fiber. It must not throw, and returns the fiber to run next.
-  explicit Fiber(std::function<Fiber&()> body) : body_(std::move(body)) {}
+  Fiber(Stacks& stacks, std::function<Fiber&()> body) : stacks_(&stacks), body_(std::move(body)) {}
   Fiber(const Fiber&) = delete;
 
+  // Takes the stack now, and not at the first switch, which must then follow.
+  void reserve_stack() { stack_ = stacks_->take(); }
   // Suspends this fiber, which must be the running one, until something switches back to it.
   void switch_to(Fiber& next);
 
@@ -33,11 +54,13 @@ class Fiber {
   Fiber* previous_ = nullptr;
   Exceptions exceptions_;
   void* running_exceptions_ = nullptr;  // The runtime's copy.
+  Stacks* stacks_ = nullptr;
   std::function<Fiber&()> body_;
+  boost::context::stack_context stack_;
 
   const void* stack_bottom_ = nullptr;
   std::size_t stack_bytes_ = 0;
   [[maybe_unused]] void* sanitizer_state_ = nullptr;
 };
 
-}  // namespace fablock::sim
+}  // namespace fablock::detail
