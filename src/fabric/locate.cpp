@@ -1,62 +1,75 @@
 #include "fabric/locate.hpp"
 
-#include <sys/file.h>
-
 #include "fabric/direct/direct_pool.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/create.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/fail.hpp"
-#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::seconds kDevicePatience{60};  // A fence command may have to run.
 constexpr std::chrono::seconds kFilePatience{1};
-constexpr std::chrono::milliseconds kRetirePause{1};
 
 // The label alone chooses, so a region is never opened through two back ends.
-std::shared_ptr<Pool> pool_in(Medium medium, const Label& label, const OpenOptions& options) {
+std::shared_ptr<FilePool> pool_in(Medium medium, const Label& label, const OpenOptions& options,
+                                  Use use = Use::shared) {
   if (label.spec.backend == Backend::direct)
-    return std::make_shared<DirectPool>(std::move(medium), label, options);
-  return std::make_shared<MappedPool>(std::move(medium), label);
+    return std::make_shared<DirectPool>(std::move(medium), label, options, use);
+  return std::make_shared<MappedPool>(std::move(medium), label, use);
 }
 
-// Gives what still holds up a seat's revocation, or nothing.
-std::string revoke_every_life(Pool& pool) {
-  std::string obstacle;
-  for (Seat seat = 0; seat < pool.spec().seats; ++seat) {
-    pool.revoke(seat, {kRetiredLife, kNoSeat, Cause::reformatted});
-    if (obstacle.empty()) obstacle = pool.revocation_obstacle(seat);
+class Overwritten final : public OldPool {
+ public:
+  explicit Overwritten(std::shared_ptr<FilePool> pool) : pool_(std::move(pool)) {}
+
+  void empty() override {
+    std::vector<Life> lives = revoked_lives();
+    for (Life& life : lives) life += life == kRetiredLife ? 0 : 1;
+    revoke(lives);
   }
-  return obstacle;
-}
+  void retire() override { revoke(std::vector(pool_->spec().seats, kRetiredLife)); }
 
-// A device is formatted in place. A file is replaced, so a peer that cannot be revoked harms only the old
-// one.
-void retire(Medium medium, const Label& label) {
-  const bool in_place = medium.is_device();
-  const std::string path = medium.path();
-  const auto pool = attempt([&] { return pool_in(std::move(medium), label, {}); });
-  if (pool.is(Errc::bad_region)) return;  // Then no peer can have opened it either.
-  Platform& platform = system_platform();
-  const Time deadline = platform.now() + (in_place ? kDevicePatience : kFilePatience);
-  for (std::string obstacle; !(obstacle = revoke_every_life(**pool)).empty();) {
-    const bool late = platform.now() > deadline;
-    if (late && !in_place) return;
-    if (late) fail(Errc::already_exists, "cannot revoke a peer of ", path, ": ", obstacle);
-    platform.sleep_until(platform.now() + kRetirePause);
+  std::vector<Life> revoked_lives() const {
+    std::vector<Life> lives(pool_->spec().seats);
+    for (Seat seat = 0; seat < lives.size(); ++seat) lives[seat] = pool_->revoked_through(seat);
+    return lives;
   }
-}
 
-template <class FilePool>
-void restore_in(FilePool pool, const Medium& medium, const std::function<void(Pool&)>& rewrite) {
-  pool.end_every_life();
-  rewrite(pool);
-  if (fdatasync(medium.descriptor()) != 0) fail_errno(medium.path());
-  stamp_this_boot(medium);
+ private:
+  void revoke(const std::vector<Life>& lives) {
+    std::string obstacle;
+    const auto all_revoked = [&] {
+      obstacle.clear();
+      for (Seat seat = 0; seat < lives.size(); ++seat) {
+        pool_->revoke(seat, {lives[seat], kNoSeat, Cause::reformatted});
+        if (obstacle.empty()) obstacle = pool_->revocation_obstacle(seat);
+      }
+      return obstacle.empty();
+    };
+    const Medium& medium = pool_->file().medium();
+    if (!try_for(medium.is_device() ? kDevicePatience : kFilePatience, all_revoked))
+      fail(Errc::already_exists, "cannot revoke a peer of ", medium.path(), ": ", obstacle);
+  }
+
+  const std::shared_ptr<FilePool> pool_;
+};
+
+std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
+  if (label.version == 1 && !medium.is_device()) {
+    const OldProgramsLockedOut nobody_has_it(medium);
+    return nullptr;
+  }
+  auto old = attempt([&] {
+    auto pool = std::make_unique<Overwritten>(pool_in(std::move(medium), label, {}));
+    pool->revoked_lives();
+    return pool;
+  });
+  // No peer can work with a control plane that is damaged.
+  if (old.is(Errc::bad_region) || old.is(Errc::corrupt)) return nullptr;
+  return *std::move(old);
 }
 
 }  // namespace
@@ -64,7 +77,8 @@ void restore_in(FilePool pool, const Medium& medium, const std::function<void(Po
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options) {
   if (word::is_remote(region)) return word::open_pool(region, options);
   Medium medium(region);
-  const Label label = read_ready_label(medium);
+  const Label label = read_ready_label(
+      medium, std::min<std::chrono::milliseconds>(options.join_timeout, ByteLock::kPatience));
   return pool_in(std::move(medium), label, options);
 }
 
@@ -72,10 +86,16 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
                  const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts) {
   check_hosts(spec, hosts);
   if (word::is_remote(region)) return word::create_pool(region, spec, overwrite, fill);
-  create_medium(region, spec, overwrite, retire, [&](Medium medium, const Label& label) {
-    if (spec.backend == Backend::direct) HostBoard::format(PoolFile(Medium(region), label), hosts);
+  const auto format_and_fill = [&](Medium medium, const Label& label) {
+    const PoolFile file(Medium(medium.path()), label);
+    if (spec.backend == Backend::direct) {
+      HostBoard::format(file, hosts);
+    } else {
+      ControlPlane(file).add_checks();
+    }
     fill(*pool_in(std::move(medium), label, {}));
-  });
+  };
+  create_medium(region, spec, overwrite, {open_old, format_and_fill});
 }
 
 bool opens_by_path(const std::string& path) {
@@ -87,18 +107,25 @@ void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite) {
   const Medium medium(path);
   if (medium.is_device()) fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
-  const Label label = read_ready_label(medium);
-  const ByteLock nobody_opens(medium, kFormatLockByte, ByteLock::Mode::exclusive);
-  if (flock(medium.descriptor(), LOCK_EX | LOCK_NB) != 0) {
-    fail(Errc::already_exists, path, " is open in another process: stop that first");
-  }
+  const auto pool = pool_in(Medium(path), read_ready_label(medium), options, Use::exclusive);
+  pool->administer();  // Fails while a program of format 1 has the file open.
   stamp_no_boot(medium);
-  flock(medium.descriptor(), LOCK_UN);
-  if (label.spec.backend == Backend::direct) {
-    restore_in(DirectPool(Medium(path), label, options), medium, rewrite);
-  } else {
-    restore_in(MappedPool(Medium(path), label), medium, rewrite);
-  }
+  pool->end_every_life();
+  rewrite(*pool);
+  pool->file().visits()->make_latest(0);
+  medium.sync();
+  stamp_this_boot(medium);
+}
+
+Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
+    : pool_(std::make_unique<MappedPool>(Medium(medium.path()), label, Use::exclusive)),
+      revocations_(label.spec.seats) {
+  if (label.version == 1) old_programs_.emplace(medium);
+  if (!moved && may_be_backup(medium))
+    fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");
+  require_this_boot(medium);
+  pool_->file().visits()->require_latest();
+  pool_->read_revocations(0, revocations_);
 }
 
 }  // namespace fablock::detail

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "fabric/fabric.hpp"
+#include "fabric/file/file_pool.hpp"
 
 namespace fablock::detail {
 
@@ -23,5 +23,19 @@ bool opens_by_path(const std::string& path);
 // table. If that is interrupted, the file is refused until it has been done again.
 void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite);
+
+// Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
+// changed nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
+class Takeover {
+ public:
+  Takeover(const Medium& medium, const Label& label, bool moved);
+
+  std::span<const Revocation> revocations() const { return revocations_; }
+
+ private:
+  std::unique_ptr<FilePool> pool_;
+  std::optional<OldProgramsLockedOut> old_programs_;
+  std::vector<Revocation> revocations_;
+};
 
 }  // namespace fablock::detail

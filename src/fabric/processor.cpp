@@ -30,7 +30,9 @@ void clwb(std::uintptr_t line) { asm volatile("clwb (%0)" : : "r"(line) : "memor
 // sfence would let a load overtake the flushes.
 void fence() { asm volatile("mfence" : : : "memory"); }
 
-// Non-temporal, and so is the masked store of less than a word.
+bool has_small_lines() { return true; }
+
+// Non-temporal, so that a whole line need not be fetched first. So is the masked store of less than a word.
 void store_part(std::byte* word, std::size_t offset, std::span<const std::byte> bytes) {
   if (bytes.size() == kWordBytes) {
     std::uint64_t value = 0;
@@ -61,6 +63,13 @@ void clean(std::uintptr_t line) { asm volatile("dc cvac, %0" : : "r"(line) : "me
 void clean_and_invalidate(std::uintptr_t line) { asm volatile("dc civac, %0" : : "r"(line) : "memory"); }
 void fence() { asm volatile("dsb sy" : : : "memory"); }
 
+// CTR_EL0 gives the smallest line and the largest write-back, as powers of two of 4-byte words.
+bool has_small_lines() {
+  std::uint64_t type = 0;
+  asm volatile("mrs %0, ctr_el0" : "=r"(type));
+  return 4U << (type >> 16 & 0xF) == kLineBytes && 4U << (type >> 24 & 0xF) <= kLineBytes;
+}
+
 void store_part(std::byte* word, std::size_t offset, std::span<const std::byte> bytes) {
   if (bytes.size() == kWordBytes) {
     std::uint64_t value = 0;
@@ -69,7 +78,6 @@ void store_part(std::byte* word, std::size_t offset, std::span<const std::byte> 
   } else {
     std::memcpy(word + offset, bytes.data(), bytes.size());
   }
-  clean(reinterpret_cast<std::uintptr_t>(word));
 }
 
 Instructions choose() { return {clean, clean_and_invalidate, "dc cvac, dc civac, dsb sy"}; }
@@ -92,6 +100,11 @@ void apply(LineInstruction instruction, std::span<const std::byte> bytes) {
 }
 
 }  // namespace
+
+void require_small_cache_lines() {
+  if (!has_small_lines())
+    fail(Errc::system, "the direct back end needs cache lines of 64 bytes, which this processor's are not");
+}
 
 void processor_store(std::byte* to, std::span<const std::byte> bytes) {
   const auto start = reinterpret_cast<std::uintptr_t>(to);

@@ -7,14 +7,10 @@
 
 namespace fablock::detail {
 
-// Whether processor_store() leaves nothing in the cache that could land after its process has been killed.
-#if defined(__x86_64__)
-inline constexpr bool kStoresBypassCache = true;
-#else
-inline constexpr bool kStoresBypassCache = false;
-#endif
+// Fails with Errc::system if a write-back may cover more than 64 bytes, or a flush fewer.
+void require_small_cache_lines();
 
-// Both move each aligned word in one piece. A fence finishes the store.
+// Both move each aligned word in one piece. The store may stay in the cache until it is flushed.
 void processor_store(std::byte* to, std::span<const std::byte> bytes);
 void processor_load(const std::byte* from, std::span<std::byte> into);
 

@@ -6,20 +6,13 @@
 
 #include <thread>
 
-#include "fabric/file/boot_stamp.hpp"
-#include "fabric/mapped/mapped_pool.hpp"
+#include "fabric/locate.hpp"
 #include "server/ledger.hpp"
 
 namespace fablock::detail::word {
 namespace {
 
 static_assert(kServerAreaBytes == 4 * StripeFile::kLedgerBytes + 2 * StripeFile::kMaxLogHalfBytes);
-
-void sync_folder_of(const std::string& path) {
-  const std::filesystem::path folder = std::filesystem::canonical(path).parent_path();
-  const Descriptor descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!descriptor || fsync(descriptor.get()) != 0) fail_errno(folder.string());
-}
 
 // The kernel may let go of a killed process's locks some time after it has reported the exit.
 bool soon(const std::function<bool()>& try_lock) {
@@ -61,19 +54,10 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
 
 // Takes over a file that was never served, with its revocations. Being longer then keeps mapped peers out.
 void StripeFile::adopt(bool moved) const {
-  std::vector<Revocation> revocations(spec().seats);
-  MappedPool(Medium(medium_.path()), label_).read_revocations(0, revocations);
-  if (!soon([&] { return flock(medium_.descriptor(), LOCK_EX | LOCK_NB) == 0; })) {
-    fail(Errc::already_exists, medium_.path(), " is open in another process: stop its peers first");
-  }
-  if (!moved && may_be_backup(medium_)) {
-    fail_copied(medium_, "; if it was made after the last peer had closed, serve it with --moved");
-  }
-  require_this_boot(medium_);
+  const Takeover takeover(medium_, label_, moved);
   sync();  // The ledger must not reach the disk before the words that it vouches for.
-  const Bytes ledger = encode(first_ledger(revocations));
+  const Bytes ledger = encode(first_ledger({takeover.revocations().begin(), takeover.revocations().end()}));
   for (std::uint32_t stripe = 0; stripe < spec().stripes; ++stripe) write(area(stripe), ledger);
-  flock(medium_.descriptor(), LOCK_UN);
 }
 
 std::uint64_t StripeFile::area(std::uint32_t stripe) const {

@@ -2,7 +2,7 @@
 #include <fstream>
 #include <future>
 
-#include "fabric/direct/process.hpp"
+#include "fabric/direct/host_board.hpp"
 #include "fabric/direct/self_test.hpp"
 #include "fabric/file/pool_file.hpp"
 #include "platform/system.hpp"
@@ -135,6 +135,82 @@ TEST(DirectProcess, HasExitedOnceItsNumberHasGoneToAThread) {
     earlier.number = gettid();
     EXPECT_EQ(fate_of(earlier), ProcessFate::exited);
   }).join();
+}
+
+TEST(DirectProcess, IsNeverJudgedByTheStartTimeThatAnotherTimeNamespaceShows) {
+  ProcessName shifted = this_process();
+  shifted.started += 100;
+  ++shifted.clock;
+  EXPECT_EQ(fate_of(shifted), ProcessFate::out_of_reach);
+}
+
+TEST_F(Direct, AProcessThatCouldNotFenceItsNeighbourIsRefused) {
+  const PoolFile file(Medium(path_), read_label(Medium(path_)));
+  open({.host = "east"})->attach(1, 1);
+  for (const auto field : {&ProcessName::machine, &ProcessName::boot, &ProcessName::kernel}) {
+    ProcessName stranger = this_process();
+    ++(stranger.*field);
+    stranger.boot += field == &ProcessName::machine ? 1 : 0;
+    HostBoard(file, "west").occupy(kWestSeat, 1, stranger);
+    const auto west = open({.host = "west"});
+    EXPECT_THAT(attempt([&] { west->attach(kWestSeat + 1, 1); }),
+                FailsWith(Errc::invalid_argument, "name of its own"));
+    west->revoke(kWestSeat, kSilent);
+    EXPECT_EQ(west->revoked_through(kWestSeat), 0);
+  }
+}
+
+TEST_F(Direct, DamageToASeatsProcessIsNeverTakenForItsExit) {
+  const PoolFile file(Medium(path_), read_label(Medium(path_)));
+  const auto words = file.control<std::uint64_t>(0, 1024);
+  const std::vector<std::uint64_t> before(words.begin(), words.end());
+  const HostBoard board(file, "east");
+  board.occupy(0, 1, this_process());
+  const std::size_t first = std::ranges::mismatch(words, before).in1 - words.begin();
+  for (std::uint64_t& word : words.subspan(first, 8)) {
+    const std::uint64_t sound = word;
+    for (int bit = 0; bit <= 64; ++bit) {
+      word = bit == 64 ? 0 : sound ^ std::uint64_t{1} << bit;
+      EXPECT_THAT(attempt([&] { board.occupant(0); }), FailsWith(Errc::corrupt));
+    }
+    word = sound;
+  }
+}
+
+// The victim's source runs into a page that it may not read, so it dies in the middle of a store.
+TEST_F(Direct, AStoreThatIsCutShortStaysNotedForTheRevokerToFlush) {
+  constexpr std::size_t kPage = 4096;
+  Child victim([&] {
+    signal(SIGSEGV, [](int) { raise(SIGKILL); });
+    auto* source =
+        static_cast<std::byte*>(mmap(nullptr, 2 * kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    mprotect(source + kPage, kPage, PROT_NONE);
+    const auto pool = open({.host = "west"});
+    const auto fabric = pool->attach(kWestSeat, 1);
+    write_word(*fabric, 0, 1);
+    fabric->store(kPage, {source, 2 * kPage});
+    return 0;
+  });
+  ASSERT_EQ(victim.wait(), 128 + SIGKILL);
+  const PoolFile file(Medium(path_), read_label(Medium(path_)));
+  EXPECT_THAT(HostBoard(file, "west").open_stores(kWestSeat).noted(),
+              testing::ElementsAre(testing::FieldsAre(kPage, 3 * kPage)));
+  revoke(*open({.host = "west"}), kWestSeat);
+}
+
+TEST_F(Direct, AFenceCountsThoughTheProgramThrowsAwayItsChildrensStatuses) {
+  start_western_peer()->kill();
+  Child survivor([&] {
+    signal(SIGCHLD, SIG_IGN);
+    const auto east = open({.host = "east", .fence_command = "true"});
+    return eventually([&] {
+      east->revoke(kWestSeat, kSilent);
+      return east->revoked_through(kWestSeat) == 1;
+    })
+               ? 0
+               : 1;
+  });
+  EXPECT_EQ(survivor.wait(), 0);
 }
 
 TEST_F(Direct, APeerJoinsWhateverTheLocale) {

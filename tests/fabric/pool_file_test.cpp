@@ -62,7 +62,7 @@ TEST_F(PoolFiles, ANewerOrDamagedLabelIsRefusedByName) {
   create();
   patch(path_, 30, pattern(2, 0));
   EXPECT_THAT(try_open(), FailsWith(Errc::bad_region, "damaged"));
-  patch(path_, 16, std::array{std::byte{2}});
+  patch(path_, 16, std::array{std::byte{kLabelVersion + 1}});
   EXPECT_THAT(try_open(), FailsWith(Errc::bad_region, "newer"));
 }
 
@@ -93,6 +93,39 @@ TEST_F(PoolFiles, OverwritingKeepsLinksAndPermissionsAndShutsOutTheOldPeers) {
   EXPECT_EQ(open()->revoked_through(0), 0);
   EXPECT_TRUE(fs::is_symlink(path_));
   EXPECT_EQ(fs::status(target).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(PoolFiles, AnOverwriteThatFailsLeavesTheOldPoolAndItsPeersWorking) {
+  create();
+  const auto pool = open();
+  const auto peer = pool->attach(0, 1);
+  const auto fill = [](Pool&) { fail(Errc::no_space, "the disk is full"); };
+  EXPECT_THAT(attempt([&] { create_pool(path_, kSpec, true, fill); }), FailsWith(Errc::no_space));
+  write_word(*peer, 0, 1);
+  peer->complete();
+  EXPECT_EQ(read_word(*open()->attach(1, 1), 0), 1);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_.path()), {}), 2);
+}
+
+TEST_F(PoolFiles, NoFileIsMadeForAMissingDeviceOrAnAddress) {
+  const auto try_at = [](const std::string& path) {
+    return attempt([&] { create_pool(path, kSpec, false, [](Pool&) {}); });
+  };
+  EXPECT_THAT(try_at("/dev/dax987.0"), FailsWith(Errc::not_found, "no device"));
+  EXPECT_THAT(try_at("127.0.0.1:7411"), FailsWith(Errc::invalid_argument, "tcp://127.0.0.1:7411"));
+  EXPECT_TRUE(try_at(folder_.file("127.0.0.1:7411")));
+}
+
+TEST_F(PoolFiles, AStoppedFormatHoldsUpNobodyForEver) {
+  const Medium stopped(path_, O_CREAT);
+  {
+    const ByteLock formatting(stopped, kFormatLockByte);
+    EXPECT_THAT(attempt([&] { open({.join_timeout = 20ms}); }), FailsWith(Errc::timeout, "formatting"));
+  }
+  create();
+  const ByteLock formatting(stopped, kFormatLockByte);
+  EXPECT_TRUE(try_open());
+  EXPECT_THAT(try_create(), FailsWith(Errc::already_exists));
 }
 
 TEST_F(PoolFiles, AnInterruptedFormatIsRefusedAndCanBeDoneAgain) {

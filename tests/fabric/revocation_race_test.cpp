@@ -149,11 +149,11 @@ TEST_F(RevocationRace, RevokingLeavesTheThreadOnItsOwnProcessors) {
   const PoolFile file(Medium(path_), read_label(Medium(path_)));
   const ControlPlane control(file);
   const int processor = sched_getcpu();
-  control.processors[processor].writer = std::uint64_t{kVictim} << 32 | 1;  // As a stopped writer leaves it.
+  control.processors[processor].writer = writer_word(kVictim, 1);  // As a stopped writer leaves it.
   pool_->revoke(kVictim, {1, 0, Cause::silent});
   sched_getaffinity(0, sizeof after, &after);
   EXPECT_TRUE(CPU_EQUAL(&before, &after));
-  EXPECT_EQ(control.processors[processor].writer, 0);
+  EXPECT_EQ(control.processors[processor].writer, kNoWriter);
   EXPECT_EQ(pool_->revoked_through(kVictim), 1);
 }
 

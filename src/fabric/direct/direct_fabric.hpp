@@ -27,12 +27,11 @@ class DirectFabric : public Fabric {
 
  protected:
   virtual void check_access() {}
+  std::span<std::byte> reach(Address address, std::size_t size, Intent intent) const;
 
   const ForkCheck fork_check_;
 
  private:
-  std::span<std::byte> reach(Address address, std::size_t size, Intent intent) const;
-
   const Mapping& mapping_;
   const Window window_;
 };

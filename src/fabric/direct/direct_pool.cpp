@@ -14,14 +14,26 @@ namespace {
 
 using Stage = HostBoard::Stage;
 
-constexpr std::chrono::milliseconds kFencerPeriod{5};
+constexpr std::chrono::milliseconds kFencerPeriod{20};
+constexpr auto kPulsePatience = 10 * kFencerPeriod;
 
-class Observer final : public DirectFabric {
+constexpr auto kOutOfReach =
+    " is on another machine, in another PID or time namespace, or belongs to another user";
+
+class Unseated final : public DirectFabric {
  public:
-  using DirectFabric::DirectFabric;
-  void store(Address /*address*/, std::span<const std::byte> /*bytes*/) override {
-    fail(Errc::invalid_argument, "an observer cannot store");
+  Unseated(const PoolFile& file, bool observer) : DirectFabric(file), file_(file), observer_(observer) {}
+
+  void store(Address address, std::span<const std::byte> bytes) override {
+    if (observer_) fail(Errc::invalid_argument, "an observer cannot store");
+    DirectFabric::store(address, bytes);
   }
+
+ private:
+  void check_access() override { file_.require_present(Errc::bad_region); }
+
+  const PoolFile& file_;
+  const bool observer_;
 };
 
 std::string fence_command(const OpenOptions& options) {
@@ -31,10 +43,12 @@ std::string fence_command(const OpenOptions& options) {
 
 }  // namespace
 
-DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options)
-    : file_(std::move(medium), label),
+DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use)
+    : FilePool(std::move(medium), label, use),
       board_(file_, options.host),
-      host_fence_(std::make_unique<HostFence>(board_, fence_command(options))) {}
+      host_fence_(std::make_unique<HostFence>(board_, fence_command(options))) {
+  require_small_cache_lines();
+}
 
 DirectPool::~DirectPool() {
   if (fork_check_.forked()) {
@@ -51,8 +65,11 @@ Latency DirectPool::latency() const { return latency_of(Profile::overlapped); }
 
 std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
-  require_attachable(file_, life, board_.read(Stage::requested, seat).life);
-  if (board_.owner(seat) != board_.require_here()) return nullptr;
+  const Host here = board_.require_here();
+  upgrade();
+  file_.admit(life, board_.read(Stage::requested, seat).life);
+  if (board_.owner(seat) != here) return nullptr;
+  require_neighbours_in_reach();
   start_fencer();
   if (!take_seat(seat, life)) return nullptr;
   auto fabric = std::make_unique<SeatedFabric>(file_, board_, seat, life);
@@ -61,9 +78,12 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   return fabric;
 }
 
-std::unique_ptr<Fabric> DirectPool::observe() { return std::make_unique<Observer>(file_); }
+std::unique_ptr<Fabric> DirectPool::observe() { return std::make_unique<Unseated>(file_, true); }
 
-std::unique_ptr<Fabric> DirectPool::administer() { return std::make_unique<DirectFabric>(file_); }
+std::unique_ptr<Fabric> DirectPool::administer() {
+  upgrade();
+  return std::make_unique<Unseated>(file_, false);
+}
 
 void DirectPool::revoke(Seat seat, Revocation revocation) {
   spec().require_seats(seat);
@@ -104,33 +124,65 @@ std::string DirectPool::revocation_obstacle(Seat seat) {
   if (host != board_.here()) {
     return text("no confirmed fence: nobody on that host has ended ", who, "; ", host_fence_->progress(host));
   }
-  if (fate_of(process) == ProcessFate::out_of_reach) {
-    return text("no confirmed fence: ", who, " is on another machine or in another PID namespace");
-  }
-  return text("no confirmed fence: ", who, " has not been seen to exit; it may belong to another user");
+  if (const ProcessFate fate = fate_of(process); fate != ProcessFate::running && !has_exited(fate))
+    return text("no confirmed fence: ", who, kOutOfReach);
+  return text("no confirmed fence: ", who, " has not been seen to exit");
 }
 
 void DirectPool::end_every_life() {
-  for (Seat seat = 0; seat < spec().seats; ++seat) {
-    const Revocation revocation = past_lost_lives(board_.read(Stage::requested, seat).life);
-    for (const Stage stage : {Stage::requested, Stage::completed}) board_.post(stage, seat, revocation);
+  upgrade();
+  board_.reset(past_lost_lives(board_.highest_life()));
+}
+
+void DirectPool::upgrade() {
+  file_.upgrade([&] { board_.add_checks(); });
+}
+
+// Peers of one host must be able to end each other. Those that are there can, so one stands for them all.
+void DirectPool::require_neighbours_in_reach() {
+  if (neighbours_in_reach_) return;
+  const Host here = board_.require_here();
+  const auto [first, end] = board_.seats_of(here);
+  bool restarted = false;
+  for (Seat seat = first; seat < end; ++seat) {
+    const Attachment occupant = board_.occupant(seat);
+    if (vacated(seat, occupant, kRetiredLife)) continue;
+    const ProcessFate fate = fate_of(occupant.process);
+    if (fate == ProcessFate::running) break;
+    restarted |= fate == ProcessFate::other_boot;
+    if (!has_exited(fate)) {
+      fail(Errc::invalid_argument, "process ", occupant.process.number, " on host ", board_.name(here),
+           kOutOfReach, ", so this one could not fence it: give each a host name of its own");
+    }
   }
+  if (restarted && try_for(kPulsePatience, [&, before = board_.pulse()] {
+        const Pulse now = board_.pulse();
+        return now != before && now.boot != static_cast<std::uint32_t>(this_boot());
+      })) {
+    fail(Errc::invalid_argument, "another machine is running as host ", board_.name(here));
+  }
+  neighbours_in_reach_ = true;
+}
+
+// No file is used across a restart. There, another boot is a container that has made one up.
+bool DirectPool::has_exited(ProcessFate fate) const {
+  return fate == ProcessFate::exited || (fate == ProcessFate::other_boot && file_.medium().is_device());
 }
 
 // The host-local lock picks one joiner, and makes it the only writer of the seat's occupant.
 bool DirectPool::take_seat(Seat seat, Life life) {
-  const Medium own_descriptor("/proc/self/fd/" + std::to_string(file_.medium().descriptor()));
-  const ByteLock picked(own_descriptor, kFormatLockByte + 1 + seat, ByteLock::Mode::exclusive_if_free);
+  const Descriptor own = file_.medium().reopen();
+  const ByteLock picked(own.get(), kFirstSeatLockByte + seat);
   if (!picked) return false;
   const Attachment last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
   if (last.life > revoked) {
     // A joiner that died before it was seen would otherwise keep the seat for ever.
-    if (last.detached || fate_of(last.process) == ProcessFate::exited)
-      revoke(seat, {last.life, kNoSeat, Cause::exited});
+    if (last.detached || has_exited(fate_of(last.process))) revoke(seat, {last.life, kNoSeat, Cause::exited});
     return false;
   }
   if (life <= revoked) return false;
+  board_.open_stores(seat).clear();
   board_.occupy(seat, life, this_process());
   return true;
 }
@@ -156,7 +208,9 @@ bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause caus
   }
   // A peer that is leaving completes its own revocation.
   const ProcessFate fate = cause == Cause::left ? fate_of(occupant.process) : end_process(occupant.process);
-  return fate == ProcessFate::exited && kStoresBypassCache;
+  if (!has_exited(fate)) return false;
+  board_.open_stores(seat).write_back(file_);
+  return true;
 }
 
 void DirectPool::start_fencer() {
@@ -173,6 +227,7 @@ void DirectPool::start_fencer() {
 }
 
 void DirectPool::serve_requests() {
+  board_.beat_pulse();
   const auto [first, end] = board_.seats_of(board_.require_here());
   std::vector<Revocation> requested(end - first);
   std::vector<Revocation> completed(end - first);

@@ -2,31 +2,30 @@
 #pragma once
 
 #include "fabric/direct/host_fence.hpp"
-#include "fabric/file/holes.hpp"
+#include "fabric/file/file_pool.hpp"
 
 namespace fablock::detail {
 
-class DirectPool final : public Pool {
+class DirectPool final : public FilePool {
  public:
-  DirectPool(Medium medium, const Label& label, const OpenOptions& options);
+  DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use = Use::shared);
   ~DirectPool() override;
 
-  const PoolSpec& spec() const override { return file_.spec(); }
   Latency latency() const override;
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
-  AddressRange next_written(AddressRange within) override { return next_written_in(file_.medium(), within); }
 
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
-
-  // For a restore, while no other process has the file open.
-  void end_every_life();
+  void end_every_life() override;
 
  private:
+  void upgrade();
+  void require_neighbours_in_reach();
+  bool has_exited(ProcessFate fate) const;
   bool take_seat(Seat seat, Life life);
   bool vacated(Seat seat, const Attachment& occupant, Life through) const;
   bool taken_in_original(Seat seat) const;
@@ -34,10 +33,10 @@ class DirectPool final : public Pool {
   void start_fencer();
   void serve_requests();
 
-  PoolFile file_;
   HostBoard board_;
   const ForkCheck fork_check_;
   std::unique_ptr<HostFence> host_fence_;
+  std::atomic<bool> neighbours_in_reach_ = false;
   // While this process has a seat, a thread carries out what other hosts ask of this one.
   std::once_flag fencer_started_;
   std::atomic<std::uint32_t> stopping_{0};

@@ -1,9 +1,9 @@
 #include "fabric/direct/host_board.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
-#include "fabric/direct/self_test.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
@@ -14,6 +14,11 @@ namespace {
 
 using HostName = std::array<char, kLineBytes>;  // Padded with zeros.
 constexpr std::size_t kLineWords = std::tuple_size_v<Line>;
+
+constexpr std::size_t kNameWords = sizeof(ProcessName) / sizeof(std::uint64_t);
+using Name = std::array<std::uint64_t, kNameWords>;
+
+std::uint64_t life_word(Life life) { return std::uint64_t{~life} << 32 | life; }
 
 template <class T>
 void publish(const T& item) {
@@ -44,9 +49,21 @@ struct alignas(kLineBytes) HostBoard::Roll {
 };
 
 struct alignas(kLineBytes) HostBoard::AttachmentLine {
-  Word life;      // 0 while the process's name is changing.
+  Word life;      // Below its complement. 0 while the process's name is changing.
   Word detached;  // A packed Revocation.
-  Word machine, boot, kernel, number, started;
+  std::array<Word, kNameWords> name;
+  Word checksum;  // Of the name.
+
+  void set_life(Life value) { life = life_word(value); }
+  ProcessName process() const {
+    Name words;
+    std::ranges::copy(name, words.begin());
+    return std::bit_cast<ProcessName>(words);
+  }
+  void set_process(const ProcessName& process) {
+    std::ranges::copy(std::bit_cast<Name>(process), name.begin());
+    checksum = hash(std::span(&process, 1));
+  }
 };
 
 void check_hosts(const PoolSpec& spec, const std::vector<std::string>& hosts) {
@@ -75,6 +92,7 @@ void HostBoard::format(const PoolFile& file, const std::vector<std::string>& hos
   roll.pool_id = file.label().id;
   roll.checksum = roll.sum();
   publish(roll);
+  HostBoard(file, names.front()).add_checks();
 }
 
 HostBoard::HostBoard(const PoolFile& file, const std::string& host)
@@ -83,9 +101,10 @@ HostBoard::HostBoard(const PoolFile& file, const std::string& host)
       own_name_(host.empty() || roll_.hosts.by_machine_name != 0 ? system_platform().host_name() : host),
       occupants_(file.control<AttachmentLine>(sizeof(Roll), file.spec().seats)),
       row_words_((file.spec().seats + kLineWords - 1) / kLineWords * kLineWords) {
-  static_assert(kControlOffset + sizeof(Roll) +
-                    kMaxPeers * (sizeof(AttachmentLine) + sizeof(Word) * 2 * kMaxHosts) <=
-                kRegionOffset - kSelfTestBytes);
+  static_assert(kControlOffset + sizeof(Roll) + kMaxHosts * sizeof(PulseLine) +
+                    kMaxPeers *
+                        (sizeof(AttachmentLine) + sizeof(Word) * 2 * kMaxHosts + sizeof(OpenStores)) <=
+                kVisitsOffset);
   const Host count = roll_.hosts.count;
   if (roll_.checksum != roll_.sum() || roll_.pool_id != file.label().id || count == 0 || count > kMaxHosts) {
     fail(Errc::bad_region, file.medium().path(), " has a damaged list of hosts");
@@ -94,7 +113,10 @@ HostBoard::HostBoard(const PoolFile& file, const std::string& host)
     names_.emplace_back(name.data(), strnlen(name.data(), name.size()));
     if (names_.back() == own_name_) here_ = static_cast<Host>(names_.size() - 1);
   }
-  rows_ = file.control<Word>(sizeof(Roll) + occupants_.size_bytes(), row_words_ * 2 * count);
+  std::uint64_t offset = sizeof(Roll) + occupants_.size_bytes();
+  rows_ = file.control<Word>(offset, row_words_ * 2 * count);
+  open_stores_ = file.control<OpenStores>(offset += rows_.size_bytes(), file.spec().seats);
+  pulses_ = file.control<PulseLine>(offset + open_stores_.size_bytes(), count);
   // This host may still have lines of an earlier pool in its cache.
   processor_invalidate(std::as_bytes(rows_));
   processor_fence();
@@ -121,7 +143,7 @@ std::pair<Seat, Seat> HostBoard::seats_of(Host host) const {
 void HostBoard::post(Stage stage, Seat seat, const Revocation& revocation) const {
   if (refreshed(roll_.pool_id) != file_.label().id) return;
   Word& word = row(require_here(), stage)[seat];
-  advance(word, revocation);
+  file_.advance(word, revocation);
   publish(word);
 }
 
@@ -135,10 +157,11 @@ void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into) const 
     return;
   }
   for (std::size_t index = 0; index < into.size(); ++index) {
-    std::uint64_t greatest = 0;
-    for (Host host = 0; host < names_.size(); ++host)
-      greatest = std::max(greatest, row(host, stage)[first + index].load());
-    into[index] = unpack_revocation(greatest);
+    into[index] = file_.read(row(0, stage)[first + index]);
+    for (Host host = 1; host < names_.size(); ++host) {
+      const Revocation theirs = file_.read(row(host, stage)[first + index]);
+      if (theirs.life > into[index].life) into[index] = theirs;
+    }
   }
 }
 
@@ -149,41 +172,81 @@ Revocation HostBoard::read(Stage stage, Seat seat) const {
 }
 
 bool HostBoard::closed_here(Seat seat, Life life) const {
-  return unpack_revocation(row(owner(seat), Stage::requested)[seat]).life >= life ||
-         roll_.pool_id != file_.label().id;
+  const std::uint64_t word = row(owner(seat), Stage::requested)[seat];
+  return !is_sound(word) || unpack_revocation(word).life >= life || roll_.pool_id != file_.label().id;
 }
 
 // The life is read on both sides of the name, so that the two belong together.
 Attachment HostBoard::occupant(Seat seat) const {
   const AttachmentLine& line = occupants_[seat];
   for (;;) {
-    const auto life = static_cast<Life>(refreshed(line).life);
-    refreshed(line);
-    const Attachment seen{life,
-                          unpack_revocation(line.detached).life >= life,
-                          {line.machine, line.boot, line.kernel, line.number, line.started}};
-    if (static_cast<Life>(refreshed(line).life) == life) return seen;
+    const std::uint64_t word = refreshed(line).life;
+    const auto life = static_cast<Life>(word);
+    const ProcessName process = refreshed(line).process();
+    const bool whole =
+        word == life_word(life) && (life == 0 || line.checksum == hash(std::span(&process, 1)));
+    const bool detached = file_.read(line.detached).life >= life;
+    if (refreshed(line).life != word) continue;
+    if (!whole && file_.checked()) file_.fail_damaged();
+    return {life, detached, process};
   }
 }
 
 void HostBoard::occupy(Seat seat, Life life, const ProcessName& process) const {
   AttachmentLine& line = occupants_[seat];
-  line.life = 0;
+  line.set_life(0);
   publish(line);
-  line.machine = process.machine;
-  line.boot = process.boot;
-  line.kernel = process.kernel;
-  line.number = process.number;
-  line.started = process.started;
+  line.set_process(process);
   publish(line);
-  line.life = life;
+  line.set_life(life);
   publish(line);
 }
 
 void HostBoard::detach(Seat seat, Life life) const {
   if (refreshed(roll_.pool_id) != file_.label().id) return;
-  advance(occupants_[seat].detached, {life});
+  publish(open_stores_[seat]);
+  file_.advance(occupants_[seat].detached, {life});
   publish(occupants_[seat]);
+}
+
+Pulse HostBoard::pulse() const { return refreshed(pulses_[require_here()]).pulse; }
+
+void HostBoard::beat_pulse() const {
+  if (!file_.medium().is_device() || refreshed(roll_.pool_id) != file_.label().id) return;
+  PulseLine& line = pulses_[require_here()];
+  line.pulse = {static_cast<std::uint32_t>(this_boot()), pulse().count + 1};
+  publish(line);
+}
+
+void HostBoard::add_checks() const {
+  processor_invalidate(std::as_bytes(rows_));
+  processor_fence();
+  for (Word& word : rows_) add_check(word);
+  processor_flush(std::as_bytes(rows_));
+  for (AttachmentLine& line : occupants_) {
+    line.set_process(refreshed(line).process());
+    line.set_life(static_cast<Life>(line.life));
+    add_check(line.detached);
+    publish(line);
+  }
+}
+
+Life HostBoard::highest_life() const {
+  Life highest = 0;
+  for (const std::uint64_t word : rows_) {
+    if (is_sound(word)) highest = std::max(highest, unpack_revocation(word).life);
+  }
+  return highest;
+}
+
+void HostBoard::reset(const Revocation& revocation) const {
+  std::ranges::fill(rows_, pack(revocation));
+  processor_flush(std::as_bytes(rows_));
+  for (AttachmentLine& line : occupants_) {
+    line.set_life(0);
+    line.detached = pack({});
+    publish(line);
+  }
 }
 
 std::span<HostBoard::Word> HostBoard::row(Host host, Stage stage) const {

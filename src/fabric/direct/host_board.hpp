@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "fabric/direct/open_stores.hpp"
 #include "fabric/direct/process.hpp"
 #include "fabric/file/pool_file.hpp"
 
@@ -23,6 +24,14 @@ struct Attachment {
   Life life = 0;
   bool detached = false;
   ProcessName process;
+};
+
+// A host's sign of life, which gives away a second machine under the same name.
+struct Pulse {
+  std::uint32_t boot = 0;
+  std::uint32_t count = 0;
+
+  bool operator==(const Pulse&) const = default;
 };
 
 class HostBoard {
@@ -44,18 +53,31 @@ class HostBoard {
   void post(Stage stage, Seat seat, const Revocation& revocation) const;
   void read(Stage stage, Seat first, std::span<Revocation> into) const;
   Revocation read(Stage stage, Seat seat) const;
-  // Whether this host has heard the request. It costs no trip to the memory.
+  // Whether this host has heard the request, or its word is damaged. It costs no trip to the memory.
   bool closed_here(Seat seat, Life life) const;
 
   Attachment occupant(Seat seat) const;
   // For the holder of the seat's host-local lock.
   void occupy(Seat seat, Life life, const ProcessName& process) const;
   void detach(Seat seat, Life life) const;
+  OpenStores& open_stores(Seat seat) const { return open_stores_[seat]; }
+
+  // Of this host.
+  Pulse pulse() const;
+  void beat_pulse() const;
+
+  // Each only while no life is attached. The highest is among the words that are not damaged.
+  void add_checks() const;
+  Life highest_life() const;
+  void reset(const Revocation& revocation) const;
 
  private:
-  using Word = std::atomic<std::uint64_t>;
+  using Word = RevocationWord;
   struct Roll;
   struct AttachmentLine;
+  struct alignas(kLineBytes) PulseLine {
+    std::atomic<Pulse> pulse;
+  };
 
   std::span<Word> row(Host host, Stage stage) const;
 
@@ -67,6 +89,8 @@ class HostBoard {
   std::span<AttachmentLine> occupants_;
   std::size_t row_words_;
   std::span<Word> rows_;
+  std::span<OpenStores> open_stores_;
+  std::span<PulseLine> pulses_;
 };
 
 }  // namespace fablock::detail

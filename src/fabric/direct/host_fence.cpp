@@ -1,10 +1,11 @@
 #include "fabric/direct/host_fence.hpp"
 
+#include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <system_error>
+#include <cstring>
 
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -15,25 +16,41 @@ namespace {
 using Stage = HostBoard::Stage;
 
 // The host's name goes in as an argument, never as part of the command's text. The command's output goes to
-// standard error, so that it cannot mix with the program's own.
-constexpr auto kScript = R"(FABLOCK_FENCE_HOST=$1 exec /bin/sh -c "$0" </dev/null >&2)";
+// standard error, so that it cannot mix with the program's own. Its status comes back through a pipe, since
+// the program may ignore SIGCHLD or collect every child itself.
+constexpr auto kScript = R"(FABLOCK_FENCE_HOST=$1 /bin/sh -c "$0" </dev/null >&2; echo $?)";
 
 // Gives why it failed, or nothing.
 std::string run_command(std::string command, std::string host) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return text("could not start: ", std::strerror(errno));
+  const Descriptor report(ends[0]);
   std::array<std::string, 3> shell{"/bin/sh", "-c", kScript};
   const std::array<char*, 6> arguments{shell[0].data(), shell[1].data(), shell[2].data(),
                                        command.data(),  host.data(),     nullptr};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  sigset_t every_signal;
+  sigfillset(&every_signal);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);  // The library's threads block signals.
+  posix_spawnattr_setsigdefault(&attributes, &every_signal);
+  // The library's threads block signals.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   pid_t child = 0;
-  const int error = posix_spawn(&child, arguments[0], nullptr, &attributes, arguments.data(), environ);
+  const int error = posix_spawn(&child, arguments[0], &actions, &attributes, arguments.data(), environ);
   posix_spawnattr_destroy(&attributes);
-  if (error != 0) return text("could not start: ", std::generic_category().message(error));
-  int status = 0;
-  if (waitpid(child, &status, 0) != child) return "was reaped by other code in this process";
-  if (WIFSIGNALED(status)) return text("was killed by signal ", WTERMSIG(status));
-  return WEXITSTATUS(status) == 0 ? "" : text("exited with status ", WEXITSTATUS(status));
+  posix_spawn_file_actions_destroy(&actions);
+  close(ends[1]);
+  if (error != 0) return text("could not start: ", std::strerror(error));
+
+  std::array<char, 8> line{};
+  const bool reported = read(report.get(), line.data(), line.size() - 1) > 0;
+  waitpid(child, nullptr, 0);
+  if (!reported) return "was killed";
+  const std::string_view status(line.data(), std::strcspn(line.data(), "\n"));
+  return status == "0" ? "" : text("exited with status ", status);
 }
 
 }  // namespace
@@ -52,7 +69,7 @@ void HostFence::press(Seat seat, const Revocation& revocation) {
   }
   if (system_platform().now() < attempt.due) return;
   attempt.thread = system_platform().start_thread(
-      "fablock-fence", [this, host, revocation, &attempt] { fence(host, revocation, attempt); });
+      "fablock-fence", [this, host, revocation, &attempt] { run(host, revocation, attempt); });
   attempt.running = true;
 }
 
@@ -64,8 +81,16 @@ std::string HostFence::progress(Host host) {
   return attempt.running ? "the fence command is running" : "no fence command has succeeded yet";
 }
 
+void HostFence::run(Host host, const Revocation& revocation, Attempt& attempt) {
+  const Result<std::string> failure = detail::attempt([&] { return fence(host, revocation); });
+  const std::scoped_lock lock(mutex_);
+  attempt.failure = failure ? *failure : text("could not run: ", failure.error().what());
+  attempt.due = system_platform().now() + kRetry;
+  attempt.running = false;
+}
+
 // One fence ends every life on the host. They are requested first, so none of them can attach afterwards.
-void HostFence::fence(Host host, const Revocation& revocation, Attempt& attempt) {
+std::string HostFence::fence(Host host, const Revocation& revocation) {
   std::vector<std::pair<Seat, Revocation>> ended;
   const auto [first, end] = board_.seats_of(host);
   for (Seat seat = first; seat < end; ++seat) {
@@ -76,10 +101,7 @@ void HostFence::fence(Host host, const Revocation& revocation, Attempt& attempt)
   if (failure.empty()) {
     for (const auto& [seat, requested] : ended) board_.post(Stage::completed, seat, requested);
   }
-  const std::scoped_lock lock(mutex_);
-  attempt.failure = std::move(failure);
-  attempt.due = system_platform().now() + kRetry;
-  attempt.running = false;
+  return failure;
 }
 
 }  // namespace fablock::detail

@@ -32,7 +32,9 @@ class HostFence {
     std::unique_ptr<Activity> thread;
   };
 
-  void fence(Host host, const Revocation& revocation, Attempt& attempt);
+  void run(Host host, const Revocation& revocation, Attempt& attempt);
+  // Gives why it failed, or nothing.
+  std::string fence(Host host, const Revocation& revocation);
 
   const HostBoard& board_;
   const std::string command_;

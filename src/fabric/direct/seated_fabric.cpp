@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "fabric/lines.hpp"
+#include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -29,22 +31,38 @@ class StoreUnderWay {
 }  // namespace
 
 SeatedFabric::~SeatedFabric() {
-  if (!fork_check_.forked()) board_.detach(seat_, life_);
+  if (!fork_check_.forked()) std::ignore = attempt([&] { board_.detach(seat_, life_); });
 }
 
-// The fence is inside, so nothing is left on its way to the memory when the count says so.
+// The flush and the fence are inside, so nothing is left on its way to the memory when the note and the count
+// say so.
 void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
+  std::byte* const start = reach(address, bytes.size(), Intent::write).data();
   const StoreUnderWay under_way(seat_);
-  if (board_.closed_here(seat_, life_)) return;
-  DirectFabric::store(address, bytes);
-  fence();
+  for_each_part<OpenStores::kMostBytes>(
+      address, bytes, [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
+        if (closed()) return;
+        std::byte* const to = start + (unit + offset - address);
+        const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size());
+        processor_store(to, part);
+        processor_flush({to, part.size()});
+        processor_fence();
+      });
 }
+
+// Each store has flushed itself.
+void SeatedFabric::flush(Address address, std::size_t size) { reach(address, size, Intent::read); }
 
 bool SeatedFabric::quiet(Seat seat) { return stores_under_way(seat) == 0; }
 
 void SeatedFabric::check_access() {
-  if (board_.closed_here(seat_, life_))
-    fail(Errc::revoked, "life ", life_, " of seat ", seat_, " is revoked");
+  if (closed()) fail(Errc::revoked, "life ", life_, " of seat ", seat_, " is revoked");
+  file_.require_present(Errc::revoked);
+}
+
+bool SeatedFabric::closed() {
+  if (board_.closed_here(seat_, life_)) closed_ = true;
+  return closed_;
 }
 
 }  // namespace fablock::detail

@@ -9,21 +9,25 @@ namespace fablock::detail {
 class SeatedFabric final : public DirectFabric {
  public:
   SeatedFabric(const PoolFile& file, const HostBoard& board, Seat seat, Life life)
-      : DirectFabric(file), board_(board), seat_(seat), life_(life) {}
+      : DirectFabric(file), file_(file), board_(board), seat_(seat), life_(life) {}
   SeatedFabric(const SeatedFabric&) = delete;
   ~SeatedFabric() override;
 
   void store(Address address, std::span<const std::byte> bytes) override;
+  void flush(Address address, std::size_t size) override;
 
   // Whether this process has no store under way in that seat. Ask it after posting the request to revoke.
   static bool quiet(Seat seat);
 
  private:
   void check_access() override;
+  bool closed();
 
+  const PoolFile& file_;
   const HostBoard& board_;
   const Seat seat_;
   const Life life_;
+  std::atomic<bool> closed_ = false;
 };
 
 }  // namespace fablock::detail

@@ -14,6 +14,7 @@ enum Word : std::uint8_t {
   kFile,
   kSyncedFile,  // The same once it is on disk. A stamper may die before then.
   kJoined,      // Not 0 once a peer has joined this file, or the one that it was copied from.
+  kVolume,      // Written first. It is 0 in a stamp of format 1.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -34,8 +35,10 @@ void put(const Medium& medium, Word word, std::uint64_t value, int flags = 0) {
 void stamp(const Medium& medium, std::uint64_t boot) {
   if (medium.is_device()) return;
   const std::uint64_t file = medium.identity();
+  put(medium, kVolume, medium.volume());
   put(medium, kBoot, boot);
-  put(medium, kFile, file, RWF_DSYNC);
+  put(medium, kFile, file);
+  put(medium, kJoined, 1, RWF_DSYNC);
   put(medium, kSyncedFile, file);
 }
 
@@ -44,9 +47,15 @@ std::uint64_t boot_for(const Medium& medium) { return medium.in_memory() ? 1 : t
 
 }  // namespace
 
-bool is_copy(const Medium& medium) { return !medium.is_device() && get(medium, kFile) != medium.identity(); }
+bool is_copy(const Medium& medium) {
+  if (medium.is_device()) return false;
+  if (get(medium, kFile) != medium.identity()) return true;
+  // Under another boot the volumes cannot be compared, and the file is refused for that.
+  const std::uint64_t volume = get(medium, kVolume);
+  return volume != 0 && volume != medium.volume() && get(medium, kBoot) == boot_for(medium);
+}
 
-// The mark is read first: whoever sets it has stamped this file before.
+// kJoined is read first: whoever sets it has stamped this file before.
 bool may_be_backup(const Medium& medium) {
   return !medium.is_device() && get(medium, kJoined) != 0 && is_copy(medium);
 }
@@ -66,13 +75,9 @@ void require_this_boot(const Medium& medium) {
        ": run `fablock restore` on it");
 }
 
-void claim_for_this_boot(const Medium& medium) {
-  if (medium.is_device()) return;
-  if (may_be_backup(medium)) fail_copied(medium);
-  const bool stamped = get(medium, kSyncedFile) == medium.identity();
-  require_this_boot(medium);
-  if (!stamped) stamp_this_boot(medium);
-  if (get(medium, kJoined) == 0) put(medium, kJoined, 1);
+void stamp_once(const Medium& medium) {
+  const bool whole = get(medium, kJoined) != 0 && get(medium, kVolume) != 0;
+  if (!whole || get(medium, kSyncedFile) != medium.identity()) stamp_this_boot(medium);
 }
 
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }

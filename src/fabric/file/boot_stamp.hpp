@@ -1,8 +1,8 @@
 // Peers never sync a file that they map, so what a disk holds after a restart may be old, or a mix of old and
 // new pages. Before a file is first written, it is stamped with its own identity and the kernel's boot.
 //
-// A copy has another identity. It is taken as it is only if nobody had joined the original, which may since
-// have granted further epochs. A device, which hosts share, has no stamp.
+// A copy has another identity, and a snapshot another volume. It is taken as it is only if nobody had joined
+// the original, which may since have granted further epochs. A device, which hosts share, has no stamp.
 #pragma once
 
 #include "fabric/file/medium.hpp"
@@ -17,8 +17,8 @@ bool may_be_backup(const Medium& medium);
 
 // Fails with Errc::bad_region if this very file was written under another boot, or is being restored.
 void require_this_boot(const Medium& medium);
-// The same, and for a copy of a file that had been joined. Then stamps the file. Call it before joining.
-void claim_for_this_boot(const Medium& medium);
+// Stamps the file, unless that has been done. Call it before joining.
+void stamp_once(const Medium& medium);
 
 // Declares that the file's contents are sound.
 void stamp_this_boot(const Medium& medium);

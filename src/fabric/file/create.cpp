@@ -3,10 +3,9 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <optional>
 
-#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/mapping.hpp"
+#include "fabric/file/mark.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -14,14 +13,34 @@
 namespace fablock::detail {
 namespace {
 
-constexpr mode_t kPermissionBits = 0777;
+namespace fs = std::filesystem;
 
-// Another format may have replaced the file while this one waited for the lock.
-bool still_named(const Medium& medium) {
-  struct stat named {};
-  const struct stat opened = medium.status();
-  return stat(medium.path().c_str(), &named) == 0 && named.st_dev == opened.st_dev &&
-         named.st_ino == opened.st_ino;
+bool looks_like_an_address(std::string_view path) {
+  const std::size_t colon = path.rfind(':');
+  const bool has_port = colon != std::string_view::npos && colon + 1 < path.size() &&
+                        path.find_first_not_of("0123456789", colon + 1) == std::string_view::npos;
+  return has_port && path.find('/') == std::string_view::npos;
+}
+
+// Among the devices, that is, and not in a file system that is mounted there.
+bool lies_in_dev(const fs::path& path) {
+  std::error_code unknown;
+  const std::string real = fs::weakly_canonical(fs::absolute(path), unknown);
+  struct stat folder {};
+  struct stat devices {};
+  return real.starts_with("/dev/") && !real.starts_with("/dev/shm/") &&
+         stat(fs::path(real).parent_path().c_str(), &folder) == 0 && stat("/dev", &devices) == 0 &&
+         folder.st_dev == devices.st_dev;
+}
+
+// A new file of such a name would be a region that only this host sees.
+void refuse_mistaken_name(const std::string& path) {
+  if (std::error_code unknown; path.empty() || fs::exists(path, unknown)) return;
+  if (looks_like_an_address(path)) {
+    fail(Errc::invalid_argument, path, " looks like an address: write tcp://", path, " for a server, or ./",
+         path, " for a file");
+  }
+  if (lies_in_dev(path)) fail(Errc::not_found, "there is no device ", path);
 }
 
 bool is_blank(const Medium& medium) {
@@ -32,31 +51,14 @@ bool is_blank(const Medium& medium) {
   return std::ranges::all_of(start, [](std::byte byte) { return byte == std::byte{0}; });
 }
 
-void evict(const Medium& medium, bool overwrite, const MediumVisitor& retire) {
+bool holds_a_table(const Medium& medium) {
   const auto label = attempt([&] { return read_label(medium); });
-  if (!overwrite) {
-    fail(Errc::already_exists, medium.path(), " already holds ", label ? "a table" : "other data",
-         ", and overwriting was not asked for");
-  }
-  if (locked_from(medium, kRegionOffset)) {
-    fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
-  }
-  // Nobody can have mapped a file of any other length.
-  if (label && (medium.is_device() || medium.size() == label->medium_bytes())) {
-    retire(Medium(medium.path()), *label);
-  }
+  return label && label->ready;
 }
 
-void remove_file(const Medium& medium) {
-  std::error_code error;
-  const auto target = std::filesystem::canonical(medium.path(), error);
-  if (!error) std::filesystem::remove(target, error);
-  if (error) fail(Errc::system, "cannot replace ", medium.path(), ": ", error.message());
-}
-
-void inherit_access(const Medium& medium, const struct stat& old) {
-  if (fchown(medium.descriptor(), old.st_uid, old.st_gid) != 0 && errno != EPERM) fail_errno(medium.path());
-  if (fchmod(medium.descriptor(), old.st_mode & kPermissionBits) != 0) fail_errno(medium.path());
+[[noreturn]] void fail_occupied(const Medium& medium) {
+  fail(Errc::already_exists, medium.path(), " already holds ",
+       holds_a_table(medium) ? "a table" : "other data", ", and overwriting was not asked for");
 }
 
 void check_fit(const Medium& medium, const Label& label) {
@@ -78,41 +80,107 @@ void clear(const Medium& medium, const Label& label) {
     std::ranges::fill(control, std::byte{0});
     processor_invalidate(control);
     processor_fence();
-  } else if (ftruncate(medium.descriptor(), kControlOffset) != 0 ||
+  } else if (ftruncate(medium.descriptor(), kLineBytes) != 0 ||
              ftruncate(medium.descriptor(), static_cast<off_t>(label.medium_bytes())) != 0) {
     fail_errno(text("cannot make ", medium.path(), " ", label.medium_bytes(), " bytes long"));
   }
 }
 
-void format(const Medium& medium, Label label, const MediumVisitor& fill) {
-  write_label(medium, label);
-  clear(medium, label);
-  fill(Medium(medium.path()), label);
-  label.ready = true;
-  write_label(medium, label);
-  stamp_this_boot(medium);
-}
+class Format {
+ public:
+  Format(const PoolSpec& spec, const FormatSteps& steps)
+      : label_{.spec = spec, .id = system_platform().random() | 1}, steps_(steps) {}
+
+  const Label& label() const { return label_; }
+
+  void in_place(const Medium& medium) const {
+    write_table(medium);
+    finish(medium, medium);
+  }
+
+  // Nothing is given up until every old peer has been seen to end. Should another join after that and hold
+  // the format up, the device says that it is half formatted.
+  void over_device(const Medium& medium) const {
+    if (const auto old = open_old(medium)) {
+      Label unready = read_label(medium);
+      if (std::exchange(unready.ready, false)) old->empty();
+      write_label(medium, unready);
+      old->retire();
+    }
+    in_place(medium);
+  }
+
+  // The new file takes the old one's name before any peer is revoked, and is opened only after.
+  void over_file(const Medium& medium) const {
+    if (locked_from(medium, kRegionOffset)) {
+      fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
+    }
+    const auto old = open_old(medium);
+    const std::string target = fs::canonical(medium.path());
+    const std::string draft_path = target + ".fablock-new";
+    unlink(draft_path.c_str());
+    const Medium draft(draft_path, O_CREAT | O_EXCL);
+    const ByteLock formatting(draft, kFormatLockByte);
+    const Result<> replaced = attempt([&] {
+      copy_access(medium.status(), draft.descriptor());
+      write_table(draft);
+      if (rename(draft_path.c_str(), target.c_str()) != 0) fail_errno("cannot replace " + medium.path());
+    });
+    if (!replaced) unlink(draft_path.c_str());
+    replaced.value();
+    // Those that are missed find their file gone.
+    if (old) std::ignore = attempt([&] { old->retire(); });
+    finish(draft, Medium(target));
+  }
+
+ private:
+  std::unique_ptr<OldPool> open_old(const Medium& medium) const {
+    const auto label = attempt([&] { return read_label(medium); });
+    // Nobody can have mapped a file of any other length.
+    if (!label || (!medium.is_device() && medium.size() != label->medium_bytes())) return nullptr;
+    return steps_.open_old(Medium(medium.path()), *label);
+  }
+
+  void write_table(const Medium& medium) const {
+    write_label(medium, label_);
+    clear(medium, label_);
+    steps_.fill(Medium(medium.path()), label_);
+    medium.sync();
+  }
+
+  // The mark is made now, while there is room and by the file's owner.
+  void finish(const Medium& medium, const Medium& by_name) const {
+    if (!medium.is_device()) {
+      MarkFile(by_name, label_.id).write({}, MarkFile::Sync::no);
+      sync_folder_of(by_name.path());
+    }
+    Label ready = label_;
+    ready.ready = true;
+    write_label(medium, ready);
+    medium.sync();
+  }
+
+  const Label label_;
+  const FormatSteps& steps_;
+};
 
 }  // namespace
 
-void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const MediumVisitor& retire,
-                   const MediumVisitor& fill) {
+void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps) {
   check_spec(spec, Errc::invalid_argument, path);
-  const Label label{.spec = spec, .id = system_platform().random() | 1};
-  for (std::optional<struct stat> replaced;;) {
+  refuse_mistaken_name(path);
+  const Format format(spec, steps);
+  for (;;) {
     const Medium medium(path, O_CREAT);
-    const ByteLock formatting(medium, kFormatLockByte, ByteLock::Mode::exclusive);
-    if (!still_named(medium)) continue;
-    check_fit(medium, label);
+    check_fit(medium, format.label());
+    // Every start of many programs comes this way, and one that is stopped here must hold no lock.
+    if (!overwrite && holds_a_table(medium)) fail_occupied(medium);
+    const ByteLock formatting(medium, kFormatLockByte);
+    if (!medium.still_named()) continue;  // Another format has replaced it meanwhile.
     const bool blank = is_blank(medium);
-    if (!blank) evict(medium, overwrite, retire);
-    if (blank || medium.is_device()) {
-      if (replaced) inherit_access(medium, *replaced);
-      format(medium, label, fill);
-      return;
-    }
-    replaced = medium.status();
-    remove_file(medium);
+    if (!blank && !overwrite) fail_occupied(medium);
+    if (medium.is_device()) return format.over_device(medium);
+    return blank ? format.in_place(medium) : format.over_file(medium);
   }
 }
 

@@ -7,12 +7,25 @@
 
 namespace fablock::detail {
 
-// Gets the medium opened afresh, and its label.
-using MediumVisitor = std::function<void(Medium, const Label&)>;
+// The pool that a format overwrites.
+class OldPool {
+ public:
+  virtual ~OldPool() = default;
 
-// Has `retire` shut out the peers of any pool that is being overwritten, and `fill` write the new one.
-// An old file is unlinked, never cut short: its peers still have it mapped.
-void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const MediumVisitor& retire,
-                   const MediumVisitor& fill);
+  // Ends its present lives, and leaves it working. Fails if one cannot be ended.
+  virtual void empty() = 0;
+  // Ends all its lives for good. Only on a device does it fail if one cannot be ended.
+  virtual void retire() = 0;
+};
+
+// Both get a medium that is opened afresh, and its label.
+struct FormatSteps {
+  std::function<std::unique_ptr<OldPool>(Medium, const Label&)> open_old;  // Null if nobody can be using it.
+  std::function<void(Medium, const Label&)> fill;
+};
+
+// If it fails, what was there still works. An old file is replaced, never cut short: its peers have it
+// mapped.
+void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps);
 
 }  // namespace fablock::detail

@@ -10,7 +10,6 @@ namespace {
 
 using Magic = std::array<char, 16>;
 constexpr Magic kMagic{"fablock pool\n"};
-constexpr std::uint32_t kLabelVersion = 1;
 constexpr std::uint64_t kMaxPoolBytes = std::uint64_t{1} << 46;
 constexpr std::uint64_t kPageBytes = 4096;
 
@@ -69,11 +68,18 @@ Label read_label(const Medium& medium) {
   const PoolSpec spec{stored.backend, stored.profile,      stored.seats,
                       stored.stripes, stored.stripe_bytes, stored.table_bytes};
   check_spec(spec, Errc::bad_region, path);
-  return {spec, stored.id, stored.ready != 0};
+  return {spec, stored.id, stored.ready != 0, stored.version};
 }
 
-Label read_ready_label(const Medium& medium) {
-  const ByteLock no_format(medium, kFormatLockByte, ByteLock::Mode::shared);
+// A ready label is read with no lock, so that a reader which is stopped holds nobody up.
+Label read_ready_label(const Medium& medium, Duration patience) {
+  const auto settled = [&] {
+    const Result<Label> seen = attempt([&] { return read_label(medium); });
+    return (seen && seen->ready) || !locked_from(medium, kFormatLockByte, 1);
+  };
+  if (!try_for(patience, settled)) {
+    fail(Errc::timeout, "another process is still formatting ", medium.path(), ": it may be stopped");
+  }
   const Label label = read_label(medium);
   if (!label.ready) fail(Errc::bad_region, medium.path(), " is half formatted: format it again");
   if (medium.size() < label.medium_bytes()) {
@@ -85,7 +91,7 @@ Label read_ready_label(const Medium& medium) {
 
 void write_label(const Medium& medium, const Label& label) {
   StoredLabel stored{.magic = kMagic,
-                     .version = kLabelVersion,
+                     .version = label.version,
                      .ready = static_cast<std::uint8_t>(label.ready),
                      .backend = label.spec.backend,
                      .profile = label.spec.profile,

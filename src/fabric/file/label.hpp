@@ -2,6 +2,7 @@
 //
 //   0               the label, and in the next line the boot stamp
 //   kControlOffset  the control plane, laid out by the back end
+//   kVisitsOffset   the count that the mark follows, and in the next page the self-test's lines
 //   kRegionOffset   the region's address 0
 #pragma once
 
@@ -13,13 +14,18 @@ namespace fablock::detail {
 
 inline constexpr std::uint64_t kControlOffset = 4096;
 inline constexpr std::uint64_t kRegionOffset = std::uint64_t{2} << 20;
+inline constexpr std::uint64_t kVisitsOffset = kRegionOffset - 8192;
 // A word server keeps this much of its own state after the region, for each stripe.
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
+
+// Version 2 added the checks of the control plane's words, and the mark.
+inline constexpr std::uint32_t kLabelVersion = 2;
 
 struct Label {
   PoolSpec spec;
   std::uint64_t id = 0;  // Random, never 0, and new at each format.
   bool ready = false;    // Formatting has finished.
+  std::uint32_t version = kLabelVersion;
 
   std::uint64_t medium_bytes() const { return kRegionOffset + spec.size(); }
 
@@ -36,16 +42,19 @@ struct Label {
   }
 };
 
-// Formatting holds this byte's lock.
+// The bytes that are locked. A word server locks others, past kRegionOffset.
 inline constexpr std::int64_t kFormatLockByte = 0;
+inline constexpr std::int64_t kFirstSeatLockByte = 1;
+inline constexpr std::int64_t kUseLockByte = kFirstSeatLockByte + kMaxPeers;
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);
 
 // Gives the label even if it is not ready. Fails with Errc::bad_region if it is missing, damaged or newer.
 Label read_label(const Medium& medium);
-// The same, and refuses a half-formatted or truncated pool too. It waits for a format that is under way.
-Label read_ready_label(const Medium& medium);
+// The same, and refuses a half-formatted or truncated pool too. It waits for a format that is under way,
+// and fails with Errc::timeout if that takes too long.
+Label read_ready_label(const Medium& medium, Duration patience = ByteLock::kPatience);
 void write_label(const Medium& medium, const Label& label);
 
 }  // namespace fablock::detail

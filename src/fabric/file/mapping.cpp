@@ -1,6 +1,7 @@
 #include "fabric/file/mapping.hpp"
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <bit>
@@ -23,10 +24,23 @@ std::uint64_t memo_bits(std::uint64_t pages, Intent intent) {
   return intent == Intent::write ? (pages << kGroupPages) | pages : pages;
 }
 
+// After mlockall(MCL_FUTURE), a mapping that could be touched would be filled at once.
 void* map(std::uint64_t size, int flags, int descriptor, const std::string& path) {
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, descriptor, 0);
+  void* memory = mmap(nullptr, size, PROT_NONE, flags, descriptor, 0);
   if (memory == MAP_FAILED) fail_errno(text("cannot map ", size, " bytes for ", path));
-  return memory;
+  munlock(memory, size);
+  if (mprotect(memory, size, PROT_READ | PROT_WRITE) == 0) return memory;
+  munmap(memory, size);
+  fail_errno(text("cannot map ", size, " bytes for ", path));
+}
+
+// A device is mapped in huge pages alone. Where those are forbidden, the first touch would raise SIGBUS.
+void require_huge_pages(const Medium& device) {
+  if (device.alignment() > static_cast<std::uint64_t>(getpagesize()) &&
+      prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 1) {
+    fail(Errc::system, device.path(), " needs huge pages, which PR_SET_THP_DISABLE forbids this process: ",
+         "lift that, or give the device an alignment of one page");
+  }
 }
 
 }  // namespace
@@ -40,9 +54,16 @@ Mapping::Mapping(const Medium& medium, std::uint64_t size)
       memory_(static_cast<std::byte*>(map(size_, MAP_SHARED, medium.descriptor(), medium.path())), {size_}),
       memos_(static_cast<std::uint64_t*>(map(kMemoBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, medium.path())),
              {kMemoBytes}) {
+  if (medium.is_device()) require_huge_pages(medium);
   // A core dump would fill in every hole, and read-ahead would cache pages that nobody touched.
   madvise(data(), size_, MADV_DONTDUMP);
   madvise(data(), size_, MADV_RANDOM);
+}
+
+// mlockall() gives up on a mapping at the first page that it cannot have. Linux 6.15 and later can make one.
+void Mapping::keep_sparse() const {
+  constexpr int kInstallGuard = 102;  // MADV_GUARD_INSTALL
+  if (getpagesize() == kPageBytes) madvise(data(), kPageBytes, kInstallGuard);
 }
 
 void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const {

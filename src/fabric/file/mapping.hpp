@@ -19,6 +19,9 @@ class Mapping {
 
   std::byte* data() const { return memory_.get(); }
 
+  // Keeps a later mlockall() from filling every hole, at the price of the first page.
+  void keep_sparse() const;
+
   // Makes the range safe to touch, or fails with Errc::no_space. Any thread may call it.
   void reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const;
 

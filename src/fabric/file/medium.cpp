@@ -15,15 +15,21 @@
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
-constexpr mode_t kNewFileMode = 0666;
+constexpr mode_t kPermissionBits = 0777;
+constexpr std::chrono::milliseconds kRetryPause{1};
 
 struct flock byte_range(int type, std::int64_t first, std::int64_t count) {
   return {
       .l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = first, .l_len = count, .l_pid = 0};
+}
+
+bool same_file(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
 }
 
 Descriptor open_medium(const std::string& path, int flags) {
@@ -52,6 +58,7 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
 
 Medium::Medium(std::string path, int flags) : path_(std::move(path)), descriptor_(open_medium(path_, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
+  absolute_path_ = std::filesystem::absolute(path_);
   const struct stat found = descriptor_ ? status() : (struct stat){};
   if (S_ISREG(found.st_mode)) return;
   if (S_ISCHR(found.st_mode)) {
@@ -78,6 +85,33 @@ std::uint64_t Medium::identity() const {
   const auto birth = std::to_array<std::uint64_t>(
       {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec});
   return hash(std::span(birth));
+}
+
+// A subvolume of btrfs or ZFS has an id of its own. A snapshot of a whole disk has only another device, and
+// the number of a device that is no disk is made up at each mount.
+std::uint64_t Medium::volume() const {
+  struct statfs system {};
+  if (fstatfs(descriptor(), &system) != 0) fail_errno(path_);
+  const dev_t device = status().st_dev;
+  return hash(std::span(&system.f_fsid, 1), major(device) == 0 ? 0 : device) | 1;
+}
+
+bool Medium::still_named() const {
+  struct stat named {};
+  if (stat(absolute_path_.c_str(), &named) == 0) return same_file(named, status());
+  return errno != ENOENT && errno != ENOTDIR && status().st_nlink != 0;
+}
+
+Descriptor Medium::reopen() const {
+  Descriptor again = open_medium(absolute_path_, 0);
+  struct stat found {};
+  if (!again || fstat(again.get(), &found) != 0) fail_errno(path_);
+  if (!same_file(found, status())) fail(Errc::bad_region, path_, " was replaced: open it again");
+  return again;
+}
+
+void Medium::sync() const {
+  if (!is_device() && fdatasync(descriptor()) != 0) fail_errno(text("cannot write to ", path_));
 }
 
 std::uint64_t Medium::size() const { return is_device() ? dax_.size : status().st_size; }
@@ -113,23 +147,54 @@ void Medium::write_start(std::span<const std::byte> bytes) const {
   processor_fence();
 }
 
-ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode mode)
-    : descriptor_(medium.descriptor()), byte_(byte) {
-  auto range = byte_range(mode == Mode::shared ? F_RDLCK : F_WRLCK, byte, 1);
-  while (fcntl(descriptor_, mode == Mode::exclusive_if_free ? F_OFD_SETLK : F_OFD_SETLKW, &range) != 0) {
-    if (errno == EAGAIN) return;
-    if (errno != EINTR) fail_errno(text("cannot lock ", medium.path()));
+void copy_access(const struct stat& from, int descriptor) {
+  if (fchown(descriptor, from.st_uid, from.st_gid) != 0) std::ignore = fchown(descriptor, -1, from.st_gid);
+  fchmod(descriptor, from.st_mode & kPermissionBits);
+}
+
+void sync_folder_of(const std::string& path) {
+  const std::filesystem::path folder = std::filesystem::canonical(path).parent_path();
+  const Descriptor descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor || fsync(descriptor.get()) != 0) fail_errno(folder.string());
+}
+
+bool try_for(Duration patience, const std::function<bool()>& attempt) {
+  Platform& platform = system_platform();
+  const Time deadline = platform.now() + patience;
+  while (!attempt()) {
+    if (platform.expired(deadline)) return false;
+    platform.sleep_until(platform.now() + kRetryPause);
   }
-  held_ = true;
+  return true;
 }
 
-ByteLock::~ByteLock() {
-  auto range = byte_range(F_UNLCK, byte_, 1);
-  fcntl(descriptor_, F_OFD_SETLK, &range);
+bool try_lock_byte(int descriptor, std::int64_t byte, int type) {
+  auto range = byte_range(type, byte, 1);
+  if (fcntl(descriptor, F_OFD_SETLK, &range) == 0) return true;
+  if (errno != EAGAIN && errno != EINTR) fail_errno("cannot lock a region's file");
+  return false;
 }
 
-bool locked_from(const Medium& medium, std::int64_t first) {
-  auto range = byte_range(F_WRLCK, first, 0);
+void unlock_byte(int descriptor, std::int64_t byte) {
+  auto range = byte_range(F_UNLCK, byte, 1);
+  fcntl(descriptor, F_OFD_SETLK, &range);
+}
+
+ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode /*mode*/)
+    : descriptor_(medium.descriptor()),
+      byte_(byte),
+      held_(try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, F_WRLCK); })) {
+  if (!held_)
+    fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
+}
+
+ByteLock::ByteLock(int descriptor, std::int64_t byte)
+    : descriptor_(descriptor), byte_(byte), held_(try_lock_byte(descriptor, byte, F_WRLCK)) {}
+
+ByteLock::~ByteLock() { unlock_byte(descriptor_, byte_); }
+
+bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count) {
+  auto range = byte_range(F_WRLCK, first, count);
   if (fcntl(medium.descriptor(), F_OFD_GETLK, &range) != 0) fail_errno(medium.path());
   return range.l_type != F_UNLCK;
 }

@@ -5,12 +5,16 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 
 #include "platform/descriptor.hpp"
+#include "platform/platform.hpp"
 
 namespace fablock::detail {
+
+inline constexpr mode_t kNewFileMode = 0600;
 
 struct DaxGeometry {
   std::uint64_t size = 0;
@@ -37,6 +41,13 @@ class Medium {
   struct stat status() const;
   // A rename or a new mount leaves it as it is. A copy has another.
   std::uint64_t identity() const;
+  // Tells the file from its snapshots, which have its identity. Never 0. It may change at a restart.
+  std::uint64_t volume() const;
+  // Whether the path that was opened still leads to this file, as far as this process can see.
+  bool still_named() const;
+  // A descriptor with locks of its own.
+  Descriptor reopen() const;
+  void sync() const;
   std::uint64_t size() const;
   // A mapping's length must be a multiple of this.
   std::uint64_t alignment() const { return dax_.alignment; }
@@ -50,17 +61,33 @@ class Medium {
 
  private:
   std::string path_;
+  std::string absolute_path_;  // The program may change its folder.
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};
 };
 
+// Gives a file the owner and mode of another, as far as this process may.
+void copy_access(const struct stat& from, int descriptor);
+// Puts the file's name on the disk.
+void sync_folder_of(const std::string& path);
+
+// Repeats `attempt` until it succeeds, the time is up or the thread is interrupted. The kernel's own waits
+// for a lock have no end, and its holder may be stopped.
+bool try_for(Duration patience, const std::function<bool()>& attempt);
+// `type` is F_RDLCK or F_WRLCK.
+bool try_lock_byte(int descriptor, std::int64_t byte, int type);
+void unlock_byte(int descriptor, std::int64_t byte);
+
 // A lock on one byte of a medium, among the processes of this kernel. No such lock decides who owns a domain.
 class ByteLock {
  public:
-  enum class Mode : std::uint8_t { shared, exclusive, exclusive_if_free };
+  enum class Mode : std::uint8_t { exclusive };
+  static constexpr std::chrono::seconds kPatience{10};
 
-  // Waits for it, except in the last mode. The medium must outlive the lock.
-  ByteLock(const Medium& medium, std::int64_t byte, Mode mode);
+  // Waits for it, and fails with Errc::timeout after kPatience. The medium must outlive the lock.
+  ByteLock(const Medium& medium, std::int64_t byte, Mode mode = Mode::exclusive);
+  // Takes it only if it is free.
+  ByteLock(int descriptor, std::int64_t byte);
   ByteLock(const ByteLock&) = delete;
   ~ByteLock();
 
@@ -69,10 +96,10 @@ class ByteLock {
  private:
   int descriptor_;
   std::int64_t byte_;
-  bool held_ = false;
+  bool held_;
 };
 
-// Whether someone else has locked any byte from `first` on.
-bool locked_from(const Medium& medium, std::int64_t first);
+// Whether someone else has locked any of `count` bytes from `first` on. 0 counts to the end.
+bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count = 0);
 
 }  // namespace fablock::detail

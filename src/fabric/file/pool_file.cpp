@@ -1,44 +1,125 @@
 #include "fabric/file/pool_file.hpp"
 
-#include <sys/file.h>
-
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
+namespace {
 
-PoolFile::PoolFile(Medium medium, const Label& label)
-    : medium_(std::move(medium)), label_(label), mapping_(medium_, label.medium_bytes()) {
-  const bool served = flock(medium_.descriptor(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  const std::uint64_t size = medium_.is_device() ? label.medium_bytes() : medium_.size();
-  if (served || size >= label.medium_bytes() + kServerAreaBytes) {
+constexpr std::chrono::milliseconds kLookPeriod{250};
+
+// Cheap enough to read at every access.
+Duration coarse_now() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec);
+}
+
+}  // namespace
+
+PoolFile::PoolFile(Medium medium, const Label& label, Use use)
+    : medium_(std::move(medium)),
+      label_(label),
+      use_(medium_, use),
+      mapping_(medium_, label.medium_bytes()),
+      checked_(label.version > 1) {
+  if (medium_.is_device()) return;
+  const std::uint64_t size = medium_.size();
+  if (size >= label.medium_bytes() + kServerAreaBytes) {
     fail(Errc::invalid_argument, medium_.path(), " belongs to a word server: open it as tcp://HOST:PORT");
   }
   if (size > label.medium_bytes()) {
     fail(Errc::bad_region, medium_.path(), " has ", size - label.medium_bytes(),
          " stray bytes after its region");
   }
+  mapping_.keep_sparse();
+  visits_.emplace(medium_, mapping_, label.id);
 }
 
-Revocation advance(std::atomic<std::uint64_t>& word, const Revocation& revocation) {
+PoolFile::~PoolFile() {
+  if (!joined_ || fork_check_.forked()) return;
+  std::ignore = attempt([&] {
+    if (look_for_file()) visits_->add();
+  });
+}
+
+void PoolFile::upgrade(const std::function<void()>& add_checks) {
+  if (checked_) return;
+  const std::scoped_lock one_thread(upgrading_);
+  const ByteLock one_process(medium_, kFormatLockByte);
+  if (Label stored = read_label(medium_); stored.version == 1) {
+    const OldProgramsLockedOut alone(medium_);
+    add_checks();
+    medium_.sync();
+    stored.version = kLabelVersion;
+    write_label(medium_, stored);
+  }
+  checked_ = true;
+}
+
+Revocation PoolFile::advance(RevocationWord& word, const Revocation& revocation) const {
   for (std::uint64_t seen = word.load();;) {
-    if (unpack_revocation(seen).life >= revocation.life) return unpack_revocation(seen);
+    if (const Revocation standing = decode(seen); standing.life >= revocation.life) return standing;
     if (word.compare_exchange_weak(seen, pack(revocation))) return revocation;
   }
 }
 
-Revocation past_lost_lives(Life revoked) {
-  // More lives than a seat can have had since its revocations last reached the disk.
-  constexpr Life kLostLives = Life{1} << 22;
-  return {std::min(revoked, kRetiredLife - 1 - kLostLives) + kLostLives, kNoSeat, Cause::restored};
+void PoolFile::fail_damaged() const {
+  fail(Errc::corrupt, "the revocations in ", medium_.path(), " are damaged: stop its peers, and ",
+       medium_.is_device() ? "format it again" : "run `fablock restore` on it");
 }
 
-void require_attachable(const PoolFile& file, Life life, Life revoked) {
-  if (revoked == kRetiredLife)
-    fail(Errc::bad_region, file.medium().path(), " was formatted anew: open it again");
+void PoolFile::require_sound() const {
+  if (!visits_) return;
+  if (may_be_backup(medium_)) fail_copied(medium_);
+  require_this_boot(medium_);
+  visits_->require_latest();
+}
+
+void PoolFile::admit(Life life, Life revoked) {
+  if (revoked == kRetiredLife) fail(Errc::bad_region, medium_.path(), " was formatted anew: open it again");
   if (life == 0) fail(Errc::invalid_argument, "a seat's first life is 1");
-  claim_for_this_boot(file.medium());
+  if (!visits_) return;
+  next_look_ = Duration();
+  require_present(Errc::bad_region);
+  require_sound();
+  stamp_once(medium_);
+  visits_->add();
+  joined_ = true;
+}
+
+void PoolFile::require_present(Errc code) const {
+  const Duration now = coarse_now();
+  if (now < next_look_.load(std::memory_order_relaxed)) [[likely]] {
+    return;
+  }
+  if (gone_ || !look_for_file()) {
+    gone_ = true;
+    next_look_ = Duration();
+    fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
+  }
+  next_look_ = now + kLookPeriod;
+}
+
+Revocation PoolFile::decode(std::uint64_t word) const {
+  if (!is_sound(word) && checked_) [[unlikely]] {
+    fail_damaged();
+  }
+  return unpack_revocation(word);
+}
+
+// A device is formatted in place, which its control plane shows.
+bool PoolFile::look_for_file() const {
+  if (!visits_) return true;
+  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return false;
+  // A label that cannot be read may be one that is being raised.
+  const Result<Label> stored = attempt([&] { return read_label(medium_); });
+  if (stored && stored->id != label_.id) return false;
+  const std::uint64_t before = visits_seen_;
+  const std::uint64_t visits = visits_->count();
+  visits_seen_ = visits;
+  return visits >= before;
 }
 
 bool ForkCheck::forked() const { return process() != maker_; }

@@ -1,21 +1,38 @@
 // A labelled medium, mapped. The mapped and direct back ends stand on it.
 #pragma once
 
-#include "fabric/file/label.hpp"
-#include "fabric/file/mapping.hpp"
+#include <mutex>
+
+#include "fabric/file/revocation_word.hpp"
+#include "fabric/file/use_lock.hpp"
+#include "fabric/file/visits.hpp"
 
 namespace fablock::detail {
 
+// Made by a fabric, so that it can refuse to work in a forked child.
+class ForkCheck {
+ public:
+  bool forked() const;
+  void require_same_process() const;
+
+ private:
+  static std::uint32_t process();
+
+  std::uint32_t maker_ = process();
+};
+
 class PoolFile {
  public:
-  // Holds a shared flock(2), by which a word server can tell that the file is in use.
-  PoolFile(Medium medium, const Label& label);
+  PoolFile(Medium medium, const Label& label, Use use = Use::shared);
   PoolFile(const PoolFile&) = delete;
+  ~PoolFile();
 
   const Medium& medium() const { return medium_; }
   const Mapping& mapping() const { return mapping_; }
   const Label& label() const { return label_; }
   const PoolSpec& spec() const { return label_.spec; }
+  // A device has none.
+  const std::optional<Visits>& visits() const { return visits_; }
 
   // Items of the control plane, from `offset` bytes into it, ready to touch. A new pool's are all zero.
   template <class Item>
@@ -32,44 +49,42 @@ class PoolFile {
   // The same for an address that region() has given before.
   std::byte* reserved(Address address) const { return mapping_.data() + kRegionOffset + address; }
 
+  // Whether the control plane's words carry checks, as they do from the label's version 2 on.
+  bool checked() const { return checked_; }
+  // Brings a label of version 1 up to date, once `add_checks` has done so for the control plane. It fails
+  // while a program of that version has the file open.
+  void upgrade(const std::function<void()>& add_checks);
+  // These fail with Errc::corrupt if the word is damaged.
+  Revocation read(const RevocationWord& word) const { return decode(word.load()); }
+  // Raises the word, and gives what it holds afterwards. The first revocation of a life stands.
+  Revocation advance(RevocationWord& word, const Revocation& revocation) const;
+  [[noreturn]] void fail_damaged() const;
+
+  // Fails unless the file is the original, at its latest, and has lost nothing in a restart.
+  void require_sound() const;
+  // The same, and unless `life` can be attached to a seat which is revoked through `revoked`. Counts a visit.
+  void admit(Life life, Life revoked);
+
+  // Fails with `code` once the file has been deleted, moved or overwritten. It looks a few times a second.
+  void require_present(Errc code) const;
+
  private:
+  Revocation decode(std::uint64_t word) const;
+  bool look_for_file() const;
+
   Medium medium_;
-  Label label_;
+  const Label label_;
+  const UseLock use_;
   Mapping mapping_;
-};
+  std::optional<Visits> visits_;
+  const ForkCheck fork_check_;
+  std::atomic<bool> joined_ = false;
+  std::atomic<bool> checked_;
+  std::mutex upgrading_;
 
-// Control planes keep a revocation in one word, and a later life's is greater.
-inline std::uint64_t pack(const Revocation& revocation) {
-  const auto by = static_cast<std::uint16_t>(revocation.by + 1);
-  return std::uint64_t{revocation.life} << 32 | std::uint64_t{by} << 8 |
-         static_cast<unsigned>(revocation.cause);
-}
-
-inline Revocation unpack_revocation(std::uint64_t word) {
-  return {static_cast<Life>(word >> 32), Seat{static_cast<std::uint16_t>(word >> 8)} - 1,
-          static_cast<Cause>(word & 0xFF)};
-}
-
-// Raises such a word, and gives what it holds afterwards. The first revocation of a life stands.
-Revocation advance(std::atomic<std::uint64_t>& word, const Revocation& revocation);
-
-// What a restore revokes in a seat that the disk shows as revoked through `revoked`.
-Revocation past_lost_lives(Life revoked);
-
-// Fails unless `life` is one that can be attached to a seat which is revoked through `revoked`, and the file
-// may be written under this boot.
-void require_attachable(const PoolFile& file, Life life, Life revoked);
-
-// Made by a fabric, so that it can refuse to work in a forked child.
-class ForkCheck {
- public:
-  bool forked() const;
-  void require_same_process() const;
-
- private:
-  static std::uint32_t process();
-
-  std::uint32_t maker_ = process();
+  mutable std::atomic<Duration> next_look_{};  // By the coarse clock. It stays due once the file has gone.
+  mutable std::atomic<std::uint64_t> visits_seen_ = 0;
+  mutable std::atomic<bool> gone_ = false;
 };
 
 }  // namespace fablock::detail

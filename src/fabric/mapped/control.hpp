@@ -9,8 +9,8 @@ namespace fablock::detail {
 struct SeatControl {
   // Packed Revocations, which only grow. Stores stop at the first, and are known to have stopped at the
   // second.
-  alignas(kLineBytes) std::atomic<std::uint64_t> requested;
-  std::atomic<std::uint64_t> completed;
+  alignas(kLineBytes) RevocationWord requested;
+  RevocationWord completed;
   // Kept here so that the counts of a killed peer survive it.
   alignas(kLineBytes) std::array<std::atomic<std::uint64_t>, kHazardNames.size()> hazards;
 };
@@ -20,8 +20,20 @@ struct ControlPlane {
       : processors(file.control<ProcessorSlot>(0, kMaxProcessors)),
         seats(file.control<SeatControl>(processors.size_bytes(), file.spec().seats + 1)) {}
 
+  // Each only while no life is attached.
+  void vacate_processors() const {
+    for (ProcessorSlot& slot : processors) slot.writer = kNoWriter;
+  }
+  void add_checks() const {
+    vacate_processors();
+    for (SeatControl& seat : seats) {
+      add_check(seat.requested);
+      add_check(seat.completed);
+    }
+  }
+
   ProcessorSlots processors;
-  std::span<SeatControl> seats;  // The last is for access with no seat, and is never revoked.
+  std::span<SeatControl> seats;  // The last is for access with no seat, which heeds no revocation.
 };
 
 }  // namespace fablock::detail

@@ -37,14 +37,24 @@ void MappedBacking::write(CacheUser /*writer*/, Address line, WordMask words, co
   Line stored = garbage(line);
   for (std::size_t word = 0; word < stored.size(); ++word) stored[word] ^= from[word];
   auto* memory = reinterpret_cast<std::uint64_t*>(access_.file.reserved(line));
-  in_gate_ = access_.gate.has_value();
-  if (!access_.gate || !access_.gate->store(memory, words, stored)) count(Hazard::refused_write);
+  if (!access_.gate) {
+    for (; words != 0; words &= words - 1) {
+      const int word = std::countr_zero(words);
+      std::atomic_ref(memory[word]).store(stored[word]);
+    }
+    return;
+  }
+  in_gate_ = true;
+  if (access_.gate->store(memory, words, stored)) return;
+  refused_ = true;
+  count(Hazard::refused_write);
 }
 
 void MappedBacking::check_access() {
-  if (access_.gate && access_.gate->closed()) [[unlikely]] {
+  if (access_.gate && (refused_ || access_.gate->closed())) [[unlikely]] {
     fail(Errc::revoked, "life ", access_.life, " of seat ", access_.seat, " is revoked");
   }
+  access_.file.require_present(access_.gate ? Errc::revoked : Errc::bad_region);
 }
 
 void MappedBacking::interleave(bool mid_line) {

@@ -11,7 +11,8 @@ struct MappedAccess {
   SeatControl& control;
   Seat seat;
   Life life;
-  std::optional<WriteGate> gate;  // An observer has none.
+  std::optional<WriteGate> gate;  // Access with no seat has none.
+  bool observer = false;
 };
 
 // Busy-waits, because a sleep cannot be as short as an access.
@@ -38,6 +39,7 @@ class MappedBacking final : public Backing {
   const MappedAccess& access_;
   std::optional<Time> paid_until_;  // Set from a call's first charge, so that its own work hides in the cost.
   bool in_gate_ = false;
+  bool refused_ = false;       // A write was, so the life is over whatever the seat's word says later.
   HazardCounts counts_{};      // Since the last settle().
   std::uint32_t counted_ = 0;  // A bit for each of those that is not zero.
   std::uint64_t chance_;

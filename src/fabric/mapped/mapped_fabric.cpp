@@ -34,7 +34,7 @@ class MappedFabric final : public Fabric {
   // A full disk fails the store, rather than some later write-back.
   void store(Address address, std::span<const std::byte> bytes) override {
     Shim& mine = shim();
-    if (!access_.gate) fail(Errc::invalid_argument, "an observer cannot store");
+    if (access_.observer) fail(Errc::invalid_argument, "an observer cannot store");
     require_inside(spec_.size(), address, bytes.size());
     access_.file.region(address, bytes.size(), Intent::write);
     mine.store(address, bytes);

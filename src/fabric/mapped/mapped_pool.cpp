@@ -10,49 +10,63 @@ Latency MappedPool::latency() const { return latency_of(spec().profile); }
 
 std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
-  require_attachable(file_, life, unpack_revocation(control_.seats[seat].requested).life);
-  return writer(seat, life, spec().profile);
+  SeatControl& control = control_.seats[seat];
+  const WriteGate gate(control_.processors, control.requested, seat, life);
+  upgrade();
+  file_.admit(life, file_.read(control.requested).life);
+  return make_mapped_fabric({file_, control, seat, life, gate}, spec().profile);
 }
 
 std::unique_ptr<Fabric> MappedPool::observe() {
-  return make_mapped_fabric({file_, control_.seats.back(), kNoSeat, 0, std::nullopt}, Profile::free);
+  return make_mapped_fabric({file_, control_.seats.back(), kNoSeat, 0, std::nullopt, true}, Profile::free);
 }
 
-std::unique_ptr<Fabric> MappedPool::administer() { return writer(spec().seats, 1, Profile::free); }
+std::unique_ptr<Fabric> MappedPool::administer() {
+  upgrade();
+  return make_mapped_fabric({file_, control_.seats.back(), kNoSeat, 0, std::nullopt}, Profile::free);
+}
 
 // A revoker that dies here leaves nothing held. The next one does all three steps again.
 void MappedPool::revoke(Seat seat, Revocation revocation) {
   spec().require_seats(seat);
+  upgrade();
   SeatControl& control = control_.seats[seat];
-  const Revocation requested = advance(control.requested, revocation);
-  if (unpack_revocation(control.completed).life >= requested.life) return;
-  if (!drain_writers(control_.processors, seat, requested.life)) advance(control.completed, requested);
+  const Revocation requested = file_.advance(control.requested, revocation);
+  if (file_.read(control.completed).life >= requested.life) return;
+  if (!drain_writers(control_.processors, seat, requested.life)) file_.advance(control.completed, requested);
 }
 
 void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
   spec().require_seats(first, into.size());
   const Time paid = std::chrono::steady_clock::now() + revocation_read_cost(spec().profile, into.size());
   for (Seat seat = first; Revocation & revocation : into) {
-    revocation = unpack_revocation(control_.seats[seat++].completed);
+    const SeatControl& control = control_.seats[seat++];
+    revocation = file_.read(control.completed);
+    if (file_.read(control.requested).life < revocation.life) file_.fail_damaged();
   }
   spin_until(paid);
 }
 
 std::string MappedPool::revocation_obstacle(Seat seat) {
   spec().require_seats(seat);
-  const Life requested = unpack_revocation(control_.seats[seat].requested).life;
-  if (unpack_revocation(control_.seats[seat].completed).life >= requested) return {};
+  const Life requested = file_.read(control_.seats[seat].requested).life;
+  if (file_.read(control_.seats[seat].completed).life >= requested) return {};
   return text("life ", requested,
               " may be in the middle of a store: its revoker stopped, or is not allowed on ",
               "the processor that the life last ran on");
 }
 
+// Every seat goes on from the highest life of any, which covers one whose words are damaged.
 void MappedPool::end_every_life() {
-  // A slot may be that of a processor which the machine no longer has.
-  std::ranges::fill(std::as_writable_bytes(control_.processors), std::byte{0});
-  for (SeatControl& seat : control_.seats.first(spec().seats)) {
-    advance(seat.completed, advance(seat.requested, past_lost_lives(unpack_revocation(seat.requested).life)));
+  upgrade();
+  control_.vacate_processors();
+  Life highest = 0;
+  for (const SeatControl& seat : control_.seats) {
+    for (const std::uint64_t word : {seat.requested.load(), seat.completed.load()}) {
+      if (is_sound(word)) highest = std::max(highest, unpack_revocation(word).life);
+    }
   }
+  for (SeatControl& seat : control_.seats) seat.completed = seat.requested = pack(past_lost_lives(highest));
 }
 
 HazardCounts MappedPool::hazard_counts() const {
@@ -63,10 +77,8 @@ HazardCounts MappedPool::hazard_counts() const {
   return counts;
 }
 
-std::unique_ptr<Fabric> MappedPool::writer(Seat seat, Life life, Profile profile) {
-  SeatControl& control = control_.seats[seat];
-  return make_mapped_fabric(
-      {file_, control, seat, life, WriteGate(control_.processors, control.requested, seat, life)}, profile);
+void MappedPool::upgrade() {
+  file_.upgrade([&] { control_.add_checks(); });
 }
 
 }  // namespace fablock::detail

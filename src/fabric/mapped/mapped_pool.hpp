@@ -1,29 +1,26 @@
 // A file that many processes of one machine map, each through the cache shim.
 #pragma once
 
-#include "fabric/file/holes.hpp"
+#include "fabric/file/file_pool.hpp"
 #include "fabric/mapped/control.hpp"
 
 namespace fablock::detail {
 
-class MappedPool final : public Pool {
+class MappedPool final : public FilePool {
  public:
-  MappedPool(Medium medium, const Label& label) : file_(std::move(medium), label), control_(file_) {}
+  MappedPool(Medium medium, const Label& label, Use use = Use::shared)
+      : FilePool(std::move(medium), label, use), control_(file_) {}
 
-  const PoolSpec& spec() const override { return file_.spec(); }
   Latency latency() const override;
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
-  AddressRange next_written(AddressRange within) override { return next_written_in(file_.medium(), within); }
 
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
-
-  // For a restore, while no other process has the file open.
-  void end_every_life();
+  void end_every_life() override;
 
   // Takes now the page faults that this process's first writes to the range would take.
   void populate(Address address, std::size_t size) const { file_.region(address, size, Intent::write); }
@@ -32,9 +29,8 @@ class MappedPool final : public Pool {
   HazardCounts hazard_counts() const;
 
  private:
-  std::unique_ptr<Fabric> writer(Seat seat, Life life, Profile profile);
+  void upgrade();
 
-  PoolFile file_;
   ControlPlane control_;
 };
 

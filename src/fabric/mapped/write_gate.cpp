@@ -4,6 +4,7 @@
 #include <sys/sysinfo.h>
 
 #include <bit>
+#include <fstream>
 
 #include "platform/fail.hpp"
 
@@ -17,7 +18,7 @@ struct Sequence {
   ProcessorSlot* slots;
   std::uint64_t writer;  // What the slot must show before the check.
   const void* requested;
-  std::uint64_t closed_from;
+  std::uint64_t open;  // What `requested` must still hold.
 };
 
 #if defined(__x86_64__)
@@ -48,14 +49,14 @@ bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t val
       "   je 5f\n"
       "   movq %[writer], %%rcx\n"
       "   xchgq %%rcx, (%[slots], %%rax)\n"
-      "5: cmpq %[closed_from], (%[requested])\n"
-      "   jae %l[closed]\n"
+      "5: cmpq %[open], (%[requested])\n"
+      "   jne %l[closed]\n"
       "   movq %[value], (%[word])\n"
       "2:\n"
       :
       : [area] "r"(__rseq_offset), [slots] "r"(sequence.slots), [writer] "r"(sequence.writer),
-        [requested] "r"(sequence.requested), [closed_from] "r"(sequence.closed_from), [word] "r"(word),
-        [value] "r"(value), [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
+        [requested] "r"(sequence.requested), [open] "r"(sequence.open), [word] "r"(word), [value] "r"(value),
+        [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
         [descriptor] "i"(offsetof(rseq, rseq_cs)), [processor] "i"(offsetof(rseq, cpu_id))
       : "rax", "rcx", "cc", "memory"
       : closed);
@@ -83,11 +84,21 @@ bool store_unless_closed(const Sequence& /*sequence*/, void* /*word*/, std::uint
 void vacate(ProcessorSlots slots) {
   std::uint64_t unused = 0;
   if (!has_sequences()) return;
-  store_unless_closed({slots.data(), 0, &unused, 0}, &unused, 0);
+  store_unless_closed({slots.data(), kNoWriter, &unused, 1}, &unused, 0);
   forget_sequence();
 }
 
-std::uint64_t writer_id(Seat seat, Life life) { return std::uint64_t{seat} << 32 | life; }
+bool may_show(std::uint64_t word, Seat seat, Life life) {
+  if (word == kNoWriter) return false;
+  return syndrome(word) != 0 || (static_cast<std::uint16_t>(word) == seat && word >> 32 <= life);
+}
+
+// Nothing runs on a processor that is offline, or that belongs to a machine from which the file was copied.
+bool is_absent(unsigned processor) {
+  char online = '1';
+  std::ifstream(text("/sys/devices/system/cpu/cpu", processor, "/online")) >> online;
+  return online == '0' || static_cast<int>(processor) >= get_nprocs_conf();
+}
 
 // Whoever was on that processor has been switched out by the time that this thread runs there.
 bool visit(ProcessorSlots slots, unsigned processor) {
@@ -96,10 +107,7 @@ bool visit(ProcessorSlots slots, unsigned processor) {
   CPU_ZERO(&there);
   CPU_SET(processor, &there);
   if (sched_getaffinity(0, sizeof before, &before) != 0) return false;
-  if (sched_setaffinity(0, sizeof there, &there) != 0) {
-    // A file can bring a slot from a machine with more processors.
-    return static_cast<int>(processor) >= get_nprocs_conf();
-  }
+  if (sched_setaffinity(0, sizeof there, &there) != 0) return is_absent(processor);
   const bool arrived = sched_getcpu() == static_cast<int>(processor);
   vacate(slots);
   sched_setaffinity(0, sizeof before, &before);
@@ -108,11 +116,8 @@ bool visit(ProcessorSlots slots, unsigned processor) {
 
 }  // namespace
 
-WriteGate::WriteGate(ProcessorSlots slots, const std::atomic<std::uint64_t>& requested, Seat seat, Life life)
-    : slots_(slots),
-      requested_(requested),
-      closed_from_(std::uint64_t{life} << 32),
-      writer_(writer_id(seat, life)) {
+WriteGate::WriteGate(ProcessorSlots slots, const RevocationWord& requested, Seat seat, Life life)
+    : slots_(slots), requested_(requested), life_(life), writer_(writer_word(seat, life)) {
   if (!has_sequences()) {
     fail(
         Errc::system,
@@ -122,23 +127,23 @@ WriteGate::WriteGate(ProcessorSlots slots, const std::atomic<std::uint64_t>& req
 }
 
 bool WriteGate::store(std::uint64_t* line, WordMask words, const Line& from) const {
-  const Sequence sequence{slots_.data(), writer_, &requested_, closed_from_};
-  for (; words != 0; words &= words - 1) {
-    const int word = std::countr_zero(words);
-    if (!store_unless_closed(sequence, line + word, from[word])) break;
+  for (;;) {
+    const Sequence sequence{slots_.data(), writer_, &requested_, requested_.load(std::memory_order_acquire)};
+    if (closes(sequence.open)) return false;
+    for (; words != 0; words &= words - 1) {
+      const int word = std::countr_zero(words);
+      if (!store_unless_closed(sequence, line + word, from[word])) break;
+    }
+    if (words == 0) return true;
+    if (requested_ == sequence.open) fail(Errc::system, "this thread has no restartable sequences (rseq)");
   }
-  if (words != 0 && !closed()) fail(Errc::system, "this thread has no restartable sequences (rseq)");
-  return words == 0;
 }
 
 void WriteGate::leave() const { vacate(slots_); }
 
 std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life life) {
   for (unsigned processor = 0; processor < slots.size(); ++processor) {
-    const auto occupied = [&] {
-      const std::uint64_t writer = slots[processor].writer.load();
-      return writer >= writer_id(seat, 1) && writer <= writer_id(seat, life);
-    };
+    const auto occupied = [&] { return may_show(slots[processor].writer.load(), seat, life); };
     if (!occupied()) continue;
     const Time until = std::chrono::steady_clock::now() + kPatience;
     while (occupied() && std::chrono::steady_clock::now() < until) continue;

@@ -11,33 +11,43 @@
 #include <atomic>
 #include <optional>
 
+#include "fabric/file/revocation_word.hpp"
 #include "fabric/shim/backing.hpp"
 
 namespace fablock::detail {
 
-// Written only from its own processor. It may go on showing a life that has moved to another.
+// Written only from its own processor. It may go on showing a life that has moved to another. Its word
+// carries a check, and one that fails it counts as showing every life.
 struct alignas(kLineBytes) ProcessorSlot {
   std::atomic<std::uint64_t> writer;
 };
+
+inline constexpr std::uint64_t kNoWriter = with_check(0);
+constexpr std::uint64_t writer_word(Seat seat, Life life) {
+  return with_check(std::uint64_t{life} << 32 | seat);
+}
 
 inline constexpr std::size_t kMaxProcessors = CPU_SETSIZE;
 using ProcessorSlots = std::span<ProcessorSlot, kMaxProcessors>;
 
 class WriteGate {
  public:
-  // `requested` is the seat's packed Revocation. Fails with Errc::system where there is no rseq.
-  WriteGate(ProcessorSlots slots, const std::atomic<std::uint64_t>& requested, Seat seat, Life life);
+  // Fails with Errc::system where there is no rseq.
+  WriteGate(ProcessorSlots slots, const RevocationWord& requested, Seat seat, Life life);
 
-  bool closed() const { return requested_.load(std::memory_order_acquire) >= closed_from_; }
+  // Damage to the seat's word closes it too.
+  bool closed() const { return closes(requested_.load(std::memory_order_acquire)); }
   // Stores the words in turn. False if the gate closed first.
   bool store(std::uint64_t* line, WordMask words, const Line& from) const;
   // Ends a run of stores. It only spares a revoker the visit.
   void leave() const;
 
  private:
+  bool closes(std::uint64_t word) const { return !is_sound(word) || unpack_revocation(word).life >= life_; }
+
   ProcessorSlots slots_;
-  const std::atomic<std::uint64_t>& requested_;
-  std::uint64_t closed_from_;
+  const RevocationWord& requested_;
+  Life life_;
   std::uint64_t writer_;
 };
 

@@ -1,0 +1,55 @@
+#include "fabric/direct/open_stores.hpp"
+
+#include "fabric/lines.hpp"
+#include "fabric/processor.hpp"
+#include "platform/system.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr unsigned kCountBits = 16;
+static_assert(OpenStores::kMostBytes / kLineBytes + 1 < 1U << kCountBits);
+
+std::uint64_t pack_range(const LineRange& lines) {
+  return lines.first / kLineBytes << kCountBits | (lines.end - lines.first) / kLineBytes;
+}
+
+}  // namespace
+
+OpenStores::Note::Note(OpenStores& stores, Address address, std::size_t size)
+    : range_(pack_range({address, size})) {
+  for (;; system_platform().yield()) {
+    for (std::atomic<std::uint64_t>& word : stores.ranges_) {
+      if (std::uint64_t free = 0; word.compare_exchange_strong(free, range_)) {
+        word_ = &word;
+        return;
+      }
+    }
+  }
+}
+
+OpenStores::Note::~Note() { word_->compare_exchange_strong(range_, 0); }
+
+std::vector<AddressRange> OpenStores::noted() const {
+  std::vector<AddressRange> all;
+  for (const std::uint64_t range : ranges_) {
+    const Address begin = (range >> kCountBits) * kLineBytes;
+    if (range != 0) all.push_back({begin, begin + range % (1U << kCountBits) * kLineBytes});
+  }
+  return all;
+}
+
+void OpenStores::write_back(const PoolFile& file) const {
+  for (const auto [begin, end] : noted()) {
+    if (begin < end && end <= file.spec().size())
+      processor_invalidate({file.region(begin, end - begin, Intent::read), end - begin});
+  }
+  processor_invalidate(std::as_bytes(std::span(ranges_)));
+  processor_fence();
+}
+
+void OpenStores::clear() {
+  for (std::atomic<std::uint64_t>& word : ranges_) word = 0;
+}
+
+}  // namespace fablock::detail

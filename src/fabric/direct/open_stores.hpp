@@ -1,0 +1,41 @@
+// What a seat's process is in the middle of storing.
+//
+// A store may stay in the cache, whatever instruction made it, and an exit flushes nothing. So each store is
+// noted here from before its first byte until it has been flushed, and whoever sees the process exit flushes
+// what is noted. Only the seat's own host uses the line, so atomics work on it.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "fabric/file/pool_file.hpp"
+
+namespace fablock::detail {
+
+class alignas(kLineBytes) OpenStores {
+ public:
+  static constexpr std::size_t kMostBytes = 1 << 20;
+
+  // Notes one store while it lives. It waits if eight others are open.
+  class Note {
+   public:
+    Note(OpenStores& stores, Address address, std::size_t size);
+    Note(const Note&) = delete;
+    ~Note();
+
+   private:
+    std::uint64_t range_;
+    std::atomic<std::uint64_t>* word_ = nullptr;
+  };
+
+  std::vector<AddressRange> noted() const;
+  // Once the process has exited. Afterwards nothing that it stored is left in this host's caches.
+  void write_back(const PoolFile& file) const;
+  // For the seat's next process.
+  void clear();
+
+ private:
+  std::array<std::atomic<std::uint64_t>, 8> ranges_;  // The first line's number (48), and how many (16).
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,24 @@
+// What the two back ends that map a medium have in common.
+#pragma once
+
+#include "fabric/file/holes.hpp"
+#include "fabric/file/pool_file.hpp"
+
+namespace fablock::detail {
+
+class FilePool : public Pool {
+ public:
+  const PoolFile& file() const { return file_; }
+  const PoolSpec& spec() const final { return file_.spec(); }
+  AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
+
+  // For a restore, while no other process has the file open. It mends a damaged control plane too.
+  virtual void end_every_life() = 0;
+
+ protected:
+  FilePool(Medium medium, const Label& label, Use use) : file_(std::move(medium), label, use) {}
+
+  PoolFile file_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,69 @@
+#include "fabric/file/use_lock.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/file.h>
+
+#include <mutex>
+#include <set>
+
+#include "fabric/file/label.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// The kernel may let go of a killed process's locks some time after it has reported the exit.
+constexpr std::chrono::seconds kPatience{2};
+
+// The descriptors that a forked child closes at once.
+struct Registry {
+  std::mutex mutex;
+  std::set<Descriptor*> descriptors;
+};
+
+Registry& registry() {
+  static Registry* const only = [] {
+    pthread_atfork([] { registry().mutex.lock(); }, [] { registry().mutex.unlock(); },
+                   [] {
+                     for (Descriptor* descriptor : registry().descriptors) *descriptor = Descriptor();
+                     registry().mutex.unlock();
+                   });
+    return new Registry;
+  }();
+  return *only;
+}
+
+// Before any thread can fork.
+[[maybe_unused]] const auto& made_at_load = registry();
+
+}  // namespace
+
+UseLock::UseLock(const Medium& medium, Use use) {
+  descriptor_ = medium.reopen();
+  const int type = use == Use::shared ? F_RDLCK : F_WRLCK;
+  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_.get(), kUseLockByte, type); })) {
+    fail(Errc::already_exists, medium.path(),
+         use == Use::shared ? " is being restored, or taken over by a word server"
+                            : " is open in another process: stop that first");
+  }
+  const std::scoped_lock lock(registry().mutex);
+  registry().descriptors.insert(&descriptor_);
+}
+
+// Closing would not do: a child that is being spawned has a copy for a moment.
+UseLock::~UseLock() {
+  const std::scoped_lock lock(registry().mutex);
+  registry().descriptors.erase(&descriptor_);
+  if (descriptor_) unlock_byte(descriptor_.get(), kUseLockByte);
+}
+
+OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium) : descriptor_(medium.descriptor()) {
+  if (!try_for(kPatience, [&] { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; })) {
+    fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
+  }
+}
+
+OldProgramsLockedOut::~OldProgramsLockedOut() { flock(descriptor_, LOCK_UN); }
+
+}  // namespace fablock::detail

@@ -1,0 +1,28 @@
+// What /proc says of processes.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace fablock::detail {
+
+// Fails with Errc::system unless /proc numbers processes as this one does. `who` is what needs that.
+void require_own_proc(std::string_view who);
+
+// Empty if it cannot be read.
+std::string file_contents(const std::string& path);
+
+struct ProcessStat {
+  char state = 0;  // As ps(1) shows it.
+  pid_t parent = 0;
+  std::uint64_t started = 0;  // Clock ticks after the boot, as the reader's time namespace counts them.
+  unsigned processor = 0;     // Where it last ran.
+};
+
+// Of a process or a thread. Empty if there is none, or it is hidden.
+std::optional<ProcessStat> read_stat(pid_t id);
+
+}  // namespace fablock::detail
