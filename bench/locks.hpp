@@ -3,7 +3,7 @@
 
 #include "load/plan.hpp"
 #include "rivals/rivals.hpp"
-#include "run/shared_array.hpp"
+#include "shared_array.hpp"
 
 namespace fablock::bench {
 

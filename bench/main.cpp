@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "check/accounts.hpp"
 #include "fablock/column.hpp"
 #include "locks.hpp"
 #include "run/run.hpp"
@@ -37,11 +38,13 @@ void declare_load(CLI::App& app, Settings& settings) {
   };
   add("--fabric", settings.fabric, "sim, shm, tcp (starts a loopback word server) or tcp://HOST:PORT[,...]")
       ->check([](const std::string& name) {
-        const bool known = name == "sim" || name == "shm" || name == "tcp" || name.starts_with("tcp://");
+        const bool known = name == "sim" || name == "shm" || name == "tcp" || name.starts_with("tcp://") ||
+                           name.starts_with('/');
         return known ? "" : name + " is not sim, shm, tcp or tcp://HOST:PORT";
       });
   add("--lock", settings.lock, "The lock to measure")->check(CLI::IsMember(lock_names()));
-  const std::map<std::string, Api> apis{{"lock", Api::lock}, {"append", Api::append}};
+  const std::map<std::string, Api> apis{
+      {"lock", Api::lock}, {"append", Api::append}, {"submit", Api::submit}};
   app.add_option_function<std::string>(
          "--api", [=, &settings](const std::string& name) { settings.api = apis.at(name); },
          "How a row is added [lock, or append with several workers]")
@@ -101,8 +104,10 @@ void declare_rest(CLI::App& app, Command& command) {
                           ->type_name("I/N")
                           ->delimiter('/')
                           ->expected(2)
-                          ->needs(history)
                           ->excludes(prepare);
+  app.add_option("--patience", settings.patience_s, "Seconds that a part waits for the others")
+      ->capture_default_str()
+      ->check(between(0.001, 86'400));
   app.add_option("--merge", command.merge, "Check the parts' histories against the columns")
       ->type_name("FILE")
       ->excludes(prepare, part, history);
@@ -117,7 +122,12 @@ void complete(const CLI::App& app, Command& command) {
     throw CLI::ValidationError("--busy needs real processes: give --fabric shm or tcp");
   }
   const bool served = settings.fabric.starts_with("tcp://");
-  if ((command.prepare || !command.part.empty() || !command.merge.empty()) && !served) {
+  const bool by_path = settings.fabric.starts_with('/');
+  if (by_path && !command.prepare) throw CLI::ValidationError("--fabric takes a path only with --prepare");
+  if (!command.merge.empty() && settings.api == Api::submit) {
+    throw CLI::ValidationError("--api submit needs no --merge: part 0 prints the whole run's results");
+  }
+  if ((command.prepare || !command.part.empty() || !command.merge.empty()) && !served && !by_path) {
     throw CLI::ValidationError("--prepare, --part and --merge need --fabric tcp://HOST:PORT");
   }
   if (served && settings.lock != "fablock") {
@@ -127,7 +137,7 @@ void complete(const CLI::App& app, Command& command) {
   if (command.part.empty()) return;
   settings.part = command.part[0];
   settings.parts = command.part[1];
-  if (settings.part >= settings.parts ||
+  if (settings.parts > kMaxParts || settings.part >= settings.parts ||
       (settings.peers != 0 && 2 * (settings.parts - 1) >= settings.peers)) {
     throw CLI::ValidationError("--part I/N needs I below N, and two peers for each part");
   }

@@ -51,11 +51,14 @@ struct Settings {
   // One run on several machines: this one is `part` of `parts`. 0 parts means that the whole run is here.
   std::uint32_t part = 0;
   std::uint32_t parts = 0;
+  double patience_s = 120;  // For the other parts.
 
   bool simulated() const { return fabric == "sim"; }
   bool networked() const { return fabric.starts_with("tcp"); }
   // Peers 2k and 2k+1 share a host, and so a part.
   bool runs_here(std::uint32_t peer) const { return parts == 0 || peer / 2 % parts == part; }
+  // Whether rows are checked by their writers' accounts, and not each by the event of its call.
+  bool accounted() const { return api == Api::submit || (parts != 0 && history.empty()); }
   // Without a lock the columns hold rubbish, so there is nothing to check.
   bool checked() const { return lock != "none"; }
 };

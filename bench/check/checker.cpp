@@ -16,15 +16,21 @@ void Checker::add(const Event& event) {
     return verdict.expect(false, Promise::appends, event, "the column cannot be read from ", event.position,
                           ": ", name(event.error));
   }
-  recovery_.add(event);
-  if (!event.is_call()) return;
-
+  if (event.op == Op::peek) {
+    verdict.expect(!event.misread, Promise::order, event,
+                   "a read with no lock missed a row or got a wrong one");
+    verdict.reads_verified += event.answer == Answer::done && !event.misread ? 1 : 0;
+  }
   if (event.error != Errc{}) {
     verdict.expect(faults_explain(event.error), Promise::errors, event, "a call failed: ", name(event.error));
   }
+  if (event.op == Op::submit || event.op == Op::peek) return;
+  recovery_.add(event);
+  if (!event.is_call()) return;
+
   if (event.epoch != 0) {
     domains_[event.domain].calls.push_back(event);
-  } else if (event.shared && event.answer != Answer::refused) {
+  } else if (event.shared && event.answer != Answer::refused && findings_.rules.contents) {
     domains_[event.domain].contents.add_call(event);
   }
 }
@@ -77,7 +83,7 @@ void Checker::judge_grant(DomainCheck& domain, std::span<const Event> calls) {
   }
   domain.standstills.add(grant);
   domain.grants.add(grant, findings_.rules, findings_.verdict);
-  domain.contents.add_call(grant);
+  if (findings_.rules.contents) domain.contents.add_call(grant);
 }
 
 Duration Checker::first_called(std::span<const Event> calls) const {

@@ -11,6 +11,9 @@ enum class Op : std::uint8_t {
   // A client's call. One on several domains gives an event for each.
   append,
   read,
+  // A receipt for a submitted row, logged if it failed or for a history; and a read with no lock.
+  submit,
+  peek,
   // The audit found a row, or could not read on.
   stored,
   unreadable,
@@ -39,6 +42,7 @@ struct Event {
   bool repeat = false;     // The request's wait is counted by another call.
   bool last_try = false;   // The request ended with this call.
   bool settled = false;    // The answer came from a token.
+  bool misread = false;    // Of a peek: it missed its own peer's last row, or got a damaged one.
   bool host_lost = false;  // Of a fault: no peer of that host was left running.
   Errc error{};
   std::uint16_t peer = 0;
@@ -68,6 +72,7 @@ struct Event {
   Duration absent{};  // The longest that the caller went without running, inside lock().
 
   bool is_call() const { return op == Op::append || op == Op::read; }
+  bool has_answer() const { return op <= Op::peek; }
   bool operator==(const Event&) const = default;
 };
 

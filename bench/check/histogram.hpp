@@ -12,21 +12,34 @@ namespace fablock::bench {
 
 class Histogram {
  public:
-  static std::size_t bucket_of(std::uint64_t value) {
+  static constexpr std::size_t bucket_of(std::uint64_t value) {
     const unsigned shift = std::bit_width(value >> (kBits + 1));
     return (std::size_t{shift} << kBits) + (value >> shift);
   }
 
-  void add(std::uint64_t value) {
+  static std::uint64_t top_of(std::size_t bucket) { return bottom_of(bucket + 1) - 1; }
+
+  void add(std::uint64_t value, std::uint64_t times = 1) {
     const std::size_t bucket = bucket_of(value);
     if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
-    ++buckets_[bucket];
-    ++count_;
-    sum_ += static_cast<double>(value);
+    buckets_[bucket] += times;
+    count_ += times;
+    sum_ += static_cast<double>(value) * static_cast<double>(times);
     max_ = std::max(max_, value);
   }
   void add(Duration duration) { add(static_cast<std::uint64_t>(std::max(duration, Duration{}).count())); }
+  void add(const Histogram& other) {
+    for (const auto& [value, times] : other.counts()) add(value, times);
+  }
 
+  // The top of each bucket that is in use, and its count.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> counts() const {
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> counts;
+    for (std::size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+      if (buckets_[bucket] != 0) counts.emplace_back(std::min(top_of(bucket), max_), buckets_[bucket]);
+    }
+    return counts;
+  }
   std::uint64_t count() const { return count_; }
   std::uint64_t max() const { return max_; }
   double mean() const { return count_ == 0 ? 0 : sum_ / static_cast<double>(count_); }
@@ -37,7 +50,7 @@ class Histogram {
     std::uint64_t seen = 0;
     for (std::size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
       seen += buckets_[bucket];
-      if (seen >= rank) return std::min(bottom_of(bucket + 1) - 1, max_);
+      if (seen >= rank) return std::min(top_of(bucket), max_);
     }
     return 0;
   }

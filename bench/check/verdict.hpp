@@ -22,6 +22,7 @@ struct Rules {
   std::uint32_t peers = 0;
   std::uint32_t domains = 0;
   std::uint32_t longest_read = 0;
+  bool contents = true;                  // False if the rows are left to the reconciler.
   bool deadlines = false;                // Whether lateness is a violation. Only virtual time can say.
   std::set<std::uint32_t> lost_peers{};  // Their histories are missing, and their rows are not.
 };
@@ -40,6 +41,8 @@ struct Standstill {
 };
 
 struct Verdict {
+  static constexpr std::size_t kStoriesOfAPromise = 3;
+
   struct Tally {
     std::uint64_t checked = 0;
     std::uint64_t broken = 0;
@@ -50,10 +53,27 @@ struct Verdict {
   void expect(bool kept, Promise promise, const Event& event, const Parts&... story) {
     Tally& tally = tallies[static_cast<std::size_t>(promise)];
     ++tally.checked;
-    if (kept || ++tally.broken > 3) return;
+    if (kept || ++tally.broken > kStoriesOfAPromise) return;
     stories.push_back(detail::text(kPromiseNames[static_cast<std::size_t>(promise)], ": ", story...,
                                    " (domain ", event.domain, ", epoch ", event.epoch, ", peer ", event.peer,
                                    ", call ", event.id, ", at ", event.called.count(), " ns)"));
+  }
+  // What the reconciler found.
+  void add_audit(const Verdict& audit) {
+    for (std::size_t promise = 0; promise < tallies.size(); ++promise) {
+      tallies[promise].checked += audit.tallies[promise].checked;
+      tallies[promise].broken += audit.tallies[promise].broken;
+    }
+    add_stories(audit.stories);
+    appends_verified += audit.appends_verified;
+    doubtful_present += audit.doubtful_present;
+    doubtful_absent += audit.doubtful_absent;
+    rows_of_lost_peers += audit.rows_of_lost_peers;
+  }
+  void add_stories(const std::vector<std::string>& more) {
+    for (const std::string& story : more) {
+      if (stories.size() < kStoriesOfAPromise * tallies.size()) stories.push_back(story);
+    }
   }
   const Tally& operator[](Promise promise) const { return tallies[static_cast<std::size_t>(promise)]; }
   std::uint64_t violations() const {

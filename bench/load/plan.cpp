@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "fablock/column.hpp"
+#include "load/row.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::bench {
@@ -14,6 +15,9 @@ constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::uint64_t kFewestRows = 8;  // The audit of a half-full column then leaves room to go on.
 // Long enough for the audit to keep ahead on a busy machine, and short enough to keep the pool warm.
 constexpr double kSecondsInAColumn = 1;
+// A cold column would otherwise be truncated after every few rows, and each truncation takes the lock.
+constexpr double kSpareRowsForSubmits = 512;
+constexpr double kDeviations = 8;  // By which chance never exceeds the mean.
 constexpr double kLargestReplayedColumn = 64 << 20;
 
 }  // namespace
@@ -36,13 +40,15 @@ void Plan::generate() {
   }
   std::partial_sum(weights.begin(), weights.end(), std::back_inserter(popularity_));
 
-  // No audit runs beside a part, so its columns must last, whatever chance brings.
-  const bool recycled = settings_.parts == 0;
-  const double seconds = recycled ? std::min(settings_.seconds, kSecondsInAColumn) : settings_.seconds;
-  const std::uint64_t row = Column::footprint(settings_.bytes);
+  const auto row = static_cast<double>(Column::footprint(settings_.bytes));
   for (const double weight : weights) {
-    const double rows = settings_.rate * seconds * weight / popularity_.back();
-    size_column((recycled ? rows : 2 * rows + 256) * static_cast<double>(row), row);
+    const double rate = settings_.rate * weight / popularity_.back();
+    const double all = rate * settings_.seconds;
+    const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
+    const double wanted = settings_.api == Api::submit
+                              ? std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits)
+                              : std::min(all, rate * kSecondsInAColumn);
+    size_column(enough * row, wanted * row, row);
   }
 }
 
@@ -62,6 +68,7 @@ void Plan::replay() {
     const Request& request = trace_.requests[index];
     assigned_[request.peer * settings_.workers + turns[request.peer]++ % settings_.workers].push_back(index);
     most_domains_ = std::max(most_domains_, request.domain_count);
+    has_reads_ |= request.read;
     if (request.read) longest_read_ = std::max(longest_read_, request.bytes);
     // A row for several columns also carries a list of them.
     const std::uint64_t row = Column::footprint(request.bytes + 64 * (request.domain_count - 1));
@@ -72,14 +79,18 @@ void Plan::replay() {
   }
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
     const double total = totals[domain];
-    size_column(settings_.parts == 0 ? std::min(total, kLargestReplayedColumn) : 2 * total, widest[domain]);
+    size_column(total, std::min(total, kLargestReplayedColumn), widest[domain]);
   }
 }
 
-void Plan::size_column(double total_bytes, std::uint64_t widest_row) {
+void Plan::size_column(double enough_bytes, double wanted_bytes, std::uint64_t widest_row) {
+  // No audit runs beside a part, so its columns must last. The first also gets a row from each peer.
+  if (settings_.parts != 0)
+    wanted_bytes = 2 * enough_bytes + settings_.peers * Column::footprint(sizeof(CallId));
   const auto wanted =
-      settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(total_bytes);
+      settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(wanted_bytes);
   column_bytes_.push_back((std::max(wanted, kFewestRows * widest_row) / kPageBytes + 1) * kPageBytes);
+  lasts_.push_back(static_cast<double>(column_bytes_.back()) >= enough_bytes);
 }
 
 Duration Plan::grace() const {
@@ -93,6 +104,12 @@ FormatOptions Plan::format_options() const {
           .size = settings_.pool_gb << 30,
           .dead_after = std::chrono::milliseconds(settings_.dead_after_ms),
           .profile = settings_.profile};
+}
+
+std::vector<std::uint32_t> Plan::all_domains() const {
+  std::vector<std::uint32_t> all(settings_.domains);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 std::vector<std::uint32_t> Plan::domains_used_by(std::uint32_t peer) const {

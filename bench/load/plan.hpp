@@ -14,8 +14,13 @@ class Plan {
   const Settings& settings() const { return settings_; }
   const std::vector<std::string>& names() const { return trace_.names; }
   const std::vector<TimedFault>& faults() const { return trace_.faults; }
+  // Those of a trace.
+  const std::vector<Request>& requests() const { return trace_.requests; }
+  bool has_reads() const { return has_reads_; }
   Duration length() const { return trace_.length; }
   std::uint64_t column_bytes(std::uint32_t domain) const { return column_bytes_[domain]; }
+  // Whether the column holds all of the run's rows, so that it needs no truncation.
+  bool lasts(std::uint32_t domain) const { return lasts_[domain]; }
   std::uint32_t most_domains_in_a_call() const { return most_domains_; }
   std::uint32_t longest_read() const { return longest_read_; }
   // How long after the last arrival a backlog is still served.
@@ -25,6 +30,7 @@ class Plan {
   std::span<const std::uint32_t> domains(const Request& request) const {
     return std::span(trace_.domain_lists).subspan(request.first_domain, request.domain_count);
   }
+  std::vector<std::uint32_t> all_domains() const;
   std::vector<std::uint32_t> domains_used_by(std::uint32_t peer) const;
 
  private:
@@ -32,13 +38,15 @@ class Plan {
 
   void generate();
   void replay();
-  void size_column(double total_bytes, std::uint64_t widest_row);
+  void size_column(double enough_bytes, double wanted_bytes, std::uint64_t widest_row);
 
   Settings settings_;
   Trace trace_;                                       // A generated run has one too, with no requests.
   std::vector<double> popularity_;                    // Cumulative.
   std::vector<std::vector<std::uint32_t>> assigned_;  // Each worker's requests in the trace.
   std::vector<std::uint64_t> column_bytes_;
+  std::vector<bool> lasts_;
+  bool has_reads_ = false;
   std::uint32_t most_domains_ = 1;
   std::uint32_t longest_read_ = 0;
 };

@@ -3,6 +3,12 @@
 namespace fablock::bench {
 
 void Figures::add(const Event& event) {
+  if (event.op == Op::submit) unsettled += event.answer == Answer::unknown ? 1 : 0;
+  if (event.op == Op::peek) {
+    ++requests;
+    timeouts += event.answer == Answer::done ? 0 : 1;
+    wait.add(event.ended - event.intended);
+  }
   if (!event.is_call() || event.part != 0) return;
   crashed_calls += event.answer == Answer::crashed ? 1 : 0;
   revoked_calls += event.error == Errc::revoked ? 1 : 0;
@@ -20,8 +26,18 @@ void Figures::add(const Event& event) {
   wait.add(event.ended - event.intended);
 }
 
+void Figures::add_submits(const Histogram& times, std::uint64_t committed, std::uint64_t failed,
+                          Duration span) {
+  requests += committed + failed;
+  appends += committed;
+  timeouts += failed;
+  wait.add(times);
+  commit.add(times);
+  extend_span(span);
+}
+
 void Figures::add_passage(const Event& call) {
-  acquires += call.parts;
+  acquires += call.shared ? 0 : call.parts;
   auto& [first, last] = spans_.try_emplace(call.clock, call.intended, call.granted).first->second;
   first = std::min(first, call.intended);
   last = std::max(last, call.granted);
@@ -44,7 +60,7 @@ void Figures::add_passage(const Event& call) {
 }
 
 Duration Figures::span() const {
-  Duration longest{};
+  Duration longest = longest_span_;
   for (const auto& [clock, span] : spans_) longest = std::max(longest, span.second - span.first);
   return longest;
 }

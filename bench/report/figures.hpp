@@ -15,13 +15,16 @@ class Figures {
   using Stages = std::array<double, kStages>;
 
   void add(const Event& event);
+  // One worker's submitted rows, the last of which was committed `span` after the load began.
+  void add_submits(const Histogram& times, std::uint64_t committed, std::uint64_t failed, Duration span);
+  void extend_span(Duration span) { longest_span_ = std::max(longest_span_, span); }
   // From the first intended start to the last grant.
   Duration span() const;
   // The mean nanoseconds of each stage, over the requests whose wait lies between two quantiles.
   Stages stages_between(double low, double high) const;
 
   std::uint64_t requests = 0;
-  std::uint64_t acquires = 0;  // A request for several domains counts each.
+  std::uint64_t acquires = 0;  // By lock(). A request for several domains counts each.
   std::uint64_t appends = 0;   // Rows that were acknowledged.
   std::uint64_t timeouts = 0;
   std::uint64_t crashed_calls = 0;
@@ -43,6 +46,7 @@ class Figures {
 
   void add_passage(const Event& call);
 
+  Duration longest_span_{};
   std::vector<Band> bands_;                                       // By the wait's bucket.
   std::map<std::uint16_t, std::pair<Duration, Duration>> spans_;  // By clock.
 };

@@ -9,8 +9,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array<std::string_view, 8> kOpNames{"append", "read",  "stored",  "unreadable",
-                                                   "kill",   "pause", "revoked", "swept"};
+constexpr std::array<std::string_view, 10> kOpNames{"append",     "read", "submit", "peek",    "stored",
+                                                    "unreadable", "kill", "pause",  "revoked", "swept"};
 constexpr std::array<std::string_view, 4> kAnswerNames{"crashed", "done", "refused", "unknown"};
 
 // The fields that are left out of a line while they have their default value.
@@ -22,7 +22,7 @@ void plain_fields(auto& event, auto&& field) {
   each("epoch", &Event::epoch), each("position", &Event::position), each("digest", &Event::digest);
   each("dirty", &Event::dirty), each("abandoned", &Event::abandoned), each("shared", &Event::shared);
   each("repeat", &Event::repeat), each("settled", &Event::settled), each("host_lost", &Event::host_lost);
-  each("last_try", &Event::last_try);
+  each("last_try", &Event::last_try), each("misread", &Event::misread);
   each("seat", &Event::seat), each("life", &Event::life), each("accesses", &Event::accesses);
   each("lock_trips", &Event::lock_trips), each("trips", &Event::trips);
   each("intended_ns", &Event::intended), each("called_ns", &Event::called);
@@ -49,16 +49,6 @@ Errc error_named(const json& wanted) {
   throw std::invalid_argument("unknown error " + wanted.dump());
 }
 
-// What all the parts of one run must agree on.
-json shape_of(const Plan& plan) {
-  const Settings& settings = plan.settings();
-  return {{"peers", settings.peers},
-          {"workers", settings.workers},
-          {"domains", settings.domains},
-          {"seed", settings.seed},
-          {"seconds", settings.seconds}};
-}
-
 // Hands over each whole line.
 void for_each_line(const std::string& path, const std::function<void(const std::string&)>& take) {
   std::ifstream file(path);
@@ -75,6 +65,15 @@ void for_each_line(const std::string& path, const std::function<void(const std::
 
 }  // namespace
 
+json shape_of(const Plan& plan) {
+  const Settings& settings = plan.settings();
+  return {{"peers", settings.peers},
+          {"workers", settings.workers},
+          {"domains", settings.domains},
+          {"seed", settings.seed},
+          {"seconds", settings.seconds}};
+}
+
 HistoryWriter::HistoryWriter(std::string path, const Plan& plan)
     : path_(std::move(path)), plan_(plan), file_(path_) {
   const Settings& settings = plan.settings();
@@ -89,7 +88,7 @@ void HistoryWriter::write(const Event& event) {
   const auto put = [&](auto... pieces) { (line.append(std::string_view(pieces)), ...); };
   put(R"({"op":")", kOpNames[static_cast<std::size_t>(event.op)]);
   if (event.op <= Op::unreadable) put(R"(","domain":")", std::string_view(plan_.names()[event.domain]));
-  if (event.is_call()) put(R"(","answer":")", kAnswerNames[static_cast<std::size_t>(event.answer)]);
+  if (event.has_answer()) put(R"(","answer":")", kAnswerNames[static_cast<std::size_t>(event.answer)]);
   if (event.error != Errc{}) put(R"(","error":")", name(event.error));
   put("\"");
   plain_fields(event, [&](std::string_view key, auto value, auto unset) {
@@ -120,14 +119,11 @@ void read_history(const std::string& path, const Plan& plan, Totals& totals,
     const json object = json::parse(line);
     if (object.at("op") == "begin") return;
     if (object.at("op") == "end") {
-      for (const auto& [name, count] : object.at("totals").get<Totals>()) {
-        totals[name] = name == "private_bytes" ? std::max(totals[name], count) : totals[name] + count;
-      }
-      return;
+      return add_totals(totals, object.at("totals"));
     }
     Event event{.op = named<Op>(kOpNames, object.at("op"))};
     if (event.op <= Op::unreadable) event.domain = numbers.at(object.at("domain"));
-    if (event.is_call()) event.answer = named<Answer>(kAnswerNames, object.at("answer"));
+    if (event.has_answer()) event.answer = named<Answer>(kAnswerNames, object.at("answer"));
     if (object.contains("error")) event.error = error_named(object.at("error"));
     plain_fields(event, [&]<class T>(std::string_view key, T& value, T unset) {
       value = T(object.value(std::string(key), plain(unset)));

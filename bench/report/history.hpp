@@ -8,6 +8,9 @@
 
 namespace fablock::bench {
 
+// What all the parts of one run must agree on.
+nlohmann::json shape_of(const Plan& plan);
+
 class HistoryWriter {
  public:
   HistoryWriter(std::string path, const Plan& plan);

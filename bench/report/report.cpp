@@ -33,15 +33,18 @@ Json describe(const Settings& settings) {
           {"seconds", settings.seconds},
           {"seed", settings.seed},
           {"busy", settings.busy},
-          // A part is checked when it is merged.
-          {"checked", settings.checked() && settings.parts == 0}};
+          // A part with a history is checked when it is merged.
+          {"checked", settings.checked() && (settings.parts == 0 || settings.accounted())}};
 }
 
-Json speed(const Settings& settings, const Figures& figures) {
+Json speed(const Settings& settings, const Results& results) {
+  const Figures& figures = results.figures;
+  // Rows that share a grant are appends, and the grant is one acquire.
+  const std::uint64_t acquires = figures.acquires + total(results, "append_grants");
   const double seconds =
       std::max({settings.seconds, std::chrono::duration<double>(figures.span()).count(), 1e-9});
-  Json json{{"acquires_per_s", std::round(figures.acquires / seconds)},
-            {"acquires", figures.acquires},
+  Json json{{"acquires_per_s", std::round(acquires / seconds)},
+            {"acquires", acquires},
             {"requests", figures.requests},
             {"timeouts", figures.timeouts},
             {"wait_p50_us", microseconds(figures.wait.quantile(0.5))},
@@ -49,6 +52,9 @@ Json speed(const Settings& settings, const Figures& figures) {
             {"wait_p999_us", microseconds(figures.wait.quantile(0.999))},
             {"wait_max_us", microseconds(figures.wait.max())}};
   json.update({{"appends_per_s", std::round(figures.appends / seconds)},
+               {"appends", figures.appends},
+               {"grants_per_s", std::round(acquires / seconds)},
+               {"offers", total(results, "offers")},
                {"commit_p50_us", microseconds(figures.commit.quantile(0.5))},
                {"commit_p99_us", microseconds(figures.commit.quantile(0.99))},
                {"commit_p999_us", microseconds(figures.commit.quantile(0.999))},
@@ -70,6 +76,9 @@ Json speed(const Settings& settings, const Figures& figures) {
 Json costs(const Settings& settings, const Results& results) {
   const Figures& figures = results.figures;
   const double loaded = std::max<double>(total(results, "loaded_ns"), 1);
+  const double processor = total(results, "processor_ns");
+  const double ticks = std::max<double>(total(results, "machine_ticks"), 1);
+  const double appends = std::max<double>(figures.appends, 1);
   const std::uint64_t private_bytes = total(results, "private_bytes");
   return {{"accesses_per_acquire", figures.accesses.quantile(0.5)},
           {"accesses_per_acquire_mean", rounded(figures.accesses.mean())},
@@ -77,6 +86,8 @@ Json costs(const Settings& settings, const Results& results) {
           {"accesses_per_challenge", median(results.verdict.challenger_accesses)},
           {"round_trips_per_acquire", settings.networked() ? median(figures.lock_trips) : Json()},
           {"round_trips_per_append", settings.networked() ? median(figures.append_trips) : Json()},
+          {"cpu_us_per_append", settings.simulated() ? Json() : Json(microseconds(processor / appends))},
+          {"steal_percent", rounded(100 * total(results, "stolen_ticks") / ticks)},
           {"repairs", total(results, "repair.began")},
           {"heartbeat_cpu_percent", rounded(100 * total(results, "background_ns") / loaded)},
           {"private_mb_per_peer", private_bytes == 0 ? Json() : Json(rounded(private_bytes / 1e6))},
@@ -147,7 +158,8 @@ Json checks(const Results& results) {
 }
 
 Json happenings(const Results& results) {
-  Json json{{"faults", {{"kill", 0}, {"pause", 0}, {"restart", 0}}}, {"marks", Json::object()}};
+  Json json{{"faults", {{"kill", 0}, {"pause", 0}, {"restart", 0}, {"server", 0}}},
+            {"marks", Json::object()}};
   for (const auto& [name, count] : results.totals) {
     if (name.starts_with("fault.")) {
       json["faults"][name.substr(name.find('.') + 1)] = count;
@@ -163,9 +175,15 @@ Json happenings(const Results& results) {
 
 }  // namespace
 
+void add_totals(Totals& totals, const Totals& more) {
+  for (const auto& [name, count] : more) {
+    totals[name] = name == "private_bytes" ? std::max(totals[name], count) : totals[name] + count;
+  }
+}
+
 Json to_json(const Settings& settings, const Results& results) {
   Json report = describe(settings);
-  for (const Json& section : {speed(settings, results.figures), costs(settings, results), recovery(results),
+  for (const Json& section : {speed(settings, results), costs(settings, results), recovery(results),
                               standstills(results.verdict), checks(results), happenings(results)}) {
     report.update(section);
   }

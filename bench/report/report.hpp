@@ -12,6 +12,8 @@ namespace fablock::bench {
 
 using Totals = std::map<std::string, std::uint64_t>;
 
+void add_totals(Totals& totals, const Totals& more);
+
 struct Results {
   void add_pool(const detail::PoolSpec& spec, const detail::HazardCounts& struck) {
     table_bytes = spec.table_bytes * spec.stripes;

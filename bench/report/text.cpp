@@ -34,22 +34,28 @@ std::string fill(std::string_view pattern, const Json& report) {
 }
 
 constexpr std::string_view kFigures =
-    R"({/lock} on {/fabric} ({/profile}): {/peers} peers x {/workers} workers, {/domains} domains, {/seconds} s
+    R"({/api} with {/lock} on {/fabric} ({/profile}): {/peers} peers x {/workers} workers, {/domains} domains, {/seconds} s
 
-  Rate          {/acquires_per_s} acquires/s, {/timeouts} timeouts
-  Wait, us      p50 {/wait_p50_us}, p99 {/wait_p99_us}, p99.9 {/wait_p999_us}, max {/wait_max_us}
+  Rate          {/appends_per_s} appends/s in {/grants_per_s} grants/s, {/offers} offers, {/timeouts} timeouts
+  Commit, us    p50 {/commit_p50_us}, p99 {/commit_p99_us}, p99.9 {/commit_p999_us}, max {/commit_max_us}
+)";
+constexpr std::string_view kLocking =
+    R"(  Wait, us      p50 {/wait_p50_us}, p99 {/wait_p99_us}, p99.9 {/wait_p999_us}, max {/wait_max_us}
   In lock(), us p50 {/lock_p50_us}, p99 {/lock_p99_us}
   At p50, us    {/stages_at_p50_us}
   At p99, us    {/stages_at_p99_us}
   Accesses      {/accesses_per_acquire} an acquire, {/accesses_per_reacquire} a re-acquire; {/repairs} repairs
-  Each peer     {/heartbeat_cpu_percent}% of a core in the background, {/private_mb_per_peer} MB private
+)";
+constexpr std::string_view kFootprint =
+    R"(  Each peer     {/heartbeat_cpu_percent}% of a core in the background, {/private_mb_per_peer} MB private
   Table         {/table_mb} MB
 )";
 constexpr std::string_view kNetwork =
     "  Round trips   {/round_trips_per_acquire} an acquire, {/round_trips_per_append} a whole append\n";
 constexpr std::string_view kShim = "  Shim          {/hazards}\n";
 constexpr std::string_view kFaults = R"(  Faults        {/faults}
-  Recovery      {/revocations} revocations, {/dirty_grants} dirty grants, longest outage {/outage_max_ms} ms
+  Recovery      {/revocations} revocations, {/crashed_calls} calls lost with their peers,
+                {/dirty_grants} dirty grants, longest outage {/outage_max_ms} ms
 )";
 constexpr std::string_view kPromises = R"(
   1. No two owners, and no revoked write lands
@@ -70,6 +76,8 @@ constexpr std::string_view kPromises = R"(
 
 std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
+  if (report.at("api") != "submit") text += fill(kLocking, report);
+  text += fill(kFootprint, report);
   text += fill(report.at("fabric").get<std::string>().starts_with("tcp") ? kNetwork : kShim, report);
   text += fill(kFaults, report);
   if (!report.at("standstills").empty()) text += fill("  Standstills   {/standstills}\n", report);

@@ -13,28 +13,41 @@ class Auditor {
   explicit Auditor(detail::Pool& pool)
       : fabric_(pool.observe()), layout_(detail::read_layout(*fabric_, pool.spec())) {}
 
-  // Adds an event for each row from `from` to the tail as it stands, and gives where to go on next time.
-  Position read(std::uint32_t domain, const std::string& name, Position from, std::vector<Event>& found) {
+  // Hands over the rows from `from` to the tail as it stands, and gives where to go on next time.
+  Position scan(const std::string& name, Position from, auto&& take, auto&& unreadable) {
     const std::optional<detail::DomainEntry> entry = detail::find_domain(*fabric_, layout_, name);
     if (!entry) detail::fail(Errc::not_found, "the table has no column ", name);
     const detail::Ring ring{*fabric_, layout_, *entry};
     Position tail = from;
     const Result<> outcome = detail::attempt([&] {
       for (tail = detail::bounds_unlocked(ring).tail; from < tail;) {
-        const Rows rows = detail::read_unlocked(ring, {.from = from});
-        for (std::size_t row = 0; row < rows.rows.size(); ++row) found.push_back(stored(domain, rows, row));
+        const Rows rows = detail::read_unlocked(ring, {.from = from, .max_bytes = kBytesAtOnce});
         if (rows.rows.empty()) break;
+        take(rows);
         from = rows.next;
       }
     });
     if (outcome) return from;
     if (outcome.is(Errc::unavailable)) outcome.value();
-    found.push_back(
-        {.op = Op::unreadable, .error = outcome.error().code(), .domain = domain, .position = from});
+    unreadable(from, outcome.error().code());
     return tail;
   }
 
+  // The same, with an event for each row.
+  Position read(std::uint32_t domain, const std::string& name, Position from, std::vector<Event>& found) {
+    return scan(
+        name, from,
+        [&](const Rows& rows) {
+          for (std::size_t row = 0; row < rows.rows.size(); ++row) found.push_back(stored(domain, rows, row));
+        },
+        [&](Position position, Errc error) {
+          found.push_back({.op = Op::unreadable, .error = error, .domain = domain, .position = position});
+        });
+  }
+
  private:
+  static constexpr std::size_t kBytesAtOnce = 1 << 20;
+
   static Event stored(std::uint32_t domain, const Rows& rows, std::size_t row) {
     return {.op = Op::stored,
             .domain = domain,

@@ -1,6 +1,16 @@
 #include "run/board.hpp"
 
 namespace fablock::bench {
+namespace {
+
+// Each start of a worker may open two, and a fault may restart both peers of a host.
+std::size_t most_streams(const Plan& plan) {
+  const Settings& settings = plan.settings();
+  const double aimed = settings.faults.empty() ? 0 : 2 * (settings.fault_rate * settings.seconds + 1);
+  return (settings.peers + plan.faults().size() + static_cast<std::size_t>(aimed)) * settings.workers * 2;
+}
+
+}  // namespace
 
 // Two threads may each start a counter of one name. The totals add them up.
 void Counters::add(std::string_view name, std::uint64_t amount) {
@@ -23,10 +33,12 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
       settings(plan.settings()),
       origin(origin),
       peers_(settings.peers),
-      audited_(settings.domains),
+      columns_(settings.domains),
+      accounts_(settings.part, settings.accounted() ? most_streams(plan) : 0, settings.domains),
+      tallies_(settings.api == Api::submit ? settings.peers * settings.workers : 1),
       used_(settings.peers),
       peer_logs_(settings.peers) {
-  const std::size_t each = settings.workers + 1;
+  const std::size_t each = settings.workers + 2;
   const std::size_t longest_call = plan.most_domains_in_a_call();
   logs_.reserve(settings.peers * each + 1);
   for (std::uint32_t peer = 0; peer < settings.peers; ++peer) {

@@ -1,9 +1,11 @@
 // What the director, the peers and the collector of one machine share. None of it decides who owns a domain.
 #pragma once
 
+#include "check/accounts.hpp"
 #include "load/plan.hpp"
 #include "report/report.hpp"
 #include "run/log.hpp"
+#include "run/tally.hpp"
 
 namespace fablock::bench {
 
@@ -49,7 +51,15 @@ struct alignas(64) PeerStatus {
   std::atomic<std::uint32_t> seat;
   std::atomic<std::uint32_t> life;
   std::atomic<std::uint64_t> private_bytes;
+  std::atomic<bool> reading;
   Counters counters;
+};
+
+struct ColumnStatus {
+  std::atomic<std::uint64_t> audited;  // The audit has passed this position, so it may be truncated there.
+  // These two are for a run that keeps accounts.
+  std::atomic<bool> wants_audit;
+  std::atomic<bool> wants_truncation;
 };
 
 class Board {
@@ -62,6 +72,7 @@ class Board {
     SharedText<512> failure;
     SharedText<4096> region;
     Counters counters;  // The director's.
+    alignas(64) std::atomic<bool> truncations_wanted;
   };
 
   Board(const Plan& plan, Time origin, std::size_t log_capacity);
@@ -70,14 +81,20 @@ class Board {
   // From the start of the load until the peers leave.
   bool loading() const { return signals().start.load() != Duration{} && !signals().dismissed; }
   PeerStatus& status(std::uint32_t peer) const { return peers_[peer]; }
-  // The audit has passed this position of the column, so it may be truncated there.
-  std::atomic<std::uint64_t>& audited(std::uint32_t domain) const { return audited_[domain]; }
+  ColumnStatus& column(std::uint32_t domain) const { return columns_[domain]; }
+  const Accounts& accounts() const { return accounts_; }
+  // Only with Api::submit.
+  Tally& tally(std::uint32_t peer, std::uint32_t worker) const {
+    return tallies_[peer * settings.workers + worker];
+  }
+  std::span<Tally> tallies() const { return tallies_; }
 
   // Worked out once, so that a restart does not spend the other peers' cores on it.
   const std::vector<std::uint32_t>& domains_used_by(std::uint32_t peer) const { return used_[peer]; }
 
-  // A peer has a log for each worker, and then one for the library's own threads.
+  // A peer has a log for each worker, one for its reader, and then one for the library's own threads.
   std::span<Log> logs_of(std::uint32_t peer);
+  Log& reader_log(std::uint32_t peer) { return logs_of(peer)[settings.workers]; }
   Log& director_log() { return logs_.back(); }
   std::span<Log> logs() { return logs_; }
   Totals totals() const;
@@ -89,7 +106,9 @@ class Board {
  private:
   SharedArray<Signals> signals_{1};
   SharedArray<PeerStatus> peers_;
-  SharedArray<std::atomic<std::uint64_t>> audited_;
+  SharedArray<ColumnStatus> columns_;
+  Accounts accounts_;
+  SharedArray<Tally> tallies_;
   std::vector<std::vector<std::uint32_t>> used_;
   std::vector<Log> logs_;
   std::vector<std::span<Log>> peer_logs_;

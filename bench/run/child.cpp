@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kCoresToSpareOne = 8;
 constexpr double kCallsCheckedByOneCore = 500'000;
+constexpr double kRowsReconciledByOneCore = 3'000'000;
 
 }  // namespace
 
@@ -48,7 +49,7 @@ void require_clean_exit(const Board& board, std::string_view who, int status) {
   detail::fail(Errc::system, failure);
 }
 
-Cores::Cores(double calls_per_second) {
+Cores::Cores(const Settings& settings) {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) detail::fail_errno("sched_getaffinity");
   for (int core = 0; core < CPU_SETSIZE; ++core) {
@@ -56,7 +57,8 @@ Cores::Cores(double calls_per_second) {
   }
   harness_ = peers_;
   if (peers_.size() < kCoresToSpareOne) return;
-  const std::size_t spared = calls_per_second > kCallsCheckedByOneCore ? 2 : 1;
+  const double each = settings.accounted() ? kRowsReconciledByOneCore : kCallsCheckedByOneCore;
+  const std::size_t spared = settings.rate > each ? 2 : 1;
   harness_.erase(harness_.begin(), harness_.end() - spared);
   peers_.resize(peers_.size() - spared);
 }

@@ -18,9 +18,10 @@ void require_clean_exit(const Board& board, std::string_view who, int status);
 // The cores that this process may use, split between the harness and the peers if there are enough.
 class Cores {
  public:
-  explicit Cores(double calls_per_second);
+  explicit Cores(const Settings& settings);
 
   std::size_t for_peers() const { return peers_.size(); }
+  std::size_t for_harness() const { return harness_.size(); }
   // Each of these moves the calling thread.
   void join_harness() const { pin(harness_); }
   void join_peers() const { pin(peers_); }

@@ -13,9 +13,7 @@ Client::Client(Peer& peer, std::uint32_t worker)
       board_(peer.board),
       log_(board_.logs_of(peer.number)[worker]),
       timeout_(milliseconds(board_.settings.timeout_ms)),
-      next_id_(first_call_id(peer.number, worker, peer.start)) {
-  host_.keep_announcements_in(&announcements_);
-}
+      next_id_(first_call_id(peer.number, worker, peer.start)) {}
 
 bool Client::serve(const Request& request, std::span<const std::uint32_t> domains, bool counted) {
   const Duration begun = std::max(request.at, now());
@@ -25,6 +23,7 @@ bool Client::serve(const Request& request, std::span<const std::uint32_t> domain
     prepare(request, domains, counted);
     host_.wait_until(board_.origin + request.at);
     call(request);
+    account();
 
     Event& first = events_.front();
     const bool full = !heads_.empty() && first.error == Errc{};
@@ -69,6 +68,7 @@ void Client::miss(const Request& request) {
   set(&Event::ended, now());
   set(&Event::error, Errc::timeout);
   set(&Event::answer, Answer::refused);
+  account();
   log_.write(events_);
 }
 
@@ -77,14 +77,18 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
   while (!log_.has_room()) host_.make_room(log_);
   log_.complete_before(std::max(request.at, now()));
   const bool plain_append = !request.read && domains.size() == 1 && request.hold == Duration{};
-  events_.assign(domains.size(), {.op = request.read ? Op::read : Op::append,
-                                  .shared = plain_append && board_.settings.api != Api::lock,
-                                  .repeat = !counted,
-                                  .peer = static_cast<std::uint16_t>(peer_.number),
-                                  .parts = static_cast<std::uint16_t>(domains.size()),
-                                  .bytes = request.bytes,
-                                  .id = next_id_++,
-                                  .intended = request.at});
+  const bool shared = plain_append && board_.settings.api != Api::lock;
+  const bool accounted = !request.read && board_.settings.accounted();
+  if (accounted && !stream_) stream_.emplace(board_.accounts().open_stream(peer_.number));
+  events_.assign(domains.size(),
+                 {.op = request.read ? Op::read : Op::append,
+                  .shared = shared,
+                  .repeat = !counted,
+                  .peer = static_cast<std::uint16_t>(peer_.number),
+                  .parts = static_cast<std::uint16_t>(domains.size()),
+                  .bytes = request.bytes,
+                  .id = accounted ? stream_->next_id(domains.size(), !shared).packed() : next_id_++,
+                  .intended = request.at});
   announcements_.clear();
   heads_.clear();
   domains_.clear();
@@ -101,9 +105,11 @@ void Client::call(const Request& request) {
   set(&Event::called, now());
   host_.longest_absence();
   log_.save(events_);
+  host_.keep_announcements_in(&announcements_);
   if (events_.front().shared) append_sharing_the_grant();
   if (!events_.front().shared && lock()) request.read ? read(request.hold) : append(request.hold);
   guards_.clear();
+  host_.keep_announcements_in(nullptr);
   if (events_.front().ended == Duration{}) set(&Event::ended, now());
   set(&Event::trips, host_.spent().round_trips - before_.round_trips);
 }
@@ -201,7 +207,8 @@ bool Client::recycle() {
     const Result<Bounds> rows = bounds(guard);
     freed |= !rows;  // The append will meet the same error, and report it.
     if (!rows) break;
-    const Position audited = board_.settings.checked() ? board_.audited(event.domain).load() : rows->tail;
+    const Position audited =
+        board_.settings.checked() ? board_.column(event.domain).audited.load() : rows->tail;
     if (audited > rows->head) freed |= static_cast<bool>(truncate(guard, audited));
     heads_.push_back(rows->head);
   }
@@ -212,7 +219,10 @@ bool Client::recycle() {
 // With no lock held, or a checker that fell behind would look like a lock that had stuck.
 void Client::wait_for_audit(Duration give_up) {
   board_.status(peer_.number).counters.add("harness.waited_for_audit");
-  const auto passed = [&](const Event& event) { return board_.audited(event.domain) > heads_[event.part]; };
+  for (const Event& event : events_) board_.column(event.domain).wants_audit = true;
+  const auto passed = [&](const Event& event) {
+    return board_.column(event.domain).audited > heads_[event.part];
+  };
   do {
     host_.sleep_until(host_.now() + microseconds(100));
   } while (board_.settings.checked() && std::ranges::none_of(events_, passed) && now() < give_up);
@@ -257,6 +267,21 @@ void Client::settle(const Token& token) {
     host_.sleep_until(host_.now() + milliseconds(1));
   }
   now();  // The process may have died in the last call.
+}
+
+void Client::account() {
+  const Event& first = events_.front();
+  if (first.op != Op::append || !stream_) return;
+  for (const Event& event : events_) {
+    const Placement row{event.id, event.domain, event.bytes, event.position, event.epoch};
+    if (event.answer == Answer::done && !event.settled) {
+      stream_->acknowledge(row);
+    } else if (event.answer != Answer::refused) {
+      stream_->except(row, /*committed=*/event.answer == Answer::done);
+    }
+  }
+  stream_->answered();
+  if (first.answer == Answer::done && !first.settled) peer_.note_row({&first.domain, 1}, first.position);
 }
 
 }  // namespace fablock::bench

@@ -46,6 +46,7 @@ class Client {
   void keep_holding(Duration hold);
   void take_receipt(const Receipt& receipt);
   void settle(const Token& token);
+  void account();
 
   // Sets a field in the event of each of the call's domains.
   template <class T>
@@ -60,6 +61,7 @@ class Client {
   Log& log_;
   const Duration timeout_;
   CallId next_id_;
+  std::optional<Accounts::Stream> stream_;
   bool identity_known_ = false;
 
   // Of the call under way. They keep their capacity, so that a call allocates nothing.

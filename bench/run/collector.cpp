@@ -15,19 +15,33 @@ constexpr std::size_t kLargestBatch = 1 << 18;
 }  // namespace
 
 Rules rules_for(const Plan& plan) {
-  return {.peers = plan.settings().peers,
-          .domains = plan.settings().domains,
-          .longest_read = plan.longest_read(),
-          .deadlines = plan.settings().simulated() && plan.settings().lock == "fablock"};
+  const Settings& settings = plan.settings();
+  Rules rules{.peers = settings.peers,
+              .domains = settings.domains,
+              .longest_read = plan.longest_read(),
+              .contents = !settings.accounted(),
+              .deadlines = settings.simulated() && settings.lock == "fablock"};
+  for (std::uint32_t peer = 0; peer < settings.peers; ++peer) {
+    if (!settings.runs_here(peer)) rules.lost_peers.insert(peer);
+  }
+  return rules;
 }
 
-Collector::Collector(Board& board, detail::Pool* memory, Rules rules, std::function<Time()> clock)
+Collector::Collector(Board& board, detail::Pool* memory, Rules rules, std::function<Time()> clock,
+                     std::size_t threads)
     : board_(board),
       settings_(board.settings),
       clock_(std::move(clock)),
+      judges_calls_(settings_.checked() && (memory != nullptr || settings_.accounted())),
       checker_(std::move(rules)),
       unaudited_bytes_(settings_.domains) {
-  if (memory != nullptr && settings_.checked()) auditor_.emplace(*memory);
+  if (memory != nullptr && settings_.checked()) {
+    if (settings_.accounted()) {
+      row_audit_.emplace(board, *memory, std::vector{&board.accounts()}, threads);
+    } else {
+      auditor_.emplace(*memory);
+    }
+  }
   if (!settings_.history.empty()) history_.emplace(settings_.history, board.plan);
 }
 
@@ -36,10 +50,10 @@ void Collector::add(const Event& event) {
   if (event.is_call() && !event.repeat)
     longest_wait_ = std::max(longest_wait_, event.granted - event.intended);
   if (history_) history_->write(event);
-  if (!auditor_) return;
+  if (!judges_calls_) return;
   gathering_.push_back(event);
   if (gathering_.size() == kLargestBatch) pass_batch_on(Duration::min());
-  if (event.op != Op::append) return;
+  if (event.op != Op::append || !auditor_) return;
 
   // Whoever finds the column full then finds a good part of it audited.
   const std::uint64_t enough = board_.plan.column_bytes(event.domain) / 2;
@@ -62,8 +76,9 @@ void Collector::collect() {
   for (const std::uint32_t domain : std::exchange(filling_, {})) {
     if (!audit(domain)) filling_.push_back(domain);
   }
+  if (row_audit_) row_audit_->keep_up();
   // A merge starts no load here, and the times of its events are not this clock's.
-  if (complete >= judged_ + kJudgeEvery && auditor_ && board_.loading()) pass_batch_on(complete);
+  if (complete >= judged_ + kJudgeEvery && judges_calls_ && board_.loading()) pass_batch_on(complete);
   if (settings_.progress) show_progress();
 }
 
@@ -73,7 +88,18 @@ Results Collector::finish() {
   if (history_) history_->close(board_.totals());
   pass_batch_on(Duration::min());
   judge_.get();
-  return {checker_.finish(), std::move(figures_), board_.totals()};
+  Verdict verdict = checker_.finish();
+  if (row_audit_) verdict.add_audit(row_audit_->finish(board_.plan.all_domains()));
+  if (settings_.api == Api::submit) count_submits();
+  return {std::move(verdict), std::move(figures_), board_.totals()};
+}
+
+void Collector::count_submits() {
+  for (const Tally& tally : board_.tallies()) tally.add_to(figures_, board_.signals().start);
+  figures_.crashed_calls = 0;
+  for (std::uint32_t stream = 0; stream < board_.accounts().streams(); ++stream) {
+    figures_.crashed_calls += board_.accounts().unanswered(stream);
+  }
 }
 
 // Over a network a column costs several round trips, so many are read at once.
@@ -98,7 +124,8 @@ void Collector::audit_all() {
 Result<Collector::Reading> Collector::read_column(std::uint32_t domain) {
   return detail::attempt([&] {
     Reading reading;
-    reading.next = auditor_->read(domain, board_.plan.names()[domain], board_.audited(domain), reading.found);
+    reading.next =
+        auditor_->read(domain, board_.plan.names()[domain], board_.column(domain).audited, reading.found);
     return reading;
   });
 }
@@ -108,7 +135,7 @@ Result<> Collector::take_in(std::uint32_t domain, Result<Reading> reading) {
   if (!reading) return reading.error();
   // Taken after the read, so that the calls which wrote these rows began before it.
   const Duration time = now();
-  board_.audited(domain) = reading->next;
+  board_.column(domain).audited = reading->next;
   for (Event& event : reading->found) {
     event.called = time;
     add(event);
@@ -137,10 +164,15 @@ void Collector::show_progress() {
     return;
   seconds_shown_ = seconds;
   Totals totals = board_.totals();
+  std::uint64_t appends = figures_.appends;
+  for (Tally& tally : board_.tallies()) {
+    appends += tally.committed();
+    longest_wait_ = std::max(longest_wait_, tally.take_longest_lately());
+  }
   fmt::print(stderr,
-             "{:5} s {:12} acquires {:5} killed {:5} paused {:5} restarted {:6} dirty {:3} violations "
+             "{:5} s {:12} appends {:5} killed {:5} paused {:5} restarted {:6} dirty {:3} violations "
              "{:6} ms longest wait\n",
-             seconds, figures_.acquires, totals["fault.kill"], totals["fault.pause"], totals["fault.restart"],
+             seconds, appends, totals["fault.kill"], totals["fault.pause"], totals["fault.restart"],
              dirty_grants_, violations_, std::exchange(longest_wait_, {}) / milliseconds(1));
 }
 

@@ -6,15 +6,15 @@
 #include "check/checker.hpp"
 #include "report/history.hpp"
 #include "report/report.hpp"
-#include "run/auditor.hpp"
-#include "run/board.hpp"
+#include "run/row_audit.hpp"
 
 namespace fablock::bench {
 
 class Collector {
  public:
   // Without `memory` it only measures and writes the history.
-  Collector(Board& board, detail::Pool* memory, Rules rules, std::function<Time()> clock);
+  Collector(Board& board, detail::Pool* memory, Rules rules, std::function<Time()> clock,
+            std::size_t threads = 1);
 
   void add(const Event& event);
   // Empties one log.
@@ -31,6 +31,7 @@ class Collector {
     Position next = 0;
   };
 
+  void count_submits();
   void audit_all();
   Result<> audit(std::uint32_t domain) { return take_in(domain, read_column(domain)); }
   Result<Reading> read_column(std::uint32_t domain);
@@ -41,7 +42,10 @@ class Collector {
   Board& board_;
   const Settings& settings_;
   std::function<Time()> clock_;
+  bool judges_calls_;
+  // A run that is checked here has one of these two.
   std::optional<Auditor> auditor_;
+  std::optional<RowAudit> row_audit_;
   Checker checker_;
   Figures figures_;
   std::optional<HistoryWriter> history_;

@@ -9,6 +9,7 @@ using std::chrono::milliseconds;
 using State = Cluster::State;
 
 constexpr Duration kTick = std::chrono::microseconds(250);
+constexpr Duration kTickOfAPart = milliseconds(2);  // It shares a few cores with its peers.
 constexpr Duration kSettling = milliseconds(300);
 constexpr std::uint32_t kLongestDelay = 6;  // Accesses from where a fault is aimed to where it strikes.
 constexpr std::uint32_t kWholeHostOneIn = 5;
@@ -80,7 +81,8 @@ void Director::run_all() {
 }
 
 void Director::tick(Duration latest) {
-  cluster_.wait_until(board_.origin + std::min(now() + kTick, latest));
+  cluster_.wait_until(board_.origin +
+                      std::min(now() + (settings_.parts == 0 ? kTick : kTickOfAPart), latest));
   for (const std::uint32_t peer : peers_) tend(peer);
 }
 

@@ -27,6 +27,10 @@ class Host {
   virtual void sleep_until(Time time) = 0;
   // As exactly as the machine allows.
   virtual void wait_until(Time time) = 0;
+  // When to wake for a row that is due then. A busy worker that sleeps wakes once for several.
+  virtual Time wake_for(Time due) { return due; }
+  // Of the whole process.
+  virtual Duration processor_time() { return {}; }
 
   // Takes the page faults of a domain's lines and extent now, before the clock starts.
   virtual void warm(const Domain& /*domain*/) {}

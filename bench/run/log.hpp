@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "check/event.hpp"
-#include "run/shared_array.hpp"
+#include "shared_array.hpp"
 
 namespace fablock::bench {
 

@@ -1,15 +1,23 @@
 #include "run/peer.hpp"
 
-#include <numeric>
-
+#include "run/reader.hpp"
+#include "run/truncator.hpp"
 #include "run/worker.hpp"
 
 namespace fablock::bench {
+namespace {
+
+constexpr std::uint32_t kOpenersOverANetwork = 16;
+constexpr std::uint64_t kAuditsInAColumn = 3;
+
+}  // namespace
 
 void Witness::on_mark(std::string_view branch, std::uint64_t subject) {
   if (branch == "lock.announced") {
     if (Announcements* mine = host_.announcements()) mine->emplace_back(subject, host_.now() - board_.origin);
     offer(Aim::waiter);
+  } else if (branch == "submit.granted") {
+    offer(Aim::holder);
   } else if (branch == "repair.began") {
     offer(Aim::repairer);
   } else if (branch == "watch.revoking") {
@@ -48,18 +56,70 @@ void Witness::note(Op op, std::uint32_t seat, std::uint32_t life, Time time) {
 
 void Peer::run(Board& board, Host& host, Witness& witness, std::uint32_t number, std::uint32_t start,
                Job job) {
-  std::vector<std::uint32_t> used(board.settings.domains);
-  std::iota(used.begin(), used.end(), 0);
-  if (job == Job::load) used = board.domains_used_by(number);
-
-  const Table table = persist(host, [&] { return host.open(); });
-  const auto peer = std::make_shared<Peer>(Peer{board, host, witness, number, start, table, used, {}});
-  peer->columns.resize(board.settings.domains);
+  const Settings& settings = board.settings;
+  const auto peer = std::make_shared<Peer>(board, host, witness, number, start, job);
   // The catalogue takes one change at a time.
-  const std::uint32_t workers = job == Job::create ? 1 : board.settings.workers;
+  const std::uint32_t workers = job == Job::create ? 1 : settings.workers;
   for (std::uint32_t index = 0; index < workers; ++index) {
     host.spawn([peer, index, job] { Worker(*peer, index).run(job); });
   }
+  if (job == Job::create) return;
+  for (std::uint32_t more = workers; settings.networked() && more < kOpenersOverANetwork; ++more) {
+    host.spawn([peer] { peer->open_columns(); });
+  }
+  if (job != Job::load || settings.api != Api::submit) return;
+  host.spawn([peer] { run_truncator(*peer); });
+  if (!board.plan.has_reads()) return;
+  board.status(number).reading = true;
+  host.spawn([peer] {
+    run_reader(*peer);
+    peer->board.status(peer->number).reading = false;
+  });
+}
+
+Peer::Peer(Board& board, Host& host, Witness& witness, std::uint32_t number, std::uint32_t start, Job job)
+    : board(board),
+      host(host),
+      witness(witness),
+      number(number),
+      start(start),
+      table(persist(host, [&] { return host.open(); })),
+      used(job == Job::load ? board.domains_used_by(number) : board.plan.all_domains()),
+      columns(board.settings.domains),
+      meter(host, table, board.status(number).counters),
+      past_newest_(board.plan.has_reads() ? board.settings.domains : 0) {}
+
+void Peer::open_columns() {
+  for (std::size_t place = next_to_open_++; place < used.size(); place = next_to_open_++) {
+    const Domain domain = persist(host, [&] { return table.find(board.plan.names()[used[place]]); });
+    host.warm(domain);
+    columns[used[place]].emplace(domain);
+    ++opened_;
+  }
+  await([&] { return opened_ == used.size(); });
+}
+
+void Peer::await(const std::function<bool()>& condition) const {
+  while (!condition()) host.sleep_until(host.now() + std::chrono::milliseconds(2));
+}
+
+bool Peer::loading() const {
+  return board.status(number).ready == board.settings.workers && board.signals().start.load() != Duration{};
+}
+
+void Peer::note_row(std::span<const std::uint32_t> domains, Position position) {
+  const std::uint32_t domain = domains.front();
+  if (!past_newest_.empty() && past_newest_[domain] <= position) past_newest_[domain] = position + 1;
+  if (board.plan.lasts(domain)) return;
+  ColumnStatus& status = board.column(domain);
+  const Position due =
+      status.audited + board.plan.column_bytes(domain) / detail::kLineBytes / kAuditsInAColumn;
+  if (position > due && !status.wants_audit) status.wants_audit = true;
+}
+
+std::optional<Position> Peer::newest_row(std::uint32_t domain) const {
+  const Position past = past_newest_[domain];
+  return past == 0 ? std::nullopt : std::optional(past - 1);
 }
 
 }  // namespace fablock::bench

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "fablock/column.hpp"
-#include "run/host.hpp"
+#include "run/meter.hpp"
 
 namespace fablock::bench {
 
@@ -34,10 +34,23 @@ class Witness {
 };
 
 // Its workers own it, so that it leaves its seat when the last of them returns.
-struct Peer {
+class Peer {
+ public:
   // Joins, and starts the workers. `start` counts the processes that have had this number.
   static void run(Board& board, Host& host, Witness& witness, std::uint32_t number, std::uint32_t start,
                   Job job);
+
+  Peer(Board& board, Host& host, Witness& witness, std::uint32_t number, std::uint32_t start, Job job);
+
+  // Any number of threads may share the work. Each returns when all is done.
+  void open_columns();
+  void await(const std::function<bool()>& condition) const;
+  bool loading() const;
+
+  // A committed row starts at `position` of the first of these columns.
+  void note_row(std::span<const std::uint32_t> domains, Position position);
+  // Kept only if the load has reads.
+  std::optional<Position> newest_row(std::uint32_t domain) const;
 
   Board& board;
   Host& host;
@@ -47,6 +60,12 @@ struct Peer {
   const Table table;
   const std::vector<std::uint32_t> used;       // Domains,
   std::vector<std::optional<Column>> columns;  // and their handles by number.
+  Meter meter;
+
+ private:
+  std::atomic<std::size_t> next_to_open_ = 0;
+  std::atomic<std::size_t> opened_ = 0;
+  std::vector<std::atomic<Position>> past_newest_;  // One more than the position, or 0.
 };
 
 }  // namespace fablock::bench

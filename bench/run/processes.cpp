@@ -12,6 +12,7 @@
 #include "locks.hpp"
 #include "platform/system.hpp"
 #include "run/collector.hpp"
+#include "run/gather.hpp"
 #include "run/real_cluster.hpp"
 #include "run/run.hpp"
 #include "server/server.hpp"
@@ -23,8 +24,24 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kCollectEvery = std::chrono::milliseconds(1);
+constexpr std::size_t kMostAuditThreads = 4;
+constexpr std::size_t kAuditThreadsOverANetwork = 16;
 
 volatile std::sig_atomic_t interrupted = 0;
+
+struct MachineTime {
+  std::uint64_t all = 0;
+  std::uint64_t stolen = 0;  // By the hypervisor.
+};
+
+MachineTime machine_time() {
+  std::ifstream stat("/proc/stat");
+  stat.ignore(std::string_view("cpu").size());
+  MachineTime time;
+  // Steal is the eighth kind of time, and the last that no other includes.
+  for (int kind = 0; kind < 8 && stat >> time.stolen; ++kind) time.all += time.stolen;
+  return time;
+}
 
 // A second or so of events for each worker.
 std::size_t log_capacity(const Settings& settings) {
@@ -74,11 +91,23 @@ class Session {
     return detail::open_pool(std::string(board.signals().region.get()), {});
   }
 
+  // Over a network they mostly wait.
+  std::size_t audit_threads() const {
+    return board.settings.networked() ? kAuditThreadsOverANetwork
+                                      : std::min(cores_.for_harness(), kMostAuditThreads);
+  }
+
   void collect_until_done(Collector& collector) {
+    std::optional<MachineTime> before;
     while (!director_has_exited()) {
+      if (!before && board.loading()) before = machine_time();
       collector.collect();
-      std::this_thread::sleep_for(kCollectEvery);
+      std::this_thread::sleep_for(board.settings.parts == 0 ? kCollectEvery : 5 * kCollectEvery);
     }
+    if (!before) return;
+    const MachineTime after = machine_time();
+    board.signals().counters.add("machine_ticks", after.all - before->all);
+    board.signals().counters.add("stolen_ticks", after.stolen - before->stolen);
   }
 
   Board board;
@@ -86,7 +115,7 @@ class Session {
  private:
   std::string provide_region() {
     const Settings& settings = board.settings;
-    if (settings.fabric.starts_with("tcp://")) return settings.fabric;
+    if (settings.fabric.starts_with("tcp://") || settings.fabric.starts_with('/')) return settings.fabric;
 
     std::string folder = settings.directory + "/fablock-bench-XXXXXX";
     if (mkdtemp(folder.data()) == nullptr)
@@ -111,7 +140,7 @@ class Session {
   }
 
   Locks locks_;
-  Cores cores_{board.settings.rate};
+  Cores cores_{board.settings};
   std::string folder_;
   pid_t director_ = 0;
   std::vector<pid_t> busy_;
@@ -126,10 +155,12 @@ Results run_processes(const Plan& plan) {
   session.start_busy_programs();
   session.start([&](Director& director) { whole ? director.run_all() : director.run_load(); });
   const std::shared_ptr<detail::Pool> pool = session.open();
-  Collector collector(session.board, whole ? pool.get() : nullptr, rules_for(plan), Clock::now);
+  Collector collector(session.board, whole ? pool.get() : nullptr, rules_for(plan), Clock::now,
+                      session.audit_threads());
   session.collect_until_done(collector);
 
   Results results = collector.finish();
+  if (!whole && plan.settings().accounted()) results = gather(session.board, *pool, std::move(results));
   const auto* mapped = dynamic_cast<const detail::MappedPool*>(pool.get());
   results.add_pool(pool->spec(), mapped != nullptr ? mapped->hazard_counts() : detail::HazardCounts{});
   return results;

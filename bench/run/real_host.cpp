@@ -23,6 +23,9 @@ constexpr std::uint64_t kWarmAtOnce = 32 << 10;
 constexpr std::size_t kMostSpinnersOnACore = 8;
 // A sleeper may wake this late, so the end of a long wait is spun too.
 constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
+constexpr Duration kTick = std::chrono::microseconds(500);
+
+using Seconds = std::chrono::duration<double>;
 
 thread_local Announcements* thread_announcements = nullptr;
 
@@ -107,6 +110,15 @@ class RealHost final : public Host {
   void wait_until(Time time) override {
     sleep_until(spins_ ? time - kLongestSpin : time);
     while (now() < time) std::this_thread::yield();
+  }
+  Time wake_for(Time due) override {
+    const bool busy = settings_.rate / settings_.peers / settings_.workers > 1.0 / Seconds(kTick).count();
+    return spins_ || !busy ? due : due - due.time_since_epoch() % kTick + kTick;
+  }
+  Duration processor_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   }
 
   void warm(const Domain& domain) override {

@@ -1,6 +1,8 @@
 #include "run/worker.hpp"
 
 #include "fabric/fabric.hpp"
+#include "run/feeder.hpp"
+#include "run/gather.hpp"
 
 namespace fablock::bench {
 
@@ -13,48 +15,46 @@ Worker::Worker(Peer& peer, std::uint32_t index)
 
 void Worker::run(Job job) {
   if (job == Job::create) return create_columns();
-  open_columns();
+  peer_.open_columns();
   if (job == Job::close) return visit_columns();
 
-  if (index_ == 0 && peer_.start == 0 && board_.settings.parts > 1) meet_other_parts();
+  if (index_ == 0 && peer_.start == 0 && board_.settings.parts != 0) meet_other_parts();
   ++status_.ready;
-  await([&] { return status_.ready == board_.settings.workers; });
-  await([&] { return board_.signals().start.load() != Duration{}; });
+  peer_.await([&] { return peer_.loading(); });
   peer_.host.begin_load(index_);
-  serve_arrivals();
+  peer_.meter.start();
+  board_.settings.api == Api::submit ? submit_arrivals() : serve_arrivals();
+  peer_.meter.publish();
   peer_.host.end_load(index_);
   ++status_.finished;
   // Its heartbeat and its sweeper may still be needed.
-  await([&] { return board_.signals().dismissed.load(); });
+  peer_.await([&] { return board_.signals().dismissed.load(); });
 }
 
-// A table that has seen an earlier run has the columns already, perhaps too small and not empty.
 void Worker::create_columns() {
-  const Table& table = peer_.table;
   for (const std::uint32_t number : peer_.used) {
-    const std::string& name = board_.plan.names()[number];
-    const std::uint64_t size = board_.plan.column_bytes(number);
-    const auto create = [&] { return persist(peer_.host, [&] { return table.domain(name, size); }); };
-    const Column column(create());
-    const Bounds bounds = persist(peer_.host, [&] { return column.bounds(); });
-    if (bounds.tail == 0 && column.domain().size() >= size) continue;
-    persist(peer_.host, [&] { return table.remove(name); });
-    create();
+    create_empty(board_.plan.names()[number], board_.plan.column_bytes(number));
   }
+  if (board_.settings.parts == 0) return;
+  // A table with no room for this one still serves parts that write histories.
+  const Result<> made = detail::attempt([&] { create_empty(kExchangeColumn, kExchangeBytes); });
+  if (!made.is(Errc::table_full)) made.value();
 }
 
-void Worker::open_columns() {
-  for (std::size_t place = index_; place < peer_.used.size(); place += board_.settings.workers) {
-    const std::uint32_t number = peer_.used[place];
-    const Domain domain = persist(peer_.host, [&] { return peer_.table.find(board_.plan.names()[number]); });
-    peer_.host.warm(domain);
-    peer_.columns[number].emplace(domain);
-  }
+// A table that has seen an earlier run has the column already, perhaps too small and not empty.
+void Worker::create_empty(std::string_view name, std::uint64_t size) const {
+  const Table& table = peer_.table;
+  const auto create = [&] { return persist(peer_.host, [&] { return table.domain(name, size); }); };
+  const Column column(create());
+  const Bounds bounds = persist(peer_.host, [&] { return column.bounds(); });
+  if (bounds.tail == 0 && column.domain().size() >= size) return;
+  persist(peer_.host, [&] { return table.remove(name); });
+  create();
 }
 
 // Parts share nothing but the table, so each peer adds a row to the first column and waits to see them all.
 void Worker::meet_other_parts() {
-  await([&] { return status_.ready == board_.settings.workers - 1; });
+  peer_.await([&] { return status_.ready == board_.settings.workers - 1; });
   const Column& column =
       peer_.columns[0].emplace(persist(peer_.host, [&] { return peer_.table.find(board_.plan.names()[0]); }));
   const auto rows = [&] {
@@ -64,25 +64,64 @@ void Worker::meet_other_parts() {
   if (rows() >= 2 * board_.settings.peers) {
     detail::fail(Errc::invalid_argument, "the columns hold an earlier run's rows: run --prepare first");
   }
+  if (board_.settings.accounted() && peer_.table.find(kExchangeColumn).is(Errc::not_found)) {
+    detail::fail(Errc::not_found, "the table has no column ", kExchangeColumn,
+                 ": format it for one domain more than --domains, and run --prepare");
+  }
   const std::array<std::uint32_t, 1> first{0};
   while (!client_.serve({.bytes = sizeof(CallId)}, first, /*counted=*/false)) continue;
-  await([&] { return rows() >= board_.settings.peers; });
+  const Duration give_up = client_.now() + from_seconds(board_.settings.patience_s);
+  peer_.await([&] { return rows() >= board_.settings.peers || client_.now() > give_up; });
+  if (const std::uint64_t came = rows(); came < board_.settings.peers) {
+    detail::fail(Errc::timeout, "only ", came, " of the ", board_.settings.peers, " peers came to the start");
+  }
+}
+
+// What arrived while the peer was dead was never asked of anyone.
+Arrivals Worker::arrivals() const {
+  const Duration from = peer_.start == 0 ? Duration{} : client_.now() - board_.signals().start.load();
+  return {board_.plan, peer_.number, index_, from};
+}
+
+Duration Worker::give_up() const {
+  return board_.signals().start.load() + board_.plan.length() + board_.plan.grace();
 }
 
 void Worker::serve_arrivals() {
   const Duration start = board_.signals().start;
-  const Duration give_up = start + board_.plan.length() + board_.plan.grace();
-  // What arrived while the peer was dead was never asked of anyone.
-  Arrivals arrivals(board_.plan, peer_.number, index_, peer_.start == 0 ? Duration{} : client_.now() - start);
-  while (std::optional<Request> request = arrivals.next()) {
+  const Duration last_call = give_up();
+  for (Arrivals coming = arrivals(); std::optional<Request> request = coming.next();) {
     request->at += start;
-    if (client_.now() < give_up) {
+    if (client_.now() < last_call) {
       client_.serve(*request, board_.plan.domains(*request), /*counted=*/true);
     } else {
       client_.miss(*request);
     }
   }
   client_.retire();
+}
+
+void Worker::submit_arrivals() {
+  const Duration start = board_.signals().start;
+  const Duration last_call = give_up();
+  Feeder feeder(peer_, index_);
+  client_.retire();
+  bool in_time = true;
+  for (Arrivals coming = arrivals(); std::optional<Request> request = coming.next();) {
+    if (request->read) continue;
+    request->at += start;
+    in_time = in_time && feeder.wait_until(request->at) < last_call;
+    if (!in_time) {
+      feeder.miss(*request);
+    } else if (request->hold == Duration{} && request->domain_count == 1) {
+      feeder.submit(*request);
+    } else {
+      client_.serve(*request, board_.plan.domains(*request), /*counted=*/true);
+      client_.retire();
+    }
+  }
+  feeder.finish(client_.now() + 10 * std::chrono::milliseconds(board_.settings.timeout_ms));
+  peer_.await([&] { return !status_.reading; });
 }
 
 void Worker::visit_columns() {
@@ -93,10 +132,6 @@ void Worker::visit_columns() {
       if (tries == 5) detail::fail(Errc::timeout, "after the run, nobody can lock ", name);
     }
   }
-}
-
-void Worker::await(const std::function<bool()>& condition) {
-  while (!condition()) peer_.host.sleep_until(peer_.host.now() + std::chrono::milliseconds(2));
 }
 
 }  // namespace fablock::bench

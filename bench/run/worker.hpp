@@ -13,11 +13,13 @@ class Worker {
 
  private:
   void create_columns();
-  void open_columns();
+  void create_empty(std::string_view name, std::uint64_t size) const;
   void meet_other_parts();
   void serve_arrivals();
+  void submit_arrivals();
+  Arrivals arrivals() const;
+  Duration give_up() const;
   void visit_columns();
-  void await(const std::function<bool()>& condition);
 
   Peer& peer_;
   const std::uint32_t index_;

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -18,6 +19,8 @@ PARTS = "--peers 4 --workers 2 --domains 8 --rate 400 --seconds 3"
     f"--fabric shm --peers {PEERS} --rate {PEERS * 1000} --column-bytes 65536",
     f"--fabric shm --peers 4 --workers 3 --rate {PEERS * 500}",
     "--fabric shm --peers 4 --rate 1000 --busy 1",
+    f"--fabric shm --api submit --peers {PEERS} --rate {PEERS * 1000} --column-bytes 65536",
+    "--fabric tcp --api submit --peers 4 --rate 2000",
     "--fabric tcp --peers 4 --rate 500",
 ])
 def test_killed_and_paused_processes_break_no_promise(bench, flags, tmp_path):
@@ -41,7 +44,7 @@ def test_an_interrupted_run_leaves_nothing_behind(bench, tmp_path):
 
 class Server:
     def __init__(self, bench, region):
-        subprocess.run([bench.fablock, "init", region, "--peers", "4", "--domains", "8"], check=True)
+        subprocess.run([bench.fablock, "init", region, "--peers", "4", "--domains", "9"], check=True)
         self.command = [bench.fablock, "serve", region, "--listen"]
         self.start("127.0.0.1:0")
 
@@ -59,6 +62,29 @@ def server(bench, tmp_path):
     server = Server(bench, tmp_path / "region")
     yield server
     server.kill()
+
+
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
+def test_parts_with_no_history_audit_each_other_through_the_region(bench, server, api):
+    flags = f"--fabric {server.url} {PARTS} --api {api} --seconds 2 --faults kill,pause --fault-rate 2"
+    assert bench.run(flags, "--prepare").returncode == 0
+    with subprocess.Popen([bench.program, *flags.split(), "--part", "1/2", "--json"],
+                          stdout=subprocess.PIPE) as other:
+        whole = bench.report(flags, "--part", "0/2")
+        half = json.load(other.stdout)
+    assert whole["appends_verified"] >= whole["appends"] > half["appends"] > 0
+    assert whole["faults"]["kill"] > half["faults"]["kill"] > 0
+
+
+def test_a_part_that_sends_no_accounts_fails_the_run(bench, server):
+    flags = f"--fabric {server.url} {PARTS} --api submit --patience 10"
+    assert bench.run(flags, "--prepare").returncode == 0
+    with subprocess.Popen([bench.program, *flags.split(), "--part", "1/2", "--progress"],
+                          stderr=subprocess.PIPE) as lost:
+        threading.Thread(target=lambda: (lost.stderr.readline(), lost.kill())).start()
+        report = bench.report(flags, "--part", "0/2", status=1)
+    assert report["lost_peers"] == 2
+    assert report["rows_of_lost_peers"] > 0
 
 
 def test_parts_outlive_their_server_and_merge_into_one_verdict(bench, server, tmp_path):

@@ -16,7 +16,8 @@ def test_the_report_has_every_promised_key(bench):
     report = bench.report(SMALL)
     for key in """acquires_per_s appends_verified violations timeouts wait_p50_us wait_p99_us wait_p999_us
             lock_p50_us lock_p99_us accesses_per_acquire max_bypass revocations dirty_grants reclaim_max_ms
-            outage_max_ms""".split():
+            outage_max_ms appends_per_s grants_per_s commit_p50_us commit_p99_us commit_p999_us commit_max_us
+            offers""".split():
         assert isinstance(report[key], (int, float)), key
     assert f"{report['requests']} appends verified, 0 violations" in bench.run(SMALL).stdout
 
@@ -27,11 +28,16 @@ def test_every_append_under_a_real_lock_is_verified(bench, lock):
     assert report["appends_verified"] == report["requests"] > 1500
 
 
-@pytest.mark.parametrize("api", ["lock", "append"])
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
 def test_every_append_through_each_interface_is_verified(bench, api):
     report = bench.report(SMALL, "--api", api)
     assert report["appends_verified"] == report["requests"] > 1500
     assert report["commit_p50_us"] >= report["wait_p50_us"] > 0
+
+
+def test_a_broken_lock_is_caught_by_the_submitted_rows_that_it_loses(bench):
+    report = bench.report(SMALL, "--lock", "broken", "--api", "submit", status=1)
+    assert report["promises"]["appends"]["broken"] > 0
 
 
 def test_a_broken_lock_is_caught(bench):
@@ -40,9 +46,12 @@ def test_a_broken_lock_is_caught(bench):
     assert report["promises"]["appends"]["broken"] > 0
 
 
-def test_no_lock_says_that_it_checks_nothing(bench):
-    report = bench.report(SMALL, "--lock", "none")
-    assert (report["checked"], report["appends_verified"], report["accesses_per_acquire"]) == (False, 0, 0)
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
+def test_no_lock_says_that_it_checks_nothing(bench, api):
+    report = bench.report(SMALL, "--lock", "none", "--api", api, "--column-bytes", "4096")
+    assert report["appends"] == report["requests"] > 1500
+    assert (report["checked"], report["appends_verified"]) == (False, 0)
+    assert api != "lock" or report["accesses_per_acquire"] == 0
 
 
 def test_a_seed_replays_a_run_with_its_faults(bench):
@@ -55,9 +64,9 @@ def test_a_seed_replays_a_run_with_its_faults(bench):
     assert first["hazards"]["torn_write"] > 0
 
 
-@pytest.mark.parametrize("workers", ["1", "4"])
-def test_full_columns_are_verified_and_recycled(bench, workers):
-    report = bench.report(CHAOS, "--column-bytes", "4096", "--workers", workers)
+@pytest.mark.parametrize("flags", ["--workers 1", "--workers 4"])
+def test_full_columns_are_verified_and_recycled(bench, flags):
+    report = bench.report(f"{CHAOS} {flags}", "--column-bytes", "4096")
     assert report["appends_verified"] > 10 * 8 * 8192 / 128
     assert report["timeouts"] == 0
 
@@ -104,6 +113,20 @@ def test_every_generated_trace_replays(bench, tmp_path):
     assert all(report["appends_verified"] > 300 for report in reports.values())
     assert reports["faults_at_peak"]["dirty_grants"] >= 2
     assert reports["spanning_rows"]["acquires"] > reports["spanning_rows"]["requests"]
+
+
+def test_every_generated_trace_replays_through_submit(bench, tmp_path):
+    flags = "--peers 8 --domains 64 --rate 10000 --seconds 0.2".split()
+    subprocess.run([sys.executable, GENERATOR, tmp_path, *flags], check=True, capture_output=True)
+    reports = {trace.stem: bench.report("--api submit --trace", trace) for trace in tmp_path.glob("*.csv")}
+    assert all(report["appends_verified"] >= report["appends"] > 300 for report in reports.values())
+    assert reports["host_affine"]["reads_verified"] > 10
+
+
+def test_submitted_rows_are_verified_through_faults_and_truncations(bench):
+    report = bench.report(CHAOS, "--api", "submit", "--column-bytes", "16384")
+    assert report["appends_verified"] == report["appends"] > 8 * 16384 / 64
+    assert report["revocations"] > 0
 
 
 def test_the_history_has_every_call(bench, tmp_path):

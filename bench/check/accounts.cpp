@@ -1,0 +1,112 @@
+#include "check/accounts.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace fablock::bench {
+namespace {
+
+constexpr std::size_t kMostStreams = 1 << 16;
+constexpr std::uint32_t kMostRows = (1U << 30) - 1;
+
+}  // namespace
+
+// A receipt places a row in the first of its columns only, and a row does not say which that was.
+void Account::add(const Placement& row) {
+  const CallId kept = row.is_short() ? row.id & ((CallId{1} << 8 * row.bytes) - 1) : row.id;
+  const bool placed = !row.is_short() && RowId::of(row.id).other_columns == 0;
+  const std::array<std::uint64_t, 4> facts{kept, row.bytes, placed ? row.position : 0,
+                                           placed ? row.epoch : 0};
+  digest += detail::hash(std::span(facts)) << kCountBits | 1;
+  last = row.is_short() ? last + 1 : std::max<std::uint64_t>(last, RowId::of(row.id).number);
+}
+
+std::uint32_t Accounts::Stream::raise(std::atomic<std::uint32_t>& count) {
+  const std::uint32_t next = count.load(std::memory_order_relaxed) + 1;
+  count.store(next, std::memory_order_release);
+  return next;
+}
+
+RowId Accounts::Stream::next_id(std::size_t columns, bool alone) {
+  const std::uint32_t number = raise(accounts_.totals_[number_].issued);
+  if (number == kMostRows)
+    detail::fail(Errc::exhausted, "a worker can write only ", kMostRows, " rows in a run");
+  return {number, alone ? 1U : 0U, columns - 1, number_, accounts_.part_};
+}
+
+void Accounts::Stream::acknowledge(const Placement& row) {
+  std::atomic<Account>& word = accounts_.word(number_, row.domain, row.is_short());
+  Account account = word.load(std::memory_order_relaxed);
+  account.add(row);
+  word.store(account, std::memory_order_release);
+}
+
+void Accounts::Stream::except(const Placement& row, bool committed) {
+  if (committed && row.is_short()) return acknowledge(row);
+  std::atomic<std::uint32_t>& count = accounts_.totals_[number_].exceptions;
+  if (count == kMostExceptions) {
+    detail::fail(Errc::exhausted, "more than ", kMostExceptions, " receipts of one worker were in doubt");
+  }
+  const auto number = static_cast<std::uint32_t>(RowId::of(row.id).number);
+  accounts_.exceptions_[number_ * kMostExceptions + count] = {number, row.domain, committed};
+  raise(count);
+}
+
+Accounts::Accounts(std::uint32_t part, std::size_t most_streams, std::uint32_t domains)
+    : part_(part),
+      domains_(domains),
+      totals_(std::clamp<std::size_t>(most_streams, 1, kMostStreams)),
+      words_(2 * totals_.size() * domains),
+      exceptions_(totals_.size() * kMostExceptions) {}
+
+Accounts::Stream Accounts::open_stream(std::uint32_t peer) const {
+  const std::uint32_t number = opened_[0]++;
+  if (number >= totals_.size()) {
+    detail::fail(Errc::exhausted, "the run has started more than ", totals_.size(), " writing threads");
+  }
+  totals_[number].peer = peer;
+  return {*this, number};
+}
+
+nlohmann::json Accounts::to_json() const {
+  nlohmann::json all = nlohmann::json::array();
+  for (std::uint32_t stream = 0; stream < streams(); ++stream) {
+    const Totals& totals = totals_[stream];
+    nlohmann::json json{{"peer", totals.peer.load()},
+                        {"issued", totals.issued.load()},
+                        {"answered", totals.answered.load()},
+                        {"words", nlohmann::json::array()},
+                        {"exceptions", nlohmann::json::array()}};
+    for (std::uint32_t domain = 0; domain < domains_; ++domain) {
+      for (const bool of_short_rows : {false, true}) {
+        const auto bits = std::bit_cast<std::uint64_t>(account(stream, domain, of_short_rows));
+        if (bits != 0) json["words"].push_back({domain, of_short_rows, bits});
+      }
+    }
+    for (const Exception& each : exceptions(stream)) {
+      json["exceptions"].push_back({each.number, each.domain, each.committed});
+    }
+    all.push_back(std::move(json));
+  }
+  return {{"part", part_}, {"domains", domains_}, {"streams", std::move(all)}};
+}
+
+Accounts Accounts::from_json(const nlohmann::json& json, const std::function<bool(std::uint32_t)>& wanted) {
+  Accounts accounts(json.at("part"), json.at("streams").size(), json.at("domains"));
+  for (const nlohmann::json& each : json.at("streams")) {
+    Stream stream = accounts.open_stream(each.at("peer"));
+    accounts.totals_[stream.number_].issued = each.at("issued").get<std::uint32_t>();
+    accounts.totals_[stream.number_].answered = each.at("answered").get<std::uint32_t>();
+    for (const nlohmann::json& word : each.at("words")) {
+      if (!wanted(word.at(0))) continue;
+      accounts.word(stream.number_, word[0], word.at(1)) =
+          std::bit_cast<Account>(word.at(2).get<std::uint64_t>());
+    }
+    for (const nlohmann::json& exception : each.at("exceptions")) {
+      const RowId id{.number = exception.at(0)};
+      stream.except({.id = id.packed(), .domain = exception.at(1), .bytes = sizeof(CallId)}, exception.at(2));
+    }
+  }
+  return accounts;
+}
+
+}  // namespace fablock::bench

@@ -1,0 +1,63 @@
+// Checks the rows of the columns against the writers' accounts, which may still be growing. It uses no clock.
+#pragma once
+
+#include <mutex>
+
+#include "check/accounts.hpp"
+#include "check/verdict.hpp"
+#include "fablock/column.hpp"
+
+namespace fablock::bench {
+
+class Reconciler {
+ public:
+  // There are accounts for each part of the run, null for one that is lost.
+  Reconciler(std::vector<const Accounts*> parts, std::uint32_t domains);
+
+  // A column's rows come in their order. Different columns may be added at once.
+  void add(std::uint32_t domain, const Rows& rows);
+  void add_unreadable(std::uint32_t domain, Position position, Errc error);
+  // The writers have stopped, and these columns have been added to their ends.
+  Verdict finish(std::span<const std::uint32_t> domains);
+
+ private:
+  // One stream's rows in one column.
+  struct Found {
+    Account account;
+    std::uint32_t rows = 0;    // In the account.
+    std::uint32_t newest = 0;  // Of all.
+  };
+  struct Audit {
+    std::vector<std::vector<Found>> found;  // By part and stream.
+    Account short_rows;
+    std::vector<Placement> waiting;  // Their accounts had not got so far.
+    std::set<CallId> excepted;
+    Placement previous;
+    std::uint64_t rows = 0;
+    std::uint64_t of_lost_parts = 0;
+  };
+
+  void check_epoch(Audit& audit, const Placement& row);
+  void identify(Audit& audit, const Placement& row, Bytes bytes, std::vector<std::byte>& scratch);
+  // False if the row has not been acknowledged.
+  bool enter(Audit& audit, const Placement& row) const;
+  static Found& found(Audit& audit, std::uint32_t part, std::uint32_t stream);
+
+  void close(std::uint32_t domain);
+  void close_stream(std::uint32_t domain, const Accounts& accounts, std::uint32_t stream);
+  void close_short_rows(std::uint32_t domain);
+  void judge_unacknowledged(const Placement& row);
+
+  template <class... Parts>
+  void accuse(Promise promise, const Placement& row, const Parts&... story);
+
+  std::vector<const Accounts*> parts_;
+  std::vector<Audit> audits_;
+  std::mutex mutex_;
+  Verdict verdict_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::set<std::uint32_t>>
+      unanswered_;                            // Found, by stream.
+  std::map<CallId, std::uint32_t> spanning_;  // In how many columns a row in doubt was found.
+};
+
+}  // namespace fablock::bench

@@ -1,0 +1,120 @@
+#include "run/feeder.hpp"
+
+#include "run/truncator.hpp"
+
+namespace fablock::bench {
+
+Feeder::Feeder(Peer& peer, std::uint32_t worker)
+    : peer_(peer),
+      host_(peer.host),
+      board_(peer.board),
+      log_(board_.logs_of(peer.number)[worker]),
+      tally_(board_.tally(peer.number, worker)),
+      stream_(board_.accounts().open_stream(peer.number)),
+      timeout_(std::chrono::milliseconds(board_.settings.timeout_ms)),
+      receipts_(peer.table) {}
+
+Duration Feeder::wait_until(Duration time) {
+  if (outstanding() != 0) collect(Duration{});
+  for (;;) {
+    if (const Duration now = this->now(); now >= time) return now;
+    const Time wake = host_.wake_for(board_.origin + time);
+    outstanding() != 0 ? collect(wake) : host_.wait_until(wake);
+  }
+}
+
+void Feeder::submit(const Request& request) {
+  if (free_.empty()) {
+    free_.push_back(pending_.size());
+    pending_.emplace_back();
+  }
+  const std::uint64_t tag = free_.back();
+  free_.pop_back();
+  pending_[tag] = {request, stream_.next_id(request.domain_count, /*alone=*/false).packed()};
+  make_row(pending_[tag].id, request.bytes, row_);
+  const Result<Submission> taken = hand_over(board_.plan.domains(request), tag);
+  if (!taken) conclude(tag, {.error = taken.error()}, now());
+}
+
+Result<Submission> Feeder::hand_over(std::span<const std::uint32_t> domains, std::uint64_t tag) {
+  const SubmitOptions options{.room = timeout_, .receipts = &receipts_, .tag = tag};
+  return peer_.columns[domains.front()]->submit(row_, options);
+}
+
+void Feeder::finish(Duration give_up) {
+  while (outstanding() != 0 && now() < give_up) collect(board_.origin + give_up);
+  for (const Pending& row : pending_) {
+    if (row.id != 0) miss(row.request);
+  }
+}
+
+void Feeder::collect(Deadline deadline) {
+  taken_.clear();
+  const Result<std::size_t> count = receipts_.take(taken_, deadline);
+  if (count && *count == 0) return;
+  const Duration time = now();
+  count.value();
+  for (const auto& [tag, receipt] : taken_) conclude(tag, receipt, time);
+  if (!turned_away_.empty()) resubmit_to_full_columns();
+}
+
+void Feeder::conclude(std::uint64_t tag, const Receipt& receipt, Duration time) {
+  if (tag >= pending_.size() || pending_[tag].id == 0) {
+    detail::fail(Errc::corrupt, "a receipt came for no submission, with the tag ", tag);
+  }
+  const Pending row = std::exchange(pending_[tag], {});
+  free_.push_back(tag);
+  const std::span<const std::uint32_t> domains = board_.plan.domains(row.request);
+  for (const std::uint32_t domain : domains) {
+    const Placement placed{row.id, domain, row.request.bytes, receipt.position, receipt.epoch};
+    if (receipt.outcome == Outcome::committed) stream_.acknowledge(placed);
+    if (receipt.outcome == Outcome::unknown) stream_.except(placed, /*committed=*/false);
+  }
+  stream_.answered();
+  if (receipt) peer_.note_row(domains, receipt.position);
+
+  const bool room_comes = board_.settings.parts == 0 && time < row.request.at + 10 * timeout_;
+  if (receipt.is(Errc::column_full) && room_comes) return turned_away_.push_back(row.request);
+  tally_.add(row.request.at, time, static_cast<bool>(receipt));
+  if (!receipt || !board_.settings.history.empty()) log(row, receipt, time);
+}
+
+void Feeder::log(const Pending& row, const Receipt& receipt, Duration time) {
+  const Event event{.op = Op::submit,
+                    .answer = receipt                               ? Answer::done
+                              : receipt.outcome == Outcome::unknown ? Answer::unknown
+                                                                    : Answer::refused,
+                    .dirty = receipt.dirty,
+                    .error = receipt.error ? receipt.error->code() : Errc{},
+                    .peer = static_cast<std::uint16_t>(peer_.number),
+                    .parts = static_cast<std::uint16_t>(row.request.domain_count),
+                    .domain = board_.plan.domains(row.request).front(),
+                    .bytes = row.request.bytes,
+                    .id = row.id,
+                    .epoch = receipt.epoch,
+                    .position = receipt.position,
+                    .intended = row.request.at,
+                    .ended = time};
+  while (!log_.has_room()) host_.make_room(log_);
+  log_.write({&event, 1});
+}
+
+// The truncators have fallen behind, or there is no audit to set them off. A row keeps its intended time.
+void Feeder::resubmit_to_full_columns() {
+  std::set<std::uint32_t> full;
+  for (const Request& request : turned_away_) {
+    for (const std::uint32_t domain : board_.plan.domains(request)) full.insert(domain);
+  }
+  bool freed = false;
+  for (const std::uint32_t domain : full) {
+    board_.column(domain).wants_audit = true;
+    freed |= truncate_audited(peer_, domain);
+  }
+  if (!freed) {
+    board_.status(peer_.number).counters.add("harness.waited_for_audit");
+    host_.sleep_until(host_.now() + std::chrono::microseconds(500));
+  }
+  for (const Request& request : std::exchange(turned_away_, {})) submit(request);
+}
+
+}  // namespace fablock::bench

@@ -1,0 +1,52 @@
+// Submits one worker's rows at their times, and collects the receipts in between.
+#pragma once
+
+#include "fablock/submit.hpp"
+#include "run/client.hpp"
+
+namespace fablock::bench {
+
+class Feeder {
+ public:
+  Feeder(Peer& peer, std::uint32_t worker);
+
+  // Returns at that time of the run or later, and gives the time.
+  Duration wait_until(Duration time);
+  void submit(const Request& request);
+  // Counts a request that the run had no time left for.
+  void miss(const Request& request) { tally_.add(request.at, now(), /*committed=*/false); }
+  // Waits for the last receipts.
+  void finish(Duration give_up);
+
+ private:
+  struct Pending {
+    Request request;
+    CallId id = 0;  // 0 in a free place.
+  };
+
+  Duration now() const { return host_.now() - board_.origin; }
+  Result<Submission> hand_over(std::span<const std::uint32_t> domains, std::uint64_t tag);
+  void collect(Deadline deadline);
+  void conclude(std::uint64_t tag, const Receipt& receipt, Duration time);
+  void log(const Pending& row, const Receipt& receipt, Duration time);
+  void resubmit_to_full_columns();
+  std::size_t outstanding() const { return pending_.size() - free_.size(); }
+
+  Peer& peer_;
+  Host& host_;
+  Board& board_;
+  Log& log_;
+  Tally& tally_;
+  Accounts::Stream stream_;
+  const Duration timeout_;
+  const Receipts receipts_;
+
+  // They keep their capacity, so that a row allocates nothing here.
+  std::vector<Pending> pending_;  // By tag.
+  std::vector<std::uint64_t> free_;
+  std::vector<TaggedReceipt> taken_;
+  std::vector<Request> turned_away_;  // By a full column.
+  std::vector<std::byte> row_;
+};
+
+}  // namespace fablock::bench

@@ -1,0 +1,17 @@
+// The end of a run in parts that keeps accounts. The parts share nothing but the region, so they exchange
+// their accounts through a column. Each then audits its share of the columns, and part 0 adds up the results.
+#pragma once
+
+#include "report/report.hpp"
+#include "run/board.hpp"
+
+namespace fablock::bench {
+
+inline constexpr std::string_view kExchangeColumn = "bench/parts";
+inline constexpr std::uint64_t kExchangeBytes = std::uint64_t{1} << 30;
+
+// For part 0 it gives the results of the whole run, and for the others their own. A part that says nothing in
+// time is a violation.
+Results gather(Board& board, detail::Pool& memory, Results mine);
+
+}  // namespace fablock::bench

@@ -1,0 +1,59 @@
+#include "run/reader.hpp"
+
+namespace fablock::bench {
+namespace {
+
+bool intact(const Rows& rows) {
+  std::vector<std::byte> expected;
+  for (std::size_t row = 0; row < rows.rows.size(); ++row) {
+    make_row(id_in(rows[row]), rows[row].size(), expected);
+    if (!std::ranges::equal(expected, rows[row])) return false;
+  }
+  return true;
+}
+
+Result<bool> read_rightly(Peer& peer, std::uint32_t domain, std::uint32_t bytes) {
+  const Duration timeout = std::chrono::milliseconds(peer.board.settings.timeout_ms);
+  const Column& column = *peer.columns[domain];
+  const std::optional<Position> known = peer.newest_row(domain);
+  const Result<Bounds> bounds = column.bounds(timeout);
+  if (!bounds) return bounds.error();
+  if (known && *known >= bounds->tail) return false;
+  const Position from = std::max(known.value_or(0), bounds->head);
+  const Result<Rows> rows = column.read({.from = from, .max_bytes = Column::footprint(bytes)}, timeout);
+  if (!rows) return rows.is(Errc::truncated) ? Result<bool>(true) : rows.error();
+  if (!rows->rows.empty()) peer.note_row({&domain, 1}, rows->rows.back().position);
+  return intact(*rows) && (from == bounds->tail || !rows->rows.empty());
+}
+
+}  // namespace
+
+void run_reader(Peer& peer) {
+  Board& board = peer.board;
+  Host& host = peer.host;
+  Log& log = board.reader_log(peer.number);
+  peer.await([&] { return peer.loading(); });
+  const Duration start = board.signals().start;
+  const Duration from = peer.start == 0 ? Duration{} : host.now() - board.origin - start;
+  for (const Request& request : board.plan.requests()) {
+    if (!request.read || request.peer != peer.number || request.at < from) continue;
+    Event event{.op = Op::peek,
+                .answer = Answer::done,
+                .peer = static_cast<std::uint16_t>(peer.number),
+                .bytes = request.bytes,
+                .intended = start + request.at};
+    host.sleep_until(board.origin + event.intended);
+    for (const std::uint32_t domain : board.plan.domains(request)) {
+      const Result<bool> right = read_rightly(peer, domain, request.bytes);
+      event.domain = domain;
+      event.misread = right && !*right;
+      if (!right) event.answer = Answer::refused, event.error = right.error().code();
+      if (!right || !*right) break;
+    }
+    event.ended = host.now() - board.origin;
+    while (!log.has_room()) host.make_room(log);
+    log.write({&event, 1});
+  }
+}
+
+}  // namespace fablock::bench

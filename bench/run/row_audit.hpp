@@ -1,0 +1,30 @@
+// Reads columns back for the reconciler, several at once.
+#pragma once
+
+#include "check/reconciler.hpp"
+#include "run/auditor.hpp"
+#include "run/board.hpp"
+
+namespace fablock::bench {
+
+class RowAudit {
+ public:
+  RowAudit(Board& board, detail::Pool& memory, std::vector<const Accounts*> parts, std::size_t threads);
+
+  // Reads the columns that are filling up, and asks for their truncation.
+  void keep_up();
+  // Reads these columns to their ends.
+  Verdict finish(std::span<const std::uint32_t> domains);
+
+ private:
+  void in_parallel(std::span<const std::uint32_t> domains,
+                   const std::function<void(std::uint32_t)>& visit) const;
+  Result<> read(std::uint32_t domain);
+
+  Board& board_;
+  Auditor auditor_;
+  Reconciler reconciler_;
+  std::size_t threads_;
+};
+
+}  // namespace fablock::bench
