@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -18,7 +19,9 @@ constexpr Duration kShortestSlice = std::chrono::microseconds(100);
 
 // Asks for the shortest time slice, which Linux 6.12 and later answer by running the thread sooner after it
 // wakes. Otherwise it may queue behind the very thread that unmaps the dead process.
+// A filter of system calls may answer it with SIGSYS, as systemd's do.
 void ask_to_wake_promptly() {
+  if (prctl(PR_GET_SECCOMP) != 0) return;
   struct {
     std::uint32_t size, policy;
     std::uint64_t flags;

@@ -11,9 +11,13 @@
 namespace fablock::detail {
 
 // NSpid has a number for each namespace, from that of /proc inward.
+bool has_own_proc() {
+  return file_contents("/proc/self/status").find("\nNSpid:\t" + std::to_string(getpid()) + "\n") !=
+         std::string::npos;
+}
+
 void require_own_proc(std::string_view who) {
-  const std::string status = file_contents("/proc/self/status");
-  if (status.find("\nNSpid:\t" + std::to_string(getpid()) + "\n") == std::string::npos) {
+  if (!has_own_proc()) {
     fail(Errc::system, who,
          " needs the /proc of its own PID namespace: mount that, as `unshare --mount-proc` does");
   }

@@ -9,7 +9,9 @@
 
 namespace fablock::detail {
 
-// Fails with Errc::system unless /proc numbers processes as this one does. `who` is what needs that.
+// Whether /proc numbers processes as this one does.
+bool has_own_proc();
+// Fails with Errc::system if not. `who` is what needs it.
 void require_own_proc(std::string_view who);
 
 // Empty if it cannot be read.

@@ -171,6 +171,35 @@ TEST_F(PoolFiles, OnlyTouchedPagesTakeSpace) {
   EXPECT_LT(Medium(path_).status().st_blocks * 512, 1 << 20);
 }
 
+TEST_F(PoolFiles, ADiscardZeroesJustItsRangeAndGivesTheSpaceBack) {
+  for (const Backend backend : {Backend::shim, Backend::direct}) {
+    PoolSpec spec = kSpec;
+    spec.backend = backend;
+    spec.stripe_bytes = 1 << 23;
+    create(spec, true);
+    const auto pool = open();
+    const auto fabric = pool->attach(0, 1);
+    const auto blocks = [&] { return Medium(path_).status().st_blocks; };
+    const auto empty = blocks();
+    std::vector<std::byte> bytes = pattern(3 << 20, 1);
+    fabric->store(1 << 20, bytes);
+    fabric->flush(1 << 20, bytes.size());
+    fabric->complete();
+    const auto full = blocks();
+
+    fabric->discard((1 << 20) + kLineBytes, bytes.size() - 2 * kLineBytes);
+    fabric->complete();
+    EXPECT_LT(blocks() - empty, (full - empty) / 10);
+    std::fill(bytes.begin() + kLineBytes, bytes.end() - kLineBytes, std::byte{0});
+    std::vector<std::byte> found(bytes.size());
+    const auto observer = pool->observe();
+    for (Fabric* reader : {fabric.get(), observer.get()}) {
+      reader->load(1 << 20, found);
+      EXPECT_TRUE(found == bytes);
+    }
+  }
+}
+
 TEST_F(PoolFiles, AForkedChildCanWriteNothingThroughInheritedFabrics) {
   for (const Backend backend : {Backend::shim, Backend::direct}) {
     PoolSpec spec = kSpec;
@@ -240,6 +269,25 @@ TEST_F(PoolFiles, AFullDiskIsAnErrorAndNeverASignal) {
       EXPECT_EQ(child.wait(), 0);
     }
   }
+}
+
+TEST_F(PoolFiles, APageThatAnotherPeerGaveBackIsAskedForAgain) {
+  constexpr int kCannotMount = 77;
+  Child child([&] {
+    signal(SIGBUS, SIG_DFL);
+    if (!mount_small_disk(folder_.path())) return kCannotMount;
+    create();
+    const auto pools = {open(), open()};
+    const auto writer = pools.begin()[0]->attach(0, 1);
+    const auto eraser = pools.begin()[1]->attach(1, 1);
+    const Address page = kSpec.stripe_bytes - 4096;
+    write_word(*writer, page, 1);
+    eraser->discard(page, 4096);
+    std::ofstream(path_ + ".ballast") << std::string(4 << 20, 'x');
+    return attempt([&] { write_word(*writer, page, 1); }).is(Errc::no_space) ? 0 : 1;
+  });
+  if (child.wait() == kCannotMount) GTEST_SKIP() << "this system allows no private mount to fill";
+  EXPECT_EQ(child.wait(), 0);
 }
 
 TEST_F(PoolFiles, ADaxDevicesSizeAndAlignmentComeFromSysfs) {

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "fabric/mapped/mapped_pool.hpp"
+#include "fabric/mapped/switch_out.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 
@@ -117,6 +118,50 @@ TEST_F(RevocationRace, AWriterThatIsStoppingMeanwhileLandsNothingAfterwards) {
 
 TEST_F(RevocationRace, ARunningWriterLandsNothingAfterwards) {
   race([](Child&) {}, [](Child&) {});
+}
+
+TEST_F(RevocationRace, ADiscardNeverLandsAfterwardsAndAStopDoesNotHoldUpTheRevocation) {
+  constexpr Address kPages = (kData / 4096 + 1) * 4096;
+  for (Life life = 1; life <= 200; ++life) {
+    Child victim([&] {
+      const auto fabric = pool_->attach(kVictim, life);
+      const Result<> ended = attempt([&] {
+        for (;; progress_->writing = life) {
+          write_word(*fabric, kPages, 1);
+          fabric->discard(kPages, 4096);
+          fabric->complete();
+        }
+      });
+      return ended.is(Errc::revoked) ? 0 : 1;
+    });
+    await_value(progress_->writing, life);
+    spin_for(Duration(chance_() % 500'000));
+    victim.send(SIGSTOP);
+    revoke_fully(system_platform(), *pool_, kVictim, {life, 0, Cause::silent});
+    write_word(*survivor_, kPages, kOursBit);
+    victim.resume();
+    ASSERT_EQ(victim.wait(), 0);
+    ASSERT_EQ(read_word(*survivor_, kPages), kOursBit);
+  }
+}
+
+TEST(SwitchOut, IsProvedForAThreadThatIsStoppedOrGoneAndNeverForOneThatRuns) {
+  const Shared<std::atomic<std::uint64_t>> word;
+  const unsigned processor = sched_getcpu();
+  Child spinner([&] {
+    visit(processor, [&] {
+      for (;;) *word = this_thread_word();
+    });
+    return 0;
+  });
+  ASSERT_TRUE(eventually([&] { return *word != 0; }));
+  EXPECT_FALSE(has_left(*word, processor));
+  EXPECT_FALSE(has_left(*word ^ 1 << 20, processor));
+  EXPECT_TRUE(has_left(*word, processor + 1));
+  spinner.pause();
+  EXPECT_TRUE(eventually([&] { return has_left(*word, processor); }));
+  spinner.kill();
+  EXPECT_TRUE(has_left(*word, processor));
 }
 
 TEST_F(RevocationRace, AKilledWriterDoesNotHoldUpItsRevocation) {

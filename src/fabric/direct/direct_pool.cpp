@@ -4,6 +4,7 @@
 
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/lines.hpp"
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
@@ -25,11 +26,21 @@ class Unseated final : public DirectFabric {
   Unseated(const PoolFile& file, bool observer) : DirectFabric(file), file_(file), observer_(observer) {}
 
   void store(Address address, std::span<const std::byte> bytes) override {
-    if (observer_) fail(Errc::invalid_argument, "an observer cannot store");
+    require_writer();
     DirectFabric::store(address, bytes);
+  }
+  void discard(Address address, std::uint64_t size) override {
+    require_writer();
+    require_inside(file_.spec().size(), address, size);
+    discard_in(file_.medium(), *this, {address, address + size},
+               [&](AddressRange pages) { return file_.punch(pages); });
   }
 
  private:
+  void require_writer() const {
+    fork_check_.require_same_process();
+    if (observer_) fail(Errc::invalid_argument, "an observer cannot store");
+  }
   void check_access() override { file_.require_present(Errc::bad_region); }
 
   const PoolFile& file_;

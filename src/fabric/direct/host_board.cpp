@@ -104,7 +104,7 @@ HostBoard::HostBoard(const PoolFile& file, const std::string& host)
   static_assert(kControlOffset + sizeof(Roll) + kMaxHosts * sizeof(PulseLine) +
                     kMaxPeers *
                         (sizeof(AttachmentLine) + sizeof(Word) * 2 * kMaxHosts + sizeof(OpenStores)) <=
-                kVisitsOffset);
+                kPunchesOffset);
   const Host count = roll_.hosts.count;
   if (roll_.checksum != roll_.sum() || roll_.pool_id != file.label().id || count == 0 || count > kMaxHosts) {
     fail(Errc::bad_region, file.medium().path(), " has a damaged list of hosts");

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "fabric/file/holes.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
@@ -52,6 +53,16 @@ void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
 
 // Each store has flushed itself.
 void SeatedFabric::flush(Address address, std::size_t size) { reach(address, size, Intent::read); }
+
+// A process is not seen to exit while it is in a system call.
+void SeatedFabric::discard(Address address, std::uint64_t size) {
+  fork_check_.require_same_process();
+  require_inside(file_.spec().size(), address, size);
+  discard_in(file_.medium(), *this, {address, address + size}, [&](AddressRange pages) {
+    const StoreUnderWay under_way(seat_);
+    return closed() || file_.punch(pages);
+  });
+}
 
 bool SeatedFabric::quiet(Seat seat) { return stores_under_way(seat) == 0; }
 

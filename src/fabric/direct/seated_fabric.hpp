@@ -15,6 +15,7 @@ class SeatedFabric final : public DirectFabric {
 
   void store(Address address, std::span<const std::byte> bytes) override;
   void flush(Address address, std::size_t size) override;
+  void discard(Address address, std::uint64_t size) override;
 
   // Whether this process has no store under way in that seat. Ask it after posting the request to revoke.
   static bool quiet(Seat seat);

@@ -2,6 +2,7 @@
 //
 //   0               the label, and in the next line the boot stamp
 //   kControlOffset  the control plane, laid out by the back end
+//   kPunchesOffset  counts of the holes that have been punched
 //   kVisitsOffset   the count that the mark follows, and in the next page the self-test's lines
 //   kRegionOffset   the region's address 0
 #pragma once
@@ -15,6 +16,7 @@ namespace fablock::detail {
 inline constexpr std::uint64_t kControlOffset = 4096;
 inline constexpr std::uint64_t kRegionOffset = std::uint64_t{2} << 20;
 inline constexpr std::uint64_t kVisitsOffset = kRegionOffset - 8192;
+inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 // A word server keeps this much of its own state after the region, for each stripe.
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
@@ -46,6 +48,7 @@ struct Label {
 inline constexpr std::int64_t kFormatLockByte = 0;
 inline constexpr std::int64_t kFirstSeatLockByte = 1;
 inline constexpr std::int64_t kUseLockByte = kFirstSeatLockByte + kMaxPeers;
+inline constexpr std::int64_t kFirstPunchLockByte = kUseLockByte + 1;
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);

@@ -1,5 +1,6 @@
 #include "fabric/file/mapping.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
@@ -17,7 +18,11 @@ constexpr std::uint64_t kGroupBytes = kGroupPages * kPageBytes;
 constexpr unsigned kMemoBits = 17;
 constexpr std::size_t kMemoBytes = sizeof(std::uint64_t) << kMemoBits;
 
-// A memo is the group's number, above a bit for each writable page, above a bit for each readable one.
+constexpr std::uint64_t kStretchGroups = 16;
+constexpr std::uint64_t kScatter = 0x9E3779B97F4A7C15;
+
+// A memo is the group's number, mixed with its count of holes, above a bit for each writable page, above a
+// bit for each readable one.
 constexpr unsigned kGroupShift = 2 * kGroupPages;
 
 std::uint64_t memo_bits(std::uint64_t pages, Intent intent) {
@@ -66,6 +71,24 @@ void Mapping::keep_sparse() const {
   if (getpagesize() == kPageBytes) madvise(data(), kPageBytes, kInstallGuard);
 }
 
+void Mapping::share_punches(std::uint64_t offset, std::uint64_t size) {
+  reserve(offset, size, Intent::write);
+  punches_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(data() + offset), size / sizeof(std::uint32_t)};
+}
+
+// It is counted before as well, in case this process does not live to count it after.
+bool Mapping::punch(std::uint64_t offset, std::uint64_t size) const {
+  const auto count = [&] {
+    for (std::uint64_t group = offset / kGroupBytes; group * kGroupBytes < offset + size; ++group)
+      ++punches_near(group);
+  };
+  count();
+  const int failed = fallocate(medium_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                               static_cast<off_t>(offset), static_cast<off_t>(size));
+  count();
+  return failed == 0;
+}
+
 void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const {
   if (size == 0 || medium_.is_device()) return;
   const std::uint64_t end_page = (offset + size - 1) / kPageBytes + 1;
@@ -78,7 +101,9 @@ void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) c
 
 void Mapping::reserve_pages(std::uint64_t group, std::uint64_t pages, Intent intent) const {
   std::uint64_t known = memo(group).load(std::memory_order_relaxed);
-  if (known >> kGroupShift != group) known = group << kGroupShift;
+  const std::uint64_t holes = punches_.empty() ? 0 : punches_near(group).load(std::memory_order_relaxed);
+  const auto tag = static_cast<std::uint32_t>(group + holes * kScatter);
+  if (known >> kGroupShift != tag) known = std::uint64_t{tag} << kGroupShift;
   const std::uint64_t wanted = memo_bits(pages, reads_allocate_ ? Intent::write : intent);
   if ((known & wanted) == wanted) return;
   populate(group, pages, intent);
@@ -99,8 +124,12 @@ void Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) 
 
 // Neighbouring groups share a page of memos, and distant ones are scattered.
 std::atomic_ref<std::uint64_t> Mapping::memo(std::uint64_t group) const {
-  const std::uint64_t scatter = ((group >> 9) * 0x9E3779B97F4A7C15) >> (64 - kMemoBits);
+  const std::uint64_t scatter = ((group >> 9) * kScatter) >> (64 - kMemoBits);
   return std::atomic_ref(memos_.get()[(group + scatter) % (std::uint64_t{1} << kMemoBits)]);
+}
+
+std::atomic<std::uint32_t>& Mapping::punches_near(std::uint64_t group) const {
+  return punches_[(group / kStretchGroups * kScatter >> 32) * punches_.size() >> 32];
 }
 
 }  // namespace fablock::detail

@@ -22,6 +22,11 @@ class Mapping {
   // Keeps a later mlockall() from filling every hole, at the price of the first page.
   void keep_sparse() const;
 
+  // Lets the processes that map the file tell each other of holes, through counters in that part of it.
+  void share_punches(std::uint64_t offset, std::uint64_t size);
+  // Makes whole pages a hole, after share_punches(). False if the file system cannot.
+  bool punch(std::uint64_t offset, std::uint64_t size) const;
+
   // Makes the range safe to touch, or fails with Errc::no_space. Any thread may call it.
   void reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const;
 
@@ -34,6 +39,7 @@ class Mapping {
   void reserve_pages(std::uint64_t group, std::uint64_t pages, Intent intent) const;
   void populate(std::uint64_t group, std::uint64_t pages, Intent intent) const;
   std::atomic_ref<std::uint64_t> memo(std::uint64_t group) const;
+  std::atomic<std::uint32_t>& punches_near(std::uint64_t group) const;
 
   const Medium& medium_;
   bool reads_allocate_;  // As on tmpfs, where a page that has been read can be written.
@@ -41,6 +47,9 @@ class Mapping {
   std::unique_ptr<std::byte, Unmap> memory_;
   // A fixed number of entries, each about one group of pages. Losing one only repeats a system call.
   std::unique_ptr<std::uint64_t, Unmap> memos_;
+  // Each counts the holes in some stretches of the file. A memo is good only for the count that it was made
+  // at.
+  std::span<std::atomic<std::uint32_t>> punches_;
 };
 
 }  // namespace fablock::detail

@@ -34,6 +34,7 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
          " stray bytes after its region");
   }
   mapping_.keep_sparse();
+  mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
   visits_.emplace(medium_, mapping_, label.id);
 }
 

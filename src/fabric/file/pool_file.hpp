@@ -48,6 +48,10 @@ class PoolFile {
   }
   // The same for an address that region() has given before.
   std::byte* reserved(Address address) const { return mapping_.data() + kRegionOffset + address; }
+  // Makes whole pages of a file's region a hole. False if the file system cannot.
+  bool punch(AddressRange pages) const {
+    return mapping_.punch(kRegionOffset + pages.begin, pages.end - pages.begin);
+  }
 
   // Whether the control plane's words carry checks, as they do from the label's version 2 on.
   bool checked() const { return checked_; }

@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "fabric/mapped/switch_out.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -44,8 +45,8 @@ void MappedBacking::write(CacheUser /*writer*/, Address line, WordMask words, co
     }
     return;
   }
-  in_gate_ = true;
-  if (access_.gate->store(memory, words, stored)) return;
+  if (!std::exchange(in_gate_, true)) thread_ = this_thread_word();
+  if (access_.gate->store(thread_, memory, words, stored)) return;
   refused_ = true;
   count(Hazard::refused_write);
 }

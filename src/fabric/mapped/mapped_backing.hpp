@@ -39,6 +39,7 @@ class MappedBacking final : public Backing {
   const MappedAccess& access_;
   std::optional<Time> paid_until_;  // Set from a call's first charge, so that its own work hides in the cost.
   bool in_gate_ = false;
+  std::uint64_t thread_ = 0;   // Set on entering the gate, since a later thread may take this backing over.
   bool refused_ = false;       // A write was, so the life is over whatever the seat's word says later.
   HazardCounts counts_{};      // Since the last settle().
   std::uint32_t counted_ = 0;  // A bit for each of those that is not zero.

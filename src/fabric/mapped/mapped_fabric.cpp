@@ -4,7 +4,9 @@
 #include <mutex>
 #include <thread>
 
+#include "fabric/file/holes.hpp"
 #include "fabric/lines.hpp"
+#include "fabric/mapped/hole_puncher.hpp"
 #include "fabric/shim/shim.hpp"
 
 namespace fablock::detail {
@@ -33,11 +35,24 @@ class MappedFabric final : public Fabric {
 
   // A full disk fails the store, rather than some later write-back.
   void store(Address address, std::span<const std::byte> bytes) override {
-    Shim& mine = shim();
-    if (access_.observer) fail(Errc::invalid_argument, "an observer cannot store");
-    require_inside(spec_.size(), address, bytes.size());
+    Shim& mine = shim_for_storing(address, bytes.size());
     access_.file.region(address, bytes.size(), Intent::write);
     mine.store(address, bytes);
+  }
+
+  void discard(Address address, std::uint64_t size) override {
+    Shim& mine = shim_for_storing(address, size);
+    const PoolFile& file = access_.file;
+    discard_in(file.medium(), *this, {address, address + size}, [&](AddressRange pages) {
+      const bool punched =
+          access_.gate ? punch_unless_closed(file, *access_.gate, access_.seat, pages) : file.punch(pages);
+      if (punched) {
+        mine.zeroed_behind(pages);
+      } else {
+        mine.complete();  // Spares a revoked life the zeros.
+      }
+      return punched;
+    });
   }
 
  private:
@@ -53,6 +68,12 @@ class MappedFabric final : public Fabric {
     RecentPort& recent = recent_ports[id_ % recent_ports.size()];
     if (recent.fabric != id_) recent = {id_, &find_port().shim};
     return *recent.shim;
+  }
+
+  Shim& shim_for_storing(Address address, std::uint64_t size) {
+    if (access_.observer) fail(Errc::invalid_argument, "an observer cannot store");
+    require_inside(spec_.size(), address, size);
+    return shim();
   }
 
   // Thread ids are reused, and their ports with them.

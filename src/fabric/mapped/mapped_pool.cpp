@@ -1,10 +1,17 @@
 #include "fabric/mapped/mapped_pool.hpp"
 
+#include "fabric/mapped/hole_puncher.hpp"
 #include "fabric/mapped/mapped_fabric.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Revokers are heartbeat threads, which must not fall silent themselves.
+constexpr std::chrono::milliseconds kPunchPatience{2};
+
+}  // namespace
 
 Latency MappedPool::latency() const { return latency_of(spec().profile); }
 
@@ -33,7 +40,9 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
   SeatControl& control = control_.seats[seat];
   const Revocation requested = file_.advance(control.requested, revocation);
   if (file_.read(control.completed).life >= requested.life) return;
-  if (!drain_writers(control_.processors, seat, requested.life)) file_.advance(control.completed, requested);
+  if (drain_writers(control_.processors, seat, requested.life)) return;
+  if (try_for(kPunchPatience, [&] { return !may_be_punching(file_, seat); }))
+    file_.advance(control.completed, requested);
 }
 
 void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
@@ -51,6 +60,7 @@ std::string MappedPool::revocation_obstacle(Seat seat) {
   spec().require_seats(seat);
   const Life requested = file_.read(control_.seats[seat].requested).life;
   if (file_.read(control_.seats[seat].completed).life >= requested) return {};
+  if (may_be_punching(file_, seat)) return text("life ", requested, " is still giving back space");
   return text("life ", requested,
               " may be in the middle of a store: its revoker stopped, or is not allowed on ",
               "the processor that the life last ran on");

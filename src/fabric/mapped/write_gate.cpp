@@ -1,11 +1,10 @@
 #include "fabric/mapped/write_gate.hpp"
 
 #include <sys/rseq.h>
-#include <sys/sysinfo.h>
 
 #include <bit>
-#include <fstream>
 
+#include "fabric/mapped/switch_out.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -17,6 +16,7 @@ constexpr std::chrono::microseconds kPatience{5};
 struct Sequence {
   ProcessorSlot* slots;
   std::uint64_t writer;  // What the slot must show before the check.
+  std::uint64_t thread;
   const void* requested;
   std::uint64_t open;  // What `requested` must still hold.
 };
@@ -27,7 +27,7 @@ bool has_sequences() { return __rseq_size != 0; }
 
 // One word to a sequence: a restart repeats all but the last instruction, and no word may land twice.
 // The exchange is a full fence, so a revoker that misses the slot has been seen by the check. If the slot
-// shows this writer already, an earlier exchange on this processor did that.
+// shows this thread and life already, an earlier exchange on this processor did that.
 bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t value) {
   static_assert(sizeof(ProcessorSlot) == 1U << 6);
   asm volatile goto(
@@ -46,7 +46,10 @@ bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t val
       "   jae %l[closed]\n"
       "   shlq $6, %%rax\n"
       "   cmpq %[writer], (%[slots], %%rax)\n"
+      "   jne 6f\n"
+      "   cmpq %[thread], 8(%[slots], %%rax)\n"
       "   je 5f\n"
+      "6: movq %[thread], 8(%[slots], %%rax)\n"
       "   movq %[writer], %%rcx\n"
       "   xchgq %%rcx, (%[slots], %%rax)\n"
       "5: cmpq %[open], (%[requested])\n"
@@ -55,8 +58,8 @@ bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t val
       "2:\n"
       :
       : [area] "r"(__rseq_offset), [slots] "r"(sequence.slots), [writer] "r"(sequence.writer),
-        [requested] "r"(sequence.requested), [open] "r"(sequence.open), [word] "r"(word), [value] "r"(value),
-        [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
+        [thread] "r"(sequence.thread), [requested] "r"(sequence.requested), [open] "r"(sequence.open),
+        [word] "r"(word), [value] "r"(value), [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
         [descriptor] "i"(offsetof(rseq, rseq_cs)), [processor] "i"(offsetof(rseq, cpu_id))
       : "rax", "rcx", "cc", "memory"
       : closed);
@@ -84,34 +87,13 @@ bool store_unless_closed(const Sequence& /*sequence*/, void* /*word*/, std::uint
 void vacate(ProcessorSlots slots) {
   std::uint64_t unused = 0;
   if (!has_sequences()) return;
-  store_unless_closed({slots.data(), kNoWriter, &unused, 1}, &unused, 0);
+  store_unless_closed({slots.data(), kNoWriter, 0, &unused, 1}, &unused, 0);
   forget_sequence();
 }
 
 bool may_show(std::uint64_t word, Seat seat, Life life) {
   if (word == kNoWriter) return false;
   return syndrome(word) != 0 || (static_cast<std::uint16_t>(word) == seat && word >> 32 <= life);
-}
-
-// Nothing runs on a processor that is offline, or that belongs to a machine from which the file was copied.
-bool is_absent(unsigned processor) {
-  char online = '1';
-  std::ifstream(text("/sys/devices/system/cpu/cpu", processor, "/online")) >> online;
-  return online == '0' || static_cast<int>(processor) >= get_nprocs_conf();
-}
-
-// Whoever was on that processor has been switched out by the time that this thread runs there.
-bool visit(ProcessorSlots slots, unsigned processor) {
-  cpu_set_t before;
-  cpu_set_t there;
-  CPU_ZERO(&there);
-  CPU_SET(processor, &there);
-  if (sched_getaffinity(0, sizeof before, &before) != 0) return false;
-  if (sched_setaffinity(0, sizeof there, &there) != 0) return is_absent(processor);
-  const bool arrived = sched_getcpu() == static_cast<int>(processor);
-  vacate(slots);
-  sched_setaffinity(0, sizeof before, &before);
-  return arrived;
 }
 
 }  // namespace
@@ -126,9 +108,10 @@ WriteGate::WriteGate(ProcessorSlots slots, const RevocationWord& requested, Seat
   }
 }
 
-bool WriteGate::store(std::uint64_t* line, WordMask words, const Line& from) const {
+bool WriteGate::store(std::uint64_t thread, std::uint64_t* line, WordMask words, const Line& from) const {
   for (;;) {
-    const Sequence sequence{slots_.data(), writer_, &requested_, requested_.load(std::memory_order_acquire)};
+    const Sequence sequence{slots_.data(), writer_, thread, &requested_,
+                            requested_.load(std::memory_order_acquire)};
     if (closes(sequence.open)) return false;
     for (; words != 0; words &= words - 1) {
       const int word = std::countr_zero(words);
@@ -147,7 +130,8 @@ std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life life
     if (!occupied()) continue;
     const Time until = std::chrono::steady_clock::now() + kPatience;
     while (occupied() && std::chrono::steady_clock::now() < until) continue;
-    if (occupied() && !visit(slots, processor)) return processor;
+    if (!occupied() || has_left(slots[processor].thread, processor)) continue;
+    if (!visit(processor, [&] { vacate(slots); })) return processor;
   }
   return std::nullopt;
 }

@@ -3,7 +3,8 @@
 // Each word is stored in a restartable sequence (rseq): post the life in this processor's slot, check that it
 // is not revoked, store. The kernel sends a thread that loses its processor back to the start. So once a
 // revocation is asked for, a late store can come only from a thread that is still on a processor whose slot
-// shows that life. The revoker waits for each such slot to change, or runs on that processor itself.
+// shows that life. The revoker waits for each such slot to change, or for proof that
+// its thread has been switched out.
 #pragma once
 
 #include <sched.h>
@@ -20,6 +21,7 @@ namespace fablock::detail {
 // carries a check, and one that fails it counts as showing every life.
 struct alignas(kLineBytes) ProcessorSlot {
   std::atomic<std::uint64_t> writer;
+  std::atomic<std::uint64_t> thread;  // As this_thread_word() gives it. Written first.
 };
 
 inline constexpr std::uint64_t kNoWriter = with_check(0);
@@ -38,7 +40,7 @@ class WriteGate {
   // Damage to the seat's word closes it too.
   bool closed() const { return closes(requested_.load(std::memory_order_acquire)); }
   // Stores the words in turn. False if the gate closed first.
-  bool store(std::uint64_t* line, WordMask words, const Line& from) const;
+  bool store(std::uint64_t thread, std::uint64_t* line, WordMask words, const Line& from) const;
   // Ends a run of stores. It only spares a revoker the visit.
   void leave() const;
 

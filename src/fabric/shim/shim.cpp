@@ -99,6 +99,13 @@ void Shim::complete() {
   backing_.check_access();
 }
 
+void Shim::zeroed_behind(AddressRange range) {
+  for (CachedLine& cached : cache_.lines()) {
+    if (range.begin <= cached.address && cached.address < range.end) cached.reset(CachedLine::kEmpty);
+  }
+  flush(range.begin, range.end - range.begin);
+}
+
 CachedLine& Shim::make_room(Address line) {
   CachedLine& cached = cache_.place(line);
   while (cached.address != line && cached.dirty != 0) {

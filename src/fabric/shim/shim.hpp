@@ -23,6 +23,9 @@ class Shim final : public Fabric {
   void fence() override;
   void complete() override;
 
+  // For a range that the caller has zeroed in the memory itself. It costs what writing the zeros would.
+  void zeroed_behind(AddressRange range);
+
  private:
   enum class Action : std::uint8_t { flush, invalidate };
   // Work that waits for the next fence.

@@ -1,0 +1,53 @@
+#include "fabric/mapped/hole_puncher.hpp"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include "platform/system.hpp"
+
+// clone(2), under the name that the sanitizers do not take for a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
+
+namespace fablock::detail {
+namespace {
+
+struct Punch {
+  const PoolFile& file;
+  const WriteGate& gate;
+  Seat seat;
+  AddressRange pages;
+  bool done = false;
+};
+
+// The lock is the process's own, so it goes with the process however that ends.
+int punch_and_exit(void* argument) {
+  Punch& punch = *static_cast<Punch*>(argument);
+  struct flock byte {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kFirstPunchLockByte + punch.seat, .l_len = 1,
+    .l_pid = 0
+  };
+  punch.done = setpgid(0, 0) == 0 && fcntl(punch.file.medium().descriptor(), F_SETLK, &byte) == 0 &&
+               !punch.gate.closed() && punch.file.punch(punch.pages);
+  return 0;
+}
+
+}  // namespace
+
+// The process shares this thread's memory, and the thread waits for it. It sends no SIGCHLD.
+bool punch_unless_closed(const PoolFile& file, const WriteGate& gate, Seat seat, AddressRange pages) {
+  constexpr std::size_t kStackBytes = 64 << 10;
+  std::vector<std::byte> stack(kStackBytes);
+  Punch punch{file, gate, seat, pages};
+  const sigset_t mask = block_signals();
+  const pid_t child = __clone(punch_and_exit, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, &punch);
+  if (child > 0) waitpid(child, nullptr, __WCLONE);
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  return punch.done;
+}
+
+bool may_be_punching(const PoolFile& file, Seat seat) {
+  return locked_from(file.medium(), kFirstPunchLockByte + seat, 1);
+}
+
+}  // namespace fablock::detail

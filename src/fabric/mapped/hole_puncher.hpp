@@ -1,0 +1,19 @@
+// Holes that cannot be punched after a revocation, wherever their thread is stopped.
+//
+// A system call cannot be part of a restartable sequence. So a short-lived process does it, in a process
+// group of its own, where a signal that stops the peer does not reach: lock the seat's byte, check that the
+// life is not revoked, punch, exit. A revoker records its request and then waits for that byte to be free.
+#pragma once
+
+#include "fabric/file/pool_file.hpp"
+#include "fabric/mapped/write_gate.hpp"
+
+namespace fablock::detail {
+
+// False if the gate was closed, no process could be started, or the file system has no holes.
+bool punch_unless_closed(const PoolFile& file, const WriteGate& gate, Seat seat, AddressRange pages);
+
+// Ask it once the revocation is asked for. If not, no more of that life's holes can be punched.
+bool may_be_punching(const PoolFile& file, Seat seat);
+
+}  // namespace fablock::detail

@@ -1,0 +1,58 @@
+#include "fabric/mapped/switch_out.hpp"
+
+#include <sched.h>
+#include <sys/sysinfo.h>
+#include <unistd.h>
+
+#include "fabric/file/revocation_word.hpp"
+#include "platform/proc.hpp"
+#include "platform/system.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kThreadBits = 0xFFFFFF;
+
+// Nothing runs on a processor that is offline, or that belongs to a machine from which the file was copied.
+bool is_absent(unsigned processor) {
+  return static_cast<int>(processor) >= get_nprocs_conf() ||
+         file_contents("/sys/devices/system/cpu/cpu" + std::to_string(processor) + "/online")
+             .starts_with('0');
+}
+
+}  // namespace
+
+// The kernel (32), the check (8), the thread's number (24).
+std::uint64_t this_thread_word() {
+  static thread_local std::pair<ProcessId, std::uint64_t> known;
+  const ProcessId process = system_platform().process();
+  if (known.first != process) known = {process, with_check(process.kernel << 32 | gettid())};
+  return known.second;
+}
+
+// A state of "stopped" is shown a moment before the switch, which may then never come. A wait channel is not.
+bool has_left(std::uint64_t thread_word, unsigned processor) {
+  if (syndrome(thread_word) != 0 || thread_word >> 32 != this_thread_word() >> 32) return false;
+  const auto thread = static_cast<pid_t>(thread_word & kThreadBits);
+  if (kill(thread, 0) != 0 && errno == ESRCH) return true;
+  const auto stat = has_own_proc() ? read_stat(thread) : std::nullopt;
+  if (!stat) return false;
+  if (stat->state == 'Z' || stat->processor != processor) return true;
+  const std::string channel = file_contents("/proc/" + std::to_string(thread) + "/wchan");
+  return stat->state != 'R' && !channel.empty() && channel != "0";
+}
+
+bool visit(unsigned processor, const std::function<void()>& there) {
+  cpu_set_t before;
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(processor, &only);
+  if (sched_getaffinity(0, sizeof before, &before) != 0) return false;
+  if (sched_setaffinity(0, sizeof only, &only) != 0) return is_absent(processor);
+  const bool arrived = sched_getcpu() == static_cast<int>(processor);
+  there();
+  sched_setaffinity(0, sizeof before, &before);
+  return arrived;
+}
+
+}  // namespace fablock::detail
