@@ -19,3 +19,4 @@ add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwa
 target_link_libraries(fablock-reclaim PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_subdirectory(command)
 add_subdirectory(growth)
+add_subdirectory(valkey)

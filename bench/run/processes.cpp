@@ -88,7 +88,13 @@ class Session {
   }
 
   std::shared_ptr<detail::Pool> open() const {
-    return detail::open_pool(std::string(board.signals().region.get()), {});
+    // Servers that were started together with the parts may not be up yet.
+    for (const Time give_up = Clock::now() + from_seconds(board.settings.patience_s);;) {
+      auto pool =
+          detail::attempt([&] { return detail::open_pool(std::string(board.signals().region.get()), {}); });
+      if (!pool.is(Errc::unavailable) || board.settings.parts == 0 || Clock::now() > give_up) return *pool;
+      std::this_thread::sleep_for(100 * kCollectEvery);
+    }
   }
 
   // Over a network they mostly wait.

@@ -1,0 +1,6 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(hiredis IMPORTED_TARGET hiredis)
+if(hiredis_FOUND)
+  add_executable(fablock-valkey connection.cpp main.cpp peer.cpp)
+  target_link_libraries(fablock-valkey PRIVATE fablock_harness CLI11::CLI11 PkgConfig::hiredis)
+endif()

@@ -1,0 +1,58 @@
+"""scripts/machines, with every machine on loopback."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SCRIPT = Path(__file__).parents[2] / "scripts/machines"
+HOSTS = 2
+
+
+def free_ports(count):
+    """The first of so many in a row, below those that the kernel hands out."""
+    for first in range(10000 + os.getpid() % 1000 * 16, 32000, count):
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+    raise OSError("no free ports")
+
+
+def run_on_loopback(tmp_path, options, flags):
+    common = ["--kit", tmp_path / "kit", "--data", tmp_path / "data", "--servers", "127.0.0.1",
+              "--port", str(free_ports(6)), "--peers", "4", "--domains", "16", "--hosts", str(HOSTS),
+              "--stripes", "2", *options.split()]
+    try:
+        for command in ("pack", "fresh", "serve"):
+            subprocess.run([SCRIPT, command, *common, "--index", "0"], check=True)
+        hosts = [
+            subprocess.Popen([SCRIPT, "load", *common, "--index", str(host), "--", *flags.split()],
+                             stdout=subprocess.PIPE, text=True)
+            for host in range(HOSTS)
+        ]
+        outputs = [host.communicate()[0] for host in hosts]
+        assert [host.returncode for host in hosts] == [0] * HOSTS, outputs
+        return json.loads(outputs[0])
+    finally:
+        subprocess.run([SCRIPT, "stop", *common], check=True)
+
+
+def test_the_hosts_rows_are_all_verified(tmp_path):
+    report = run_on_loopback(tmp_path, "--mirrors 1", "--rate 500 --seconds 1")
+    assert report["appends_verified"] == report["appends"] > 0
+    assert report["lost_peers"] == 0
+
+
+@pytest.mark.skipif(not shutil.which(os.environ.get("VALKEY_SERVER", "valkey-server")), reason="no Valkey")
+@pytest.mark.parametrize("api", ["xadd", "lock", "submit"])
+def test_valkey_gets_the_same_load(tmp_path, api):
+    report = run_on_loopback(tmp_path, "--valkey", f"--rate 500 --seconds 1 --api {api}")
+    assert report["appends_per_s"] > 0
+    assert (report["grants_per_s"] == 0) == (api == "xadd")
