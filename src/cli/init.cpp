@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "fablock/table.hpp"
+#include "fabric/file/label.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::cli {
@@ -10,6 +11,7 @@ namespace {
 struct InitArguments {
   std::string region;
   FormatOptions options;
+  std::uint32_t mirrors = 1;
   std::uint32_t dead_after_ms = static_cast<std::uint32_t>(options.dead_after.count());
 };
 
@@ -25,12 +27,23 @@ void add_choice(CLI::App& command, const std::string& name, Value& value,
 }
 
 int init(InitArguments& arguments) {
+  const bool mirrored = arguments.mirrors > 1;
+  if (mirrored && (arguments.region.starts_with("tcp://") || arguments.options.backend == Backend::direct)) {
+    detail::fail(Errc::invalid_argument, "--mirrors is for a file that word servers will serve");
+  }
   arguments.options.dead_after = std::chrono::milliseconds(arguments.dead_after_ms);
   const Result<> formatted = Table::format(arguments.region, arguments.options);
   if (formatted.is(Errc::already_exists) && !arguments.options.overwrite) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");
   }
   formatted.value();
+  if (mirrored) {
+    const detail::Medium file(arguments.region);
+    detail::Label label = detail::read_label(file);
+    label.mirrored = true;
+    detail::write_label(file, label);
+    file.sync();
+  }
   return EX_OK;
 }
 
@@ -58,6 +71,9 @@ Action declare_init(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--stripes", options.stripes, "The word servers that the region is spread over")
       ->transform(whole_number())
+      ->capture_default_str();
+  command.add_option("--mirrors", arguments->mirrors, "The servers that keep each stripe")
+      ->check(CLI::IsMember({1, 3}))
       ->capture_default_str();
   command
       .add_option("--hosts", options.hosts,

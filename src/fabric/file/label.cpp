@@ -20,7 +20,7 @@ struct StoredLabel {
   std::uint8_t ready;
   Backend backend;
   Profile profile;
-  std::uint8_t unused;
+  std::uint8_t mirrored;
   std::uint32_t seats;
   std::uint32_t stripes;
   std::uint64_t stripe_bytes;
@@ -68,7 +68,7 @@ Label read_label(const Medium& medium) {
   const PoolSpec spec{stored.backend, stored.profile,      stored.seats,
                       stored.stripes, stored.stripe_bytes, stored.table_bytes};
   check_spec(spec, Errc::bad_region, path);
-  return {spec, stored.id, stored.ready != 0, stored.version};
+  return {spec, stored.id, stored.ready != 0, stored.version, stored.mirrored != 0};
 }
 
 // A ready label is read with no lock, so that a reader which is stopped holds nobody up.
@@ -95,7 +95,7 @@ void write_label(const Medium& medium, const Label& label) {
                      .ready = static_cast<std::uint8_t>(label.ready),
                      .backend = label.spec.backend,
                      .profile = label.spec.profile,
-                     .unused = 0,
+                     .mirrored = static_cast<std::uint8_t>(label.mirrored),
                      .seats = label.spec.seats,
                      .stripes = label.spec.stripes,
                      .stripe_bytes = label.spec.stripe_bytes,

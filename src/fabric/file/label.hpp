@@ -28,6 +28,7 @@ struct Label {
   std::uint64_t id = 0;  // Random, never 0, and new at each format.
   bool ready = false;    // Formatting has finished.
   std::uint32_t version = kLabelVersion;
+  bool mirrored = false;  // Each stripe is to be served by three mirrors, and never by one server alone.
 
   std::uint64_t medium_bytes() const { return kRegionOffset + spec.size(); }
 
