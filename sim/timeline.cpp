@@ -55,9 +55,10 @@ std::string describe_record(const detail::Record& record) {
 
 std::string describe_slot(const detail::Slot& slot) {
   return fmt::format("life {} request {}{}{}{}{}{} epoch {}", slot.life, slot.request,
-                     slot.waiting ? " waiting" : "", slot.claiming ? " claiming" : "",
-                     slot.dashing ? " dashing" : "", slot.inherited ? " inherited" : "",
-                     slot.repairing ? " repairing" : "", slot.epoch);
+                     slot.waiting() ? " waiting" : "",
+                     slot.entry == detail::Entry::claiming ? " claiming" : "",
+                     slot.entry == detail::Entry::dashing ? " dashing" : "",
+                     slot.inherited ? " inherited" : "", slot.repairing ? " repairing" : "", slot.epoch);
 }
 
 std::string describe_cell(std::string_view name, const detail::Bits& payload) {

@@ -161,7 +161,11 @@ void Checker::check_grant(const Party& party, DomainIndex index, const Grant& gr
   }
   // A releaser that kept its access cannot have lost its write.
   const auto allowed = std::span(ledger.cargoes).subspan(survived ? ledger.cargoes.size() - 1 : 0);
-  if (std::ranges::find(allowed, grant.cargo) == allowed.end()) {
+  const auto granted = [&](detail::Cargo cargo) {
+    if (any_life_ended_) cargo.value |= grant.cargo.value & detail::Cargo::kCutShort;
+    return cargo == grant.cargo;
+  };
+  if (std::ranges::none_of(allowed, granted)) {
     broken(fmt::format("promise 2: cargo {:#x} is not the last committed", grant.cargo.value));
   }
 }

@@ -68,7 +68,7 @@ void Survey::load_slot_of(Seat seat, Census& census) {
     const Slot slot = load_slot(fabric_, layout_, census.index, seat, swept_(seat));
     const bool may_hold = slot.may_hold(seat, census.record);
     if (may_hold || slot.reports_death(census.record)) census.holders.push_back({seat, slot});
-    if (slot.waiting && !may_hold) census.waiters.push_back({seat, slot});
+    if (slot.waiting() && !may_hold) census.waiters.push_back({seat, slot});
     if (slot.repairing) census.repairers.push_back({seat, slot});
   });
 }

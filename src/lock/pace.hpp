@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "membership/member.hpp"
+#include "lock/protocol.hpp"
 
 namespace fablock::detail {
 
@@ -12,11 +12,18 @@ namespace fablock::detail {
 // sleep.
 class Pace {
  public:
-  Pace(Member& member, Time deadline, const std::atomic<bool>* cancel = nullptr)
-      : member_(member), deadline_(deadline), cancel_(cancel) {}
+  Pace(Member& member, Time deadline) : Pace(member, Call{.deadline = deadline}) {}
+  Pace(Member& member, const Call& call)
+      : member_(member),
+        deadline_(call.deadline),
+        cancel_(call.cancel),
+        only_spin_(call.manner == Manner::look && call.deadline < member.platform.now() + kBriefLook) {}
 
   bool expired() const { return member_.platform.expired(deadline_) || (cancel_ != nullptr && *cancel_); }
-  void only_spin() { only_spin_ = true; }
+  bool dozing() const { return false; }
+  void saw(Epoch epoch, auto&& /*seats_ahead*/) {
+    if (std::exchange(epoch_, epoch) != epoch) moved();
+  }
 
   // The lock has changed hands.
   void moved() { still_since_.reset(); }
@@ -38,10 +45,10 @@ class Pace {
       return true;
     }
     spinning_since_.reset();
-    const Latency latency = member_.pool.latency();
+    const Costs costs = member_.pool.costs();
     // A look over a network sleeps for its answer, and any further pause would make it miss the next batch.
-    if (latency.over_network() && still < kEagerRoundTrips * latency.first_line) return true;
-    if (still < kSleepAfter + 4 * latency.first_line && !beside_stranger) {
+    if (costs.network && still < kEagerRoundTrips * costs.access) return true;
+    if (still < kSleepAfter + 4 * costs.access && !beside_stranger) {
       member_.courtesy.yield();
     } else {
       member_.courtesy.sleep_until(
@@ -62,7 +69,8 @@ class Pace {
   Member& member_;
   Time deadline_;
   const std::atomic<bool>* cancel_;
-  bool only_spin_ = false;
+  bool only_spin_;
+  Epoch epoch_ = 0;
   std::optional<Time> still_since_;
   std::optional<Time> spinning_since_;
 };

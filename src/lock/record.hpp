@@ -13,10 +13,12 @@ inline constexpr unsigned kEpochBits = 48;
 inline constexpr unsigned kRequestBits = 46;
 inline constexpr unsigned kSeatBits = 10;
 
-// What the layers above send along with the lock. The lock never looks inside.
+// What the layers above send along with the lock. The lock never reads it.
 struct Cargo {
   static constexpr unsigned kValueBits = 54;
   static constexpr unsigned kStampBits = 12;
+  // Set in `value` when a holder has died inside a user's domain. Only the layers above clear it.
+  static constexpr std::uint64_t kCutShort = std::uint64_t{1} << (kValueBits - 1);
 
   std::uint64_t value = 0;  // A column's tail. For the catalogue, the highest index whose lines are ready.
   std::uint32_t stamp = 0;  // Changes when the domain is deleted.

@@ -1,15 +1,24 @@
 // Moves on a record that nobody else will: its holder died, its grant came too late, or nobody won its
 // splitter.
+//
+//   repair(r)  slot = repairing;  if r is free: shut the door;  overwrite the claim
+//              read the slot of every seat on the roster:
+//                a live peer that may be inside, or a repairer in a lower seat: stop
+//                a repairer in a higher seat: wait for it
+//                a revoked life that may have been inside: dirty
+//              if the record has moved or the roster has grown: stop;  if r is torn: mend it, or stop
+//              record = owned by the first waiter from the cursor on,  or open the door and record = free
+//              slot = not repairing
 #pragma once
 
-#include "lock/board.hpp"
+#include "lock/domain_view.hpp"
 #include "lock/pace.hpp"
 
 namespace fablock::detail {
 
 // Whether a live peer holds the domain or is repairing it, judging by a few likely slots. It may miss one.
 // `likely` is the seat to ask first, and is left at the one that answered.
-bool accounted_for(Board& board, const Record& record, Seat& likely);
+bool accounted_for(DomainView& view, const Record& record, Seat& likely);
 
 // It goes in three steps, each of which requests what the next one loads, so that a sweep can take many
 // domains through them together. Repairers exclude each other as in the bakery: each raises a flag in its own
@@ -19,7 +28,7 @@ class Repair {
   // One of a batch goes by the roster alone. To ask the control plane would cost a round trip each time.
   enum Company { kAlone, kInBatch };
 
-  Repair(Board& board, const Record& stuck, Company company = kAlone);
+  Repair(DomainView& view, const Record& stuck, Company company = kAlone);
   Repair(const Repair&) = delete;
   ~Repair();
 
@@ -35,9 +44,11 @@ class Repair {
   bool pass(Seat seat, Pace* pace);
   bool revoked(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
+  bool mend();
+  Cargo cut_short() const;
   void set_flag(bool repairing);
 
-  Board& board_;
+  DomainView& view_;
   Roster& roster_;
   Record stuck_;
   const Company company_;

@@ -5,46 +5,75 @@
 
 namespace fablock::detail {
 
+// A life's place among the waiters.
+enum class Queue : std::uint8_t {
+  none,
+  waiting,  // Its request may be granted. It stays so while a grant is held.
+  outside,  // The same, but it will go back to `waiting` and read the record again before it enters (I9).
+};
+
+// Its right to enter without a grant.
+enum class Entry : std::uint8_t {
+  none,
+  claiming,  // It may enter the slot's epoch. It stays so after the release, when that epoch is past.
+  dashing,   // It may enter whichever free record stands.
+};
+
+// Every pair of a Queue and an Entry is legal: a waiter also tries the splitter when the record is free.
 struct Slot {
   Life life = 0;
   Request request = 0;
-  bool waiting = false;    // `request` may be granted. It stays set while a grant is held.
-  bool claiming = false;   // The life may enter `epoch` without a grant. It stays set after the release.
-  bool inherited = false;  // An earlier life of this seat died while it may have held `epoch`.
-  bool repairing = false;
+  Queue queue = Queue::none;
+  Entry entry = Entry::none;
   Epoch epoch = 0;
+  bool inherited = false;        // An earlier life of this seat died while it may have held `epoch`.
+  bool repairing = false;        // Raised with no Entry.
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
-  bool dashing = false;          // The life may enter whichever free record stands.
-  bool outside = false;  // The life waits, and will clear this and read the record again before it enters.
   // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
   bool torn = false;
 
+  bool operator==(const Slot&) const = default;
+  bool waiting() const { return queue != Queue::none; }
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
     if (torn) return !record.owned || record.seat == seat;
     if (record.owned)
-      return record.seat == seat && record.request == request && (waiting || claiming || dashing);
-    return dashing || (claiming && epoch == record.holder_epoch());
+      return record.seat == seat && record.request == request && (waiting() || entry != Entry::none);
+    return entry == Entry::dashing || (entry == Entry::claiming && epoch == record.holder_epoch());
+  }
+  // The same for the write that a torn record may hide. An heir writes nothing when it enters.
+  bool may_hold_after(const Record& record) const {
+    return torn || queue == Queue::waiting || entry == Entry::dashing ||
+           (entry == Entry::claiming && epoch > record.holder_epoch());
   }
   bool reports_death(const Record& record) const { return inherited && epoch == record.holder_epoch(); }
 
-  void stop_claiming() { claiming = dashing = false; }
   // A dash or a tear names no epoch, so a dead life's would stand for ever. They end with that life's sweep.
   void expire(Life swept) {
-    if (life <= swept) dashing = torn = false;
+    if (life > swept) return;
+    if (entry == Entry::dashing) entry = Entry::none;
+    torn = false;
   }
 
-  static void fields(auto& self, auto&& field) {
+  // Each enum is stored as two flags.
+  template <class Self>
+  static void fields(Self& self, auto&& field) {
+    bool waiting = self.waiting(), outside = self.queue == Queue::outside;
+    bool claiming = self.entry == Entry::claiming, dashing = self.entry == Entry::dashing;
     field(self.life, 32);
     field(self.request, kRequestBits);
-    field(self.waiting, 1);
-    field(self.claiming, 1);
+    field(waiting, 1);
+    field(claiming, 1);
     field(self.inherited, 1);
     field(self.repairing, 1);
     field(self.epoch, kEpochBits);
     field(self.since_beat, 32);
-    field(self.dashing, 1);
-    field(self.outside, 1);
+    field(dashing, 1);
+    field(outside, 1);
+    if constexpr (!std::is_const_v<Self>) {
+      if (waiting) self.queue = outside ? Queue::outside : Queue::waiting;
+      if (claiming || dashing) self.entry = dashing ? Entry::dashing : Entry::claiming;
+    }
   }
 };
 

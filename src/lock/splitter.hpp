@@ -1,7 +1,7 @@
 // Entering a free domain without a grant. At most one peer does so for each opening of the door (I1).
 #pragma once
 
-#include "lock/board.hpp"
+#include "lock/domain_view.hpp"
 
 namespace fablock::detail {
 
@@ -9,7 +9,7 @@ namespace fablock::detail {
 // not write the record. Its slot, which says "claiming", is the durable proof that it is inside (I2).
 class Splitter {
  public:
-  explicit Splitter(Board& board) : board_(board) {}
+  explicit Splitter(DomainView& view) : view_(view) {}
 
   // Forgets every attempt.
   void reset();
@@ -29,7 +29,8 @@ class Splitter {
   bool admits(const Record& free);
 
   // Whether it came in by one of them, or has won and waits for a favourite to back out.
-  bool won(const Record& record) const { return !record.owned && won_ == record.holder_epoch(); }
+  bool won(const Record& record) const { return !record.owned && won_epoch(record.holder_epoch()); }
+  bool won_epoch(Epoch epoch) const { return won_ == epoch; }
   // Whether it wrote a claim for this record, and so may have spoiled another's.
   bool claimed(const Record& record) const { return !record.owned && claimed_ == record.holder_epoch(); }
   // Whether the door will be open as soon as the record says that this life has left `epoch`.
@@ -45,7 +46,7 @@ class Splitter {
   void post_claiming(const Record& free, Request request);
   bool favourite_stays_out(const Record& biased);
 
-  Board& board_;
+  DomainView& view_;
   Sign claim_ = Sign::blank();  // The last that this life wrote.
   bool unseen_ = false;         // It is written, and the door is requested but not loaded.
   Epoch tried_ = 0;             // Each is the epoch that was being tried for, or 0.

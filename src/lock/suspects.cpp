@@ -51,7 +51,7 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
   Survey survey(member.fabric, member.layout, domains, [&](Seat seat) { return roster.state(seat).swept; });
 
   // Where each line costs, the record and the sign most often name a dead holder and spare the other slots.
-  const bool hints_first = look == Look::quick && !member.pool.latency().over_network();
+  const bool hints_first = look == Look::quick && !member.pool.costs().network;
   survey.count([&](const Census& census) {
     return with_signer(census.worth_reading(hints_first ? Seats() : dead), census, member.layout);
   });

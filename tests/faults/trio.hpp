@@ -56,10 +56,11 @@ class Trio : public Cluster {
     detail::write_line(world.memory(), cell, line);
   }
   bool granted_to(const Peer& peer) { return record().owned && record().seat == peer.seat(); }
-  // Quick turns, after which each peer thinks the domain crowded.
+  // Each peer takes a turn and leaves the cursor moving, and so thinks the domain crowded.
   void crowd() {
-    for (int round = 0; round < 8; ++round) {
-      for (const Peer* peer : peers) peer->lock();
+    for (const Peer* peer : peers) {
+      detail::write_line(world.memory(), lines().bell(), detail::Bell::knock(~0ULL >> 1).line());
+      peer->lock();
     }
   }
   void bring_cursor_to_rest() {

@@ -1,11 +1,11 @@
-#include "lock/board.hpp"
+#include "lock/domain_view.hpp"
 
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
 
 // The old slot may be the only proof that its life died inside the domain, so that much is carried on (I4).
-Record Board::inherit_slot() {
+Record DomainView::inherit_slot() {
   auto old = unpack<Slot>(my_slot_.load(fabric()));
   old.torn = my_slot_.torn();
   old.expire(member_.roster.state(me()).swept);
@@ -16,11 +16,11 @@ Record Board::inherit_slot() {
                                       (old.repairing && record_torn()));
   if (died_here) mark("slot.inherited_death");
   mine_ = {
-      .life = member_.life, .request = old.request, .inherited = died_here, .epoch = record.holder_epoch()};
+      .life = member_.life, .request = old.request, .epoch = record.holder_epoch(), .inherited = died_here};
   return record;
 }
 
-Slot Board::load_slot(Seat seat) {
+Slot DomainView::load_slot(Seat seat) {
   const Slot slot =
       detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
   const std::uint64_t version = slot.request << kSeatBits | seat;
@@ -32,25 +32,33 @@ Slot Board::load_slot(Seat seat) {
   return slot;
 }
 
-void Board::limit_tear(TearWatch& watch, std::uint64_t version, Address line) const {
+void DomainView::limit_tear(TearWatch& watch, std::uint64_t version, Address line) const {
   if (!watch.lasted(member_, version)) return;
   fail(Errc::corrupt, "the lock line at byte ", line,
        " of the region is damaged: it has stayed half written");
 }
 
-std::optional<Heir> Board::live_ringer(const Bell& bell) const {
+std::optional<Heir> DomainView::live_ringer(const Bell& bell) const {
   const std::optional<Heir> ringer = bell.ringer();
   if (!ringer || ringer->seat == me() || ringer->seat >= member_.layout.seats()) return std::nullopt;
   const SeatState state = member_.roster.state(ringer->seat);
   return state.live() ? std::optional(Heir{ringer->seat, ringer->request, state.life}) : std::nullopt;
 }
 
-std::optional<Seat> Board::turn_from(Seat cursor) const {
+std::optional<Seat> DomainView::turn_from(Seat cursor) const {
   const std::optional<Seat> seat = member_.roster.next_live(cursor);
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;
 }
 
-Seat Board::request_turns(Seat cursor, int count) const {
+std::uint32_t DomainView::seats_ahead(Seat cursor) const {
+  std::uint32_t ahead = 0;
+  for (Seat seat = cursor; seat != me(); seat = seat < member_.layout.seats() ? seat + 1 : 0) {
+    ahead += seat < member_.layout.seats() && member_.roster.state(seat).live() ? 1 : 0;
+  }
+  return ahead;
+}
+
+Seat DomainView::request_turns(Seat cursor, int count) const {
   for (std::optional<Seat> turn; count > 0 && (turn = turn_from(cursor)); --count) {
     request_slot(*turn);
     cursor = *turn + 1;
@@ -58,14 +66,14 @@ Seat Board::request_turns(Seat cursor, int count) const {
   return cursor;
 }
 
-void Board::remember_heir(const std::optional<Heir>& heir) {
+void DomainView::remember_heir(const std::optional<Heir>& heir) {
   last_heir_ = heir ? std::uint64_t{heir->seat} << 32 | heir->life : 0;
   if (!handed_to_the_dead()) return;
   mark("unlock.heir_died");
   member_.roster.changed.raise();
 }
 
-bool Board::handed_to_the_dead() const {
+bool DomainView::handed_to_the_dead() const {
   const std::uint64_t heir = last_heir_;
   return heir != 0 && member_.roster.known_revoked(static_cast<Seat>(heir >> 32), static_cast<Life>(heir));
 }

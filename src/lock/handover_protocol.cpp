@@ -2,14 +2,14 @@
 #include <algorithm>
 #include <deque>
 
-#include "lock/relay_lock.hpp"
+#include "lock/handover_lock.hpp"
 #include "lock/repair.hpp"
 #include "lock/suspects.hpp"
 
 namespace fablock::detail {
 namespace {
 
-class RelayProtocol final : public Protocol {
+class HandoverProtocol final : public Protocol {
  public:
   // Slots are written too, so that zeros in one are damage and never "idle". The claim may stay garbage,
   // since the first caller overwrites it unseen.
@@ -29,13 +29,12 @@ class RelayProtocol final : public Protocol {
     for (const DomainIndex index : domains) {
       request_line(member.fabric, member.layout.domain(index).record());
       request_line(member.fabric, member.layout.domain(index).slot(member.seat));
-      if (member.pool.latency().over_network())
-        request_line(member.fabric, member.layout.domain(index).door());
+      if (member.pool.costs().network) request_line(member.fabric, member.layout.domain(index).door());
     }
     member.fabric.fence();
     std::vector<std::unique_ptr<DomainLock>> locks;
     locks.reserve(domains.size());
-    for (const DomainIndex index : domains) locks.push_back(std::make_unique<RelayLock>(member, index));
+    for (const DomainIndex index : domains) locks.push_back(std::make_unique<HandoverLock>(member, index));
     return locks;
   }
 
@@ -47,38 +46,40 @@ class RelayProtocol final : public Protocol {
   std::size_t reclaim(std::span<const Abandoned> domains) const override {
     if (domains.empty()) return 0;
     const std::size_t moved = repair_together(domains);
-    board_of(domains.front()).complete();
+    view_of(domains.front()).complete();
     return moved;
   }
 
  private:
-  static Board& board_of(const Abandoned& domain) { return static_cast<RelayLock*>(domain.lock)->board(); }
+  static DomainView& view_of(const Abandoned& domain) {
+    return static_cast<HandoverLock*>(domain.lock)->view();
+  }
 
   static void request_sign(const Abandoned& domain) {
-    domain.record.owned ? board_of(domain).request_claim() : board_of(domain).request_door();
+    domain.record.owned ? view_of(domain).request_claim() : view_of(domain).request_door();
   }
 
   static bool another_began_repairing(const Abandoned& domain) {
-    const Sign sign = domain.record.owned ? board_of(domain).load_claim() : board_of(domain).load_door();
+    const Sign sign = domain.record.owned ? view_of(domain).load_claim() : view_of(domain).load_door();
     return sign != domain.sign && sign == Sign::repair(domain.record.holder_epoch(), sign.seat());
   }
 
   static std::size_t repair_together(std::span<const Abandoned> domains) {
     // There the look is several round trips old. Two repairers that meet may both give way, and the later can
     // shut a door that the earlier has opened, which takes a third repair.
-    const bool look_again = board_of(domains.front()).over_network();
+    const bool look_again = view_of(domains.front()).tuning().network();
     for (const Abandoned& domain : domains) {
       if (look_again) request_sign(domain);
-      board_of(domain).request_record();
+      view_of(domain).request_record();
     }
-    board_of(domains.front()).fence();
+    view_of(domains.front()).fence();
     std::vector<Abandoned> stuck;
     std::size_t moved = 0;
     for (const Abandoned& domain : domains) {
-      Board& board = board_of(domain);
-      if (board.load_record() != domain.record) {
-        board.secure_record();
-        board.mark("sweep.record_moved");
+      DomainView& view = view_of(domain);
+      if (view.load_record() != domain.record) {
+        view.secure_record();
+        view.mark("sweep.record_moved");
         ++moved;
       } else if (!look_again || !another_began_repairing(domain)) {
         stuck.push_back(domain);
@@ -87,7 +88,7 @@ class RelayProtocol final : public Protocol {
 
     std::deque<Repair> repairs;
     for (const Abandoned& domain : stuck)
-      repairs.emplace_back(board_of(domain), domain.record, Repair::kInBatch);
+      repairs.emplace_back(view_of(domain), domain.record, Repair::kInBatch);
     std::vector<Repair*> unopposed;
     for (Repair& repair : repairs) {
       if (repair.scan(nullptr)) unopposed.push_back(&repair);
@@ -100,7 +101,7 @@ class RelayProtocol final : public Protocol {
 
 const Protocol& default_protocol() {
   // Never destroyed: a table may outlive it while the process exits.
-  static const auto* const protocol = new RelayProtocol;
+  static const auto* const protocol = new HandoverProtocol;
   return *protocol;
 }
 

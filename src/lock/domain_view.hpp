@@ -5,12 +5,13 @@
 #include "lock/signs.hpp"
 #include "lock/slot.hpp"
 #include "lock/tear_watch.hpp"
+#include "lock/tuning.hpp"
 
 namespace fablock::detail {
 
-class Board {
+class DomainView {
  public:
-  Board(Member& member, DomainIndex index)
+  DomainView(Member& member, DomainIndex index)
       : member_(member),
         index_(index),
         lines_(member.layout.domain(index)),
@@ -22,15 +23,8 @@ class Board {
   Seat me() const { return member_.seat; }
   void fence() const { fabric().fence(); }
   void complete() const { fabric().complete(); }
-  // Whether a batch of lines costs little more than one. If not, reading ahead only makes a line staler.
-  bool batches_are_cheap() const {
-    const Latency latency = member_.pool.latency();
-    return 4 * latency.next_line < latency.first_line;
-  }
-  bool over_network() const { return member_.pool.latency().over_network(); }
-  bool longer_ago(Time time, double accesses) const {
-    return member_.platform.now() - time > accesses * member_.pool.latency().first_line;
-  }
+  Tuning tuning() const { return Tuning(member_.pool.costs()); }
+  Time now() const { return member_.platform.now(); }
   void mark(std::string_view branch) const { member_.platform.mark(branch, index_); }
 
   void request_record() const { record_.request(fabric()); }
@@ -55,8 +49,13 @@ class Board {
   void request_slot(Seat seat) const { request_line(fabric(), lines_.slot(seat)); }
   void request_slots(std::span<const Seat> seats) const { detail::request_slots(fabric(), lines_, seats); }
   Slot load_slot(Seat seat);
-  // Before a grant to that seat: a repairer must never find a grant whose request it cannot see (I2).
-  void secure_slot(Seat seat) const { fabric().secure(lines_.slot(seat)); }
+  // Makes `next` a grant. A repairer must never find one whose request it cannot see (I2).
+  void grant(Record& next, const Heir& heir) const {
+    fabric().secure(lines_.slot(heir.seat));
+    next.owned = true;
+    next.seat = heir.seat;
+    next.request = heir.request;
+  }
   Slot read_slot(Seat seat) {
     request_slot(seat);
     fence();
@@ -74,6 +73,15 @@ class Board {
   void write_slot(const Slot& slot) {
     post_slot(slot);
     fence();
+  }
+
+  // Writes the slot if `change` makes any difference to it, and says whether it did.
+  bool change_slot(auto&& change) {
+    Slot slot = mine_;
+    change(slot);
+    if (slot == mine_) return false;
+    write_slot(slot);
+    return true;
   }
 
   // After a long wait, so that an operator sees how long the domain has been held, and not asked for.
@@ -112,6 +120,8 @@ class Board {
   std::optional<Heir> live_ringer(const Bell& bell) const;
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
+  // How many live seats the cursor must pass before this one.
+  std::uint32_t seats_ahead(Seat cursor) const;
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
   Seat request_turns(Seat cursor, int count) const;
 

@@ -1,0 +1,413 @@
+// The protocol. A domain has a `record` of its owner, a `claim` and a `door` for the splitter, a `bell` that
+// waiters ring, and a `slot` for each seat. The record's `cursor` goes round the seats.
+//
+//   lock    take a new request number;  try to enter, by the cheapest way
+//           loop:  slot = waiting;  ring the bell, once for each holder
+//                  r = record
+//                  if r names my request, or r is free and I win its splitter: enter
+//                  if r has stood still for a while, and no live peer accounts for it: repair
+//           at the deadline:  slot = idle;  try once more, with a repair if need be
+//
+//   unlock  if the cursor rests and the bell has rung: clear the bell, and start a round
+//           in a round: move the cursor past the next live seat;  the heir is that seat if it waits,
+//                       and otherwise whoever rang lately
+//           record = owned by the heir;  with none, open the door, and then record = free
+//           slot = idle
+//
+// I1  At most one peer enters on each opening of the door. Only the owner or the one repairer opens it, and
+//     before it frees the record.
+// I2  A holder's slot shows it, from before it enters until its release has landed.
+// I3  A withdrawn request is never entered, and a seat's request numbers only grow.
+// I4  A death inside a domain stays on record until an owner marks it clean: in the dead life's slot, then in
+//     that of the seat's next life, then in the record.
+// I5  An announced waiter is ahead of a moving cursor, or the bell is rung. So at most N grants pass it.
+// I6  The record has one writer at a time, and its epoch never falls.
+// I7  A life belongs to one process.
+// I8  A repairer reads the slot of every peer that can lock, or that peer sees the repairer's signs.
+// I9  A torn record is replaced only while nobody is inside on the write that it may hide.
+#include "lock/handover_lock.hpp"
+
+#include "lock/repair.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+
+HandoverLock::HandoverLock(Member& member, DomainIndex index)
+    : view_(member, index),
+      record_(view_.inherit_slot()),
+      turned_away_(view_.tuning().network() && view_.load_door() != Sign::open_door(record_)) {}
+
+// ---- Getting in ----
+
+Visit HandoverLock::visit(const Call& call) {
+  const ScopedDeadline bounded(member_.fabric, call.deadline);
+  attempt_ = {.request = view_.mine().request + 1};
+  const Result<bool> entered = attempt([&] { return lock(call); });
+  turned_away_ = !entered || !*entered || (attempt_.visit.contended && call.manner != Manner::wait);
+  if (!entered || !*entered) {
+    const Result<> left = attempt([&] {
+      withdraw();
+      if (call.manner != Manner::wait) view_.secure_record();
+    });
+    if (!left) attempt_.visit.record.reset();
+    if (!left.is(Errc::timeout)) left.value();
+    if (!entered.is(Errc::timeout)) entered.value();
+    return attempt_.visit;
+  }
+  // Or this life's own write could tear against an older one, or a revoked life take its successor's grant.
+  view_.secure_record();
+  view_.restart_slot_age();
+  hold_ = {.since = view_.now()};
+  const Epoch epoch = record_.holder_epoch();
+  streak_ = std::exchange(last_epoch_, epoch) + 1 == epoch ? streak_ + 1 : 1;
+  return {.grant = Grant{epoch, record_.dirty, record_.cargo}, .contended = attempt_.visit.contended};
+}
+
+bool HandoverLock::lock(const Call& call) {
+  require_room();
+  if (first_try(call)) return true;
+  attempt_.visit.contended = true;
+  const bool queues = call.manner != Manner::look;
+  for (Pace pace(member_, call);;) {
+    if (!queues) drop_lost_claim();
+    if (call.manner != Manner::wait && served_by_the_living()) return false;
+    if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
+    if (pace.expired()) return queues && last_try();
+
+    if (!queues || !announce(pace)) pace.pause();
+    if (look() && enters()) return true;
+    pace.saw(record_.holder_epoch(), [&] { return queues ? view_.seats_ahead(record_.cursor) : 0; });
+    if (!out_of_patience()) continue;
+    if (view_.record_torn()) say_outside(true);
+    if (stuck()) repair(pace);
+  }
+}
+
+bool HandoverLock::first_try(const Call& call) {
+  const Tuning tuning = view_.tuning();
+  const Record last = record_;
+  if (last.favours() && !tuning.network()) {
+    // While that record stands, a challenger is under way.
+    return splitter_.come_back(last, attempt_.request) || (look_twice() && enters(record_ == last));
+  }
+  splitter_.reset();
+  if (tuning.network() && !turned_away_) {
+    if (dash()) return true;
+    // A holder with no queue behind it has most often gone a round trip later, which spares both a ring.
+    const bool lone_holder = !record_.owned && !record_.biased && !view_.load_bell().rung();
+    return lone_holder && !member_.platform.expired(call.deadline) && dash();
+  }
+  // A moving cursor shows recent waiters. A look at the claim is then cheaper than the collisions it
+  // prevents.
+  if (tuning.reads_ahead() && !turned_away_ && last.cursor == 0) {
+    splitter_.claim_unseen(last.holder_epoch());
+    if (look() && !record_.owned) return enters();
+    splitter_.reset();
+    return false;
+  }
+  return look_twice() && enters(tuning.reads_ahead() || record_.cursor != 0);
+}
+
+// Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
+bool HandoverLock::last_try() {
+  withdraw();
+  if (look_twice() && enters()) return true;
+  withdraw();
+  // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
+  Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
+  if (stuck() && repair(brief) && look() && enters()) return true;
+  view_.mark("lock.gave_up");
+  return false;
+}
+
+// False if the record is in the middle of a write, or must be read again. A waiter also asks for the slots
+// that it would look at first if it were the heir. They must not be older than the record (I5).
+bool HandoverLock::look() {
+  const Tuning tuning = view_.tuning();
+  std::optional<Record> record;
+  if (tuning.network()) {
+    const LateLine line = view_.read_record_later();
+    view_.request_door();
+    const bool queueing = view_.mine().waiting() && record_.owned;
+    attempt_.turns_end = queueing ? view_.request_turns(view_.me() + 1, tuning.slots_with_a_look()) : 0;
+    view_.fence();
+    record = view_.look_at_record(line());
+  } else {
+    attempt_.turns_end = 0;
+    view_.request_record();
+    if (tuning.reads_ahead()) view_.request_claim();
+    view_.fence();
+    record = view_.try_load_record();
+  }
+  if (!record) return false;
+  see(*record);
+  return !view_.record_torn() && !say_outside(false);
+}
+
+void HandoverLock::see(const Record& record) {
+  record_ = record;
+  require_room();
+  if (view_.record_torn()) return;
+  if (!attempt_.visit.record) attempt_.first_seen = record.holder_epoch();
+  attempt_.visit.record = record;
+  attempt_.visit.passed = record.holder_epoch() - attempt_.first_seen;
+}
+
+// On the record just seen.
+bool HandoverLock::enters(bool look_first) {
+  if (record_.owned) return record_.seat == view_.me() && record_.request == attempt_.request;
+  if (!view_.tuning().network()) return splitter_.wins(record_, attempt_.request, look_first);
+  if (splitter_.won(record_)) return splitter_.admits(record_);
+  return view_.load_door() == Sign::open_door(record_) && dash();
+}
+
+bool HandoverLock::dash() {
+  attempt_.turns_end = 0;
+  const std::optional<Record> met = splitter_.dash(attempt_.request);
+  if (!met) return false;
+  see(*met);
+  return record_.owned ? enters() : splitter_.admits(record_);
+}
+
+// Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.
+bool HandoverLock::announce(const Pace& pace) {
+  const bool first = !view_.mine().waiting();
+  view_.change_slot([&](Slot& slot) {
+    slot.request = attempt_.request;
+    if (first) slot.queue = Queue::waiting;
+    if (!splitter_.won(record_)) slot.entry = Entry::none;
+  });
+  // One ring gives the bound (I5). The others ask for a grant out of turn, which a sleeper would hold up.
+  if (!first && (attempt_.rung_for == record_.holder_epoch() || pace.dozing())) return false;
+  attempt_.rung_for = record_.holder_epoch();
+  view_.write_bell({attempt_.rung_for, {view_.me(), attempt_.request}});
+  if (first) {
+    view_.complete();
+    view_.mark("lock.announced");
+  }
+  return true;
+}
+
+// For a caller that does not announce itself. The winner must hear that its door may have been overwritten.
+void HandoverLock::drop_lost_claim() {
+  const Slot& mine = view_.mine();
+  if (mine.request != attempt_.request || splitter_.won(record_)) return;
+  if (mine.entry == Entry::claiming) view_.write_bell(Bell::knock(mine.epoch));
+  view_.change_slot([](Slot& slot) { slot.entry = Entry::none; });
+}
+
+// After this the request is never granted, or if it is, never entered (I3).
+void HandoverLock::withdraw() {
+  splitter_.abandon();
+  if (view_.mine().request != attempt_.request) return;
+  ++attempt_.request;
+  view_.change_slot([](Slot& slot) {
+    slot.queue = Queue::none;
+    slot.entry = Entry::none;
+  });
+  view_.complete();
+}
+
+// A torn record is mended only once every waiter has said that it is outside (I9). False if nothing changed.
+bool HandoverLock::say_outside(bool outside) {
+  return view_.mine().waiting() &&
+         view_.change_slot([&](Slot& slot) { slot.queue = outside ? Queue::outside : Queue::waiting; });
+}
+
+// The record names no life. Unless the seat has an unswept death, it can only be the present one.
+bool HandoverLock::served_by_the_living() {
+  const std::optional<Record>& record = attempt_.visit.record;
+  if (!record || !record->serving() || record->seat == view_.me()) return false;
+  const SeatState state = member_.roster.state(record->seat);
+  if (!state.live() || !state.needs_sweep()) return state.live();
+  const Slot slot = view_.read_slot(record->seat);
+  return slot.life == state.life && slot.may_hold(record->seat, *record);
+}
+
+bool HandoverLock::out_of_patience() {
+  const Time now = view_.now();
+  if (record_ != still_.record) {
+    still_ = {record_, now, splitter_.claimed(record_) ? Tuning::kClaimersQuestions : 0};
+    return false;
+  }
+  const bool early = still_.early_questions > 0;
+  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : view_.tuning().patience()))
+    return false;
+  still_.asked_at = now;
+  if (!early) return true;
+  --still_.early_questions;
+  return view_.read_claim().seat() == view_.me();
+}
+
+bool HandoverLock::stuck() {
+  return !accounted_for(view_, record_, attempt_.obstacle) && view_.read_record() == record_;
+}
+
+bool HandoverLock::repair(Pace& pace) {
+  splitter_.abandon();
+  Repair repair(view_, record_);
+  const bool repaired = repair.scan(&pace) && repair.finish();
+  attempt_.obstacle = repair.obstacle();
+  return repaired;
+}
+
+// It stops short of the fields' limits by enough for the repairs and grants that may be under way.
+void HandoverLock::require_room() const {
+  if (record_.epoch >= low_bits(kEpochBits) - Epoch{4} * kMaxPeers)
+    fail(Errc::exhausted, "the domain's epochs are used up");
+  if (attempt_.request >= low_bits(kRequestBits) - 8)
+    fail(Errc::exhausted, "this seat's request numbers for the domain are used up");
+}
+
+// ---- Holding ----
+
+void HandoverLock::commit(Cargo cargo) {
+  post_commit(cargo);
+  view_.complete();
+}
+
+void HandoverLock::post_commit(Cargo cargo) {
+  record_.epoch = record_.holder_epoch();
+  record_.owned = true;
+  record_.biased = hold_.serving;
+  record_.seat = view_.me();
+  record_.request = view_.mine().request;
+  record_.cargo = cargo;
+  view_.write_record(record_);
+}
+
+// It moves the cursor as a release would, but stops short of a waiter (I5).
+bool HandoverLock::wanted() {
+  const Bell bell = view_.load_bell();
+  if (const std::optional<Heir> ringer = view_.live_ringer(bell)) {
+    view_.request_slot(ringer->seat);
+    view_.fence();
+    if (waiter_in(ringer->seat)) return true;
+  }
+  const bool rests = cursor_rests();
+  if (rests && !bell.rung()) return false;
+  splitter_.doubt_door();
+  attempt_.turns_end = 0;
+  const std::optional<Heir> waiter = take_turns(/*new_round=*/rests);
+  if (!waiter) return false;
+  record_.cursor = waiter->seat;
+  view_.write_bell({record_.holder_epoch(), *waiter});
+  return true;
+}
+
+// ---- Getting out ----
+
+void HandoverLock::release(const Grant& outcome) {
+  // A dash has read the bell, unless a favourite's slot came after.
+  const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.biased;
+  unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));
+  view_.complete();
+}
+
+void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
+  const std::optional<Heir> heir = choose_heir(has_bell);
+  Record next{.epoch = outcome.epoch + (heir ? 1 : 0),
+              .seat = view_.me(),
+              .dirty = outcome.dirty,
+              .cursor = record_.cursor,
+              .cargo = outcome.cargo};
+  if (heir) {
+    view_.grant(next, *heir);
+  } else {
+    // The door goes first: once the record is free, this life has no right to open it (I1).
+    if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));
+    next.biased = splitter_.won_epoch(last_epoch_) && view_.tuning().favours(streak_);
+  }
+  record_ = next;
+  revoked_before_rings_ = member_.roster.lives_revoked();
+  view_.write_record(next);
+
+  // Only now, since the slot is what keeps repairers out (I2). A claim is for an epoch that is now past.
+  view_.change_slot([](Slot& slot) {
+    if (slot.waiting() || slot.entry == Entry::dashing) slot.entry = Entry::none;
+    slot.queue = Queue::none;
+  });
+  view_.remember_heir(heir);
+}
+
+// The cursor gives the bound, and the bell gives speed.
+std::optional<Heir> HandoverLock::choose_heir(bool has_bell) {
+  const Tuning tuning = view_.tuning();
+  if (record_.owned && record_.cursor == view_.me() + 1 && !held_for(tuning.prompt_hold())) {
+    if (const auto waiter = move_cursor(attempt_.turns_end)) return waiter;
+  }
+
+  const bool rests = cursor_rests();
+  std::optional<Bell> bell;
+  if (!rests || !has_bell) view_.request_bell();
+  if (rests) {
+    view_.fence();
+    bell = view_.load_bell();
+    if (!bell->rung()) return std::nullopt;
+  }
+  if (const auto waiter = take_turns(/*new_round=*/rests)) return waiter;
+
+  if (!bell) bell = tuning.reads_ahead() ? view_.load_bell() : view_.read_bell();
+  if (bell->rung_lately(record_.holder_epoch()) || held_for(tuning.long_hold())) splitter_.doubt_door();
+  return answer(*bell);
+}
+
+// The cursor rests at 0 until the bell has rung. Then it makes one whole round, at least a seat a release
+// (I5).
+bool HandoverLock::cursor_rests() {
+  if (record_.cursor != 0 && !view_.turn_from(record_.cursor)) record_.cursor = 0;
+  return record_.cursor == 0;
+}
+
+// Reads the slots at the cursor. Over a network the clearing of the bell travels with these reads, and may be
+// late enough to erase the ring of a peer that has joined since the roster was consulted (I5).
+std::optional<Heir> HandoverLock::take_turns(bool new_round) {
+  if (new_round) view_.write_bell(Bell());
+  const std::uint32_t ticket = member_.roster.changed.ticket();
+  const Seat end = view_.request_turns(record_.cursor, view_.tuning().cursor_stride());
+  view_.fence();
+  if (new_round) view_.complete();
+  return new_round && member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);
+}
+
+// Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.
+std::optional<Heir> HandoverLock::move_cursor(Seat end) {
+  Seat& cursor = record_.cursor;
+  while (cursor < end) {
+    const Seat turn = view_.turn_from(cursor).value_or(end);
+    cursor = std::min(turn + 1, end);
+    if (const auto waiter = turn < end ? waiter_in(turn) : std::nullopt) return waiter;
+  }
+  return std::nullopt;
+}
+
+// A grant to a ringer that has gone is safe, but costs a repair. So a ring in doubt is checked against its
+// slot. A ring names no life: after a death it may be from a seat's last one, and nobody would follow up the
+// grant.
+std::optional<Heir> HandoverLock::answer(const Bell& bell) {
+  const Epoch epoch = record_.holder_epoch();
+  const std::optional<Heir> ringer = bell.rung_lately(epoch) ? view_.live_ringer(bell) : std::nullopt;
+  const bool trusted = bell.rung_for(epoch) && !held_for(view_.tuning().long_hold()) &&
+                       member_.roster.lives_revoked() == revoked_before_rings_;
+  if (!ringer || trusted) return ringer;
+  view_.request_slot(ringer->seat);
+  view_.fence();
+  return waiter_in(ringer->seat);
+}
+
+// The slot must have been requested. A damaged one is its own seat's trouble, and must not stop a release.
+std::optional<Heir> HandoverLock::waiter_in(Seat seat) {
+  const Result<Slot> slot = attempt([&] { return view_.load_slot(seat); });
+  if (slot.is(Errc::corrupt) || !slot->waiting()) return std::nullopt;
+  const auto dead = attempt([&] {
+    return held_for(view_.tuning().long_hold()) ? member_.roster.ask_revoked(seat, slot->life)
+                                                : member_.roster.known_revoked(seat, slot->life);
+  });
+  if (dead && *dead) {
+    view_.mark("unlock.skipped_dead_waiter");
+    return std::nullopt;
+  }
+  return Heir{seat, slot->request, slot->life};
+}
+
+}  // namespace fablock::detail

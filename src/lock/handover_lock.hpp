@@ -1,0 +1,98 @@
+// The lock. A free domain is won through Lamport's splitter, a held one is handed from owner to waiter, and
+// only when neither happens does anybody scan the slots. handover_lock.cpp has the protocol.
+#pragma once
+
+#include "lock/pace.hpp"
+#include "lock/protocol.hpp"
+#include "lock/splitter.hpp"
+
+namespace fablock::detail {
+
+class HandoverLock final : public DomainLock {
+ public:
+  // The domain's record and this seat's slot must have been requested, and over a network its door.
+  HandoverLock(Member& member, DomainIndex index);
+
+  DomainView& view() { return view_; }
+
+  // So that a slot which damage has turned back one write still names this life.
+  void sign_in() override { view_.write_slot(view_.mine()); }
+  std::optional<Grant> acquire(Time deadline) override { return visit({.deadline = deadline}).grant; }
+  Visit visit(const Call& call) override;
+
+  void commit(Cargo cargo) override;
+  void post_commit(Cargo cargo) override;
+  bool can_serve() const override { return true; }
+  void serve() override { hold_.serving = true; }
+  void request_bell() override { view_.request_bell(); }
+  bool wanted() override;
+
+  void release(const Grant& outcome) override;
+  void post_release(const Grant& outcome) override { unlock(outcome, /*has_bell=*/true); }
+  bool handed_to_the_dead() const override { return view_.handed_to_the_dead(); }
+
+ private:
+  // One call, and the hold that it ends in.
+  struct Attempt {
+    Request request = 0;
+    Visit visit{};
+    Epoch first_seen = 0;
+    Epoch rung_for = 0;
+    Seat obstacle = kNoSeat;  // Whom to ask first why the record stands still.
+    Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
+  };
+  struct Tenancy {
+    Time since{};
+    bool serving = false;
+  };
+  // It outlasts a call, so that a caller that comes often and briefly repairs too.
+  struct Stillness {
+    Record record{};
+    Time asked_at{};
+    int early_questions = 0;
+  };
+
+  bool lock(const Call& call);
+  bool first_try(const Call& call);
+  bool last_try();
+  bool look();
+  // A record caught changing is most often just being freed.
+  bool look_twice() { return look() || look(); }
+  void see(const Record& record);
+  bool enters(bool look_first = true);
+  bool dash();
+  bool announce(const Pace& pace);
+  void drop_lost_claim();
+  void withdraw();
+  bool say_outside(bool outside);
+  bool served_by_the_living();
+  bool out_of_patience();
+  bool stuck();
+  bool repair(Pace& pace);
+  void require_room() const;
+
+  void unlock(const Grant& outcome, bool has_bell);
+  std::optional<Heir> choose_heir(bool has_bell);
+  bool cursor_rests();
+  std::optional<Heir> take_turns(bool new_round);
+  std::optional<Heir> move_cursor(Seat end);
+  std::optional<Heir> answer(const Bell& bell);
+  std::optional<Heir> waiter_in(Seat seat);
+  bool held_for(Duration span) const { return view_.now() - hold_.since > span; }
+
+  DomainView view_;
+  Member& member_ = view_.member();
+  Splitter splitter_{view_};
+  Record record_;  // As this life last saw or wrote it.
+  Attempt attempt_;
+  Tenancy hold_;
+  Stillness still_;
+  // A dash holds up repairs while it lasts, and any claim hides a repairer from the next. So callers that
+  // keep failing must look first, or together they could keep a dead holder's domain from being reclaimed.
+  bool turned_away_ = false;
+  unsigned streak_ = 0;  // Grants in a row, up to `last_epoch_`.
+  Epoch last_epoch_ = 0;
+  std::uint64_t revoked_before_rings_ = 0;  // The roster's count at this life's last release.
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,43 @@
+// Every choice of the lock that is about speed, made from the costs that the back end declares. All the paths
+// are safe, and peers that choose differently are safe together.
+#pragma once
+
+#include "fabric/fabric.hpp"
+
+namespace fablock::detail {
+
+class Tuning {
+ public:
+  explicit Tuning(const Costs& costs) : costs_(costs) {}
+
+  // Only round trips count, so a caller dashes, and reads many slots where one might do.
+  bool network() const { return costs_.network; }
+  // A batch of lines costs little more than one. If not, reading ahead only makes a line staler.
+  bool reads_ahead() const { return costs_.cheap_batches; }
+
+  // After this many grants in a row, a peer may come back without the splitter.
+  bool favours(unsigned streak) const { return !network() && streak >= 4; }
+  // How many slots the cursor may pass in one release, and how many come with each look of a waiter.
+  int cursor_stride() const { return network() ? 64 : 1; }
+  int slots_with_a_look() const { return network() ? 8 : 0; }
+
+  // What was read on entry is good for a release that comes within this time.
+  Duration prompt_hold() const { return costs_.access / 2; }
+  // After this, a waiter may well have given up or died since it rang.
+  Duration long_hold() const { return 40 * costs_.access; }
+
+  // How long the record may stand still before a waiter asks why.
+  Duration patience() const { return 30 * costs_.access; }
+  // If nobody won the splitter, the last claimer asks first, so there is usually one repairer.
+  Duration claimers_patience() const { return (network() ? 2 : 4) * costs_.access; }
+  static constexpr int kClaimersQuestions = 3;
+  // What the other repairers need to see a lower flag and give way.
+  Duration brief_repair(std::uint32_t peers) const {
+    return 8 * costs_.access + 2 * peers * costs_.next_line;
+  }
+
+ private:
+  Costs costs_;
+};
+
+}  // namespace fablock::detail
