@@ -129,7 +129,7 @@ void Reconciler::close(std::uint32_t domain) {
 void Reconciler::judge_unacknowledged(const Placement& row) {
   const RowId id = RowId::of(row.id);
   const Accounts& accounts = *parts_[id.part];
-  std::set<std::uint32_t>& numbers = unanswered_[{std::uint32_t{id.part}, std::uint32_t{id.stream}}];
+  std::set<std::uint32_t>& numbers = unanswered_[RowId{.stream = id.stream, .part = id.part}.packed()];
   numbers.insert(id.number);
   if (numbers.size() > accounts.unanswered(id.stream) || id.number > accounts.totals(id.stream).issued) {
     return accuse(Promise::exclusion, row, "a refused row landed, at ", row.position);

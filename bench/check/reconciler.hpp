@@ -55,9 +55,8 @@ class Reconciler {
   std::vector<Audit> audits_;
   std::mutex mutex_;
   Verdict verdict_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::set<std::uint32_t>>
-      unanswered_;                            // Found, by stream.
-  std::map<CallId, std::uint32_t> spanning_;  // In how many columns a row in doubt was found.
+  std::map<CallId, std::set<std::uint32_t>> unanswered_;  // Found, by stream.
+  std::map<CallId, std::uint32_t> spanning_;              // In how many columns a row in doubt was found.
 };
 
 }  // namespace fablock::bench

@@ -35,7 +35,7 @@ class Run {
     meet();
     const Time start = Clock::now() + std::chrono::milliseconds(100);
     const std::clock_t before = std::clock();
-    std::vector<std::future<Outcome>> running;
+    std::deque<std::future<Outcome>> running;
     for (Peer& peer : peers) running.push_back(std::async(std::launch::async, &Peer::run, &peer, start));
     json outcomes;
     for (std::future<Outcome>& each : running) {

@@ -61,7 +61,7 @@ class Guard:
     def append(self, row: ReadableBuffer) -> Receipt:
         """Appends to the domain as a column, commits, and keeps the lock."""
 
-    def rows(self, start: int | None = ..., max_bytes: int = ...) -> Rows:
+    def rows(self, start: int | None = ..., max_bytes: int | None = ...) -> Rows:
         """Reads the domain as a column."""
 
     def truncate(self, position: int = ...) -> None:
@@ -134,8 +134,11 @@ class Column:
     def append(self, row: ReadableBuffer, timeout: float | None = ...) -> Receipt:
         """Locks, appends and unlocks. See UnknownOutcome."""
 
-    def read(self, start: int | None = ..., max_bytes: int = ..., timeout: float | None = ...) -> Rows:
-        """Reads from a row's position, or from the first row that is left. It takes no lock."""
+    def read(self, start: int | None = ..., max_bytes: int | None = ..., timeout: float | None = ...) -> Rows:
+        """Reads from a row's position, or from the first row that is left. It takes no lock.
+
+        It gives all the rows, or with `max_bytes` about so many of the extent, and at least one.
+        """
 
     def bounds(self, timeout: float | None = ...) -> tuple[int, int]:
         """The positions of the first row, and of the end of the last."""
@@ -151,7 +154,7 @@ class ColumnReader:
     """Reads a column from a process that has no seat."""
 
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = ...) -> None: ...
-    def read(self, start: int | None = ..., max_bytes: int = ...) -> Rows: ...
+    def read(self, start: int | None = ..., max_bytes: int | None = ...) -> Rows: ...
 
 
 # Table is the way to these.

@@ -106,9 +106,3 @@ class Refused(Error):
 
 class System(Error):
     """The operating system refused; the message has its reason."""
-
-
-def class_for(code: str) -> type[Error]:
-    """The exception for an error code as C++ and the command line spell it, such as "table_full"."""
-    found: type[Error] = globals()[code.title().replace("_", "")]
-    return found

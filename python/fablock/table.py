@@ -5,9 +5,7 @@ from __future__ import annotations
 import os
 import time
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
-from types import TracebackType
-from typing import NamedTuple, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
 from fablock._native import Column, Domain, Guard
@@ -24,15 +22,11 @@ class Identity(NamedTuple):
 class Guards(tuple[Guard, ...]):
     """Several guards, which one `with` block unlocks together."""
 
-    def __enter__(self) -> Guards:
-        return self
-
-    def __exit__(
-        self, kind: type[BaseException] | None, value: BaseException | None, traceback: TracebackType | None
-    ) -> None:
-        with ExitStack() as every_one:
-            for guard in self:
-                every_one.callback(guard.__exit__, kind, value, traceback)
+    if TYPE_CHECKING:
+        def __enter__(self) -> Guards: ...
+        def __exit__(self, *exception: object) -> None: ...
+    else:
+        __enter__, __exit__ = _native.enter_all, _native.leave_all
 
 
 class Table:

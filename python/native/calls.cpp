@@ -1,77 +1,107 @@
 #include "calls.hpp"
 
-#include <unistd.h>
-
-#include <cmath>
-
 #include "platform/fail.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::python {
 namespace {
 
-// An Interruption cannot end a wait that has no deadline at all.
-constexpr std::chrono::duration<double> kLongest = std::chrono::years(99);
+py::handle errors_module;
 
-// An exiting interpreter ends any other thread that asks for its lock, by unwinding it. That would run
-// through destructors and the lock's own code, so the thread sleeps here until the process is gone.
-void resume(PyThreadState* thread) noexcept {
-  try {
-    PyEval_RestoreThread(thread);
-  } catch (...) {
-    for (;;) pause();
+py::object checked(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(object);
+}
+
+// In the struct module's notation, where a field's name stands between colons and Z also starts a complex
+// number.
+bool describes_pointers(std::string_view format) {
+  bool in_name = false;
+  for (std::size_t at = 0; at < format.size(); ++at) {
+    in_name ^= format[at] == ':';
+    const bool complex = format[at] == 'Z' && format.substr(at + 1, 1).find_first_of("efdg") == 0;
+    if (!in_name && !complex && std::string_view("OPXzZ&").find(format[at]) != std::string_view::npos)
+      return true;
   }
+  return false;
 }
 
 py::bytes frozen(py::handle object) {
+  if (PyBytes_CheckExact(object.ptr())) return py::reinterpret_borrow<py::bytes>(object);
+  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
   if (PyObject_CheckBuffer(object.ptr()) == 0) {
-    throw py::type_error(
-        detail::text("a bytes-like object is required, not ", Py_TYPE(object.ptr())->tp_name));
+    throw py::type_error(detail::text("a bytes-like object is required, not ", type));
   }
-  PyObject* const bytes = PyBytes_FromObject(object.ptr());
-  if (bytes == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::bytes>(bytes);
+  if (type == "MaskedArray")
+    throw py::type_error("a masked array's bytes leave out its mask: store filled()");
+  const py::object view = checked(PyMemoryView_FromObject(object.ptr()));
+  if (const char* format = PyMemoryView_GET_BUFFER(view.ptr())->format; describes_pointers(format)) {
+    throw py::type_error(detail::text("this ", type, " holds pointers (its format is '", format,
+                                      "'), which mean nothing to a reader: store the values"));
+  }
+  return checked(PyBytes_FromObject(view.ptr()));
 }
 
-void check_seconds(double seconds, const char* argument) {
-  if (std::isnan(seconds) || seconds < 0) {
-    detail::fail(Errc::invalid_argument, argument, " must be 0 or more seconds, not ", seconds);
+// "table_full" stands for TableFull.
+py::object error_class(std::string_view code) {
+  std::string name;
+  for (char before = '_'; const char letter : code) {
+    if (letter != '_') name += before == '_' ? static_cast<char>(std::toupper(letter)) : letter;
+    before = letter;
   }
+  return errors_module.attr(name.c_str());
+}
+
+// A message may quote a path or a name that is not UTF-8.
+py::object message_of(const Error& error) {
+  const std::string_view text = error.what();
+  return checked(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
 }
 
 }  // namespace
 
-Deadline deadline_for(Timeout timeout) {
-  if (!timeout) return kLongest;
-  check_seconds(*timeout, "timeout");
-  return std::min(std::chrono::duration<double>(*timeout), kLongest);
+bool is_quick(const Domain& domain, std::size_t bytes) {
+  return bytes <= kQuickBytes && !detail::Access::open(domain)->peer().pool().costs().network;
 }
 
-std::chrono::milliseconds milliseconds_for(double seconds, const char* argument) {
-  check_seconds(seconds, argument);
-  const auto duration = std::min(std::chrono::duration<double>(seconds), kLongest);
-  return std::chrono::round<std::chrono::milliseconds>(duration);
-}
-
-Unlocked::~Unlocked() { resume(thread_); }
-
-bool run_signal_handlers() {
-  PyThreadState* const thread = PyGILState_GetThisThreadState();
-  if (thread == nullptr) return false;  // The interpreter has exited.
-  resume(thread);
-  const bool raised = PyErr_CheckSignals() != 0;
-  PyEval_SaveThread();
-  return raised;
+bool is_quick(const Guard& guard, std::size_t bytes) {
+  return bytes <= kQuickBytes && guard.held() &&
+         !detail::Access::holding(guard)->peer().pool().costs().network;
 }
 
 Buffer::Buffer(py::handle object)
     : owner_(frozen(object)), bytes_(std::as_bytes(std::span(std::string_view(owner_)))) {}
 
-py::object error_class(std::string_view code) {
-  return py::module_::import("fablock.errors").attr("class_for")(code);
+Buffers::Buffers(const std::vector<py::object>& objects) : owners_(objects.begin(), objects.end()) {
+  for (const Buffer& buffer : owners_) {
+    bytes_.push_back(buffer.bytes());
+    size_ += buffer.bytes().size();
+  }
 }
 
-py::str message_of(const Error& error) {
-  return py::bytes(error.what()).attr("decode")("utf-8", "backslashreplace");
+std::string path_of(py::handle path) {
+  PyObject* bytes = nullptr;
+  if (PyUnicode_FSConverter(path.ptr(), static_cast<void*>(&bytes)) == 0) throw py::error_already_set();
+  return py::reinterpret_steal<py::bytes>(bytes);
+}
+
+void prepare_errors() { errors_module = py::module_::import("fablock.errors").release(); }
+
+void set_error(const Error& error) {
+  PyErr_SetObject(error_class(name(error.code())).ptr(), message_of(error).ptr());
+}
+
+py::object exception_for(const Receipt& receipt) {
+  const Error& error = receipt.error.value();
+  if (receipt.outcome != Outcome::unknown) return error_class(name(error.code()))(message_of(error));
+  return error_class("unknown_outcome")(message_of(error), receipt.token.to_string());
+}
+
+Receipt committed(Receipt receipt) {
+  if (receipt) return receipt;
+  const py::object exception = exception_for(receipt);
+  PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
+  throw py::error_already_set();
 }
 
 // Nothing says that the section of a guard that was never unlocked came to its end.

@@ -1,36 +1,22 @@
-// How a call from Python reaches the library: without the interpreter's lock, and open to Ctrl-C.
+// What the parts of the module share: its classes, its rows and its errors.
 #pragma once
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
 #include <memory>
-#include <optional>
+#include <mutex>
 
-#include "fablock/column.hpp"
-#include "platform/interruption.hpp"
+#include "fablock/submit.hpp"
+#include "interpreter.hpp"
 
 namespace fablock::python {
 
-namespace py = pybind11;
-
-// Seconds, or none for no limit.
-using Timeout = std::optional<double>;
-
-Deadline deadline_for(Timeout timeout);
-std::chrono::milliseconds milliseconds_for(double seconds, const char* argument);
-
-// Lets other Python threads run while it exists.
-class Unlocked {
- public:
-  Unlocked() : thread_(PyEval_SaveThread()) {}
-  Unlocked(const Unlocked&) = delete;
-  Unlocked& operator=(const Unlocked&) = delete;
-  ~Unlocked();
-
- private:
-  PyThreadState* thread_;
-};
+// Passing the interpreter's lock to another thread and getting it back takes longer than a small access to
+// memory. So these are tried without giving it up, in a form that cannot wait.
+inline constexpr std::size_t kQuickBytes = 16 << 10;
+bool is_quick(const Domain& domain, std::size_t bytes = 0);
+bool is_quick(const Guard& guard, std::size_t bytes = 0);
 
 // Dropping the last handle of a peer makes it leave, which may wait for a word server.
 struct DeleteUnlocked {
@@ -42,23 +28,9 @@ struct DeleteUnlocked {
 template <class Handle>
 using HandleClass = py::class_<Handle, std::unique_ptr<Handle, DeleteUnlocked>>;
 
-// From a thread that is Unlocked. True if a handler raised, and then its exception is pending.
-bool run_signal_handlers();
-
-// Runs `body` Unlocked and gives its result, or raises what a signal handler raised while it waited.
-template <class Body>
-auto call(Body&& body) {
-  {
-    const Unlocked unlocked;
-    const detail::Interruption interruption(run_signal_handlers);
-    auto result = body();
-    if (!interruption.happened()) return result;
-  }  // A grant that came just too late goes back here, as it was.
-  throw py::error_already_set();
-}
-
 // The bytes of an object with the buffer protocol, which no other thread can change. A row that changed
 // between its checksum and its store would be committed as a damaged one, so all but `bytes` are copied.
+// It refuses an object whose bytes are not its values, such as an array of pointers.
 class Buffer {
  public:
   explicit Buffer(py::handle object);
@@ -70,10 +42,29 @@ class Buffer {
   Bytes bytes_;
 };
 
-// The class of fablock.errors that stands for `code`.
-py::object error_class(std::string_view code);
-// A message may quote a path or a name that is not UTF-8.
-py::str message_of(const Error& error);
+class Buffers {
+ public:
+  explicit Buffers(const std::vector<py::object>& objects);
+
+  std::span<const Bytes> bytes() const { return bytes_; }
+  std::size_t size() const { return size_; }
+
+ private:
+  std::vector<Buffer> owners_;
+  std::vector<Bytes> bytes_;
+  std::size_t size_ = 0;
+};
+
+// A str, bytes or os.PathLike.
+std::string path_of(py::handle path);
+
+// None of these runs Python code but the exception's own, so a signal cannot get lost in them.
+void prepare_errors();
+void set_error(const Error& error);
+// The exception for a row that was not committed.
+py::object exception_for(const Receipt& receipt);
+// Raises that, or gives the receipt back.
+Receipt committed(Receipt receipt);
 
 // The Guard of a Python object. Python can hand it to two threads, or drop it at any point.
 class SharedGuard {
@@ -92,6 +83,11 @@ class SharedGuard {
     const InUse in_use(in_use_);
     return call([&] { return body(guard); });
   }
+  // The same for a call that touches no more than so many bytes.
+  template <class Body>
+  auto use(std::size_t bytes, Body&& body) {
+    return is_quick(get(), bytes) ? body(guard_) : use(body);
+  }
 
  private:
   struct InUse {
@@ -104,8 +100,42 @@ class SharedGuard {
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 
+// It knows its table, for an event loop to listen to, but does not keep it open.
+struct SharedSubmission {
+  Submission submission;
+  std::weak_ptr<detail::Peer> peer;
+};
+
+struct SharedReceipts {
+  explicit SharedReceipts(const Table& table) : receipts(table) {}
+
+  Receipts receipts;
+  std::mutex mutex;
+  std::vector<TaggedReceipt> taken;
+};
+
+template <class T, class... Classes>
+concept one_of = (std::same_as<T, Classes> || ...);
+template <class T>
+concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
+                       SharedReceipts>;
+
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
-void bind_column(py::module_& module, py::class_<SharedGuard>& guard);
+HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);
+void bind_submit(py::module_& module, HandleClass<Column>& column);
 
 }  // namespace fablock::python
+
+// pybind11 would hand a method a null pointer for None, and raw memory for an object that only __new__ has
+// made.
+template <fablock::python::bound T>
+class pybind11::detail::type_caster<T> : public type_caster_base<T> {
+ public:
+  bool load(handle source, bool convert) {
+    return isinstance<T>(source) &&
+           reinterpret_cast<instance*>(source.ptr())->get_value_and_holder(this->typeinfo).value_ptr() !=
+               nullptr &&
+           type_caster_base<T>::load(source, convert);
+  }
+};

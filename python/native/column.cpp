@@ -1,53 +1,79 @@
-#include <pybind11/stl/filesystem.h>
-
 #include "calls.hpp"
 
 namespace fablock::python {
 namespace {
 
 using namespace py::literals;
-using Path = std::filesystem::path;
 using Start = std::optional<Position>;
-
-// Raises unless the row was committed.
-Receipt committed(Receipt receipt) {
-  if (receipt.outcome == Outcome::unknown) {
-    const auto arguments = py::make_tuple(message_of(*receipt.error), receipt.token.to_string());
-    PyErr_SetObject(error_class("unknown_outcome").ptr(), arguments.ptr());
-    throw py::error_already_set();
-  }
-  receipt.value();
-  return receipt;
-}
+using Limit = std::optional<std::size_t>;
 
 Receipt append_alone(const Column& column, py::handle row, Timeout timeout) {
   const Buffer buffer(row);
-  return committed(call([&] { return column.append(buffer.bytes(), deadline_for(timeout)); }));
+  const auto within = [&](Deadline deadline) { return column.append(buffer.bytes(), deadline); };
+  deadline_for(timeout);  // Refuses a bad one.
+  if (is_quick(column.domain(), buffer.bytes().size())) {
+    Receipt receipt = within(std::chrono::seconds(0));
+    if (!may_be_repeated(receipt)) return committed(std::move(receipt));
+  }
+  return committed(wait_in_line(timeout, within));
 }
 
 Receipt append_to_all(const std::vector<Column>& columns, const std::vector<py::object>& rows,
                       Timeout timeout) {
-  const std::vector<Buffer> buffers(rows.begin(), rows.end());
-  std::vector<Bytes> spans(buffers.size());
-  std::ranges::transform(buffers, spans.begin(), &Buffer::bytes);
-  return committed(call([&] { return append_all(columns, spans, deadline_for(timeout)); }));
+  const Buffers buffers(rows);
+  return committed(wait_in_line(
+      timeout, [&](Deadline deadline) { return append_all(columns, buffers.bytes(), deadline); }));
 }
 
 Receipt append_held(SharedGuard& shared, py::handle row) {
   const Buffer buffer(row);
-  return committed(shared.use([&](Guard& guard) { return append(guard, buffer.bytes()); }));
+  return committed(
+      shared.use(buffer.bytes().size(), [&](Guard& guard) { return append(guard, buffer.bytes()); }));
 }
 
-Rows read_column(const Column& column, Start start, std::size_t max_bytes, Timeout timeout) {
-  return call([&] { return column.read({start, max_bytes}, deadline_for(timeout)); }).value();
+void add_rows(Rows& all, const Rows& more) {
+  for (Row row : more.rows) {
+    row.offset += all.bytes.size();
+    all.rows.push_back(row);
+  }
+  all.bytes.insert(all.bytes.end(), more.bytes.begin(), more.bytes.end());
+  all.next = more.next;
 }
 
-Rows read_held(SharedGuard& shared, Start start, std::size_t max_bytes) {
-  return shared.use([&](Guard& guard) { return read_rows(guard, {start, max_bytes}); }).value();
+// With no limit, it gives every row up to the tail as it stood at first, or fails.
+Result<Rows> read_by(Start start, Limit max_bytes, auto&& bounds, auto&& read) {
+  if (max_bytes) return read(Range{start, *max_bytes});
+  const Result<Bounds> before = bounds();
+  if (!before) return before.error();
+  Result<Rows> all = read(Range{.from = start});
+  while (all && all->next < before->tail) {
+    const Result<Rows> more = read(Range{.from = all->next});
+    if (!more) return more.error();
+    add_rows(*all, *more);
+  }
+  return all;
 }
 
-Rows read_seatless(const ColumnReader& reader, Start start, std::size_t max_bytes) {
-  return call([&] { return reader.read({start, max_bytes}); }).value();
+Rows read_column(const Column& column, Start start, Limit max_bytes, Timeout timeout) {
+  const Deadline until = deadline_for(timeout).from(Deadline::Clock::now());
+  const auto bounds = [&] { return column.bounds(until); };
+  const auto read = [&](const Range& range) { return column.read(range, until); };
+  return call([&] { return read_by(start, max_bytes, bounds, read); }).value();
+}
+
+Rows read_held(SharedGuard& shared, Start start, Limit max_bytes) {
+  const auto whole = [&](Guard& guard) {
+    return read_by(
+        start, max_bytes, [&] { return bounds(guard); },
+        [&](const Range& range) { return read_rows(guard, range); });
+  };
+  return shared.use(whole).value();
+}
+
+Rows read_seatless(const ColumnReader& reader, Start start, Limit max_bytes) {
+  const auto bounds = [&] { return reader.bounds(); };
+  const auto read = [&](const Range& range) { return reader.read(range); };
+  return call([&] { return read_by(start, max_bytes, bounds, read); }).value();
 }
 
 void truncate_before(SharedGuard& shared, Position position) {
@@ -67,8 +93,10 @@ Column open_column(const Domain& domain, bool mark_clean) {
   return Column(domain, mark_clean ? OnDirty::mark_clean : OnDirty::keep);
 }
 
-ColumnReader open_reader(const Path& region, const std::string& name, const Path& secret_file) {
-  return call([&] { return ColumnReader::open(region, name, {.secret_file = secret_file}); }).value();
+ColumnReader open_reader(py::handle region, const std::string& name, py::handle secret_file) {
+  const std::string path = path_of(region);
+  const OpenOptions options{.secret_file = path_of(secret_file)};
+  return call([&] { return ColumnReader::open(path, name, options); }).value();
 }
 
 py::buffer_info contents(const Rows& rows) {
@@ -93,9 +121,9 @@ std::vector<std::uint64_t> each(const Rows& rows) {
 
 }  // namespace
 
-void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
+HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
   const py::arg_v start = "start"_a = py::none();
-  const py::arg_v max_bytes = "max_bytes"_a = Range().max_bytes;
+  const py::arg_v max_bytes = "max_bytes"_a = py::none();
   const py::arg_v timeout = "timeout"_a = py::none();
 
   py::class_<Receipt>(module, "Receipt")
@@ -112,11 +140,12 @@ void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
       .def("epochs", each<&Row::epoch>)
       .def("__len__", [](const Rows& rows) { return rows.rows.size(); })
       .def("__getitem__", row_at)
-      .def("__iter__",
-           [](py::handle rows) { return py::reinterpret_steal<py::object>(PySeqIter_New(rows.ptr())); });
+      .def("__iter__", [](const py::sequence& rows) {
+        return py::reinterpret_steal<py::object>(PySeqIter_New(rows.ptr()));
+      });
 
-  HandleClass<Column>(module, "Column")
-      .def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
+  HandleClass<Column> column(module, "Column");
+  column.def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
       .def_property_readonly("domain", &Column::domain)
       .def("append", append_alone, "row"_a, timeout)
       .def("read", read_column, start, max_bytes, timeout)
@@ -131,6 +160,7 @@ void bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
       .def("rows", read_held, start, max_bytes)
       .def("truncate", truncate_before, "position"_a)
       .def("truncate", truncate_all);
+  return column;
 }
 
 }  // namespace fablock::python

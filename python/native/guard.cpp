@@ -18,13 +18,15 @@ py::bytes read(SharedGuard& shared, std::uint64_t offset, std::size_t size) {
   if (size > limit) detail::fail(Errc::out_of_range, "cannot read ", size, " bytes of a domain of ", limit);
   py::bytes copy(nullptr, size);
   const auto into = std::as_writable_bytes(std::span(PyBytes_AS_STRING(copy.ptr()), size));
-  shared.use([&](Guard& guard) { return guard.read(offset, into); }).value();
+  shared.use(size, [&](Guard& guard) { return guard.read(offset, into); }).value();
   return copy;
 }
 
 void write(SharedGuard& shared, std::uint64_t offset, py::handle data) {
   const Buffer buffer(data);
-  shared.use([&](Guard& guard) { return guard.write(offset, buffer.bytes()); }).value();
+  // A write may first have to clear all that lies before it.
+  const std::size_t reach = std::max<std::uint64_t>(offset, offset + buffer.bytes().size());
+  shared.use(reach, [&](Guard& guard) { return guard.write(offset, buffer.bytes()); }).value();
 }
 
 py::handle enter(py::handle self) {
@@ -35,14 +37,34 @@ py::handle enter(py::handle self) {
 void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::handle /*traceback*/) {
   if (!shared.get().held()) return;
   if (!exception.is_none()) shared.get().mark_dirty();
-  const Result<> unlocked = shared.use(std::mem_fn(&Guard::unlock));
+  const Result<> unlocked = shared.use(0, std::mem_fn(&Guard::unlock));
   // A failed unlock must not hide the block's own exception, and a forked child has nothing to unlock.
   if (exception.is_none() && !unlocked.is(Errc::forked)) unlocked.value();
+}
+
+// Every guard is unlocked, whatever happens to the others.
+void leave_all(const py::tuple& guards, py::handle exception, py::handle value, py::handle traceback) {
+  std::exception_ptr first;
+  for (const py::handle guard : guards) {
+    try {
+      leave(guard.cast<SharedGuard&>(), exception, value, traceback);
+    } catch (const std::exception&) {
+      if (!first) first = std::current_exception();
+    }
+  }
+  if (first) std::rethrow_exception(first);
+}
+
+py::object as_method(const py::cpp_function& function) {
+  return py::reinterpret_steal<py::object>(PyInstanceMethod_New(function.ptr()));
 }
 
 }  // namespace
 
 py::class_<SharedGuard> bind_guard(py::module_& module) {
+  // A signal could interrupt methods that were written in Python, before they had unlocked anything.
+  module.attr("enter_all") = as_method(py::cpp_function([](py::tuple guards) { return guards; }));
+  module.attr("leave_all") = as_method(py::cpp_function(leave_all));
   return py::class_<SharedGuard>(module, "Guard")
       .def_property_readonly("epoch", [](SharedGuard& shared) { return shared.get().epoch(); })
       .def_property_readonly("dirty", [](SharedGuard& shared) { return shared.get().dirty(); })
@@ -52,7 +74,7 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
       .def("read", read, "offset"_a, "size"_a)
       .def("write", write, "offset"_a, "data"_a)
       .def("check", [](SharedGuard& shared) { shared.use(std::mem_fn(&Guard::check)).value(); })
-      .def("unlock", [](SharedGuard& shared) { shared.use(std::mem_fn(&Guard::unlock)).value(); })
+      .def("unlock", [](SharedGuard& shared) { shared.use(0, std::mem_fn(&Guard::unlock)).value(); })
       .def("__enter__", enter)
       .def("__exit__", leave);
 }

@@ -1,14 +1,35 @@
 // fablock._native. Its signatures, and what they mean, are in fablock/_native.pyi.
 #include "calls.hpp"
 
+namespace fablock::python {
+namespace {
+
+// pickle's old protocols would call pybind11's base class, which ends the process.
+void seal(const py::type& type) {
+  const auto refuse = [](py::handle self) {
+    throw py::type_error(std::string("cannot pickle or copy a ") + Py_TYPE(self.ptr())->tp_name);
+  };
+  type.attr("__reduce__") = py::cpp_function(refuse, py::is_method(type));
+  auto* const raw = reinterpret_cast<PyTypeObject*>(type.ptr());
+  if (!PyInstanceMethod_Check(PyDict_GetItemString(raw->tp_dict, "__init__"))) raw->tp_new = nullptr;
+#ifdef Py_TPFLAGS_IMMUTABLETYPE
+  raw->tp_flags |= Py_TPFLAGS_IMMUTABLETYPE;  // Or assigning __class__ would turn one handle into another.
+#endif
+}
+
+}  // namespace
+}  // namespace fablock::python
+
 PYBIND11_MODULE(_native, module) {
   using namespace fablock::python;
 
+  prepare_interpreter();
+  prepare_errors();
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));
     } catch (const fablock::Error& error) {
-      PyErr_SetObject(error_class(name(error.code())).ptr(), message_of(error).ptr());
+      set_error(error);
     }
   });
 
@@ -16,4 +37,7 @@ PYBIND11_MODULE(_native, module) {
   auto guard = bind_guard(module);
   bind_table(module);
   bind_column(module, guard);
+  for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
+    if (py::isinstance<py::type>(value)) seal(value.cast<py::type>());
+  }
 }

@@ -1,5 +1,3 @@
-#include <pybind11/stl/filesystem.h>
-
 #include "calls.hpp"
 #include "platform/fail.hpp"
 
@@ -7,7 +5,6 @@ namespace fablock::python {
 namespace {
 
 using namespace py::literals;
-using Path = std::filesystem::path;
 
 Backend backend_for(const std::string& name) {
   if (name == "shim") return Backend::shim;
@@ -22,7 +19,7 @@ Profile profile_for(const std::string& name) {
   detail::fail(Errc::invalid_argument, "profile must be serial, overlapped or free, not '", name, "'");
 }
 
-void format(const Path& region, std::uint32_t peers, std::uint32_t domains, std::uint64_t size,
+void format(py::handle region, std::uint32_t peers, std::uint32_t domains, std::uint64_t size,
             double dead_after, const std::string& backend, const std::string& profile, std::uint32_t stripes,
             bool overwrite, const std::vector<std::string>& hosts) {
   const FormatOptions options{.peers = peers,
@@ -34,34 +31,37 @@ void format(const Path& region, std::uint32_t peers, std::uint32_t domains, std:
                               .stripes = stripes,
                               .overwrite = overwrite,
                               .hosts = hosts};
-  call([&] { return Table::format(region, options); }).value();
+  const std::string path = path_of(region);
+  call([&] { return Table::format(path, options); }).value();
 }
 
-Table open(const Path& region, const std::string& host, const Path& secret_file, double join_timeout,
+Table open(py::handle region, const std::string& host, py::handle secret_file, double join_timeout,
            const std::string& fence_command, bool rejoin) {
   const OpenOptions options{.host = host,
-                            .secret_file = secret_file,
+                            .secret_file = path_of(secret_file),
                             .join_timeout = milliseconds_for(join_timeout, "join_timeout"),
                             .fence_command = fence_command,
                             .rejoin = rejoin};
-  return call([&] { return Table::open(region, options); }).value();
+  const std::string path = path_of(region);
+  return call([&] { return Table::open(path, options); }).value();
 }
 
 Domain domain(const Table& table, const std::string& name, std::uint64_t size, Timeout timeout) {
-  return call([&] { return table.domain(name, size, deadline_for(timeout)); }).value();
+  return wait_in_line(timeout, [&](Deadline deadline) { return table.domain(name, size, deadline); }).value();
 }
 
 Domain find(const Table& table, const std::string& name, Timeout timeout) {
-  return call([&] { return table.find(name, deadline_for(timeout)); }).value();
+  return wait_in_line(timeout, [&](Deadline deadline) { return table.find(name, deadline); }).value();
 }
 
 void remove(const Table& table, const std::string& name, Timeout timeout) {
-  call([&] { return table.remove(name, deadline_for(timeout)); }).value();
+  wait_in_line(timeout, [&](Deadline deadline) { return table.remove(name, deadline); }).value();
 }
 
 bool settle(const Table& table, const std::string& token, Timeout timeout) {
   const Token parsed = Token::parse(token).value();
-  return call([&] { return settle(table, parsed, deadline_for(timeout)); }).value() == Outcome::committed;
+  return wait_in_line(timeout, [&](Deadline deadline) { return settle(table, parsed, deadline); }).value() ==
+         Outcome::committed;
 }
 
 std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
@@ -70,15 +70,20 @@ std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
 }
 
 SharedGuard lock(const Domain& domain, Timeout timeout) {
-  return SharedGuard(call([&] { return domain.lock(deadline_for(timeout)); }).value());
+  deadline_for(timeout);  // Refuses a bad one.
+  if (is_quick(domain)) {
+    Result<Guard> guard = domain.try_lock();
+    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard));
+  }
+  return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
 }
 
 SharedGuard try_lock(const Domain& domain) {
-  return SharedGuard(call([&] { return domain.try_lock(); }).value());
+  return SharedGuard(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
 }
 
 std::vector<SharedGuard> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
-  auto guards = call([&] { return lock_all(domains, deadline_for(timeout)); }).value();
+  auto guards = wait_in_line(timeout, [&](Deadline deadline) { return lock_all(domains, deadline); }).value();
   return {std::make_move_iterator(guards.begin()), std::make_move_iterator(guards.end())};
 }
 

@@ -27,6 +27,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   const Layout& layout() const { return layout_; }
   Platform& platform() const { return platform_; }
+  const Pool& pool() const { return *pool_; }
   Identity identity();
   bool forked() const { return maker_.forked(); }
 

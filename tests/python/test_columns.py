@@ -1,4 +1,5 @@
 import array
+import ctypes
 import itertools
 import pickle
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,38 @@ def test_what_is_not_a_buffer_is_refused(table, row):
     with pytest.raises(TypeError, match="bytes-like"):
         table.column("a").append(row)
     assert len(table.column("a").read()) == 0
+
+
+class Named(ctypes.Structure):
+    _fields_ = [("size", ctypes.c_int64), ("name", ctypes.c_char_p)]
+
+
+class Prices(ctypes.Structure):
+    _fields_ = [("Open", ctypes.c_double), ("Prize", ctypes.c_double)]
+
+
+@pytest.mark.parametrize("row", [(ctypes.py_object * 2)("a", "b"), ctypes.pointer(ctypes.c_int()), Named()])
+def test_a_buffer_of_pointers_is_refused(table, row):
+    with pytest.raises(TypeError, match="pointers"):
+        table.column("a").append(row)
+    with table.lock("b") as guard, pytest.raises(TypeError, match="pointers"):
+        guard.write(0, row)
+
+
+def test_a_fields_name_is_not_taken_for_its_type(table):
+    table.column("a").append(Prices(1.5, 2.5))
+    assert table.column("a").read().view().cast("d").tolist() == [1.5, 2.5]
+
+
+def test_a_read_with_no_limit_gives_every_row(table, region):
+    column = table.column("a", size=2**25)
+    rows = [bytes([number]) * 2**20 for number in range(20)]
+    for row in rows:
+        column.append(row)
+    with table.lock("a") as guard:
+        for read in column.read, guard.rows, fablock.ColumnReader(region, "a").read:
+            assert texts(read()) == rows
+            assert 0 < len(read(max_bytes=2**22)) <= 4
 
 
 def test_a_buffer_that_another_thread_changes_does_not_damage_the_column(table):

@@ -1,10 +1,15 @@
 """Signals, forks, threads and exits."""
 
+import asyncio
+import contextlib
 import ctypes
+import itertools
 import multiprocessing
 import os
 import signal
+import sys
 import threading
+import time
 
 import fablock
 import pytest
@@ -102,24 +107,127 @@ def test_other_threads_run_while_a_dropped_guard_waits_for_a_paused_server(table
     assert is_dirty(table, "a")
 
 
-def test_a_waiter_keeps_its_place_while_a_handler_runs(table, on_alarm):
+def test_a_waiter_keeps_its_place_while_no_signal_comes(table):
     epochs = {}
 
     def wait(who):
         with table.lock("a", timeout=PATIENCE) as guard:
             epochs[who] = guard.epoch
 
-    def queue_another_then_release():
-        later.start()
-        later.join(0.3)
-        held.unlock()
+    def hold_while_both_queue():
+        with table.lock("a"):
+            holding.set()
+            time.sleep(0.3)
+            later.start()
+            later.join(0.3)
 
-    held = table.lock("a")
+    holding = threading.Event()
     later = threading.Thread(target=wait, args=["later"])
-    on_alarm(queue_another_then_release)
+    threading.Thread(target=hold_while_both_queue).start()
+    holding.wait()
     wait("first")
     later.join()
     assert epochs["first"] < epochs["later"]
+
+
+def test_a_timer_does_not_starve_a_waiter(table, child):
+    # Each of three threads holds the domain for longer than a waiter's first patience with signals.
+    hogs = child("""
+        def hog():
+            while True:
+                with table.lock("a"):
+                    time.sleep(0.1)
+        for _ in range(3):
+            threading.Thread(target=hog, daemon=True).start()
+        print(flush=True)
+        sys.stdin.read()
+    """)
+    hogs.stdout.readline()
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+    try:
+        table.lock("a", timeout=PATIENCE).unlock()
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+@pytest.mark.parametrize("locks", [False, True])
+def test_a_handler_may_append_to_the_column_that_its_thread_waits_for(table, other, on_alarm, locks):
+    def append(row):
+        if not locks:
+            return table.column("a").append(row, PATIENCE)
+        with table.lock("a", PATIENCE) as guard:
+            guard.append(row)
+
+    held = other.lock("a")
+    on_alarm(lambda: (held.unlock(), append(b"handler")))
+    append(b"waiter")
+    assert [bytes(row) for row in table.column("a").read()] == [b"handler", b"waiter"]
+
+
+def test_an_event_loop_hears_of_a_signal_that_came_during_a_wait(table, other):
+    async def main():
+        heard = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGALRM, heard.set)
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+        with other.lock("a"), pytest.raises(fablock.Timeout):
+            table.lock("a", timeout=0.5)
+        await asyncio.wait_for(heard.wait(), PATIENCE)
+
+    asyncio.run(main())
+
+
+def test_a_signal_just_before_the_timeout_is_not_lost(table, other):
+    signal.signal(signal.SIGALRM, lambda *_: ring())
+    with other.lock("a"), pytest.raises(Alarm):
+        signal.setitimer(signal.ITIMER_REAL, 0.02)
+        with contextlib.suppress(fablock.Timeout):
+            table.lock("a", timeout=0.04)
+        time.sleep(PATIENCE)
+
+
+@pytest.mark.parametrize("lock", [lambda table: table.lock("a"), lambda table: table.lock_all(["a", "b"])])
+def test_an_interrupt_at_any_line_of_the_module_leaves_nothing_held(table, other, lock):
+    def interrupt(frame, event, _):
+        if "fablock" in frame.f_globals["__name__"] and next(steps) == chosen:
+            raise Alarm
+        return interrupt
+
+    for chosen in itertools.count():
+        steps = itertools.count()
+        sys.settrace(interrupt)
+        try:
+            with lock(table):
+                pass
+            break
+        except Alarm:  # Its traceback keeps the frames alive.
+            assert [other.lock(name, PATIENCE).unlock() for name in "ab"]
+        finally:
+            sys.settrace(None)
+    assert chosen > 3
+
+
+@pytest.mark.parametrize("in_main_thread", [False, True])
+def test_a_waiting_append_does_not_need_the_interpreters_lock(table, child, in_main_thread):
+    column = table.column("a")
+    with table.lock("a"):
+        hog = child(f"""
+            import ctypes
+            column = table.column("a")
+            def append():
+                column.append(b"theirs")
+            def keep_the_lock():
+                time.sleep(0.3)
+                ctypes.PyDLL(None).write(1, b"\\n", 1)
+                ctypes.PyDLL(None).getchar()
+            here, there = (append, keep_the_lock) if {in_main_thread} else (keep_the_lock, append)
+            threading.Thread(target=there).start()
+            here()
+        """)
+        hog.stdout.readline()
+        time.sleep(0.2)
+    column.append(b"mine", PATIENCE)
+    assert hog.communicate("\n", timeout=PATIENCE) == ("", None)
 
 
 def test_a_grant_that_comes_with_the_interruption_goes_back_clean(table, other, on_alarm):
@@ -192,3 +300,55 @@ def test_the_interpreter_exits_quietly_while_daemon_threads_wait_and_lock(table,
         assert program.communicate(timeout=PATIENCE) == ("", None)
         assert program.returncode == 0
     assert is_dirty(table, "b")
+
+
+@pytest.mark.parametrize("daemon", ["column.append, args=[b'x']", "column.domain.lock"])
+def test_a_last_append_at_exit_gets_past_a_daemon_thread_that_was_waiting(table, child, daemon):
+    with table.lock("a"):
+        program = child(f"""
+            class Journal:
+                def __del__(self, column=table.column("a"), write=os.write):
+                    write(1, b"\\n")
+                    column.append(b"goodbye")
+            journal = Journal()
+            column = table.column("a")
+            threading.Thread(target={daemon}, daemon=True).start()
+            time.sleep(0.2)
+        """)
+        program.stdout.readline()
+    assert program.communicate(timeout=PATIENCE) == ("", None)
+    assert bytes(table.column("a").read()[-1]) == b"goodbye"
+
+
+def test_an_exiting_interpreter_does_not_wait_for_ever(table, child):
+    with table.lock("a"):
+        program = child("""
+            class Journal:
+                def __del__(self, column=table.column("a")):
+                    column.append(b"goodbye")
+            journal = Journal()
+        """)
+        assert "Timeout" in program.communicate(timeout=PATIENCE)[0]
+
+
+def test_nothing_that_python_allows_ends_the_interpreter(child):
+    program = child("""
+        import contextlib, copy, pickle
+        column = table.column("a")
+        things = [table, table._peer, column, column.domain, column.append(b"x"), column.read()]
+        things.append(table.lock("b"))
+        for thing in things:
+            kind = type(thing)
+            abuses = [lambda way=way: pickle.loads(pickle.dumps(thing, way)) for way in range(6)]
+            abuses += [lambda: copy.deepcopy(thing), lambda: memoryview(kind.__new__(kind))]
+            abuses.append(lambda: setattr(thing, "__class__", fablock.Rows))
+            for member in vars(kind).values():
+                method = member.fget if isinstance(member, property) else member
+                abuses += [lambda m=method: m(None), lambda m=method: m(kind.__new__(kind))]
+            for abuse in abuses:
+                with contextlib.suppress(Exception):
+                    abuse()
+            assert type(thing) is kind
+    """)
+    assert program.communicate(timeout=PATIENCE) == ("", None)
+    assert program.returncode == 0

@@ -1,0 +1,126 @@
+// How a call from Python reaches the library: without the interpreter's lock, and open to Ctrl-C.
+//
+// A thread that waits for a domain has a place in its queue, and other processes wait behind it. So it never
+// asks for the interpreter's lock there, and runs no Python code: it hears of a signal through a pipe,
+// withdraws, lets the handlers run, and calls again. That is what Python does with a system call that is
+// interrupted.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <functional>
+#include <optional>
+
+#include "fablock/column.hpp"
+#include "platform/interruption.hpp"
+
+namespace fablock::python {
+
+namespace py = pybind11;
+
+// Seconds, or none for no limit.
+using Timeout = std::optional<double>;
+
+void prepare_interpreter();
+// An exiting interpreter has stopped its other threads, whatever they held, so it never waits for long.
+Deadline deadline_for(Timeout timeout);
+std::chrono::milliseconds milliseconds_for(double seconds, const char* argument);
+
+// Lets other Python threads run while it exists.
+class Unlocked {
+ public:
+  Unlocked() : thread_(PyEval_SaveThread()) {}
+  Unlocked(const Unlocked&) = delete;
+  ~Unlocked();
+
+  // An exiting interpreter never lets a daemon thread back in. Such a thread empties `held` before it stops.
+  template <class T>
+  void drop_if_stopped(std::optional<T>& held) {
+    drop_ = [&held] { held.reset(); };
+  }
+
+ private:
+  PyThreadState* thread_;
+  std::function<void()> drop_;
+};
+
+// While it exists, a signal that Python handles cuts the main thread's waits short. Making and
+// destroying one needs the interpreter's lock.
+class SignalWatch {
+ public:
+  // Ctrl-C counts at once, and other signals after `patience`.
+  explicit SignalWatch(detail::Duration patience);
+  SignalWatch(const SignalWatch&) = delete;
+  ~SignalWatch();
+
+  bool interrupted() const { return interruption_ && interruption_->happened(); }
+
+ private:
+  static bool signal_is_due();
+  void drain();
+
+  detail::Time patient_until_;
+  int earlier_descriptor_ = -1;
+  bool signalled_ = false;
+  bool ctrl_c_ = false;
+  std::optional<detail::Interruption> interruption_;
+};
+
+template <class T>
+bool may_be_repeated(const Result<T>& result) {
+  return result.is(Errc::timeout) || result.is(Errc::busy);
+}
+inline bool may_be_repeated(const Receipt& receipt) {
+  return receipt.is(Errc::timeout) && receipt.outcome == Outcome::not_committed;
+}
+
+// For a call that queues. Runs `body(deadline)` Unlocked, and gives its result or raises what a handler
+// raised.
+template <class Body>
+auto wait_in_line(Timeout timeout, Body&& body) {
+  const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
+  // It doubles, so that a timer cannot send a waiter to the back of the queue for ever.
+  for (detail::Duration patience = detail::Interruption::kPeriod;; patience *= 2) {
+    std::optional<decltype(body(until))> result;
+    bool interrupted = false;
+    {
+      const SignalWatch watch(patience);
+      Unlocked unlocked;
+      unlocked.drop_if_stopped(result);
+      result.emplace(body(until));
+      interrupted = watch.interrupted();
+    }
+    if (PyErr_CheckSignals() != 0) {
+      py::error_already_set raised;
+      const Unlocked unlocked;
+      result.reset();  // A grant that came just too late goes back here, as it was.
+      throw raised;    // NOLINT(misc-throw-by-value-catch-by-reference)
+    }
+    if (!interrupted || !may_be_repeated(*result)) return *std::move(result);
+  }
+}
+
+// While it exists, the main thread's waits run the signal handlers now and then, and end if one raises.
+class HandlersInPlace {
+ public:
+  HandlersInPlace();
+
+  bool raised() const { return interruption_ && interruption_->happened(); }
+
+ private:
+  std::optional<detail::Interruption> interruption_;
+};
+
+// For a call that has no place in a queue, or that holds its lock already.
+template <class Body>
+auto call(Body&& body) {
+  {
+    const Unlocked unlocked;
+    const HandlersInPlace handlers;
+    auto result = body();
+    if (!handlers.raised()) return result;
+  }
+  throw py::error_already_set();
+}
+
+}  // namespace fablock::python
