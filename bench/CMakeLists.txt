@@ -4,6 +4,7 @@ find_package(nlohmann_json REQUIRED)
 
 add_subdirectory(alternatives/columns)
 add_subdirectory(rivals)
+add_subdirectory(shim)
 
 file(GLOB sources CONFIGURE_DEPENDS load/*.cpp check/*.cpp report/*.cpp run/*.cpp)
 add_library(fablock_harness STATIC controls.cpp locks.cpp ${sources})

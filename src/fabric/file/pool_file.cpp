@@ -1,8 +1,9 @@
 #include "fabric/file/pool_file.hpp"
 
+#include <pthread.h>
+
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/fail.hpp"
-#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -123,14 +124,9 @@ bool PoolFile::look_for_file() const {
   return visits >= before;
 }
 
-bool ForkCheck::forked() const { return process() != maker_; }
+std::atomic<std::uint32_t> ForkCheck::forks{0};
+const int ForkCheck::kHandler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
 
-void ForkCheck::require_same_process() const {
-  if (forked()) [[unlikely]] {
-    fail(Errc::forked, "this handle belongs to the parent process");
-  }
-}
-
-std::uint32_t ForkCheck::process() { return system_platform().process().number; }
+void ForkCheck::refuse() { fail(Errc::forked, "this handle belongs to the parent process"); }
 
 }  // namespace fablock::detail

@@ -12,13 +12,20 @@ namespace fablock::detail {
 // Made by a fabric, so that it can refuse to work in a forked child.
 class ForkCheck {
  public:
-  bool forked() const;
-  void require_same_process() const;
+  bool forked() const { return forks.load(std::memory_order_relaxed) != forks_before_; }
+  void require_same_process() const {
+    if (forked()) [[unlikely]] {
+      refuse();
+    }
+  }
 
  private:
-  static std::uint32_t process();
+  [[noreturn]] static void refuse();
 
-  std::uint32_t maker_ = process();
+  static std::atomic<std::uint32_t> forks;  // Between the first process and this one.
+  static const int kHandler;
+
+  std::uint32_t forks_before_ = forks;
 };
 
 class PoolFile {

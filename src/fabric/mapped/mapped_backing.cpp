@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "fabric/mapped/switch_out.hpp"
-#include "fabric/shim/cost.hpp"
+#include "fabric/shim/shim_body.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
 
@@ -13,6 +13,7 @@ namespace {
 
 // Long enough for another processor to take the line in between.
 constexpr Duration kTearGap{40};
+constexpr std::uint64_t kPageBytes = 4096;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -23,21 +24,28 @@ void spin_until(Time time) {
 }
 
 MappedBacking::MappedBacking(const MappedAccess& access)
-    : access_(access), chance_(system_platform().random()) {}
+    : access_(access), map_(access.file.spec()), chance_(system_platform().random()) {}
 
 void MappedBacking::read(Address line, WordMask words, Line& into) {
-  auto* memory = reinterpret_cast<std::uint64_t*>(access_.file.region(line, kLineBytes, Intent::read));
-  const Line mask = garbage(line);
-  for (; words != 0; words &= words - 1) {
-    const int word = std::countr_zero(words);
-    into[word] = std::atomic_ref(memory[word]).load(std::memory_order_acquire) ^ mask[word];
+  if (line / kPageBytes != readable_page_) access_.file.region(line, kLineBytes, Intent::read);
+  readable_page_ = line / kPageBytes;
+  auto* memory = reinterpret_cast<std::uint64_t*>(access_.file.reserved(line));
+  const Line mask = map_.is_table(line) ? access_.file.label().line_garbage(line) : Line{};
+  for (std::size_t word = 0; word < into.size(); ++word) {
+    if ((words >> word & 1) != 0)
+      into[word] = std::atomic_ref(memory[word]).load(std::memory_order_acquire) ^ mask[word];
   }
 }
 
 void MappedBacking::write(CacheUser /*writer*/, Address line, WordMask words, const Line& from) {
-  Line stored = garbage(line);
-  for (std::size_t word = 0; word < stored.size(); ++word) stored[word] ^= from[word];
   auto* memory = reinterpret_cast<std::uint64_t*>(access_.file.reserved(line));
+  if (!map_.is_table(line)) return land(memory, words, from);
+  Line stored = access_.file.label().line_garbage(line);
+  for (std::size_t word = 0; word < stored.size(); ++word) stored[word] ^= from[word];
+  land(memory, words, stored);
+}
+
+void MappedBacking::land(std::uint64_t* memory, WordMask words, const Line& stored) {
   if (!access_.gate) {
     for (; words != 0; words &= words - 1) {
       const int word = std::countr_zero(words);
@@ -69,12 +77,13 @@ void MappedBacking::charge(Address /*line*/, Duration cost) {
     return;
   }
   // A line that pays the full price starts only when those before it are done.
-  if (cost >= latency_of(Profile::serial).first_line) spin_until(*paid_until_);
+  if (cost >= kFirstLine) spin_until(*paid_until_);
   *paid_until_ += cost;
 }
 
 void MappedBacking::settle() {
   if (std::exchange(in_gate_, false)) access_.gate->leave();
+  readable_page_ = kNoPage;
   publish_counts();
   if (paid_until_) spin_until(*paid_until_);
   paid_until_.reset();
@@ -98,8 +107,6 @@ void MappedBacking::publish_counts() {
   }
 }
 
-Line MappedBacking::garbage(Address line) const {
-  return access_.file.spec().is_table(line) ? access_.file.label().line_garbage(line) : Line{};
-}
+template class BasicShim<MappedBacking>;
 
 }  // namespace fablock::detail

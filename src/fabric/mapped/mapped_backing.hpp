@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/mapped/control.hpp"
+#include "fabric/shim/shim.hpp"
 
 namespace fablock::detail {
 
@@ -24,6 +25,7 @@ class MappedBacking final : public Backing {
 
   void read(Address line, WordMask words, Line& into) override;
   void write(CacheUser writer, Address line, WordMask words, const Line& from) override;
+  void expect(Address line) override { __builtin_prefetch(access_.file.reserved(line)); }
   void check_access() override;
   void interleave(bool mid_line) override;
   void charge(Address line, Duration cost) override;
@@ -33,10 +35,14 @@ class MappedBacking final : public Backing {
   void count(Hazard hazard) override;
 
  private:
-  Line garbage(Address line) const;
+  static constexpr Address kNoPage = ~Address{0};
+
+  void land(std::uint64_t* memory, WordMask words, const Line& stored);
   void publish_counts();
 
   const MappedAccess& access_;
+  TableMap map_;
+  Address readable_page_ = kNoPage;  // Reserved since the last settle().
   std::optional<Time> paid_until_;  // Set from a call's first charge, so that its own work hides in the cost.
   bool in_gate_ = false;
   std::uint64_t thread_ = 0;   // Set on entering the gate, since a later thread may take this backing over.
@@ -45,5 +51,8 @@ class MappedBacking final : public Backing {
   std::uint32_t counted_ = 0;  // A bit for each of those that is not zero.
   std::uint64_t chance_;
 };
+
+using MappedShim = BasicShim<MappedBacking>;
+extern template class BasicShim<MappedBacking>;
 
 }  // namespace fablock::detail

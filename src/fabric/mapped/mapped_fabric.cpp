@@ -7,7 +7,6 @@
 #include "fabric/file/holes.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/mapped/hole_puncher.hpp"
-#include "fabric/shim/shim.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -18,7 +17,7 @@ struct ThreadPort {
 
   Cache cache;
   MappedBacking backing;
-  Shim shim;
+  MappedShim shim;
 };
 
 class MappedFabric final : public Fabric {
@@ -35,13 +34,13 @@ class MappedFabric final : public Fabric {
 
   // A full disk fails the store, rather than some later write-back.
   void store(Address address, std::span<const std::byte> bytes) override {
-    Shim& mine = shim_for_storing(address, bytes.size());
+    MappedShim& mine = shim_for_storing(address, bytes.size());
     access_.file.region(address, bytes.size(), Intent::write);
     mine.store(address, bytes);
   }
 
   void discard(Address address, std::uint64_t size) override {
-    Shim& mine = shim_for_storing(address, size);
+    MappedShim& mine = shim_for_storing(address, size);
     const PoolFile& file = access_.file;
     discard_in(file.medium(), *this, {address, address + size}, [&](AddressRange pages) {
       const bool punched =
@@ -59,10 +58,10 @@ class MappedFabric final : public Fabric {
   // Has no destructor, so that a fabric still works while its thread or process is ending.
   struct RecentPort {
     std::uint64_t fabric;
-    Shim* shim;
+    MappedShim* shim;
   };
 
-  Shim& shim() {
+  MappedShim& shim() {
     fork_check_.require_same_process();
     static thread_local std::array<RecentPort, 16> recent_ports{};
     RecentPort& recent = recent_ports[id_ % recent_ports.size()];
@@ -70,7 +69,7 @@ class MappedFabric final : public Fabric {
     return *recent.shim;
   }
 
-  Shim& shim_for_storing(Address address, std::uint64_t size) {
+  MappedShim& shim_for_storing(Address address, std::uint64_t size) {
     if (access_.observer) fail(Errc::invalid_argument, "an observer cannot store");
     require_inside(spec_.size(), address, size);
     return shim();

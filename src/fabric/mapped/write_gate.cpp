@@ -25,12 +25,15 @@ struct Sequence {
 
 bool has_sequences() { return __rseq_size != 0; }
 
-// One word to a sequence: a restart repeats all but the last instruction, and no word may land twice.
-// The exchange is a full fence, so a revoker that misses the slot has been seen by the check. If the slot
-// shows this thread and life already, an earlier exchange on this processor did that.
-bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t value) {
+// Stores `count` words, one at a time, and gives how many are left. No word may land twice, and a restart
+// repeats the sequence: but movsq stores a word and moves on in one step, so the repeat takes up where it
+// stopped. The exchange is a full fence, so a revoker that misses the slot has been seen by the check. If the
+// slot shows this thread and life already, an earlier exchange on this processor did that.
+std::size_t store_unless_closed(const Sequence& sequence, std::uint64_t* to, const std::uint64_t* from,
+                                std::size_t count) {
+  const std::uint64_t* const end = to + count;
   static_assert(sizeof(ProcessorSlot) == 1U << 6);
-  asm volatile goto(
+  asm volatile(
       ".pushsection __rseq_cs, \"aw?\"\n"
       ".balign 32\n"
       "3: .long 0, 0\n"
@@ -43,7 +46,7 @@ bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t val
       "   movq %%rax, %%fs:%c[descriptor](%[area])\n"
       "1: movl %%fs:%c[processor](%[area]), %%eax\n"
       "   cmpl %[processors], %%eax\n"
-      "   jae %l[closed]\n"
+      "   jae 2f\n"
       "   shlq $6, %%rax\n"
       "   cmpq %[writer], (%[slots], %%rax)\n"
       "   jne 6f\n"
@@ -53,19 +56,20 @@ bool store_unless_closed(const Sequence& sequence, void* word, std::uint64_t val
       "   movq %[writer], %%rcx\n"
       "   xchgq %%rcx, (%[slots], %%rax)\n"
       "5: cmpq %[open], (%[requested])\n"
-      "   jne %l[closed]\n"
-      "   movq %[value], (%[word])\n"
+      "   jne 2f\n"
+      "   cmpq %[end], %%rdi\n"
+      "   jae 2f\n"
+      "7: movsq\n"
+      "   cmpq %[end], %%rdi\n"
+      "   jb 7b\n"
       "2:\n"
-      :
+      : "+&D"(to), "+&S"(from)
       : [area] "r"(__rseq_offset), [slots] "r"(sequence.slots), [writer] "r"(sequence.writer),
         [thread] "r"(sequence.thread), [requested] "r"(sequence.requested), [open] "r"(sequence.open),
-        [word] "r"(word), [value] "r"(value), [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
+        [end] "r"(end), [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
         [descriptor] "i"(offsetof(rseq, rseq_cs)), [processor] "i"(offsetof(rseq, cpu_id))
-      : "rax", "rcx", "cc", "memory"
-      : closed);
-  return true;
-closed:
-  return false;
+      : "rax", "rcx", "cc", "memory");
+  return end - to;
 }
 
 // The kernel reads the descriptor that a thread last named, and this code may be unloaded by then.
@@ -77,8 +81,9 @@ void forget_sequence() {
 
 bool has_sequences() { return false; }
 void forget_sequence() {}
-bool store_unless_closed(const Sequence& /*sequence*/, void* /*word*/, std::uint64_t /*value*/) {
-  return false;
+std::size_t store_unless_closed(const Sequence& /*sequence*/, std::uint64_t* /*to*/,
+                                const std::uint64_t* /*from*/, std::size_t count) {
+  return count;
 }
 
 #endif
@@ -87,7 +92,7 @@ bool store_unless_closed(const Sequence& /*sequence*/, void* /*word*/, std::uint
 void vacate(ProcessorSlots slots) {
   std::uint64_t unused = 0;
   if (!has_sequences()) return;
-  store_unless_closed({slots.data(), kNoWriter, 0, &unused, 1}, &unused, 0);
+  store_unless_closed({slots.data(), kNoWriter, 0, &unused, 1}, &unused, &unused, 0);
   forget_sequence();
 }
 
@@ -113,9 +118,11 @@ bool WriteGate::store(std::uint64_t thread, std::uint64_t* line, WordMask words,
     const Sequence sequence{slots_.data(), writer_, thread, &requested_,
                             requested_.load(std::memory_order_acquire)};
     if (closes(sequence.open)) return false;
-    for (; words != 0; words &= words - 1) {
-      const int word = std::countr_zero(words);
-      if (!store_unless_closed(sequence, line + word, from[word])) break;
+    for (std::size_t left = 0; words != 0 && left == 0;) {
+      const int first = std::countr_zero(words);
+      const int count = std::countr_one(static_cast<WordMask>(words >> first));
+      left = store_unless_closed(sequence, line + first, &from[first], count);
+      words &= 0xFF << (first + count - left);
     }
     if (words == 0) return true;
     if (requested_ == sequence.open) fail(Errc::system, "this thread has no restartable sequences (rseq)");

@@ -1,6 +1,6 @@
 // Stores that cannot land after a revocation, wherever their thread is stopped.
 //
-// Each word is stored in a restartable sequence (rseq): post the life in this processor's slot, check that it
+// Words are stored in a restartable sequence (rseq): post the life in this processor's slot, check that it
 // is not revoked, store. The kernel sends a thread that loses its processor back to the start. So once a
 // revocation is asked for, a late store can come only from a thread that is still on a processor whose slot
 // shows that life. The revoker waits for each such slot to change, or for proof that

@@ -1,12 +1,8 @@
 #include "fabric/shim/cost.hpp"
 
-#include <utility>
-
 namespace fablock::detail {
 namespace {
 
-constexpr Duration kFirstLine{600};
-constexpr Duration kStreamedLine{30};
 constexpr std::size_t kSeatsPerLine = 8;
 constexpr std::size_t kUsualBatch = 64;
 
@@ -23,15 +19,13 @@ Duration revocation_read_cost(Profile profile, std::size_t seats) {
   return latency.first_line + latency.next_line * static_cast<Duration::rep>((seats - 1) / kSeatsPerLine);
 }
 
-CostModel::CostModel(const PoolSpec& spec) : spec_(spec) {
+CostModel::CostModel(const PoolSpec& spec) : profile_(spec.profile), map_(spec) {
   announcing_.reserve(kUsualBatch);
   announced_.reserve(kUsualBatch);
 }
 
-Duration CostModel::write(Address line) { return price(line, last_write_); }
-
-Duration CostModel::read(Address line, bool continues) {
-  if (continues || announced(line)) return price(line, last_read_);
+Duration CostModel::first_read(Address line) {
+  if (announced(line)) return price(line, last_read_);
   // A line that nobody asked for ahead travels alone, and the batch is over.
   announced_.clear();
   last_read_ = kNoLine;
@@ -52,16 +46,6 @@ void CostModel::fence() {
   announcing_.clear();
   last_write_ = last_read_ = kNoLine;
   cursor_ = 0;
-}
-
-Duration CostModel::price(Address line, Address& previous) const {
-  const Address before = std::exchange(previous, line);
-  if (spec_.profile == Profile::free) return Duration::zero();
-  if (before == kNoLine) return kFirstLine;
-  if (spec_.profile == Profile::overlapped) return kStreamedLine;
-  const bool contiguous_data =
-      line == before + kLineBytes && !spec_.is_table(line) && !spec_.is_table(before);
-  return contiguous_data ? kStreamedLine : kFirstLine;
 }
 
 bool CostModel::announced(Address line) {

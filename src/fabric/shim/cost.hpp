@@ -1,11 +1,15 @@
 // What one thread's accesses cost under each profile. docs/fabric.md has the table.
 #pragma once
 
+#include <utility>
 #include <vector>
 
-#include "fabric/fabric.hpp"
+#include "fabric/shim/table_map.hpp"
 
 namespace fablock::detail {
+
+inline constexpr Duration kFirstLine{600};
+inline constexpr Duration kStreamedLine{30};
 
 Latency latency_of(Profile profile);
 // Reading the control plane costs what a table line does, for every eight seats.
@@ -16,9 +20,11 @@ class CostModel {
   explicit CostModel(const PoolSpec& spec);
 
   // The price of writing a line at the next fence.
-  Duration write(Address line);
+  Duration write(Address line) { return price(line, last_write_); }
   // The price of a miss. `continues` says that the same call also wanted the line before.
-  Duration read(Address line, bool continues);
+  Duration read(Address line, bool continues) {
+    return continues ? price(line, last_read_) : first_read(line);
+  }
 
   // Lines from `first` up to `end` are invalidated, so they can be fetched together after the next fence.
   void announce(Address first, Address end);
@@ -30,12 +36,22 @@ class CostModel {
   };
 
   // `previous` is the last line of the batch, if it has begun.
-  Duration price(Address line, Address& previous) const;
+  Duration price(Address line, Address& previous) {
+    const Address before = std::exchange(previous, line);
+    if (profile_ == Profile::free) return Duration::zero();
+    if (before == kNoLine) return kFirstLine;
+    if (profile_ == Profile::overlapped) return kStreamedLine;
+    const bool contiguous_data =
+        line == before + kLineBytes && !map_.is_table(line) && !map_.is_table(before);
+    return contiguous_data ? kStreamedLine : kFirstLine;
+  }
+  Duration first_read(Address line);
   bool announced(Address line);
 
   static constexpr Address kNoLine = ~Address{0};
 
-  PoolSpec spec_;
+  Profile profile_;
+  TableMap map_;
   Address last_write_ = kNoLine;
   Address last_read_ = kNoLine;
   std::vector<Range> announcing_;

@@ -11,10 +11,12 @@
 
 namespace fablock::detail {
 
-class Shim final : public Fabric {
+// `Base` is Backing, or a final class derived from it, whose calls can then be inlined.
+template <class Base>
+class BasicShim final : public Fabric {
  public:
   // The threads of one life may share a `user`.
-  Shim(const PoolSpec& spec, Cache& cache, Backing& backing, CacheUser user);
+  BasicShim(const PoolSpec& spec, Cache& cache, Base& backing, CacheUser user);
 
   void load(Address address, std::span<std::byte> into) override;
   void store(Address address, std::span<const std::byte> bytes) override;
@@ -27,6 +29,11 @@ class Shim final : public Fabric {
   void zeroed_behind(AddressRange range);
 
  private:
+  static constexpr std::size_t kUsualBatch = 64;
+  // A prefetcher runs only so far ahead. It also keeps a wide invalidation from touching every page.
+  static constexpr std::size_t kPrefetchBytes = 4096;
+  static constexpr std::size_t kLookAhead = 8 * kLineBytes;
+
   enum class Action : std::uint8_t { flush, invalidate };
   // Work that waits for the next fence.
   struct Pending {
@@ -56,12 +63,15 @@ class Shim final : public Fabric {
 
   const std::uint64_t region_bytes_;
   Cache& cache_;
-  Backing& backing_;
+  Base& backing_;
   const CacheUser user_;
   CostModel costs_;
   std::vector<Pending> pending_;
   std::array<Address, 8> recent_stores_{};  // The candidates for early eviction.
   std::size_t store_count_ = 0;
 };
+
+using Shim = BasicShim<Backing>;
+extern template class BasicShim<Backing>;
 
 }  // namespace fablock::detail
