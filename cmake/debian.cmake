@@ -9,6 +9,6 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION devel)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "libboost-context-dev, libsodium-dev, libstdc++-dev, python3 (>= 3.${Python_VERSION_MINOR}), python3 (<< 3.${next_minor})")
+    "libboost-context-dev, libssl-dev, libstdc++-dev, python3 (>= 3.${Python_VERSION_MINOR}), python3 (<< 3.${next_minor})")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/prerm)
 include(CPack)

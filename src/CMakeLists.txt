@@ -13,8 +13,7 @@ target_compile_features(fablock PUBLIC cxx_std_20)
 target_link_libraries(fablock INTERFACE "$<$<LINK_LANGUAGE:C>:stdc++;m>")
 target_include_directories(fablock PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${XXHASH_INCLUDE_DIR} ${ASIO_INCLUDE_DIR})
-target_link_libraries(fablock PRIVATE Threads::Threads sodium)
-target_link_libraries(fablock PRIVATE boost_context)
+target_link_libraries(fablock PRIVATE Threads::Threads boost_context ssl crypto)
 if(FABLOCK_SANITIZE MATCHES thread)
   set_source_files_properties(platform/fiber.cpp PROPERTIES
                               COMPILE_OPTIONS "-fno-sanitize=thread;-DFABLOCK_THREAD_SANITIZER")

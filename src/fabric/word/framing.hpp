@@ -1,66 +1,53 @@
-// Turns a byte stream into messages and back, sealing them if the two ends share a secret. It does no I/O.
+// Turns messages into a byte stream and back, through TLS if the two ends share a secret. It does no I/O, and
+// serves clients, servers and mirrors alike. Not thread-safe.
 #pragma once
 
-#include <optional>
-
+#include "fabric/word/tls.hpp"
 #include "fabric/word/wire.hpp"
 
 namespace fablock::detail::word {
 
-using Key = std::array<unsigned char, 32>;
-using Secret = std::optional<Key>;
-
-// An empty `path` means $FABLOCK_SECRET_FILE, and with neither there is no secret.
-Secret read_secret(const std::string& path);
-
-enum class Side : std::uint8_t { client, server };
-
 class Framing {
  public:
-  Framing(Side side, const Secret& secret);
+  // `limit` is the longest message that it takes in, once the other end has sent a first short one.
+  Framing(Side side, const Secret& secret, std::size_t limit = kMaxMessageBytes);
 
-  // What this side sends first. Messages may follow once the other's greeting has been taken.
-  Bytes greeting() const { return message(greeting_); }
-  bool greeted() const { return greeted_; }
-  void wrap(View body, Bytes& stream);
+  void set_limit(std::size_t limit) { limit_ = limit; }
 
-  // Where the next bytes of the stream go, and then how many came. Earlier messages become invalid.
-  std::span<std::byte> space();
-  void received(std::size_t size) { end_ += size; }
+  // Queues one message, given in up to two parts. It need not wait for the handshake.
+  void send(View head, View tail = {});
+  // The bytes that are ready for the wire, and then how many of them it took. Ask after receive() too, even
+  // one that failed: the handshake may have something to say. Valid until the next call of any kind.
+  View output();
+  void sent(std::size_t size);
+  std::size_t unsent_bytes() const { return plain_.size() + output_.size() - sent_; }
 
-  // Both say whether enough has arrived. They fail with Errc::refused if the stream is foreign, oversized or
-  // not sealed with the same secret, and it is useless from then on.
-  bool take_greeting();
+  // These two fail, for good, if the stream is foreign, oversized or has another secret (Errc::refused), or
+  // was altered on the way (Errc::unavailable). A message is valid until the next receive().
+  void receive(View bytes);
   std::optional<View> take_message();
+  std::size_t untaken_bytes() const { return input_.size() - taken_; }
 
  private:
+  // As long as version 2's, so that its programs can say what is wrong.
   struct Greeting {
     std::array<char, 8> magic{'f', 'a', 'b', 'w', 'o', 'r', 'd', '\n'};
     std::uint32_t version = kWireVersion;
     std::uint32_t sealed = 0;
-    std::array<unsigned char, 32> challenge{};
+    std::array<unsigned char, 32> zeros{};
   };
 
-  // One direction of a sealed stream. The count is the nonce, so no message can be replayed or left out.
-  struct Seal {
-    Key key{};
-    std::array<std::uint64_t, 2> count{};
-  };
+  // Gives what follows the greeting.
+  View take_greeting(View bytes);
 
-  View pending() const { return std::span(input_).subspan(begin_, end_ - begin_); }
-  void check(const Greeting& theirs) const;
-  void derive_keys(const Greeting& theirs);
-  View unseal(std::span<std::byte> sealed);
-
-  Side side_;
-  Secret secret_;
-  Greeting greeting_;
-  bool greeted_ = false;
-  bool heard_ = false;  // A whole message has come. Until then only a short one is accepted.
-  Seal outgoing_, incoming_;
-  Bytes input_;
-  std::size_t begin_ = 0, end_ = 0;
-  std::size_t awaited_ = 0;  // The size of the frame at `begin_`, if it is known and has not all arrived.
+  std::unique_ptr<Tls> tls_;
+  std::size_t limit_;
+  Bytes their_greeting_;
+  bool heard_ = false;
+  bool broken_ = false;
+  Bytes plain_;  // Has yet to go through TLS.
+  Bytes output_, input_;
+  std::size_t sent_ = 0, taken_ = 0;
 };
 
 }  // namespace fablock::detail::word

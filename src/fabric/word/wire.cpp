@@ -17,7 +17,30 @@ Revocation Ended::revocation() const {
   return {life, by == kByNobody ? kNoSeat : by, static_cast<Cause>(cause)};
 }
 
-void Reader::malformed(const char* how) { fail(Errc::refused, how); }
+Redirect Redirect::from(Reader rest) {
+  return {rest.take<std::uint64_t>(), rest.take_text(), rest.take_text()};
+}
+
+Bytes Redirect::reply() const {
+  Bytes reply = message(Status::redirect, std::uint64_t{0}, term);
+  put_text(reply, leader);
+  put_text(reply, reason);
+  return reply;
+}
+
+RunHead RunHead::take(Reader& request) {
+  const std::uint64_t number = request.take_varint();
+  const std::uint64_t unsettled = request.take_varint();
+  if (unsettled > std::min<std::uint64_t>(number, kMaxUnansweredRuns)) {
+    Reader::malformed("a run follows too many that are unanswered");
+  }
+  return {number, number - unsettled};
+}
+
+void RunHead::put(Bytes& request) const {
+  put_varint(request, number);
+  put_varint(request, number - settled);
+}
 
 Bytes refusal(const Error& error) {
   const Status status = error.code() == Errc::revoked    ? Status::revoked
@@ -32,13 +55,7 @@ Error error_of(Status status, View reason) {
   const Errc code = status == Status::revoked    ? Errc::revoked
                     : status == Status::no_space ? Errc::no_space
                                                  : Errc::refused;
-  // It comes from another machine and may end up on a terminal.
-  std::string printable;
-  for (const std::byte byte : reason) {
-    const auto character = static_cast<char>(byte);
-    printable += character >= ' ' && character <= '~' ? character : '?';
-  }
-  return {code, printable};
+  return {code, printable(reason)};
 }
 
 }  // namespace fablock::detail::word

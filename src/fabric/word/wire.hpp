@@ -1,43 +1,59 @@
 // The messages between a word server and its clients. docs/wire-format.md gives them byte by byte.
+//
+// A client's runs form a stream, which outlives its connections. After a break it sends again, in order,
+// every request that was not answered. The server keeps these:
+//
+// W1. A stream's runs take effect in order, and so do a run's accesses.
+// W2. A run is *recorded* if it has anything but plain reads. Those are numbered from 1, and the newest
+//     number is part of the stripe's state. A number that was seen before writes nothing.
+// W3. However often a run is sent, its pinned reads give the bytes of the first time. Plain reads are made
+//     afresh.
+// W4. Status::ok says that the run and all before it are durable, and that the life had access after them.
 #pragma once
 
-#include <bit>
-#include <cstring>
-#include <tuple>
-#include <vector>
-
 #include "fabric/fabric.hpp"
-#include "platform/fail.hpp"
+#include "fabric/word/bytes.hpp"
 
 namespace fablock::detail::word {
 
-static_assert(std::endian::native == std::endian::little, "messages are copied as they lie in memory");
-
-using Bytes = std::vector<std::byte>;
-using View = std::span<const std::byte>;
-
-inline constexpr std::uint32_t kWireVersion = 2;
+inline constexpr std::uint32_t kWireVersion = 3;
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::size_t kWordBytes = 8;
 // The most that one run may read, and the most that its accesses may take up in a message.
-inline constexpr std::size_t kMaxRunBytes = 64 * 1024;
+inline constexpr std::size_t kMaxRunBytes = 256 * 1024;
 inline constexpr std::size_t kMaxMessageBytes = kMaxRunBytes + 64;
+inline constexpr std::uint64_t kMaxDiscardBytes = 64 << 20;  // In one run.
+inline constexpr std::size_t kMaxUnansweredRuns = 64;        // Of one stream.
+// While a server owes a connection a reply, it says Status::working about this often.
+inline constexpr std::chrono::milliseconds kWorkingEvery{30};
 
 // A request's first byte. Each request gets one reply, in order.
 enum class Verb : std::uint8_t {
-  attach = 1,
-  run,
-  revoke,
-  read_revocations,
-  witness,
-  begin_restore,
-  end_restore,
-  keep_testimony,
-  next_written
+  attach = 1,        // Attach -> Welcome
+  run,               // RunHead, accesses -> the bytes of the reads, end to end
+  revoke,            // Seat, Ended ->
+  read_revocations,  // Seat first, Seat count -> an Ended for each
+  begin_restore,     // std::uint64_t restore ->
+  end_restore,       // ->
+  next_written,      // AddressRange -> AddressRange
+  // These need no attach. The mirrors define their fields.
+  status,
+  change_mirrors,
+  mirror,  // The connection is another mirror's from here on.
 };
 
-// A reply's first byte. The stripe's position follows, and then the answer, or a sentence that says why not.
-enum class Status : std::uint8_t { ok, revoked, refused, no_space };
+// A reply's first byte. The stripe's position follows (8 bytes), and then the rest.
+enum class Status : std::uint8_t {
+  ok,  // The answer.
+  // A sentence. These three are final: they stand for every unanswered request, and the connection closes.
+  revoked,
+  refused,
+  no_space,
+  // A Redirect: this server cannot serve now, though it or another may. It stands for every unanswered
+  // request too, and the connection closes, unless it answers an attach: then the client may attach again.
+  redirect,
+  working,  // Nothing. It answers no request.
+};
 
 enum class Role : std::uint8_t { peer = 1, observer, administrator, control };
 
@@ -49,20 +65,10 @@ struct RegionId {
   bool operator==(const RegionId&) const = default;
 };
 
-// A moment in a stripe's history. A disk that does not reach it is older than what somebody has seen.
-struct Mark {
-  std::uint64_t start = 0;     // Counts the starts of the stripe's server. Zero means that nothing was seen.
-  std::uint64_t start_id = 0;  // Random, which tells apart the histories of two copies of one disk.
-  std::uint64_t position = 0;  // Grows with every change.
-
-  bool before(const Mark& other) const {
-    return std::tie(start, position) < std::tie(other.start, other.position);
-  }
-};
-
 struct Attach {
   RegionId region;
-  Mark seen;
+  std::uint64_t seen = 0;    // The highest position that this client has heard from the stripe.
+  std::uint64_t stream = 0;  // Random, and the same on each of the stream's connections.
   std::uint32_t stripe = 0;
   std::uint32_t stripes = 1;
   Seat seat = 0;
@@ -75,12 +81,21 @@ struct Attach {
 
 struct Welcome {
   RegionId region;
-  Mark now;
+  std::uint64_t term = 0;  // Greater for each new leader, and each start of a lone server.
   std::uint64_t stripe_bytes = 0;
   std::uint64_t table_bytes = 0;
   std::uint64_t first_served = 0;  // Seconds since 1970.
   std::uint32_t seats = 0;
   std::uint32_t profile = 0;
+};
+
+struct Redirect {
+  std::uint64_t term = 0;
+  std::string leader;  // HOST:PORT, or empty if none is known.
+  std::string reason;  // What the stripe waits for.
+
+  static Redirect from(Reader rest);
+  Bytes reply() const;
 };
 
 // A Revocation with no padding.
@@ -93,93 +108,71 @@ struct Ended {
   Revocation revocation() const;
 };
 
-enum class Operation : std::uint8_t { read = 1, write };
+// Two varints.
+struct RunHead {
+  // A recorded run's own number, and otherwise that of the newest recorded run before it.
+  std::uint64_t number = 0;
+  // Recorded runs up to this one will not be sent again, so their pinned reads can be forgotten.
+  std::uint64_t settled = 0;
+
+  static RunHead take(Reader& request);
+  void put(Bytes& request) const;
+};
+
+enum class Operation : std::uint8_t { read, write, pinned_read, discard };
 
 struct Access {
+  Operation operation = Operation::read;
   Address address = 0;
   std::uint32_t size = 0;
-  const std::byte* written = nullptr;  // Null for a read.
+  const std::byte* written = nullptr;  // Only for a write.
+
+  bool reads() const { return operation == Operation::read || operation == Operation::pinned_read; }
+  Address end() const { return address + size; }
 };
-inline constexpr std::size_t kAccessHeadBytes = 1 + sizeof(Address) + sizeof(std::uint32_t);
+inline constexpr std::size_t kMaxAccessHeadBytes = 5 + kMaxVarintBytes;
 
-template <class T>
-concept Plain = std::has_unique_object_representations_v<T> && std::is_trivially_copyable_v<T>;
-
-// Makes room at the end of a message.
-inline std::byte* extend(Bytes& message, std::size_t size) {
-  message.resize(message.size() + size);
-  return message.data() + (message.size() - size);
-}
-
-inline void put_bytes(Bytes& message, View bytes) {
-  if (!bytes.empty()) std::memcpy(extend(message, bytes.size()), bytes.data(), bytes.size());
-}
-
-template <Plain... Fields>
-void put(Bytes& message, const Fields&... fields) {
-  std::byte* next = extend(message, (sizeof fields + ...));
-  ((std::memcpy(next, &fields, sizeof fields), next += sizeof fields), ...);
-}
-
-template <Plain... Fields>
-Bytes message(const Fields&... fields) {
-  Bytes bytes;
-  put(bytes, fields...);
-  return bytes;
-}
-
-inline void put_access(Bytes& run, const Access& access) {
-  put(run, access.written != nullptr ? Operation::write : Operation::read, access.address, access.size);
-  if (access.written != nullptr) put_bytes(run, {access.written, access.size});
-}
-
-// Takes a message apart. Fails with Errc::refused if it is malformed.
-class Reader {
+// An access is a varint of its size and operation, a varint of its distance from the end of the one before,
+// and the bytes that it writes.
+class AccessWriter {
  public:
-  explicit Reader(View message) : rest_(message) {}
-
-  View rest() const { return rest_; }
-
-  View take_bytes(std::size_t size) {
-    if (size > rest_.size()) malformed("a message is cut short");
-    const View taken = rest_.first(size);
-    rest_ = rest_.subspan(size);
-    return taken;
-  }
-
-  Access take_access() {
-    const auto operation = take<Operation>();
-    if (operation != Operation::read && operation != Operation::write) {
-      malformed("an access is neither a read nor a write");
-    }
-    Access access{take<Address>(), take<std::uint32_t>()};
-    if (access.size == 0) malformed("an access is empty");
-    if (operation == Operation::write) access.written = take_bytes(access.size).data();
-    return access;
-  }
-
-  template <Plain T>
-  T take() {
-    T value;
-    std::memcpy(&value, take_bytes(sizeof value).data(), sizeof value);
-    return value;
-  }
-
-  // These fields must be all that is left.
-  template <Plain... Fields>
-  std::tuple<Fields...> take_last() {
-    std::tuple<Fields...> fields{take<Fields>()...};
-    if (!rest_.empty()) malformed("a message is too long");
-    return fields;
+  void put(Bytes& run, const Access& access) {
+    const auto distance = static_cast<std::int64_t>(access.address - end_);
+    put_varint(run, std::uint64_t{access.size} << 2 | static_cast<std::uint8_t>(access.operation));
+    put_varint(run, static_cast<std::uint64_t>(distance) << 1 ^ static_cast<std::uint64_t>(distance >> 63));
+    if (access.operation == Operation::write) put_bytes(run, {access.written, access.size});
+    end_ = access.end();
   }
 
  private:
-  [[noreturn]] static void malformed(const char* how);
-
-  View rest_;
+  Address end_ = 0;
 };
 
-// The reply that carries this error, and back.
+class AccessReader {
+ public:
+  explicit AccessReader(View accesses) : reader_(accesses) {}
+
+  bool done() const { return reader_.rest().empty(); }
+
+  // The caller checks the address.
+  Access take() {
+    const std::uint64_t head = reader_.take_varint();
+    const std::uint64_t size = head >> 2;
+    if (size == 0 || size > kMaxDiscardBytes) Reader::malformed("an access is empty or too large");
+    const std::uint64_t distance = reader_.take_varint();
+    Access access{static_cast<Operation>(head & 3), end_ + (distance >> 1 ^ (0 - (distance & 1))),
+                  static_cast<std::uint32_t>(size)};
+    if (access.operation == Operation::write) access.written = reader_.take_bytes(size).data();
+    end_ = access.end();
+    return access;
+  }
+
+ private:
+  Reader reader_;
+  Address end_ = 0;
+};
+
+// The final reply that carries this error, and back.
 Bytes refusal(const Error& error);
 Error error_of(Status status, View reason);
 

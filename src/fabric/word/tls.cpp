@@ -1,0 +1,127 @@
+#include "fabric/word/tls.hpp"
+
+#include <openssl/err.h>
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+
+namespace fablock::detail::word {
+namespace {
+
+constexpr std::string_view kIdentity = "fablock";
+constexpr std::string_view kKeyLabel = "fablock word protocol 3";
+constexpr const char* kSuite = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> kSuiteId{0x13, 0x01};
+
+const unsigned char* raw(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string take_reason() {
+  const char* const reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "no reason was given";
+}
+
+void require(bool succeeded) {
+  if (!succeeded) fail(Errc::system, "OpenSSL failed: ", take_reason());
+}
+
+int session_with_key(SSL* ssl, SSL_SESSION** session) {
+  const Key& key = *static_cast<const Key*>(SSL_get_app_data(ssl));
+  *session = SSL_SESSION_new();
+  if (*session != nullptr && SSL_SESSION_set1_master_key(*session, key.data(), key.size()) == 1 &&
+      SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kSuiteId.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION) == 1) {
+    return 1;
+  }
+  SSL_SESSION_free(*session);
+  return 0;
+}
+
+int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity, std::size_t* size,
+              SSL_SESSION** session) {
+  *identity = raw(kIdentity);
+  *size = kIdentity.size();
+  return session_with_key(ssl, session);
+}
+
+int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*size*/, SSL_SESSION** session) {
+  return session_with_key(ssl, session);
+}
+
+// Never freed, and nor is OpenSSL: a peer's threads may still run while the process exits.
+SSL_CTX* shared_context() {
+  static SSL_CTX* const shared = [] {
+    require(OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
+    SSL_CTX* const context = SSL_CTX_new(TLS_method());
+    require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+            SSL_CTX_set_ciphersuites(context, kSuite) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_psk_use_session_callback(context, offer_key);
+    SSL_CTX_set_psk_find_session_callback(context, find_key);
+    return context;
+  }();
+  return shared;
+}
+
+}  // namespace
+
+Key Tls::derive_key(std::string_view secret) {
+  shared_context();
+  Key key;
+  require(HMAC(EVP_sha256(), kKeyLabel.data(), kKeyLabel.size(), raw(secret), secret.size(), key.data(),
+               nullptr) != nullptr);
+  return key;
+}
+
+Tls::Tls(Side side, const Key& key) : key_(key), ssl_(SSL_new(shared_context()), SSL_free) {
+  require(ssl_ != nullptr);
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  require(SSL_get_rbio(ssl_.get()) != nullptr && SSL_get_wbio(ssl_.get()) != nullptr &&
+          SSL_set_app_data(ssl_.get(), &key_) == 1);
+  // With no authority to trust, this turns away a server that shows a certificate in place of the key.
+  if (side == Side::client) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  side == Side::client ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  shake_hands();
+}
+
+Tls::~Tls() { OPENSSL_cleanse(key_.data(), key_.size()); }
+
+void Tls::shake_hands() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(ssl_.get());
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
+  if (result != 1) fail(Errc::refused, "the two ends have different secrets (TLS: ", take_reason(), ")");
+  if (SSL_session_reused(ssl_.get()) != 1) fail(Errc::refused, "the other end did not use the secret");
+  ready_ = true;
+}
+
+void Tls::decrypt(View sealed, Bytes& plain) {
+  if (sealed.empty()) return;
+  std::size_t size = 0;
+  BIO* const arrived = SSL_get_rbio(ssl_.get());
+  require(BIO_write_ex(arrived, sealed.data(), sealed.size(), &size) == 1);
+  if (!ready_) shake_hands();
+  std::array<std::byte, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  while (ready_ && BIO_ctrl_pending(arrived) > 0) {
+    ERR_clear_error();
+    if (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) == 1) {
+      put_bytes(plain, View(record).first(size));
+    } else if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ) {
+      fail(Errc::unavailable, "bytes were altered on the way (TLS: ", take_reason(), ")");
+    }
+  }
+}
+
+void Tls::encrypt(View plain, Bytes& sealed) {
+  std::size_t size = 0;
+  if (!plain.empty() && SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &size) != 1) {
+    // The connection has failed already, or this end is out of memory.
+    fail(Errc::unavailable, "TLS cannot send: ", take_reason());
+  }
+  BIO* const leaving = SSL_get_wbio(ssl_.get());
+  size = BIO_ctrl_pending(leaving);
+  if (size > 0) BIO_read_ex(leaving, extend(sealed, size), size, &size);
+}
+
+}  // namespace fablock::detail::word

@@ -1,0 +1,24 @@
+// The addresses of word servers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace fablock::detail::word {
+
+inline constexpr std::string_view kScheme = "tcp://";
+inline constexpr std::size_t kMaxMirrors = 7;
+
+inline bool is_remote(std::string_view region) { return region.starts_with(kScheme); }
+
+struct HostAndPort {
+  std::string host, port;
+};
+
+// Takes HOST:PORT, with an IPv6 address in brackets. It looks no name up.
+HostAndPort split_address(std::string_view address);
+
+// Takes tcp://a:1+b:1+c:1,d:1+e:1+f:1, and gives the addresses of each stripe's mirrors.
+std::vector<std::vector<std::string>> parse_url(std::string_view url);
+
+}  // namespace fablock::detail::word
