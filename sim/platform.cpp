@@ -74,6 +74,7 @@ class SimulatedPlatform final : public detail::Platform {
   std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) override {
     return start_on(urgent_core_, "fablock-urgent", std::move(body));
   }
+  bool in_task() override { return core_.scheduler.current().core != nullptr; }
   detail::Locals& locals() override { return core_.scheduler.current().locals; }
   std::unique_ptr<Activity> watch_exit(detail::ProcessId process, std::uint32_t /*lifeline*/,
                                        std::function<void()> on_exit) override {

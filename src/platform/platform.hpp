@@ -57,6 +57,7 @@ class Platform {
   virtual std::unique_ptr<Activity> start_task(std::function<void()> body) = 0;
   // The same on a second thread, so that no busy task is ahead of it. It must do little between its waits.
   virtual std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) = 0;
+  virtual bool in_task() = 0;
   // Those of the calling thread or task.
   virtual Locals& locals() = 0;
   // A number by which other processes of this kernel can hear of the calling thread's end, or 0.

@@ -117,6 +117,8 @@ std::unique_ptr<Activity> SystemPlatform::start_urgent_task(std::function<void()
   return TaskLoop::start(TaskLoop::urgent, std::move(body));
 }
 
+bool SystemPlatform::in_task() { return Task::current() != nullptr; }
+
 Locals& SystemPlatform::locals() {
   if (Task* const task = Task::current()) return task->locals();
   // A thread's objects are destroyed before static ones, which may still unlock. Those get new Locals.

@@ -1,17 +1,23 @@
 #include "fabric/word/client.hpp"
 
-#include "fabric/word/waiting.hpp"
+#include "fabric/word/caller.hpp"
 #include "fabric/word/word_pool.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail::word {
 
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options) {
-  return std::make_shared<WordPool>(region, options, /*restoring=*/false);
+  return open_pool(system_platform(), system_network(), region, read_secret(options.secret_file));
+}
+
+std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
+                                const Secret& secret) {
+  return std::make_shared<WordPool>(platform, network, region, secret, /*restoring=*/false);
 }
 
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill) {
-  WordPool pool(region, {}, /*restoring=*/true);
+  WordPool pool(system_platform(), system_network(), region, read_secret({}), /*restoring=*/true);
   if (!overwrite) fail(Errc::already_exists, region, " holds a region already");
   PoolSpec served = pool.spec();
   served.profile = spec.profile;
@@ -27,12 +33,40 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 
 void restore_pool(const std::string& region, const OpenOptions& options,
                   const std::function<void(Pool&, std::chrono::seconds age)>& rewrite) {
-  WordPool pool(region, options, /*restoring=*/true);
+  WordPool pool(system_platform(), system_network(), region, read_secret(options.secret_file),
+                /*restoring=*/true);
   pool.begin_restore(Cause::restored);
   rewrite(pool, pool.age());
   pool.end_restore();
 }
 
-std::uint64_t round_trips() { return this_thread_waiting.round_trips; }
+Bytes ask(const std::string& address, View request, const Secret& secret, Duration timeout) {
+  Platform& platform = system_platform();
+  const Time deadline = platform.now() + timeout;
+  const auto converse = [&] {
+    Signal ready(platform);
+    Connection connection(system_network(), address, 0, secret, ready);
+    connection.send(request);
+    for (std::uint32_t ticket = ready.ticket(); platform.now() < deadline; ticket = ready.ticket()) {
+      while (const std::optional<Reply> reply = connection.receive()) {
+        if (reply->status == Status::ok) return Bytes(reply->rest.begin(), reply->rest.end());
+        if (reply->status == Status::redirect)
+          fail(Errc::unavailable, Redirect::from(Reader(reply->rest)).reason);
+        if (reply->status != Status::working) throw error_of(reply->status, reply->rest);
+      }
+      connection.flush();
+      ready.wait(ticket, deadline);
+    }
+    fail(Errc::unavailable, "it does not answer");
+  };
+  std::optional<Result<Bytes>> answer;
+  platform.start_urgent_task([&] { answer = attempt(converse); }).reset();
+  if (!*answer) fail(answer->error().code(), "word server ", address, ": ", answer->error().what());
+  return **std::move(answer);
+}
+
+std::uint64_t round_trips() { return round_trips(system_platform()); }
+
+std::uint64_t round_trips(Platform& platform) { return this_caller(platform).round_trips; }
 
 }  // namespace fablock::detail::word

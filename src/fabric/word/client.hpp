@@ -3,16 +3,16 @@
 
 #include <functional>
 
-#include "fabric/fabric.hpp"
+#include "fabric/word/secret.hpp"
+#include "fabric/word/url.hpp"
+#include "fabric/word/wire.hpp"
 
 namespace fablock::detail::word {
 
-inline constexpr std::string_view kScheme = "tcp://";
-
-inline bool is_remote(std::string_view region) { return region.starts_with(kScheme); }
-
 // Fails with Errc::unavailable or Errc::refused, naming the server and the cause.
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options);
+std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
+                                const Secret& secret);
 
 // Formats a served region again, which cannot change its shape.
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
@@ -24,7 +24,12 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 void restore_pool(const std::string& region, const OpenOptions& options,
                   const std::function<void(Pool&, std::chrono::seconds age)>& rewrite);
 
-// How often the calling thread has waited for a word server. Answers awaited together count once.
+// Sends one server a request that needs no attach, and gives the answer. It tries once, and fails with
+// Errc::unavailable if the server cannot be reached, redirects, or has not answered within `timeout`.
+Bytes ask(const std::string& address, View request, const Secret& secret, Duration timeout);
+
+// How often the calling thread or task has waited for a word server. Answers awaited together count once.
 std::uint64_t round_trips();
+std::uint64_t round_trips(Platform& platform);
 
 }  // namespace fablock::detail::word

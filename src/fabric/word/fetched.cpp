@@ -5,97 +5,124 @@
 namespace fablock::detail::word {
 namespace {
 
-// Few enough lines to search one by one, and enough that neighbours share a look-up's cache misses.
-constexpr std::size_t kBlockBytes = 2048;
-// In bytes fetched since. A batch is requested whole and loaded afterwards, so what has not been loaded yet
-// must last much longer.
-constexpr std::uint64_t kKeepLoaded = 512 << 10;
-constexpr std::uint64_t kKeepUnloaded = 32 << 20;
+constexpr std::size_t kBlockBytes = 64 * kWordBytes;
+constexpr std::size_t kFirstPieces = 16;
+// Recent runs are always kept. Older ones are kept only for words that nobody has loaded yet, within limits.
+constexpr std::size_t kRecentRuns = 16, kMostRuns = 256;
+constexpr std::size_t kMostBytes = 16 << 20;
 
-static_assert(kMaxRunBytes <= 1 << 16, "an offset in an answer has 16 bits");
+Address block_of(Address address) { return address - address % kBlockBytes; }
 
-std::uint16_t narrow(std::size_t offset) { return static_cast<std::uint16_t>(offset); }
-
-// Calls `visit(the block's address, begin, end)` for the range's part of each block.
-template <class Visit>
-void for_each_block(Address address, std::size_t size, const Visit& visit) {
-  for (const Address end = address + size; address < end;) {
-    const Address block = address / kBlockBytes * kBlockBytes;
-    visit(block, address - block, std::min(end - block, kBlockBytes));
-    address = block + kBlockBytes;
-  }
+// The words of the block that any of these bytes lie in. There must be some.
+std::uint64_t words_of(Address block, Address begin, Address end) {
+  const std::size_t first = (std::max(begin, block) - block) / kWordBytes;
+  const std::size_t last = (std::min(end, block + kBlockBytes) - 1 - block) / kWordBytes;
+  return ~std::uint64_t{0} << first & ~std::uint64_t{0} >> (63 - last);
 }
 
 }  // namespace
 
-void Fetched::remember(Address address, std::size_t size, const Place& place) {
-  traffic_ += size;
-  for_each_block(address, size, [&](Address start, std::size_t begin, std::size_t end) {
-    Block& block = blocks_[start];
-    cut(block, begin, end);
-    const std::size_t offset = place.offset + (start + begin - address);
-    block.push_back({place.run, traffic_, narrow(offset), narrow(begin), narrow(end), false});
-  });
-  if (traffic_ >= next_eviction_) evict();
+void Fetched::remember(Address address, std::size_t size, const Ticket& run, std::size_t offset) {
+  Run& kept = keep(run);
+  const Address end = address + size;
+  for (Address block = block_of(address); block < end; block += kBlockBytes) {
+    const Mask words = words_of(block, address, end);
+    const Mask lines = words_of(block, address - address % kLineBytes, ((end - 1) | (kLineBytes - 1)) + 1);
+    cut(block,
+        [&](const Piece& old) { return old.run == run.get() && old.fences == fences_ ? words : lines; });
+    push({block, words, words, run.get(), offset + block - address, fences_, 0});
+  }
+  kept.last_piece = end_ - 1;
+  kept.bytes += size;
+  bytes_ += size;
 }
 
-void Fetched::forget(Address address, std::size_t size) {
-  if (size / kBlockBytes <= blocks_.size()) {
-    return for_each_block(address, size, [this](Address start, std::size_t begin, std::size_t end) {
-      if (const auto found = blocks_.find(start); found != blocks_.end()) cut(found->second, begin, end);
-    });
+void Fetched::forget(Address address, std::uint64_t size) {
+  const Address end = address + size;
+  if (size / kBlockBytes < end_ - first_) {
+    for (Address block = block_of(address); block < end; block += kBlockBytes) {
+      cut(block, [&](const Piece&) { return words_of(block, address, end); });
+    }
+    return;
   }
-  // The range may be terabytes.
-  for (auto& [start, block] : blocks_) {
-    const auto within = [start = start](Address at) {
-      return std::clamp(at, start, start + kBlockBytes) - start;
-    };
-    cut(block, within(address), within(address + size));
+  for (Serial serial = first_; serial < end_; ++serial) {
+    Piece& old = piece(serial);
+    if (old.block < end && address < old.block + kBlockBytes) old.words &= ~words_of(old.block, address, end);
   }
 }
 
-std::optional<Fetched::Piece> Fetched::find(Address address) {
-  const std::size_t at = address % kBlockBytes;
-  const auto found = blocks_.find(address - at);
-  if (found == blocks_.end()) return std::nullopt;
-  for (Entry& entry : found->second) {
-    if (at < entry.begin || at >= entry.end) continue;
-    entry.loaded = true;
-    return Piece{{entry.run, entry.offset + at - entry.begin}, entry.end - at};
+std::optional<Fetched::Place> Fetched::take(Address address, std::size_t size) {
+  if (first_ == end_) return std::nullopt;
+  const Address block = block_of(address);
+  const std::size_t within = address - block;
+  for (Serial serial = newest_of(block); serial >= first_; serial = piece(serial).older) {
+    Piece& found = piece(serial);
+    const std::size_t words = found.block == block ? std::countr_one(found.words >> within / kWordBytes) : 0;
+    if (words == 0) continue;
+    size = std::min(size, words * kWordBytes - within % kWordBytes);
+    found.unloaded &= ~words_of(block, address, address + size);
+    return Place{found.run, found.origin + within, size};
   }
   return std::nullopt;
 }
 
-void Fetched::cut(Block& block, std::size_t begin, std::size_t end) {
-  for (std::size_t index = block.size(); index-- > 0;) {
-    if (block[index].end <= begin || block[index].begin >= end) continue;
-    if (block[index].end > end) {
-      Entry after = block[index];
-      after.offset += end - after.begin;
-      after.begin = narrow(end);
-      block.push_back(std::move(after));
-    }
-    if (block[index].begin < begin) {
-      block[index].end = narrow(begin);
+Fetched::Serial& Fetched::newest_of(Address block) {
+  return newest_[block * 0x9E3779B97F4A7C15 >> (std::countl_zero(newest_.size()) + 1)];
+}
+
+template <class Cut>
+void Fetched::cut(Address block, Cut words_to_cut) {
+  if (first_ == end_) return;
+  for (Serial* link = &newest_of(block); *link >= first_;) {
+    Piece& old = piece(*link);
+    if (old.block == block) old.words &= ~words_to_cut(old);
+    if (old.words == 0) {
+      *link = old.older;
     } else {
-      std::swap(block[index], block.back());
-      block.pop_back();
+      link = &old.older;
     }
   }
 }
 
-// It visits everything, so the more is kept, the more seldom it runs.
-void Fetched::evict() {
-  std::uint64_t kept = 0;
-  for (auto next = blocks_.begin(); next != blocks_.end();) {
-    Block& block = next->second;
-    std::erase_if(block, [this](const Entry& entry) {
-      return traffic_ - entry.born > (entry.loaded ? kKeepLoaded : kKeepUnloaded);
-    });
-    kept += block.size() * kLineBytes;
-    next = block.empty() ? blocks_.erase(next) : std::next(next);
+void Fetched::push(const Piece& fresh) {
+  const auto place = [this](Serial serial, const Piece& placed) {
+    piece(serial) = placed;
+    piece(serial).older = std::exchange(newest_of(placed.block), serial);
+  };
+  if (end_ - first_ == pieces_.size()) {
+    const std::vector<Piece> old =
+        std::exchange(pieces_, std::vector<Piece>(std::max(kFirstPieces, 2 * pieces_.size())));
+    newest_.assign(pieces_.size(), 0);
+    for (Serial serial = first_; serial < end_; ++serial) place(serial, old[serial & (old.size() - 1)]);
   }
-  next_eviction_ = traffic_ + std::max(kKeepLoaded, kept / 2);
+  place(end_++, fresh);
+}
+
+Fetched::Run& Fetched::keep(const Ticket& run) {
+  // A stripe's newest run may be far back, but then it is no harm to keep it twice.
+  const auto recent =
+      runs_.rbegin() + static_cast<std::ptrdiff_t>(std::min<std::size_t>(runs_.size(), kMaxStripes));
+  const auto found =
+      std::find_if(runs_.rbegin(), recent, [&](const Run& kept) { return kept.ticket == run; });
+  if (found != recent) return *found;
+  while (!runs_.empty() && evict_oldest_run()) continue;
+  return runs_.emplace_back(Run{run, 0, 0});
+}
+
+// The pieces go in the order in which they came, so some of later runs may go with it.
+bool Fetched::evict_oldest_run() {
+  const Run& oldest = runs_.front();
+  const bool over = runs_.size() >= kMostRuns || bytes_ > kMostBytes;
+  if (!over && runs_.size() < kRecentRuns) {
+    while (first_ < end_ && piece(first_).words == 0) ++first_;
+    if (first_ <= oldest.last_piece) return false;
+  }
+  for (; first_ <= oldest.last_piece; ++first_) {
+    if (!over && (piece(first_).words & piece(first_).unloaded) != 0) return false;
+  }
+  bytes_ -= oldest.bytes;
+  runs_.erase(runs_.begin());
+  return true;
 }
 
 }  // namespace fablock::detail::word

@@ -1,42 +1,60 @@
-// Where the bytes are that a link has been asked to read: the cache that loads are served from. Not
-// thread-safe.
+// Where the words are that one thread or task has asked to read: the cache that its loads are served from.
+// Once it has grown to the size of a batch, no call allocates.
 #pragma once
 
-#include <unordered_map>
-
-#include "fabric/word/exchange.hpp"
+#include "fabric/word/stream.hpp"
 
 namespace fablock::detail::word {
 
 class Fetched {
  public:
-  struct Piece {
-    Place place;
+  struct Place {
+    const Request* run;  // Valid until the next remember().
+    std::size_t offset;  // In the run's answer.
     std::size_t size;
   };
 
-  void remember(Address address, std::size_t size, const Place& place);
-  void forget(Address address, std::size_t size);
-  // The fetched bytes from `address` on, which may be few.
-  std::optional<Piece> find(Address address);
+  // `address` and `size` are whole words. An invalidation stands for whole lines, so the other words of these
+  // are forgotten, unless they travel in the same run with no fence between.
+  void remember(Address address, std::size_t size, const Ticket& run, std::size_t offset);
+  void fence() { ++fences_; }
+  void forget(Address address, std::uint64_t size);
+  // Up to `size` fetched bytes from `address` on, which may be few.
+  std::optional<Place> take(Address address, std::size_t size);
 
  private:
-  // Part of one block.
-  struct Entry {
-    Ticket run;
-    std::uint64_t born;    // `traffic_` when it was remembered.
-    std::uint16_t offset;  // In the run's answer.
-    std::uint16_t begin, end;
-    bool loaded;
+  using Mask = std::uint64_t;  // The words of one block.
+  using Serial = std::uint64_t;
+
+  // The words of one block that lie together in one answer. No two pieces have a word in common.
+  struct Piece {
+    Address block;
+    Mask words, unloaded;
+    const Request* run;
+    std::size_t origin;  // Where the block would start in the answer, modulo 2^64.
+    std::uint64_t fences;
+    Serial older;  // The next with the same hash.
   };
-  using Block = std::vector<Entry>;  // Its entries never overlap, and are in no order.
+  struct Run {
+    Ticket ticket;
+    Serial last_piece;
+    std::size_t bytes;
+  };
 
-  static void cut(Block& block, std::size_t begin, std::size_t end);
-  void evict();
+  Piece& piece(Serial serial) { return pieces_[serial & (pieces_.size() - 1)]; }
+  Serial& newest_of(Address block);
+  template <class Cut>
+  void cut(Address block, Cut words_to_cut);
+  void push(const Piece& fresh);
+  Run& keep(const Ticket& run);
+  bool evict_oldest_run();
 
-  std::unordered_map<Address, Block> blocks_;
-  std::uint64_t traffic_ = 0;
-  std::uint64_t next_eviction_ = 0;
+  std::vector<Piece> pieces_;   // A ring, in the order in which they were asked for.
+  std::vector<Serial> newest_;  // By hash.
+  Serial first_ = 1, end_ = 1;
+  std::vector<Run> runs_;
+  std::size_t bytes_ = 0;
+  std::uint64_t fences_ = 0;
 };
 
 }  // namespace fablock::detail::word

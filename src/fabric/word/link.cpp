@@ -1,98 +1,64 @@
 #include "fabric/word/link.hpp"
 
 #include <algorithm>
-#include <asio/post.hpp>
-
-#include "platform/system.hpp"
+#include <utility>
 
 namespace fablock::detail::word {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxInFlight = 64;
-constexpr std::size_t kUsualRunBytes = 1000;
-constexpr std::size_t kMaxBacklogBytes = 16 << 20;
-// Well under any sensible dead_after, so that after a restart all peers beat again at about the same time.
-constexpr Duration kReconnectEvery = 10ms;
-// A batch that has had no answer for this many round trips no longer holds back the next.
-constexpr int kOverdueRoundTrips = 2;
+// A server that owes an answer and has said nothing for this long may be gone. Each move to another
+// connection that brings no answer doubles it, so a run gets through even the slowest network in the end.
+constexpr Duration kSuspectAfter = 100ms;
+constexpr unsigned kMostDoublings = 6;
+constexpr int kRunsInARoundTrip = 4;
+// A shorter pause is not worth a timer, and the run waits for the next answer instead.
+constexpr Duration kShortestPause = 100us;
+constexpr Duration kSearchEvery = 10ms;
+constexpr Duration kHeldBackPoll = 2ms;
 
-Time now() { return system_platform().now(); }
-
-std::size_t weight(const Exchange& exchange) { return exchange.request.size() + exchange.read_bytes; }
-
-bool is_run(const Exchange& exchange) { return Reader(exchange.request).take<Verb>() == Verb::run; }
-
-Bytes empty_run() {
-  Bytes run;
-  run.reserve(kUsualRunBytes);
-  put(run, Verb::run);
-  return run;
-}
-
-bool any_writes(const std::deque<Ticket>& queue) {
-  return std::ranges::any_of(queue, [](const Ticket& ticket) { return ticket->writes; });
-}
-
-void fail_all(const std::deque<Ticket>& queue, const Error& error) {
-  for (const Ticket& ticket : queue) {
-    ticket->error = error;
-    ticket->finish();
-  }
+Attach with_stream(Attach attach, Platform& platform) {
+  attach.stream = platform.random();
+  return attach;
 }
 
 }  // namespace
 
-Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_end)
+Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal)
     : remote_(remote),
-      attach_(attach),
-      on_end_(std::move(on_end)),
-      context_(remote.loop(attach.urgent != 0).context),
-      alarm_(context_),
-      retry_(context_) {}
+      platform_(remote.platform()),
+      attach_(with_stream(attach, platform_)),
+      on_refusal_(std::move(on_refusal)),
+      ready_(platform_) {}
 
-const Ticket& Link::enqueue(Bytes request) {
-  if (ended_) throw Error(*ended_);
-  backlog_bytes_ += request.size();
-  queued_.push_back(std::make_shared<Exchange>());
-  queued_.back()->request = std::move(request);
-  return queued_.back();
-}
-
-Place Link::add(const std::optional<Access>& access) {
-  const std::size_t added = access ? kAccessHeadBytes + access->size : 0;
-  const std::lock_guard lock(mutex_);
-  const bool fits = !queued_.empty() && weight(*queued_.back()) + added <= kMaxRunBytes;
-  const Ticket& run = fits ? queued_.back() : enqueue(empty_run());
-  Place place{run, run->read_bytes};
-  if (!access) return place;
-  put_access(run->request, *access);
-  backlog_bytes_ += added;
-  if (access->written != nullptr) {
-    run->writes = true;
-    fetched_.forget(access->address, access->size);
-  } else {
-    run->read_bytes += access->size;
-    fetched_.remember(access->address, access->size, place);
-  }
+std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
+  const Lock lock(mutex_);
+  require_open();
+  const std::size_t place = stream_.add(access, joins);
+  if (run != stream_.open_run()) run = stream_.open_run();
+  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
   return place;
 }
 
-std::optional<Fetched::Piece> Link::find(Address address) {
-  const std::lock_guard lock(mutex_);
-  return fetched_.find(address);
+Ticket Link::open_run() {
+  const Lock lock(mutex_);
+  require_open();
+  return stream_.open_run();
 }
 
-void Link::forget(Address address, std::size_t size) {
-  const std::lock_guard lock(mutex_);
-  fetched_.forget(address, size);
+void Link::hold_back(const std::vector<Ticket>& requests) {
+  const Lock lock(mutex_);
+  require_open();
+  stream_.hold_back(requests);
 }
 
-Ticket Link::call(Bytes request, std::function<void(const Exchange&)> then) {
+Ticket Link::call(Bytes request, std::function<void(const Request&)> then) {
   Lock lock(mutex_);
-  Ticket ticket = enqueue(std::move(request));
+  require_open();
+  Ticket ticket = stream_.add_call(std::move(request));
   ticket->then = std::move(then);
+  backlog_bytes_ = stream_.backlog_bytes();
   lock.unlock();
   send();
   return ticket;
@@ -100,202 +66,262 @@ Ticket Link::call(Bytes request, std::function<void(const Exchange&)> then) {
 
 void Link::send() {
   Lock lock(mutex_);
-  if (queued_.empty()) return;
-  wanted_ = true;
-  if (silent_since_.load() == kNever) silent_since_ = now();
-  transmit(std::move(lock));
+  if (ended_ || stream_.unsent() == 0) return;
+  const bool asked_before = wanted_ && stream_.unsent() == 1;
+  want(platform_.now());
+  lock.unlock();
+  if (asked_before) return;
+  const bool gather = attach_.urgent == 0 && platform_.in_task();
+  if (gather || transmit()) ready_.raise();
 }
 
 void Link::send_stray_writes() {
-  const Lock lock(mutex_, std::try_to_lock);
-  if (!lock || wanted_ || !any_writes(queued_)) return;
-  asio::post(context_, [self = shared_from_this()] { self->send(); });
+  Lock lock(mutex_, std::try_to_lock);
+  if (!lock || ended_ || wanted_ || !stream_.has_unsent_writes()) return;
+  want(platform_.now());
+  lock.unlock();
+  ready_.raise();
 }
 
-bool Link::wait(Exchange& exchange, Time deadline) {
-  if (deadline != kNever) deadline = std::max(deadline, now() - silence() + remote_.patience());
-  const bool finished = exchange.wait_until(deadline);
-  if (exchange.waiters == 0 && exchange.returning > 0) transmit();  // The thinking time has begun.
-  return finished;
-}
-
-Link::Queue Link::take_all() {
-  const std::lock_guard lock(mutex_);
-  Queue all = std::exchange(in_flight_, {});
-  all.insert(all.end(), queued_.begin(), queued_.end());
-  queued_.clear();
-  backlog_bytes_ = 0;
-  wanted_ = false;
-  silent_since_ = kNever;
-  return all;
+bool Link::wait(const Request& request, Time deadline) {
+  if (request.finished()) return true;
+  if (deadline != kNever) deadline = std::max(deadline, platform_.now() - silence() + remote_.patience());
+  while (!request.finished()) {
+    if (platform_.expired(deadline)) return false;
+    platform_.wait(request.done, 0, deadline);
+  }
+  return true;
 }
 
 void Link::end(const Error& error) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (ended_) return;
-    ended_ = error;
-  }
-  asio::post(context_, [self = shared_from_this(), error] {
-    fail_all(self->take_all(), error);
-    self->retry_.cancel();
-    self->alarm_.close();
-    if (self->channel_) self->channel_->close(error);
-  });
+  Lock lock(mutex_);
+  if (ended_) return;
+  ended_ = error;
+  const bool alone = task_ == nullptr;
+  lock.unlock();
+  alone ? fail_all(error) : ready_.raise();
 }
 
-bool Link::overfull() const { return backlog_bytes_ > kMaxBacklogBytes; }
+void Link::stop() {
+  end({Errc::revoked, "the attachment was closed"});
+  Lock lock(mutex_);
+  const std::unique_ptr<Activity> task = std::move(task_);
+  lock.unlock();
+}
 
-bool Link::has_unanswered_writes() const {
-  const std::lock_guard lock(mutex_);
-  return any_writes(queued_) || any_writes(in_flight_);
+Ticket Link::oldest() const {
+  const Lock lock(mutex_);
+  return stream_.oldest();
+}
+
+Ticket Link::newest_write() const {
+  const Lock lock(mutex_);
+  return stream_.newest_write();
 }
 
 Welcome Link::welcome() const {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   return welcome_;
 }
 
 Duration Link::silence() const {
-  const Time since = silent_since_;
-  return since == kNever ? 0ns : now() - since;
+  const Time since = waiting_since_;
+  return since == kNever ? 0ns : platform_.now() - since;
 }
 
 std::string Link::trouble() const {
-  const std::lock_guard lock(mutex_);
-  return text("the word server at ", remote_.endpoint(attach_.stripe).name, " does not answer",
-              trouble_.empty() ? "" : ": ", trouble_);
+  const std::vector<std::string>& mirrors = remote_.mirrors(attach_.stripe);
+  const Lock lock(mutex_);
+  const std::string& address = address_.empty() ? mirrors.front() : address_;
+  const std::string who = mirrors.size() == 1 || trouble_.empty()
+                              ? text("the word server at ", address, " does not answer")
+                              : text("no word server of stripe ", attach_.stripe, " answers");
+  return trouble_.empty() ? who : text(who, ": ", trouble_);
 }
 
-// A long batch leaves a run at a time, so that the server can start and other threads can get at the queue.
-void Link::transmit(Lock lock) {
-  for (; wanted_ && !ended_ && in_flight_.size() < kMaxInFlight; lock.lock()) {
-    if (!attached_) return connect_soon();
-    const Time time = now();
-    if (const Time due = next_departure(); time < due) return alarm_.set(due);
-    Exchange& leaving = *in_flight_.emplace_back(std::move(queued_.front()));
-    queued_.pop_front();
-    leaving.sent = time;
-    channel_->send(leaving.request);
-    wanted_ = !queued_.empty();
-    earliest_ = wanted_ || attach_.urgent != 0 ? time : time + kOverdueRoundTrips * remote_.round_trip();
-    gathering_.reset();
-    alarm_.set(kNever);
-    const std::shared_ptr<Channel> channel = channel_;
-    lock.unlock();
-    channel->flush();
+void Link::require_open() const {
+  if (ended_) throw Error(*ended_);
+}
+
+void Link::want(Time now) {
+  if (!task_) {
+    const auto body = [this] { run(); };
+    task_ = attach_.urgent != 0 ? platform_.start_urgent_task(body) : platform_.start_task(body);
   }
+  wanted_ = true;
+  if (waiting_since_.load() == kNever) waiting_since_ = now;
 }
 
-// A thread that just misses a batch loses a whole round trip, so the batch waits for those that will be back.
-Time Link::next_departure() const {
-  if (!gathering_) return earliest_;
-  if (gathering_->returning == 0) return {};
-  if (gathering_->waiters > 0) return earliest_;
-  return std::min(gathering_->last_woken.load() + kThinkingTime, earliest_);
+// kNever if only an answer, or a new connection, can let another request leave.
+Time Link::next_departure() {
+  if (!wanted_ || !connection_ || ended_ || remote_.term(attach_.stripe) != term_) return kNever;
+  const Request* const next = stream_.next_to_send();
+  if (next == nullptr) return kNever;
+  if (stream_.in_flight() == 0 || attach_.urgent != 0 || !stream_.is_open(*next)) return Time::min();
+  const Duration pause = remote_.round_trip() / kRunsInARoundTrip;
+  return pause < kShortestPause ? kNever : last_sent_ + pause;
 }
 
-void Link::connect_soon() {
-  if (std::exchange(connecting_, true)) return;
-  asio::post(context_, [self = shared_from_this(), time = earliest_] {
-    self->retry_.expires_at(time);
-    self->retry_.async_wait([self](const std::error_code& cancelled) {
-      if (!cancelled) self->connect();
-    });
-  });
+Time Link::overdue_at() const {
+  if (stream_.in_flight() == 0) return kNever;
+  return last_heard_ + (kSuspectAfter + remote_.shortest_round_trip()) * (1 << fruitless_moves_);
 }
 
-void Link::connect() {
-  if (const std::lock_guard lock(mutex_); ended_) return;
-  const std::vector<tcp::endpoint>& found = remote_.endpoint(attach_.stripe).found;
-  const tcp::endpoint& address = found[attempts_++ % found.size()];
-  const auto socket = std::make_shared<tcp::socket>(context_);
-  std::error_code failure;
-  if (attach_.urgent == 0) failure = alarm_.open([self = shared_from_this()] { self->transmit(); });
-  if (!failure) socket->open(address.protocol(), failure);
-  if (failure) return on_close({Errc::unavailable, reason_for(failure)});
-  configure(*socket);
-  socket->async_connect(address, [this, self = shared_from_this(), socket](const std::error_code& code) {
-    if (code) return on_close({Errc::unavailable, reason_for(code)});
-    if (const std::lock_guard lock(mutex_); ended_) return;
-    channel_ = std::make_shared<Channel>(std::move(*socket), Side::client, remote_.secret());
-    channel_->start(self);
-  });
-}
-
-void Link::on_greeting() {
-  greeted_ = now();
-  channel_->send(message(Verb::attach, remote_.introduce(attach_)));
-}
-
-void Link::on_message(View message) {
-  Reader reply(message);
-  const auto status = reply.take<Status>();
-  const auto position = reply.take<std::uint64_t>();
-  if (status != Status::ok) throw error_of(status, reply.rest());
-  if (attached_) return answered(position, reply.rest());
-  welcomed(reply);
-}
-
-void Link::welcomed(Reader reply) {
-  const auto welcome = reply.take<Welcome>();
-  remote_.saw(attach_.stripe, welcome.now);
-  remote_.measured(now() - greeted_);
+bool Link::transmit() {
+  const Lock wire(wire_mutex_);
   Lock lock(mutex_);
-  attached_ = true;
-  welcome_ = welcome;
-  trouble_.clear();
-  transmit(std::move(lock));
+  const Time now = platform_.now();
+  Time departure;
+  while ((departure = next_departure()) <= now) {
+    if (stream_.in_flight() == 0) last_heard_ = now;
+    Request& request = *stream_.next_to_send();
+    request.sent = last_sent_ = now;
+    connection_->send(stream_.send_next(), request.body);
+    wanted_ = stream_.unsent() > 0;
+  }
+  const bool stuck = wanted_ && stream_.in_flight() == 0;
+  const bool wake_task = stuck || std::min(departure, overdue_at()) < task_due_;
+  lock.unlock();
+  if (connection_) connection_->flush();
+  return wake_task;
 }
 
-void Link::answered(std::uint64_t position, View answer) {
-  std::unique_lock lock(mutex_);
-  if (in_flight_.empty()) fail(Errc::refused, "an answer came for no request");
-  const Ticket ticket = in_flight_.front();
-  const bool run = is_run(*ticket);
-  if (run && answer.size() != ticket->read_bytes) fail(Errc::refused, "an answer has the wrong size");
-  in_flight_.pop_front();
-  backlog_bytes_ -= weight(*ticket);
-  const Time time = now();
-  silent_since_ = in_flight_.empty() && !wanted_ ? kNever : time;
-  gathering_ = ticket;
-  transmit(std::move(lock));
-
-  remote_.saw(attach_.stripe, {welcome_.now.start, welcome_.now.start_id, position});
-  if (run) remote_.measured(time - ticket->sent);
-  ticket->reply.assign(answer.begin(), answer.end());
-  ticket->finish();
+void Link::run() {
+  for (;;) {
+    const std::uint32_t ticket = ready_.ticket();
+    if (const Lock lock(mutex_); ended_) break;
+    try {
+      receive();
+      search();
+    } catch (const Error& error) {
+      search_.reset();
+      hang_up({});
+      on_refusal_ ? on_refusal_(error) : fail_all(error);
+    }
+    if (wanted_ && attach_.urgent == 0) platform_.sleep_until(Time::min());
+    transmit();
+    ready_.wait(ticket, plan());
+  }
+  search_.reset();
+  hang_up({});
+  fail_all(*ended_);
 }
 
-void Link::on_close(const Error& error) {
-  const std::string& server = remote_.endpoint(attach_.stripe).name;
+void Link::receive() {
+  if (!connection_) return;
+  const Result<> result = attempt([&] {
+    const Lock wire(wire_mutex_);
+    while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
+    if (!connection_->heard()) return;
+    const Lock lock(mutex_);
+    last_heard_ = platform_.now();
+  });
+  for (const Ticket& request : answered_) finish(*request);
+  answered_.clear();
+  if (result) return;
+  const Error& error = result.error();
+  if (error.code() != Errc::unavailable) fail(error.code(), "word server ", address_, ": ", error.what());
+  hang_up(error.what());
+  platform_.mark("word.reconnect", attach_.seat);
+}
+
+void Link::answered(const Reply& reply) {
+  if (reply.status == Status::working) return;
+  if (reply.status == Status::redirect) fail(Errc::unavailable, Redirect::from(Reader(reply.rest)).reason);
+  if (reply.status != Status::ok) throw error_of(reply.status, reply.rest);
+  remote_.saw(attach_.stripe, reply.position);
+  const Time now = platform_.now();
   Lock lock(mutex_);
-  connecting_ = attached_ = false;
-  channel_.reset();
-  gathering_.reset();
-  earliest_ = now() + kReconnectEvery;
-  if (ended_) return;
-  if (error.code() != Errc::unavailable) {
-    lock.unlock();
-    return give_up({error.code(), text("word server ", server, ": ", error.what())});
-  }
-  if (any_writes(in_flight_)) {
-    lock.unlock();
-    system_platform().mark("word.write_in_doubt", attach_.seat);
-    return give_up(
-        {Errc::unavailable, text("a write to word server ", server, " is in doubt: ", error.what())});
-  }
-  trouble_ = error.what();
-  wanted_ |= !in_flight_.empty();
-  queued_.insert(queued_.begin(), in_flight_.begin(), in_flight_.end());
-  in_flight_.clear();
-  transmit(std::move(lock));
-  system_platform().mark("word.reconnect", attach_.seat);
+  Request& request = *answered_.emplace_back(stream_.take_answered(reply.rest));
+  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
+  waiting_since_ = stream_.in_flight() == 0 && !wanted_ ? kNever : now;
+  fruitless_moves_ = 0;
+  lock.unlock();
+  remote_.measured(now - request.sent);
+  request.reply.assign(reply.rest.begin(), reply.rest.end());
 }
 
-void Link::give_up(const Error& error) {
-  if (on_end_) return on_end_(error);
-  fail_all(take_all(), error);
+// A silent server keeps its connection meanwhile, since it may be only slow.
+void Link::search() {
+  using Reason = LeaderSearch::Reason;
+  const bool deposed = connection_ && remote_.term(attach_.stripe) != term_;
+  if (deposed) hang_up({});
+  const Time now = platform_.now();
+  Lock lock(mutex_);
+  if (connection_ ? now < overdue_at() : !wanted_) {
+    if (connection_) trouble_.clear();
+    return search_.reset();
+  }
+  lock.unlock();
+  if (!search_) {
+    last_search_ = std::max(now, last_search_ + kSearchEvery);
+    const Reason reason = connection_         ? Reason::silence
+                          : lost_ && !deposed ? Reason::lost
+                                              : Reason::first_use;
+    search_.emplace(remote_, attach_, ready_, reason, last_search_);
+  }
+  if (std::optional<LeaderSearch::Found> found = search_->step(now)) return adopt(*std::move(found));
+  std::string trouble = search_->trouble();
+  lock.lock();
+  if (!trouble.empty()) trouble_ = std::move(trouble);
+}
+
+void Link::adopt(LeaderSearch::Found found) {
+  const bool moved = connection_ != nullptr;
+  search_.reset();
+  if (moved) hang_up({});
+  if (std::exchange(lost_, false)) remote_.recovered();
+  {
+    const Lock wire(wire_mutex_), lock(mutex_);
+    connection_ = std::move(found.connection);
+    address_ = std::move(found.address);
+    const bool same_server = found.welcome.term == welcome_.term;
+    fruitless_moves_ = moved && same_server ? std::min(fruitless_moves_ + 1, kMostDoublings) : 0;
+    welcome_ = found.welcome;
+    term_ = remote_.term(attach_.stripe);
+    trouble_.clear();
+  }
+  ready_.raise();  // Nothing listens on the connection yet.
+  if (moved) platform_.mark("word.left_silent_server", attach_.seat);
+}
+
+void Link::hang_up(std::string trouble) {
+  const Lock wire(wire_mutex_), lock(mutex_);
+  lost_ = true;
+  connection_.reset();
+  stream_.rewind();
+  wanted_ = waiting_since_.load() != kNever;
+  trouble_ = std::move(trouble);
+  search_.reset();
+}
+
+// When the task must look again. After a recent run it does so anyway, and so the next need not wake it.
+Time Link::plan() {
+  const Time now = platform_.now();
+  const Lock lock(mutex_);
+  Time due = std::min(next_departure(), search_ ? search_->due() : overdue_at());
+  if (now < last_sent_ + kSuspectAfter) due = std::min(due, last_sent_ + kSuspectAfter);
+  if (wanted_ && !search_ && stream_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);
+  return task_due_ = due;
+}
+
+void Link::fail_all(const Error& error) {
+  Lock lock(mutex_);
+  const std::deque<Ticket> all = stream_.take_all();
+  backlog_bytes_ = 0;
+  wanted_ = false;
+  waiting_since_ = kNever;
+  lock.unlock();
+  for (const Ticket& request : all) {
+    request->error = error;
+    finish(*request);
+  }
+}
+
+void Link::finish(Request& request) {
+  request.done = 1;
+  if (request.then) request.then(request);
+  platform_.wake(&request.done);
 }
 
 }  // namespace fablock::detail::word

@@ -1,53 +1,49 @@
-// An ordered queue of requests to one server, shared by any number of threads, and the connection under it.
+// One ordered stream of requests to a stripe, shared by any number of threads and tasks. A task of its own
+// takes the answers, and finds a server whenever the one that it has breaks off or falls silent.
 //
-// L1. The server carries out a link's requests in the order in which they were queued.
-// L2. A run that writes is sent once. If the connection breaks before its answer, the link ends.
-// L3. Other requests are safe to repeat, so they wait for the next connection.
+// L1. Requests take effect in the order in which they were queued, and writes only once (wire.hpp).
+// L2. Only a server's refusal ends a link. Until then every request is still on its way.
 //
-// A packet costs far more than the accesses in it. So a link for data has one batch under way, and the next
-// leaves when that is answered, with the next accesses of all the threads that the answer woke.
-//
-// Waking a thread costs about as much as a packet. So whichever thread finds that a batch is due sends it,
-// and the loop wakes only for an answer, or for a batch that nobody came to send.
+// A packet costs far more than the accesses in it, so a run gathers all it can. What tasks have queued leaves
+// when they are all blocked, and while runs are under way the next waits for a part of a round trip. Waking
+// a thread costs as much as a packet, so a thread that finds a run due sends it itself.
 #pragma once
 
-#include <asio/steady_timer.hpp>
-#include <deque>
-
-#include "fabric/word/alarm.hpp"
-#include "fabric/word/fetched.hpp"
-#include "fabric/word/remote.hpp"
+#include "fabric/word/leader_search.hpp"
+#include "fabric/word/stream.hpp"
 
 namespace fablock::detail::word {
 
-// About what a thread that has woken needs to queue its next accesses.
-inline constexpr std::chrono::microseconds kThinkingTime{60};
-
-class Link : public Channel::Listener, public std::enable_shared_from_this<Link> {
+class Link {
  public:
-  // `on_end` hears, on the link's loop, why the link can go on no longer. A control link never ends by
-  // itself.
-  Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_end = {});
+  // `on_refusal` runs on the link's task, and must end() it. Without one, a refusal fails only the requests
+  // that are queued.
+  Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {});
+  ~Link() { stop(); }
 
-  // Adds an access to the newest run, which threads share until it travels. Without one, just gives that run.
-  Place add(const std::optional<Access>& access);
-  // What earlier reads have fetched, or will, and no later write has replaced.
-  std::optional<Fetched::Piece> find(Address address);
-  void forget(Address address, std::size_t size);
-  Ticket call(Bytes request, std::function<void(const Exchange&)> then = {});
+  // Sets `run` to the one that took the access, and gives the place of a read's bytes in its answer.
+  std::size_t add(const Access& access, bool joins, Ticket& run);
+  // A run that has yet to leave.
+  Ticket open_run();
+  void hold_back(const std::vector<Ticket>& requests);
+  // Queues and sends a request that is safe to repeat.
+  Ticket call(Bytes request, std::function<void(const Request&)> then = {});
+
   // Lets all that is queued travel.
   void send();
-  // The same, but only if writes are queued that nobody waits for. It never waits, and may miss its chance.
+  // The same, but only if writes are queued that nobody waits for. It leaves the work to the link's task.
   void send_stray_writes();
-  // Sends the next batch if it is due, as it may be when `returning` has fallen.
-  void transmit() { transmit(Lock(mutex_)); }
-  // False if the deadline has passed and the server has been silent for longer than the usual patience.
-  bool wait(Exchange& exchange, Time deadline);
+  // False if the deadline has passed and the server has not answered for longer than the usual patience.
+  bool wait(const Request& request, Time deadline);
+
   // Fails every request, present and future.
   void end(const Error& error);
+  // Ends it, and waits until its task has stopped.
+  void stop();
 
-  bool overfull() const;
-  bool has_unanswered_writes() const;
+  std::size_t backlog_bytes() const { return backlog_bytes_.load(std::memory_order_relaxed); }
+  Ticket oldest() const;
+  Ticket newest_write() const;
   Welcome welcome() const;
   // How long an answer has been due with none arriving.
   Duration silence() const;
@@ -55,60 +51,55 @@ class Link : public Channel::Listener, public std::enable_shared_from_this<Link>
   std::string trouble() const;
 
  private:
-  using Queue = std::deque<Ticket>;
-  // Threads that one answer woke all want it at once, each for far less time than a sleep would cost.
-  class Mutex {
-   public:
-    void lock() { pthread_mutex_lock(&mutex_); }
-    bool try_lock() { return pthread_mutex_trylock(&mutex_) == 0; }
-    void unlock() { pthread_mutex_unlock(&mutex_); }
+  using Lock = std::unique_lock<std::mutex>;
 
-   private:
-    pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
-  };
-  using Lock = std::unique_lock<Mutex>;
+  // The caller holds `mutex_`.
+  void require_open() const;
+  void want(Time now);
+  Time next_departure();
+  Time overdue_at() const;
 
-  // The caller holds the mutex.
-  const Ticket& enqueue(Bytes request);
-  void transmit(Lock lock);
-  Time next_departure() const;
-  void connect_soon();
+  // Sends what is due. The link's task needs waking if the result is true.
+  bool transmit();
 
-  // These run on the loop.
-  Queue take_all();
-  void connect();
-  void on_greeting() override;
-  void on_message(View message) override;
-  void on_close(const Error& error) override;
-  void welcomed(Reader reply);
-  void answered(std::uint64_t position, View answer);
-  void give_up(const Error& error);
+  // These run on the link's task.
+  void run();
+  void receive();
+  void answered(const Reply& reply);
+  void search();
+  void adopt(LeaderSearch::Found found);
+  void hang_up(std::string trouble);
+  Time plan();
+  void fail_all(const Error& error);
+  void finish(Request& request);
 
   Remote& remote_;
+  Platform& platform_;
   const Attach attach_;
-  const std::function<void(const Error&)> on_end_;
-  asio::io_context& context_;
+  const std::function<void(const Error&)> on_refusal_;
+  Signal ready_;
 
-  mutable Mutex mutex_;
-  Queue queued_, in_flight_;
-  Fetched fetched_;
+  std::mutex wire_mutex_;  // For using the connection. It is taken before `mutex_`.
+  mutable std::mutex mutex_;
+  std::unique_ptr<Connection> connection_;  // Only the task changes it, and holds both mutexes for that.
+  Stream stream_;
   std::atomic<std::size_t> backlog_bytes_{0};
-  bool wanted_ = false;  // Somebody waits for what is queued.
-  std::atomic<Time> silent_since_{kNever};
-  std::optional<Error> ended_;
-  std::string trouble_;
+  std::atomic<bool> wanted_{false};  // Somebody waits for what is unsent.
+  std::atomic<Time> waiting_since_{kNever};
+  Time last_sent_, last_heard_;
+  Time task_due_ = Time::min();  // When the task wakes by itself.
+  std::uint64_t term_ = 0;       // The newest that was known when the connection was made.
+  unsigned fruitless_moves_ = 0;
   Welcome welcome_;
-  bool connecting_ = false;
-  bool attached_ = false;  // Only the loop changes this and the channel.
-  std::shared_ptr<Channel> channel_;
-  Time earliest_;     // Of the next batch or attempt to connect, unless a gathering ends sooner.
-  Ticket gathering_;  // The last answer, until the threads that it woke have had their chance.
-  Alarm alarm_;       // For a batch that waits. An urgent link has none.
+  std::string address_, trouble_;
+  std::optional<Error> ended_;
+  std::unique_ptr<Activity> task_;
 
-  // Only the loop uses these.
-  asio::steady_timer retry_;
-  Time greeted_;
-  std::size_t attempts_ = 0;
+  // Only the task uses these.
+  std::optional<LeaderSearch> search_;
+  Time last_search_ = Time::min();
+  bool lost_ = false;
+  std::vector<Ticket> answered_;
 };
 
 }  // namespace fablock::detail::word

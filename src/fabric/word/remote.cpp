@@ -4,11 +4,16 @@ namespace fablock::detail::word {
 
 using namespace std::chrono_literals;
 
-Remote::Remote(const std::string& region, const OpenOptions& options, bool restoring)
-    : endpoints_(resolve_region(region)),
-      secret_(read_secret(options.secret_file)),
-      restoring_(restoring),
-      marks_(endpoints_.size()) {}
+Remote::Remote(Platform& platform, Network& network, std::string_view url, const Secret& secret,
+               bool restoring)
+    : platform_(platform), network_(network), secret_(secret), restoring_(restoring) {
+  for (std::vector<std::string>& mirrors : parse_url(url))
+    stripes_.emplace_back().mirrors = std::move(mirrors);
+}
+
+std::unique_ptr<Connection> Remote::connect(const Route& route, Signal& ready) const {
+  return std::make_unique<Connection>(network_, route.address, route.choice, secret_, ready);
+}
 
 void Remote::expect(const RegionId& region) {
   const std::lock_guard lock(mutex_);
@@ -18,20 +23,26 @@ void Remote::expect(const RegionId& region) {
 Attach Remote::introduce(Attach attach) const {
   const std::lock_guard lock(mutex_);
   attach.region = region_;
-  attach.seen = marks_[attach.stripe];
+  attach.seen = stripes_[attach.stripe].position;
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
   return attach;
 }
 
-void Remote::saw(std::uint32_t stripe, const Mark& mark) {
-  const std::lock_guard lock(mutex_);
-  if (marks_[stripe].before(mark)) marks_[stripe] = mark;
+void Remote::saw(std::uint32_t stripe, std::uint64_t position) {
+  raise_to(stripes_[stripe].position, position);
 }
 
-std::vector<Mark> Remote::marks() const {
+Route Remote::leader(std::uint32_t stripe) const {
   const std::lock_guard lock(mutex_);
-  return marks_;
+  return stripes_[stripe].leader;
+}
+
+void Remote::found_leader(std::uint32_t stripe, const Route& route, std::uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  if (term < stripes_[stripe].term) return;
+  stripes_[stripe].leader = route;
+  stripes_[stripe].term = term;
 }
 
 // A moving average, in which one stall counts for little.
@@ -39,6 +50,8 @@ void Remote::measured(Duration round_trip) {
   const Duration usual = this->round_trip();
   const Duration sample = usual == 0ns ? round_trip : std::min(round_trip, 3 * usual);
   round_trip_.store(usual == 0ns ? sample : usual + (sample - usual) / 16, std::memory_order_relaxed);
+  if (usual == 0ns || round_trip < shortest_round_trip())
+    shortest_.store(round_trip, std::memory_order_relaxed);
 }
 
 Duration Remote::patience() const { return std::min<Duration>(100ms + 8 * round_trip(), 250ms); }

@@ -1,45 +1,73 @@
-// What all of one pool's connections share: who the servers are, and what has been seen of them.
+// What all of one pool's links share: who the servers are, and what has been seen of them. Thread-safe.
 #pragma once
 
+#include <deque>
 #include <mutex>
 
-#include "fabric/word/channel.hpp"
-#include "fabric/word/endpoint.hpp"
+#include "fabric/word/connection.hpp"
 
 namespace fablock::detail::word {
 
+// Where a server was reached.
+struct Route {
+  std::string address;
+  std::size_t choice = 0;  // Among the addresses of its host.
+};
+
 class Remote {
  public:
-  Remote(const std::string& region, const OpenOptions& options, bool restoring);
+  Remote(Platform& platform, Network& network, std::string_view url, const Secret& secret, bool restoring);
 
-  std::uint32_t stripes() const { return static_cast<std::uint32_t>(endpoints_.size()); }
-  const Endpoint& endpoint(std::uint32_t stripe) const { return endpoints_[stripe]; }
-  const Secret& secret() const { return secret_; }
-  Loop& loop(bool urgent) { return urgent ? urgent_loop_ : data_loop_; }
+  Platform& platform() const { return platform_; }
+  std::uint32_t stripes() const { return static_cast<std::uint32_t>(stripes_.size()); }
+  // As the URL gives them.
+  const std::vector<std::string>& mirrors(std::uint32_t stripe) const { return stripes_[stripe].mirrors; }
+  std::unique_ptr<Connection> connect(const Route& route, Signal& ready) const;
 
   // From now on a server must hold this region.
   void expect(const RegionId& region);
   // Adds what the server needs to check that it is the right one, with a disk that is new enough.
   Attach introduce(Attach attach) const;
-  void saw(std::uint32_t stripe, const Mark& mark);
-  std::vector<Mark> marks() const;
+  void saw(std::uint32_t stripe, std::uint64_t position);
+
+  // The server that last welcomed a link, unless another had a later term. The address is empty at first.
+  Route leader(std::uint32_t stripe) const;
+  std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
+  void found_leader(std::uint32_t stripe, const Route& route, std::uint64_t term);
+  void recovered() { recovered_at_ = platform_.now(); }
+  Time recovered_at() const { return recovered_at_; }
 
   void measured(Duration round_trip);
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
+  // What the network alone takes.
+  Duration shortest_round_trip() const { return shortest_.load(std::memory_order_relaxed); }
   // How long a server may take before it counts as not answering.
   Duration patience() const;
 
  private:
-  const std::vector<Endpoint> endpoints_;
+  struct Stripe {
+    std::vector<std::string> mirrors;
+    Route leader{};
+    std::atomic<std::uint64_t> term{0};
+    std::atomic<std::uint64_t> position{0};
+  };
+
+  Platform& platform_;
+  Network& network_;
   const Secret secret_;
   const bool restoring_;
-  mutable std::mutex mutex_;
+  std::deque<Stripe> stripes_;
+  mutable std::mutex mutex_;  // For the region and the leaders.
   RegionId region_;
-  std::vector<Mark> marks_;
-  std::atomic<Duration> round_trip_{Duration::zero()};
-  // Heartbeats and the control plane have a thread of their own, so that no data is ever ahead of them.
-  Loop data_loop_{"fablock-data"};
-  Loop urgent_loop_{"fablock-urgent"};
+  std::atomic<Time> recovered_at_{Time::min()};
+  std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()};
 };
+
+// Raises `value` to at least `least`.
+template <class T>
+void raise_to(std::atomic<T>& value, T least) {
+  T known = value.load(std::memory_order_relaxed);
+  while (known < least && !value.compare_exchange_weak(known, least)) continue;
+}
 
 }  // namespace fablock::detail::word

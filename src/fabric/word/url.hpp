@@ -4,16 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "platform/network.hpp"
+
 namespace fablock::detail::word {
 
 inline constexpr std::string_view kScheme = "tcp://";
 inline constexpr std::size_t kMaxMirrors = 7;
 
 inline bool is_remote(std::string_view region) { return region.starts_with(kScheme); }
-
-struct HostAndPort {
-  std::string host, port;
-};
 
 // Takes HOST:PORT, with an IPv6 address in brackets. It looks no name up.
 HostAndPort split_address(std::string_view address);

@@ -42,6 +42,26 @@ void RunHead::put(Bytes& request) const {
   put_varint(request, number - settled);
 }
 
+void AccessWriter::put(Bytes& run, const Access& access, bool joins) {
+  const auto head = [&](std::uint64_t size) { return size << 2 | static_cast<std::uint8_t>(access.operation); };
+  const auto width = [](std::uint64_t value) { return (std::bit_width(value) + 6) / 7; };
+  const bool plain = access.operation == Operation::read || access.operation == Operation::write;
+  if (joins && plain && access.operation == last_.operation && access.address == last_.end()) {
+    std::uint64_t joined = head(last_.size + access.size);
+    auto at = run.insert(run.begin() + static_cast<std::ptrdiff_t>(last_at_), width(joined) - width(head(last_.size)), {});
+    for (; joined >= 0x80; joined >>= 7) *at++ = static_cast<std::byte>(joined | 0x80);
+    *at = static_cast<std::byte>(joined);
+    last_.size += access.size;
+  } else {
+    const auto distance = static_cast<std::int64_t>(access.address - last_.end());
+    last_ = access;
+    last_at_ = run.size();
+    put_varint(run, head(access.size));
+    put_varint(run, static_cast<std::uint64_t>(distance) << 1 ^ static_cast<std::uint64_t>(distance >> 63));
+  }
+  if (access.operation == Operation::write) put_bytes(run, {access.written, access.size});
+}
+
 Bytes refusal(const Error& error) {
   const Status status = error.code() == Errc::revoked    ? Status::revoked
                         : error.code() == Errc::no_space ? Status::no_space

@@ -38,7 +38,6 @@ enum class Verb : std::uint8_t {
   next_written,      // AddressRange -> AddressRange
   // These need no attach. The mirrors define their fields.
   status,
-  change_mirrors,
   mirror,  // The connection is another mirror's from here on.
 };
 
@@ -136,16 +135,12 @@ inline constexpr std::size_t kMaxAccessHeadBytes = 5 + kMaxVarintBytes;
 // and the bytes that it writes.
 class AccessWriter {
  public:
-  void put(Bytes& run, const Access& access) {
-    const auto distance = static_cast<std::int64_t>(access.address - end_);
-    put_varint(run, std::uint64_t{access.size} << 2 | static_cast<std::uint8_t>(access.operation));
-    put_varint(run, static_cast<std::uint64_t>(distance) << 1 ^ static_cast<std::uint64_t>(distance >> 63));
-    if (access.operation == Operation::write) put_bytes(run, {access.written, access.size});
-    end_ = access.end();
-  }
+  // With `joins`, a read or write that goes on where the last one ended becomes part of that one.
+  void put(Bytes& run, const Access& access, bool joins = false);
 
  private:
-  Address end_ = 0;
+  Access last_{Operation::discard};
+  std::size_t last_at_ = 0;
 };
 
 class AccessReader {

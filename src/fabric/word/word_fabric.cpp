@@ -1,309 +1,347 @@
 #include "fabric/word/word_fabric.hpp"
 
 #include <algorithm>
-#include <list>
+#include <utility>
 
 #include "fabric/lines.hpp"
-#include "fabric/word/waiting.hpp"
 #include "platform/interruption.hpp"
-#include "platform/system.hpp"
 
 namespace fablock::detail::word {
 namespace {
 
-// A range is cut at multiples of this, which fall between words.
+using namespace std::chrono_literals;
+
+// A longer access is cut into pieces of this size, and is bulk: it gives way to the accesses of others.
 constexpr std::size_t kPieceBytes = kMaxRunBytes / 4;
+constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 // Of a longer range, only the start is fetched ahead of its load.
 constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 // A server that is only slow must not turn a Ctrl-C into the loss of every lock.
-constexpr std::chrono::seconds kSilenceAfterInterrupt{1};
-constexpr std::chrono::milliseconds kPollPause{1};
+constexpr Duration kSilenceAfterInterrupt = 1s;
+constexpr Duration kPollPause = 1ms;
+
+Accesses::Stripes bit(std::uint32_t stripe) { return Accesses::Stripes{1} << stripe; }
+
+template <class Visit>
+void for_each(Accesses::Stripes stripes, Visit visit) {
+  for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
+}
+
+// Bulk keeps no more under way than fills a link of a byte a nanosecond. That is all that is ahead of others.
+std::size_t backlog_allowed(std::uint64_t size, const Remote& remote) {
+  if (size <= kPieceBytes) return kMaxBacklogBytes;
+  return std::clamp<std::size_t>(remote.shortest_round_trip() / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
+}
 
 }  // namespace
 
-// Every caller ends the links itself. A link with a write in doubt must not reconnect while an earlier caller
-// is still on its way to it.
-void WordFabric::Links::end(const Error& cause) {
-  if (const std::lock_guard lock(mutex); !error) {
-    error = cause;
-    ended = true;
-  }
-  for (const auto& link : all) link->end(*error);
-}
-
 WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach,
                        const std::atomic<Life>* revoked)
-    : spec_(spec), attach_(attach), revoked_(revoked), links_(std::make_shared<Links>()) {
-  // Whatever ends one link of a peer ends its life.
-  const auto on_end = [weak = std::weak_ptr(links_), peer = attach.role == Role::peer](const Error& error) {
-    if (const auto links = weak.lock()) links->end(peer ? Error(Errc::revoked, error.what()) : error);
-  };
+    : remote_(remote),
+      platform_(remote.platform()),
+      maker_(platform_),
+      spec_(spec),
+      attach_(attach),
+      revoked_(revoked) {
   for (std::uint32_t index = 0; index < 2 * spec.stripes; ++index) {
     Attach own = attach;
     own.stripe = index % spec.stripes;
     own.urgent = index / spec.stripes;
-    links_->all.push_back(std::make_shared<Link>(remote, own, on_end));
+    links_.push_back(std::make_unique<Link>(remote, own, [this](const Error& error) { end(error); }));
   }
 }
 
 WordFabric::~WordFabric() {
-  for (const auto& link : links_->all) {
-    if (links_->ended || !link->has_unanswered_writes()) continue;
-    std::ignore = attempt([&] {
-      const Ticket last = link->add(std::nullopt).run;
-      link->send();
-      link->wait(*last, Time{});
-    });
+  for (const auto& link : links_) {
+    const Ticket last = link->newest_write();
+    if (last && !ended_ && attempt([&] { link->send(); })) link->wait(*last, Time{});
   }
-  links_->end({Errc::revoked, "the attachment was closed"});
+  shut();
+  for (const auto& link : links_) link->stop();
 }
 
 void WordFabric::load(Address address, std::span<std::byte> into) {
-  check(address, into.size());
-  Thread& thread = this_thread();
-  if (thread.owes_timeout) time_out(thread);
+  Accesses& mine = accesses();
+  check(mine, address, into.size());
+  if (mine.owes_timeout) time_out(mine);
   while (!into.empty()) {
-    const std::optional<Fetched::Piece> piece = link_of(thread, address / spec_.stripe_bytes).find(address);
-    if (!piece) {
-      if (!request(thread, address, into.size())) time_out(thread);
-      continue;
+    if (const std::optional<Fetched::Place> place = mine.fetched.take(address, into.size())) {
+      receive(mine, address, *place, into.data());
+      address += place->size;
+      into = into.subspan(place->size);
+    } else if (const LineRange lines(address, into.size());
+               !request(mine, lines.first, lines.end - lines.first)) {
+      time_out(mine);
     }
-    const std::size_t size = std::min(piece->size, into.size());
-    receive(thread, address, piece->place, into.first(size));
-    address += size;
-    into = into.subspan(size);
   }
 }
 
 void WordFabric::store(Address address, std::span<const std::byte> bytes) {
-  if (attach_.role == Role::observer) fail(Errc::invalid_argument, "an observer cannot store");
-  check(address, bytes.size());
-  Thread& thread = this_thread();
-  while (!bytes.empty()) {
-    if (!make_way(thread, address / spec_.stripe_bytes)) {
-      // The write can neither wait nor overtake.
-      system_platform().mark("word.write_given_up", attach_.seat);
-      links_->end({attach_.role == Role::peer ? Errc::revoked : Errc::unavailable,
-                   "a write was given up, because a word server did not answer for those before it"});
-      check();
-    }
-    const std::size_t size = piece_size(address, bytes.size());
-    queue(thread, {address, static_cast<std::uint32_t>(size), bytes.data()});
-    address += size;
-    bytes = bytes.subspan(size);
-  }
+  write(Operation::write, address, bytes.size(), bytes.data());
 }
 
-void WordFabric::flush(Address address, std::size_t size) { check(address, size); }
+void WordFabric::discard(Address address, std::uint64_t size) {
+  write(Operation::discard, address, size, nullptr);
+}
 
 void WordFabric::invalidate(Address address, std::size_t size) {
-  check(address, size);
+  Accesses& mine = accesses();
+  check(mine, address, size);
   if (size == 0) return;
-  Thread& thread = this_thread();
-  if (!thread.owes_timeout) thread.owes_timeout = !request(thread, address, size);
-  if (!thread.owes_timeout && size <= kMaxPrefetchBytes) return;  // The new reads have replaced the old.
+  if (!mine.owes_timeout) mine.owes_timeout = !request(mine, address, size);
+  if (!mine.owes_timeout && size <= kMaxPrefetchBytes) return;  // The new reads have replaced the old.
   const LineRange stale(address, size);
-  const Address first = thread.owes_timeout ? stale.first : stale.first + kMaxPrefetchBytes;
-  for (std::uint32_t stripe = first / spec_.stripe_bytes; stripe * spec_.stripe_bytes < stale.end; ++stripe) {
-    link_of(thread, stripe).forget(first, stale.end - first);
-  }
+  const Address first = mine.owes_timeout ? stale.first : stale.first + kMaxPrefetchBytes;
+  mine.fetched.forget(first, stale.end - first);
 }
 
 void WordFabric::fence() {
-  if (spec_.stripes == 1) return;
-  for (Outstanding& outstanding : this_thread().stripes) outstanding.before_fence = outstanding.newest;
+  Accesses& mine = accesses();
+  mine.fetched.fence();
+  mine.just_fenced = true;
+  for_each(mine.unfenced,
+           [&](std::uint32_t stripe) { mine.runs[stripe].fenced_write = mine.runs[stripe].write; });
+  mine.fenced |= std::exchange(mine.unfenced, 0);
 }
 
 void WordFabric::complete() {
-  check();
-  Thread& thread = this_thread();
+  fence();
+  Accesses& mine = accesses();
+  check(mine);
   // Only an answer to a run that has yet to leave shows that the life has access now.
-  Link& link = link_of(thread, thread.last_stripe);
-  const Ticket& last = thread.stripes[thread.last_stripe].newest = link.add(std::nullopt).run;
-  thread.owes_trip = true;
-  start_trip(thread);
-  thread.reservation.make_by_habit(link, last);
-  std::vector<Ticket> runs;
-  for (const Outstanding& outstanding : thread.stripes) runs.push_back(outstanding.newest);
-  if (!await(thread, runs)) time_out(thread);
-  thread.owes_timeout = false;
+  const std::uint32_t last = mine.last_stripe;
+  const Ticket probe = mine.runs[last].any = link_of(mine, last).open_run();
+  mine.unsent |= bit(last);
+  mine.owes_trip = true;
+  start_trip(mine);
+  if (!await(mine, last, *probe) || !await_fenced_writes(mine, last)) time_out(mine);
+  mine.fenced = 0;
+  mine.owes_timeout = false;
 }
 
 LateLine WordFabric::read_later(Address line) {
-  check(line, kLineBytes);
-  Thread& thread = this_thread();
-  if (!make_way(thread, line / spec_.stripe_bytes)) time_out(thread);
-  const Place place = queue(thread, {line, kLineBytes});
+  Accesses& mine = accesses();
+  check(mine, line, kLineBytes);
+  const std::uint32_t stripe = stripe_of(line);
+  if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, kMaxBacklogBytes)) time_out(mine);
+  const std::size_t offset = queue(mine, stripe, {Operation::pinned_read, line, kLineBytes});
+  const Ticket run = mine.runs[stripe].any;
+  mine.fetched.remember(line, kLineBytes, run, offset);
   fence();
-  return [this, line, place] {
+  return [this, line, run, offset] {
     Line found;
-    receive(this_thread(), line, place, std::as_writable_bytes(std::span(found)));
+    Accesses& later = accesses();
+    later.unsent |= run->finished() ? 0 : bit(stripe_of(line));
+    receive(later, line, {run.get(), offset, kLineBytes}, reinterpret_cast<std::byte*>(found.data()));
     return found;
   };
 }
 
-void WordFabric::set_deadline(Time deadline) { this_thread_waiting.deadline = deadline; }
+void WordFabric::set_deadline(Time deadline) { this_caller(platform_).deadline = deadline; }
 
 void WordFabric::expedite() {
-  Thread& thread = this_thread();
+  Accesses& mine = accesses();
   // Accesses on the new links must not overtake those on the old.
-  if (std::ranges::any_of(thread.stripes,
-                          [](const auto& on) { return on.newest && !on.newest->finished(); })) {
-    complete();
-  }
-  thread.urgent = true;
+  const auto under_way = [](const Accesses::Runs& runs) { return runs.any && !runs.any->finished(); };
+  if (std::ranges::any_of(mine.runs, under_way)) complete();
+  mine.urgent = true;
 }
 
-WordFabric::Thread& WordFabric::this_thread() {
-  // A thread's objects are destroyed before static ones, which may still unlock. Those get a new list.
-  thread_local std::list<Thread>* list = nullptr;
-  struct Tidy {
-    ~Tidy() { delete std::exchange(list, nullptr); }
-  };
-  thread_local const Tidy tidy;
-  if (list == nullptr) list = new std::list<Thread>;
-  std::list<Thread>& threads = *list;
-  for (Thread& thread : threads) {
-    if (!thread.owner.owner_before(links_) && !links_.owner_before(thread.owner)) return thread;
+Accesses& WordFabric::accesses() {
+  std::list<Accesses>& all = this_caller(platform_).fabrics;
+  for (Accesses& mine : all) {
+    if (!mine.owner.owner_before(token_) && !token_.owner_before(mine.owner)) return mine;
   }
-  threads.remove_if([](const Thread& thread) { return thread.owner.expired(); });
-  return threads.emplace_front(Thread{links_, std::vector<Outstanding>(spec_.stripes)});
+  all.remove_if([](const Accesses& old) { return old.owner.expired(); });
+  return all.emplace_front(Accesses{token_, std::vector<Accesses::Runs>(spec_.stripes)});
 }
 
-Link& WordFabric::link_of(const Thread& thread, std::uint32_t stripe) {
-  return *links_->all[stripe + (thread.urgent ? spec_.stripes : 0)];
+Link& WordFabric::link_of(const Accesses& mine, std::uint32_t stripe) const {
+  return *links_[stripe + (mine.urgent ? spec_.stripes : 0)];
 }
 
-void WordFabric::check(Address address, std::size_t size) {
-  if (revoked_ != nullptr && *revoked_ >= attach_.life && !links_->ended) {
-    links_->end({Errc::revoked, text("life ", attach_.life, " of seat ", attach_.seat, " is revoked")});
+std::uint32_t WordFabric::stripe_of(Address address) const {
+  return static_cast<std::uint32_t>(address / spec_.stripe_bytes);
+}
+
+// A cut falls between words.
+std::uint64_t WordFabric::piece_size(Address address, std::uint64_t size, std::uint64_t most) const {
+  return std::min({size, most - address % kWordBytes, spec_.stripe_bytes - address % spec_.stripe_bytes});
+}
+
+void WordFabric::check(Accesses& mine, Address address, std::uint64_t size) {
+  if (revoked_ != nullptr && *revoked_ >= attach_.life && !ended_) {
+    end({Errc::revoked, text("life ", attach_.life, " of seat ", attach_.seat, " is revoked")});
   }
-  if (links_->ended) throw Error(*links_->error);
+  if (ended_) {
+    // Whatever ends one link of a peer ends its life. But a writer that heard only that would try again.
+    const auto refused = [](const Accesses::Runs& runs) {
+      return runs.write && (!runs.write->finished() || runs.write->error);
+    };
+    const bool blame_disk = cause_->code() == Errc::no_space && !mine.urgent &&
+                            !std::exchange(mine.told_of_end, true) && std::ranges::any_of(mine.runs, refused);
+    fail(attach_.role == Role::peer && !blame_disk ? Errc::revoked : cause_->code(), cause_->what());
+  }
   if (address > spec_.size() || size > spec_.size() - address) {
     fail(Errc::out_of_range, size, " bytes at ", address, " lie outside a region of ", spec_.size());
   }
 }
 
-std::size_t WordFabric::piece_size(Address address, std::size_t size) const {
-  return std::min(
-      {size, kPieceBytes - address % kPieceBytes, spec_.stripe_bytes - address % spec_.stripe_bytes});
-}
-
-// Waits until the thread may queue an access to this stripe. False if it timed out.
-bool WordFabric::make_way(Thread& thread, std::uint32_t stripe) {
-  std::vector<Ticket> runs;
-  const auto wait_for = [&](std::uint32_t other, const Ticket& run) {
-    runs.resize(spec_.stripes);
-    runs[other] = run;
-    thread.owes_trip |= run != thread.stripes[other].travelling;
-  };
-  for (std::uint32_t other = 0; other < spec_.stripes; ++other) {
-    const Ticket& run = thread.stripes[other].before_fence;
-    if (other != stripe && run && !run->finished()) wait_for(other, run);
+void WordFabric::end(const Error& cause) {
+  if (const std::lock_guard lock(mutex_); !cause_) {
+    cause_ = cause;
+    ended_ = true;
   }
-  if (Link& link = link_of(thread, stripe); link.overfull()) wait_for(stripe, link.add(std::nullopt).run);
-  if (!runs.empty()) start_trip(thread);
-  if (!await(thread, runs)) return false;
-  check();  // A run may have finished by failing.
-  return true;
+  for (const auto& link : links_)
+    link->end({attach_.role == Role::peer ? Errc::revoked : cause_->code(), cause_->what()});
 }
 
-Place WordFabric::queue(Thread& thread, const Access& access) {
-  thread.last_stripe = access.address / spec_.stripe_bytes;
-  Place place = link_of(thread, thread.last_stripe).add(access);
-  Outstanding& outstanding = thread.stripes[thread.last_stripe];
-  outstanding.newest = place.run;
-  if (access.written != nullptr) outstanding.newest_write = place.run;
-  thread.owes_trip |= access.written == nullptr;
-  return place;
-}
-
-void WordFabric::receive(Thread& thread, Address address, const Place& place, std::span<std::byte> into) {
-  if (!place.run->finished()) {
-    const std::uint32_t stripe = address / spec_.stripe_bytes;
-    start_trip(thread);
-    thread.reservation.make(link_of(thread, stripe), place.run);
-    if (!await(thread, stripe, *place.run)) time_out(thread);
+// A write never times out. If it can wait no longer it is queued all the same, behind what it must follow.
+void WordFabric::write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes) {
+  if (attach_.role == Role::observer) fail(Errc::invalid_argument, "an observer cannot store");
+  Accesses& mine = accesses();
+  check(mine, address, size);
+  if (size > 0) mine.fetched.forget(address, size);
+  const std::size_t allowed = backlog_allowed(size, remote_);
+  for (std::uint64_t done = 0; done < size;) {
+    const std::uint32_t stripe = stripe_of(address + done);
+    Link& link = link_of(mine, stripe);
+    if (!await_room(mine, stripe, allowed) && link.backlog_bytes() > kMaxBacklogBytes) {
+      platform_.mark("word.write_given_up", attach_.seat);
+      end({Errc::unavailable, "a write was given up, because " + link.trouble()});
+      check(mine);
+    }
+    if (!await_fenced_writes(mine, stripe)) {
+      std::vector<Ticket> earlier;
+      for_each(mine.fenced & ~bit(stripe),
+               [&](std::uint32_t other) { earlier.push_back(mine.runs[other].fenced_write); });
+      link.hold_back(earlier);
+      platform_.mark("word.write_held_back", attach_.seat);
+    }
+    const std::uint64_t piece =
+        piece_size(address + done, size - done, bytes != nullptr ? kPieceBytes : kMaxDiscardBytes);
+    queue(mine, stripe,
+          {operation, address + done, static_cast<std::uint32_t>(piece),
+           bytes != nullptr ? bytes + done : nullptr});
+    done += piece;
   }
-  std::memcpy(into.data(), &place.run->answer()[place.offset], into.size());
 }
 
-// Queues reads of the range's lines. False if it timed out.
-bool WordFabric::request(Thread& thread, Address address, std::size_t size) {
-  const auto [first, end] = LineRange(address, std::min(size, kMaxPrefetchBytes));
-  for (Address next = first; next < end;) {
-    if (!make_way(thread, next / spec_.stripe_bytes)) return false;
-    const std::size_t piece = piece_size(next, end - next);
-    queue(thread, {next, static_cast<std::uint32_t>(piece)});
-    next += piece;
-  }
-  return true;
-}
-
-// Sends all that the thread has queued, so that its answers come back together.
-void WordFabric::start_trip(Thread& thread) {
-  if (std::exchange(thread.owes_trip, false)) ++this_thread_waiting.round_trips;
-  Link* const held_up = thread.reservation.redeem(link_of(thread, thread.last_stripe));
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    const Ticket& run = thread.stripes[stripe].travelling = thread.stripes[stripe].newest;
-    if (run && !run->finished()) link_of(thread, stripe).send();
-    // Heartbeats also send the writes of a thread that went idle without waiting for them.
-    if (thread.urgent) links_->all[stripe]->send_stray_writes();
-  }
-  if (held_up != nullptr) held_up->transmit();
-}
-
-// `runs` has one, or null, for each stripe.
-bool WordFabric::await(Thread& thread, std::span<const Ticket> runs) {
-  for (std::uint32_t stripe = 0; stripe < runs.size(); ++stripe) {
-    if (runs[stripe] && !await(thread, stripe, *runs[stripe])) return false;
+// Queues reads of the range's words, or of its start. False if it timed out.
+bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
+  const std::size_t allowed = backlog_allowed(size, remote_);
+  const Address end =
+      (address + std::min(size, kMaxPrefetchBytes) + kWordBytes - 1) / kWordBytes * kWordBytes;
+  for (address -= address % kWordBytes; address < end;) {
+    const std::uint32_t stripe = stripe_of(address);
+    if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, allowed)) return false;
+    // Pieces end at lines, or each would have the last words of the one before forgotten.
+    const std::uint64_t piece = piece_size(address, end - address, kPieceBytes - address % kLineBytes);
+    const std::size_t offset =
+        queue(mine, stripe, {Operation::read, address, static_cast<std::uint32_t>(piece)});
+    mine.fetched.remember(address, piece, mine.runs[stripe].any, offset);
+    address += piece;
   }
   return true;
 }
 
-bool WordFabric::await(Thread& thread, std::uint32_t stripe, Exchange& run) {
-  Link& link = link_of(thread, stripe);
-  if (!run.finished()) link.send();
-  if (this_thread_waiting.deadline == kNever) {
-    await_without_deadline(link, run);
-  } else if (!link.wait(run, this_thread_waiting.deadline)) {
+std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access& access) {
+  Accesses::Runs& runs = mine.runs[stripe];
+  // The words of one access have no order.
+  const bool joins = !std::exchange(mine.just_fenced, false) && stripe == mine.last_stripe;
+  const std::size_t offset = link_of(mine, stripe).add(access, joins, runs.any);
+  mine.last_stripe = stripe;
+  mine.unsent |= bit(stripe);
+  mine.owes_trip |= access.reads();
+  if (access.operation != Operation::read) {
+    if (runs.write != runs.any) runs.write = runs.any;
+    mine.unfenced |= bit(stripe);
+  }
+  return offset;
+}
+
+// Waits for those on stripes other than this one.
+bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
+  while (const Accesses::Stripes others = mine.fenced & ~bit(stripe)) {
+    const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
+    const Request& run = *mine.runs[other].fenced_write;
+    if (!run.finished() && (mine.unsent & others) != 0) {
+      mine.owes_trip = true;
+      start_trip(mine);
+    }
+    if (!await(mine, other, run)) return false;
+    mine.fenced &= ~bit(other);
+  }
+  return true;
+}
+
+bool WordFabric::await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes) {
+  Link& link = link_of(mine, stripe);
+  while (link.backlog_bytes() > backlog_bytes) {
+    link.send();
+    const Ticket oldest = link.oldest();
+    if (oldest && !await(mine, stripe, *oldest)) return false;
+  }
+  return true;
+}
+
+void WordFabric::receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into) {
+  if (!place.run->finished()) start_trip(mine);
+  if ((!place.run->finished() || place.run->error) && !await(mine, stripe_of(address), *place.run))
+    time_out(mine);
+  std::memcpy(into, place.run->reply.data() + place.offset, place.size);
+}
+
+// Sends all that the caller has queued, so that its answers come back together.
+void WordFabric::start_trip(Accesses& mine) {
+  if (maker_.forked()) fail(Errc::forked, "this attachment belongs to the parent process");
+  if (std::exchange(mine.owes_trip, false)) ++this_caller(platform_).round_trips;
+  for_each(mine.unsent, [&](std::uint32_t stripe) { link_of(mine, stripe).send(); });
+  mine.unsent = 0;
+  // Heartbeats also send the writes of a caller that went idle without waiting for them.
+  for (std::uint32_t stripe = 0; mine.urgent && stripe < spec_.stripes; ++stripe)
+    links_[stripe]->send_stray_writes();
+}
+
+bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run) {
+  Link& link = link_of(mine, stripe);
+  if (const Time deadline = this_caller(platform_).deadline; deadline == kNever) {
+    await_without_deadline(mine, link, run);
+  } else if (!link.wait(run, deadline)) {
     return false;
   }
-  run.answer();
+  if (run.error) check(mine);
   return true;
 }
 
 // A peer outlasts any outage, unless its user interrupts. A tool had better say what is wrong.
-void WordFabric::await_without_deadline(Link& link, Exchange& run) {
-  Platform& platform = system_platform();
+void WordFabric::await_without_deadline(Accesses& mine, Link& link, const Request& run) {
   const Interruption* const interruption = Interruption::current();
   const bool peer = attach_.role == Role::peer;
-  while (!link.wait(run, peer && interruption == nullptr ? kNever : platform.now() + kReachTimeout)) {
+  while (!link.wait(run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
     const bool interrupted = interruption != nullptr && interruption->happened();
     if (peer && !interrupted) continue;
     if (link.silence() < (interrupted ? kSilenceAfterInterrupt : kReachTimeout)) {
-      platform.sleep_until(platform.now() + kPollPause);  // An interrupted wait returns at once.
+      platform_.sleep_until(platform_.now() + kPollPause);  // An interrupted wait returns at once.
       continue;
     }
     if (!peer) fail(Errc::unavailable, link.trouble());
     // The caller cannot be left with a write in doubt and a lock, so the life ends.
-    platform.mark("word.interrupted", attach_.seat);
-    links_->end({Errc::revoked, "a call was interrupted while " + link.trouble()});
-    check();
+    platform_.mark("word.interrupted", attach_.seat);
+    end({Errc::revoked, "a call was interrupted while " + link.trouble()});
+    check(mine);
   }
 }
 
-// Reads that nobody will load hold up nothing on other stripes. Writes still do.
-void WordFabric::time_out(Thread& thread) {
-  thread.owes_timeout = false;
-  std::string trouble = "a word server does not answer";
+// It names the server that has kept the caller waiting longest.
+void WordFabric::time_out(Accesses& mine) {
+  mine.owes_timeout = false;
+  const Link* slowest = &link_of(mine, mine.last_stripe);
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    Outstanding& outstanding = thread.stripes[stripe];
-    if (outstanding.newest && !outstanding.newest->finished()) trouble = link_of(thread, stripe).trouble();
-    outstanding.newest = outstanding.before_fence = outstanding.newest_write;
+    if (link_of(mine, stripe).silence() > slowest->silence()) slowest = &link_of(mine, stripe);
   }
-  system_platform().mark("word.timeout", attach_.seat);
-  fail(Errc::timeout, trouble);
+  platform_.mark("word.timeout", attach_.seat);
+  fail(Errc::timeout, slowest->trouble());
 }
 
 }  // namespace fablock::detail::word

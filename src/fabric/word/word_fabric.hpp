@@ -1,16 +1,18 @@
 // One life's accesses to word servers. The cache writes through: a store joins its stripe's queue at once,
-// an invalidation queues a read, and the queue travels when some thread has to wait for it, or
-// with the next heartbeat.
+// an invalidation queues a read, and the queue travels when some thread or task has to wait for it, or with
+// the next heartbeat.
 //
 // A queue is ordered, so within a stripe a fence has nothing to do. Across stripes, the first access after a
-// fence waits until the thread's earlier accesses to other stripes have been answered.
+// fence waits until the caller's earlier writes to other stripes have been answered.
 #pragma once
 
-#include "fabric/word/reservation.hpp"
+#include "fabric/word/caller.hpp"
+#include "fabric/word/link.hpp"
+#include "platform/fork.hpp"
 
 namespace fablock::detail::word {
 
-class WordFabric : public Fabric {
+class WordFabric final : public Fabric {
  public:
   // `revoked` is the newest life of the seat that the pool knows to be revoked. It is null without a seat.
   WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach, const std::atomic<Life>* revoked);
@@ -18,7 +20,8 @@ class WordFabric : public Fabric {
 
   void load(Address address, std::span<std::byte> into) override;
   void store(Address address, std::span<const std::byte> bytes) override;
-  void flush(Address address, std::size_t size) override;
+  void discard(Address address, std::uint64_t size) override;
+  void flush(Address /*address*/, std::size_t /*size*/) override {}
   void invalidate(Address address, std::size_t size) override;
   void fence() override;
   void complete() override;
@@ -27,53 +30,42 @@ class WordFabric : public Fabric {
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
   void expedite() override;
+  void shut() override { end({Errc::revoked, "the attachment was closed"}); }
 
  private:
-  // What the links can reach, since they outlive the fabric.
-  struct Links {
-    void end(const Error& error);
+  Accesses& accesses();
+  Link& link_of(const Accesses& mine, std::uint32_t stripe) const;
+  std::uint32_t stripe_of(Address address) const;
+  std::uint64_t piece_size(Address address, std::uint64_t size, std::uint64_t most) const;
+  void check(Accesses& mine, Address address = 0, std::uint64_t size = 0);
+  void end(const Error& cause);
 
-    // One for each stripe's data, then one for each stripe's urgent accesses.
-    std::vector<std::shared_ptr<Link>> all;
-    std::mutex mutex;
-    std::optional<Error> error;
-    std::atomic<bool> ended{false};
-  };
+  void write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes);
+  bool request(Accesses& mine, Address address, std::size_t size);
+  std::size_t queue(Accesses& mine, std::uint32_t stripe, const Access& access);
+  bool await_fenced_writes(Accesses& mine, std::uint32_t stripe);
+  bool await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes);
+  void receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into);
 
-  // The newest runs that hold one thread's accesses to one stripe.
-  struct Outstanding {
-    Ticket newest, newest_write, before_fence;
-    Ticket travelling;  // Waiting for it again is no new round trip.
-  };
+  void start_trip(Accesses& mine);
+  // False if it timed out.
+  bool await(Accesses& mine, std::uint32_t stripe, const Request& run);
+  void await_without_deadline(Accesses& mine, Link& link, const Request& run);
+  [[noreturn]] void time_out(Accesses& mine);
 
-  struct Thread {
-    std::weak_ptr<Links> owner;
-    std::vector<Outstanding> stripes;
-    std::uint32_t last_stripe = 0;
-    bool urgent = false;
-    bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
-    bool owes_trip = false;     // It has asked for bytes since its last wait.
-    Reservation reservation{};
-  };
-
-  Thread& this_thread();
-  Link& link_of(const Thread& thread, std::uint32_t stripe);
-  void check(Address address = 0, std::size_t size = 0);
-  std::size_t piece_size(Address address, std::size_t size) const;
-  bool make_way(Thread& thread, std::uint32_t stripe);
-  Place queue(Thread& thread, const Access& access);
-  void receive(Thread& thread, Address address, const Place& place, std::span<std::byte> into);
-  bool request(Thread& thread, Address address, std::size_t size);
-  bool await(Thread& thread, std::span<const Ticket> runs);
-  bool await(Thread& thread, std::uint32_t stripe, Exchange& run);
-  void await_without_deadline(Link& link, Exchange& run);
-  void start_trip(Thread& thread);
-  [[noreturn]] void time_out(Thread& thread);
-
+  Remote& remote_;
+  Platform& platform_;
+  const Maker maker_;
   const PoolSpec spec_;
   const Attach attach_;
   const std::atomic<Life>* const revoked_;
-  const std::shared_ptr<Links> links_;
+  const std::shared_ptr<const void> token_ = std::make_shared<bool>();  // Callers know this fabric by it.
+
+  std::mutex mutex_;
+  std::optional<Error> cause_;  // Fixed once `ended_` is set.
+  std::atomic<bool> ended_{false};
+  // One for each stripe's data, then one for each stripe's urgent accesses.
+  std::vector<std::unique_ptr<Link>> links_;
 };
 
 }  // namespace fablock::detail::word

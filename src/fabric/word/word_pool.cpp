@@ -1,20 +1,16 @@
 #include "fabric/word/word_pool.hpp"
 
 #include <algorithm>
-#include <asio/post.hpp>
 
-#include "fabric/word/waiting.hpp"
 #include "fabric/word/word_fabric.hpp"
 #include "platform/interruption.hpp"
-#include "platform/system.hpp"
 
 namespace fablock::detail::word {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kWitnessEvery = 500ms;
-constexpr Duration kClosingTime = 1s;  // For servers to save the last testimony.
+constexpr std::size_t kMaxBacklogBytes = 4 << 20;
 
 Attach attach_as(Role role) {
   Attach attach;
@@ -22,47 +18,39 @@ Attach attach_as(Role role) {
   return attach;
 }
 
-Bytes witness_request(const std::vector<Mark>& marks) {
-  Bytes request = message(Verb::witness);
-  put_bytes(request, std::as_bytes(std::span(marks)));
-  return request;
-}
+// A request that changes nothing, and makes a link attach.
+Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
 
 bool pending(const Ticket& ticket) { return ticket && !ticket->finished(); }
 
 }  // namespace
 
-WordPool::WordPool(const std::string& region, const OpenOptions& options, bool restoring)
-    : remote_(region, options, restoring), witness_timer_(remote_.loop(true).context) {
+WordPool::WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
+                   bool restoring)
+    : platform_(platform), remote_(platform, network, url, secret, restoring) {
   for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe) {
     Attach attach = attach_as(Role::control);
     attach.stripe = stripe;
     attach.urgent = 1;
-    links_.push_back(std::make_shared<Link>(remote_, attach));
+    links_.push_back(std::make_unique<Link>(remote_, attach));
   }
-  const Welcome welcome = meet(0);
+  ask(0, greeting());
+  const Welcome welcome = links_[0]->welcome();
   spec_ = {Backend::shim,        static_cast<Profile>(welcome.profile),
            welcome.seats,        remote_.stripes(),
            welcome.stripe_bytes, welcome.table_bytes};
-  if (spec_.seats > kMaxPeers || spec_.stripe_bytes == 0) fail(Errc::refused, region, " describes no region");
+  if (spec_.seats > kMaxPeers || spec_.stripe_bytes == 0 || spec_.stripe_bytes % kLineBytes != 0) {
+    fail(Errc::refused, url, " describes no region");
+  }
   revoked_ = std::vector<std::atomic<Life>>(spec_.seats);
   region_ = {welcome.region.format, restoring ? 0 : welcome.region.restore};
   remote_.expect(region_);
-  if (restoring || spec_.stripes == 1) return;
-  cross_examine();
-  asio::post(remote_.loop(true).context, [this] { keep_bearing_witness(); });
+  if (spec_.stripes > 1) ask_all(greeting());
 }
 
+// One link's task may call another link.
 WordPool::~WordPool() {
-  if (spec_.stripes > 1) {
-    bear_witness();
-    std::vector<Ticket> last;
-    last.reserve(links_.size());
-    for (const auto& link : links_) last.push_back(link->call(message(Verb::keep_testimony)));
-    const Time until = system_platform().now() + kClosingTime;
-    for (const Ticket& ticket : last) ticket->wait_until(until);
-  }
-  remote_.loop(true).stop();  // Its handlers use this object.
+  for (std::uint32_t stripe = remote_.stripes(); stripe-- > 0;) links_[stripe]->stop();
 }
 
 Latency WordPool::latency() const { return {remote_.round_trip(), 100ns}; }
@@ -85,7 +73,8 @@ std::unique_ptr<Fabric> WordPool::administer() {
 
 AddressRange WordPool::next_written(AddressRange within) {
   // The write that asks is seen through, and an interrupted thread would never wait long enough to hear.
-  const Interruption held_off([] { return false; });
+  std::optional<Interruption> held_off;
+  if (Interruption::current() != nullptr) held_off.emplace([] { return false; });
   const Ticket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
   const auto [found] = Reader(ticket->answer()).take_last<AddressRange>();
   if (found.begin < within.begin || found.end > within.end) fail(Errc::refused, "an answer is out of range");
@@ -95,12 +84,13 @@ AddressRange WordPool::next_written(AddressRange within) {
 void WordPool::revoke(Seat seat, Revocation revocation) {
   if (!start_revoking(seat, revocation)) return;
   // A short wait saves most callers a second call. A long one would hold up a heartbeat.
-  const Time until = system_platform().now() + 5ms + 4 * remote_.round_trip();
+  const Time until = platform_.now() + 5ms + 4 * remote_.round_trip();
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     std::unique_lock lock(mutex_);
     const Ticket ticket = revoking_[seat].asked[stripe];
     lock.unlock();
-    if (!ticket || !ticket->wait_until(until)) return;
+    while (ticket && !ticket->finished() && !platform_.expired(until)) platform_.wait(ticket->done, 0, until);
+    if (!ticket || !ticket->finished()) return;
   }
 }
 
@@ -121,7 +111,7 @@ bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
   revoking = {revocation.life, std::vector<Ticket>(spec_.stripes)};
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     revoking.asked[stripe] = links_[stripe]->call(message(Verb::revoke, seat, Ended::from(revocation)),
-                                                  [this, seat, revocation](const Exchange&) {
+                                                  [this, seat, revocation](const Request&) {
                                                     const std::lock_guard later(mutex_);
                                                     continue_revoking(seat, revocation);
                                                   });
@@ -137,8 +127,8 @@ void WordPool::continue_revoking(Seat seat, const Revocation& revocation) {
   if (revoking.life != revocation.life || revoking.asked[0]) return;
   if (!std::all_of(revoking.asked.begin() + 1, revoking.asked.end(), agreed)) return;
   revoking.asked[0] = links_[0]->call(message(Verb::revoke, seat, Ended::from(revocation)),
-                                      [this, seat, life = revocation.life](const Exchange& exchange) {
-                                        if (!exchange.error) learn(seat, life);
+                                      [this, seat, life = revocation.life](const Request& request) {
+                                        if (!request.error) raise_to(revoked_[seat], life);
                                       });
 }
 
@@ -148,7 +138,7 @@ void WordPool::read_revocations(Seat first, std::span<Revocation> into) {
   Reader answer(ticket->answer());
   for (Revocation& revocation : into) {
     revocation = answer.take<Ended>().revocation();
-    learn(first++, revocation.life);
+    raise_to(revoked_[first++], revocation.life);
   }
 }
 
@@ -159,84 +149,44 @@ std::string WordPool::revocation_obstacle(Seat seat) {
   return waiting == asked.end() ? "" : links_[waiting - asked.begin()]->trouble();
 }
 
-void WordPool::learn(Seat seat, Life revoked) {
-  Life known = revoked_[seat];
-  while (known < revoked && !revoked_[seat].compare_exchange_weak(known, revoked)) continue;
-}
-
-Welcome WordPool::meet(std::uint32_t stripe) {
-  ask(stripe, message(Verb::read_revocations, Seat{0}, Seat{0}));
-  return links_[stripe]->welcome();
+std::vector<Ticket> WordPool::ask_all(const Bytes& request) {
+  std::vector<Ticket> tickets;
+  tickets.reserve(links_.size());
+  for (const auto& link : links_) tickets.push_back(link->call(request));
+  for (std::uint32_t stripe = 0; stripe < tickets.size(); ++stripe) await(stripe, *tickets[stripe]);
+  return tickets;
 }
 
 Ticket WordPool::ask(std::uint32_t stripe, Bytes request) {
   Link& link = *links_[stripe];
   // Requests that nobody waits for any more must not pile up behind a silent server.
-  if (link.overfull()) fail(Errc::unavailable, link.trouble());
+  if (link.backlog_bytes() > kMaxBacklogBytes) fail(Errc::unavailable, link.trouble());
   Ticket ticket = link.call(std::move(request));
   await(stripe, *ticket);
   return ticket;
 }
 
-void WordPool::await(std::uint32_t stripe, Exchange& exchange) {
-  ++this_thread_waiting.round_trips;
-  const Time deadline = this_thread_waiting.deadline;
+void WordPool::await(std::uint32_t stripe, const Request& request) {
+  Caller& caller = this_caller(platform_);
+  ++caller.round_trips;
+  const Time deadline = caller.deadline;
   Link& link = *links_[stripe];
-  if (!link.wait(exchange, deadline == kNever ? system_platform().now() + kReachTimeout : deadline)) {
+  if (!link.wait(request, deadline == kNever ? platform_.now() + kReachTimeout : deadline)) {
     fail(deadline == kNever ? Errc::unavailable : Errc::timeout, link.trouble());
   }
-  exchange.answer();
-}
-
-// Shows each server what the others remember of it, before anything new is said about any.
-void WordPool::cross_examine() {
-  const std::vector<Mark> nothing(spec_.stripes);
-  std::vector<std::vector<Mark>> latest(spec_.stripes, nothing);
-  for (std::uint32_t witness = 0; witness < spec_.stripes; ++witness) {
-    const Ticket ticket = ask(witness, witness_request(nothing));
-    Reader remembered(ticket->answer());
-    for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-      const auto mark = remembered.take<Mark>();
-      if (latest[stripe][stripe].before(mark)) latest[stripe][stripe] = mark;
-    }
-  }
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe)
-    ask(stripe, witness_request(latest[stripe]));
-}
-
-// Servers never talk to each other. Their clients tell each how far the others have come.
-void WordPool::bear_witness() {
-  const Bytes request = witness_request(remote_.marks());
-  const std::lock_guard lock(mutex_);
-  testimony_.resize(spec_.stripes);
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    if (links_[stripe]->silence() < kWitnessEvery || !testimony_[stripe]) {
-      testimony_[stripe] = links_[stripe]->call(request);
-    }
-  }
-}
-
-void WordPool::keep_bearing_witness() {
-  witness_timer_.expires_after(kWitnessEvery);
-  witness_timer_.async_wait([this](const std::error_code& cancelled) {
-    if (cancelled) return;
-    bear_witness();
-    keep_bearing_witness();
-  });
+  request.answer();
 }
 
 void WordPool::begin_restore(Cause cause) {
   // The time keeps apart two restores of one backup. No stripe is touched unless all are there.
   region_.restore = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    region_.restore = std::max(region_.restore, meet(stripe).region.restore + 1);
-  }
+  for (const auto& link : links_)
+    region_.restore = std::max(region_.restore, link->welcome().region.restore + 1);
   tell_all({message(Verb::begin_restore, region_.restore)});
   remote_.expect(region_);
 
   std::vector<Life> newest(spec_.seats);
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    const Ticket ticket = ask(stripe, message(Verb::read_revocations, Seat{0}, spec_.seats));
+  for (const Ticket& ticket : ask_all(message(Verb::read_revocations, Seat{0}, spec_.seats))) {
     Reader answer(ticket->answer());
     for (Life& life : newest) life = std::max(life, answer.take<Ended>().life);
   }
@@ -253,7 +203,10 @@ void WordPool::end_restore() { tell_all({message(Verb::end_restore)}); }
 // Stripe 0 hears last.
 void WordPool::tell_all(const std::vector<Bytes>& requests) {
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
-    for (const Bytes& request : requests) ask(stripe, request);
+    std::vector<Ticket> tickets;
+    tickets.reserve(requests.size());
+    for (const Bytes& request : requests) tickets.push_back(links_[stripe]->call(request));
+    for (const Ticket& ticket : tickets) await(stripe, *ticket);
   }
 }
 

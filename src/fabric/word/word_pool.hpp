@@ -12,12 +12,14 @@ namespace fablock::detail::word {
 
 class WordPool : public Pool {
  public:
-  WordPool(const std::string& region, const OpenOptions& options, bool restoring);
+  WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
+           bool restoring);
   ~WordPool() override;
 
   const PoolSpec& spec() const override { return spec_; }
   Latency latency() const override;
   Costs costs() const override { return {true, true, kWordBytes, latency().first_line, latency().next_line}; }
+  Time recovered_at() const override { return remote_.recovered_at(); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
@@ -38,26 +40,22 @@ class WordPool : public Pool {
     std::vector<Ticket> asked;  // For each stripe. Stripe 0's is null until the others have answered.
   };
 
-  Welcome meet(std::uint32_t stripe);
+  // Each stripe's answer to a request.
+  std::vector<Ticket> ask_all(const Bytes& request);
   Ticket ask(std::uint32_t stripe, Bytes request);
-  void await(std::uint32_t stripe, Exchange& exchange);
+  void await(std::uint32_t stripe, const Request& request);
   void tell_all(const std::vector<Bytes>& requests);
-  void cross_examine();
-  void bear_witness();
-  void keep_bearing_witness();
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);
-  void learn(Seat seat, Life revoked);
 
+  Platform& platform_;
   Remote remote_;
-  std::vector<std::shared_ptr<Link>> links_;
   PoolSpec spec_;
   RegionId region_;
   std::vector<std::atomic<Life>> revoked_;
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;
-  asio::steady_timer witness_timer_;
-  std::vector<Ticket> testimony_;
+  std::vector<std::unique_ptr<Link>> links_;
 };
 
 }  // namespace fablock::detail::word

@@ -1,0 +1,44 @@
+// What the word client keeps for each thread or task that calls it.
+#pragma once
+
+#include <list>
+
+#include "fabric/word/fetched.hpp"
+
+namespace fablock::detail::word {
+
+// How long a call with no deadline and no seat tries to reach a server.
+inline constexpr std::chrono::seconds kReachTimeout{3};
+
+// One caller's accesses through one fabric.
+struct Accesses {
+  using Stripes = std::uint64_t;  // A bit for each.
+
+  // The newest runs that hold its accesses to one stripe.
+  struct Runs {
+    Ticket any, write;
+    Ticket fenced_write;
+  };
+
+  std::weak_ptr<const void> owner;
+  std::vector<Runs> runs;
+  Stripes unsent = 0;
+  Stripes unfenced = 0, fenced = 0;  // Those with writes that may be unanswered.
+  std::uint32_t last_stripe = 0;
+  bool just_fenced = true;
+  bool urgent = false;
+  bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
+  bool owes_trip = false;     // It has asked for something since its last wait.
+  bool told_of_end = false;
+  Fetched fetched{};
+};
+
+struct Caller {
+  Time deadline = kNever;
+  std::uint64_t round_trips = 0;
+  std::list<Accesses> fabrics;
+};
+
+inline Caller& this_caller(Platform& platform) { return platform.locals().get<Caller>(); }
+
+}  // namespace fablock::detail::word

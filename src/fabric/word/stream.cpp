@@ -1,0 +1,104 @@
+#include "fabric/word/stream.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace fablock::detail::word {
+namespace {
+
+constexpr std::size_t kUsualRunBytes = 1000;
+// What a request takes up besides its bytes, so that empty ones cannot pile up either.
+constexpr std::size_t kRequestBytes = 256;
+
+bool fits(const Request& run, const Access& access) {
+  const std::size_t written = access.operation == Operation::write ? access.size : 0;
+  if (run.body.size() + kMaxAccessHeadBytes + written > kMaxRunBytes) return false;
+  if (access.operation == Operation::discard) return run.discarded_bytes + access.size <= kMaxDiscardBytes;
+  return !access.reads() || run.read_bytes + access.size <= kMaxRunBytes;
+}
+
+}  // namespace
+
+const Ticket& Stream::open_run() {
+  if (!open_) {
+    Request& run = *add_call(std::exchange(spare_body_, {}));
+    run.is_run = open_ = true;
+    run.body.reserve(kUsualRunBytes);
+    writer_ = {};
+  }
+  return requests_.back();
+}
+
+std::size_t Stream::add(const Access& access, bool joins) {
+  open_ = open_ && fits(*requests_.back(), access);
+  Request& run = *open_run();
+  const std::size_t before = run.body.size();
+  writer_.put(run.body, access, joins);
+  const std::size_t read = access.reads() ? access.size : 0;
+  backlog_bytes_ += run.body.size() - before + read;
+  run.recorded |= access.operation != Operation::read;
+  if (access.operation == Operation::discard) run.discarded_bytes += access.size;
+  return std::exchange(run.read_bytes, run.read_bytes + read);
+}
+
+void Stream::hold_back(const std::vector<Ticket>& requests) {
+  if (open_ && requests_.back()->after == requests) return;
+  open_ = false;
+  open_run()->after = requests;
+}
+
+const Ticket& Stream::add_call(Bytes request) {
+  open_ = false;
+  backlog_bytes_ += kRequestBytes + request.size();
+  requests_.push_back(std::make_shared<Request>());
+  requests_.back()->body = std::move(request);
+  return requests_.back();
+}
+
+Request* Stream::next_to_send() {
+  if (unsent() == 0 || sent_ == kMaxUnansweredRuns) return nullptr;
+  Request& next = *requests_[sent_];
+  std::erase_if(next.after, [](const Ticket& other) { return other->finished() && !other->error; });
+  return next.after.empty() ? &next : nullptr;
+}
+
+View Stream::send_next() {
+  Request& request = *requests_[sent_++];
+  open_ = open_ && unsent() > 0;
+  if (!request.is_run) return {};
+  if (!std::exchange(request.numbered, true)) request.number = request.recorded ? ++numbered_ : numbered_;
+  head_.clear();
+  put(head_, Verb::run);
+  RunHead{request.number, settled_}.put(head_);
+  return head_;
+}
+
+Ticket Stream::take_answered(View answer) {
+  if (sent_ == 0) fail(Errc::refused, "an answer came for no request");
+  if (requests_.front()->is_run && answer.size() != requests_.front()->read_bytes) {
+    fail(Errc::refused, "an answer has the wrong size");
+  }
+  Ticket request = std::move(requests_.front());
+  requests_.pop_front();
+  --sent_;
+  settled_ = std::max(settled_, request->number);
+  backlog_bytes_ -= kRequestBytes + request->body.size() + request->read_bytes;
+  spare_body_ = std::move(request->body);
+  spare_body_.clear();
+  return request;
+}
+
+std::deque<Ticket> Stream::take_all() {
+  sent_ = backlog_bytes_ = 0;
+  open_ = false;
+  for (const Ticket& request : requests_) request->after.clear();
+  return std::exchange(requests_, {});
+}
+
+Ticket Stream::newest_write() const {
+  const auto found =
+      std::find_if(requests_.rbegin(), requests_.rend(), [](const Ticket& run) { return run->recorded; });
+  return found == requests_.rend() ? nullptr : *found;
+}
+
+}  // namespace fablock::detail::word

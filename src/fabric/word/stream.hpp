@@ -1,0 +1,82 @@
+// The requests of one link, from the time that they are queued until they are answered. It knows nothing of
+// time or connections, and is not thread-safe.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+
+#include "fabric/word/wire.hpp"
+
+namespace fablock::detail::word {
+
+struct Request;
+using Ticket = std::shared_ptr<Request>;
+
+// Any number of threads and tasks may wait for one.
+struct Request {
+  bool finished() const { return done.load(std::memory_order_acquire) != 0; }
+  // Only once it has finished. Throws what the request failed with.
+  View answer() const {
+    if (error) throw Error(*error);
+    return reply;
+  }
+
+  std::atomic<std::uint32_t> done{0};
+  Bytes reply;
+  std::optional<Error> error;
+  std::function<void(const Request&)> then;  // Runs on the link's task.
+
+  // The rest is the stream's and the link's.
+  Bytes body;  // Of a run, the accesses.
+  bool is_run = false;
+  bool recorded = false;
+  bool numbered = false;
+  std::uint64_t number = 0;
+  std::size_t read_bytes = 0;
+  std::uint64_t discarded_bytes = 0;
+  std::vector<Ticket> after;  // It may leave only once these have succeeded.
+  Time sent;
+};
+
+class Stream {
+ public:
+  // The run that takes the next accesses. It has not left yet.
+  const Ticket& open_run();
+  // Adds the access to open_run(), and gives the place of a read's bytes in that run's answer.
+  // `joins` is as for AccessWriter.
+  std::size_t add(const Access& access, bool joins);
+  // Later accesses will leave only once those requests, of other streams, have succeeded.
+  void hold_back(const std::vector<Ticket>& requests);
+  const Ticket& add_call(Bytes request);
+
+  // Null if nothing is unsent, or the next must wait for an answer.
+  Request* next_to_send();
+  // Counts next_to_send() as sent, and gives what goes before its body.
+  View send_next();
+  // The oldest request has been answered.
+  Ticket take_answered(View answer);
+  // All that was sent must be sent again, on another connection.
+  void rewind() { sent_ = 0; }
+  std::deque<Ticket> take_all();
+
+  std::size_t in_flight() const { return sent_; }
+  std::size_t unsent() const { return requests_.size() - sent_; }
+  bool is_open(const Request& request) const { return open_ && &request == requests_.back().get(); }
+  bool has_unsent_writes() const { return unsent() > 0 && (unsent() > 1 || requests_.back()->recorded); }
+  Ticket oldest() const { return requests_.empty() ? nullptr : requests_.front(); }
+  Ticket newest_write() const;
+  // What the unanswered requests weigh, on the way out and back.
+  std::size_t backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  std::deque<Ticket> requests_;
+  std::size_t sent_ = 0;
+  bool open_ = false;  // The newest request is a run that may still grow.
+  AccessWriter writer_;
+  std::uint64_t numbered_ = 0, settled_ = 0;
+  std::size_t backlog_bytes_ = 0;
+  Bytes head_, spare_body_;
+};
+
+}  // namespace fablock::detail::word

@@ -1,0 +1,168 @@
+#include "platform/network.hpp"
+
+#include <algorithm>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+
+#include "platform/fail.hpp"
+#include "platform/fork.hpp"
+#include "platform/no_cancel.hpp"
+#include "platform/system.hpp"
+#include "platform/tasks.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using asio::ip::tcp;
+
+// In place of code.message(). A loop may still run while the process exits, when Asio's error categories have
+// been destroyed.
+std::string reason_for(const std::error_code& code) {
+  return code == asio::error::eof ? "the connection was closed"
+                                  : std::system_category().message(code.value());
+}
+
+// What a socket shares with the handlers that may outlast it. All but send() runs on its loop's thread.
+class TcpStream : public std::enable_shared_from_this<TcpStream> {
+ public:
+  TcpStream(asio::io_context& io, Signal& ready) : io_(io), socket_(io), ready_(&ready) {}
+
+  void connect(const HostAndPort& address, std::size_t choice) {
+    std::error_code named;
+    const asio::ip::address number = asio::ip::make_address(address.host, named);
+    if (!named) return connect({number, static_cast<std::uint16_t>(std::stoi(address.port))});
+    resolver_.emplace(io_).async_resolve(
+        address.host, address.port, tcp::resolver::numeric_service,
+        [self = shared_from_this(), choice](const std::error_code& code, const auto& results) {
+          if (code) return self->break_off("its name cannot be looked up");
+          std::vector<tcp::endpoint> found(results.begin(), results.end());
+          std::ranges::stable_partition(found, [](const auto& one) { return one.address().is_v4(); });
+          self->connect(found[choice % found.size()]);
+        });
+  }
+
+  // Asio's own calls on a socket are for one thread. A failure shows in receive().
+  std::size_t send(std::span<const std::byte> bytes) {
+    const int descriptor = connected_;
+    if (descriptor < 0 || maker_.forked()) return 0;
+    const NoCancel no_cancel;
+    const ssize_t sent = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent < 0 && errno != EAGAIN) return 0;
+    const std::size_t taken = std::max<ssize_t>(sent, 0);
+    if (taken < bytes.size() && !awaiting_room_.exchange(true)) {
+      asio::post(io_, [self = shared_from_this()] { self->await_room(); });
+    }
+    return taken;
+  }
+
+  std::span<const std::byte> receive() {
+    if (arrived_ > 0) return std::span(*buffer_).first(std::exchange(arrived_, 0));
+    if (failure_) fail(Errc::unavailable, *failure_);
+    if (connected_ < 0 || std::exchange(reading_, true)) return {};
+    socket_.async_read_some(asio::buffer(*buffer_),
+                            [self = shared_from_this()](const std::error_code& code, std::size_t size) {
+                              self->reading_ = false;
+                              self->arrived_ = size;
+                              code ? self->break_off(reason_for(code)) : self->tell();
+                            });
+    return {};
+  }
+
+  void close() {
+    ready_ = nullptr;
+    if (resolver_) resolver_->cancel();
+    std::error_code ignored;
+    socket_.close(ignored);
+  }
+
+ private:
+  using Buffer = std::array<std::byte, 128 * 1024>;
+
+  void connect(const tcp::endpoint& address) {
+    if (ready_ == nullptr) return;
+    const int descriptor = ::socket(address.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (descriptor < 0) return break_off(std::system_category().message(errno));
+    std::error_code code;
+    if (socket_.assign(address.protocol(), descriptor, code)) {
+      ::close(descriptor);
+      return break_off(reason_for(code));
+    }
+    socket_.set_option(tcp::no_delay(true), code);
+    socket_.async_connect(address, [self = shared_from_this(), address](std::error_code failure) {
+      // With no server on a local port, the kernel may give this end that very port, and connect it to
+      // itself.
+      if (!failure && self->socket_.local_endpoint(failure) == address) {
+        self->socket_.set_option(tcp::socket::linger(true, 0), failure);
+        failure = asio::error::connection_refused;
+      }
+      if (failure) return self->break_off(reason_for(failure));
+      self->connected_ = self->socket_.native_handle();
+      self->tell();
+    });
+  }
+
+  void await_room() {
+    socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](const std::error_code&) {
+      self->awaiting_room_ = false;
+      self->tell();
+    });
+  }
+
+  void break_off(std::string reason) {
+    failure_ = std::move(reason);
+    tell();
+  }
+
+  void tell() const {
+    if (ready_ != nullptr) ready_->raise();
+  }
+
+  asio::io_context& io_;
+  std::optional<tcp::resolver> resolver_;
+  tcp::socket socket_;
+  Signal* ready_;  // Null once it is closed.
+  const Maker maker_{system_platform()};
+  std::atomic<int> connected_{-1};  // The descriptor.
+  std::atomic<bool> awaiting_room_{false};
+  bool reading_ = false;
+  const std::unique_ptr<Buffer> buffer_ = std::make_unique_for_overwrite<Buffer>();
+  std::size_t arrived_ = 0;
+  std::optional<std::string> failure_;
+};
+
+class TcpSocket final : public Socket {
+ public:
+  explicit TcpSocket(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
+  ~TcpSocket() override { stream_->close(); }
+
+  std::size_t send(std::span<const std::byte> bytes) override { return stream_->send(bytes); }
+  std::span<const std::byte> receive() override { return stream_->receive(); }
+
+ private:
+  const std::shared_ptr<TcpStream> stream_;
+};
+
+class SystemNetwork final : public Network {
+ public:
+  std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) override
+      try {
+    auto stream = std::make_shared<TcpStream>(Task::current()->loop().io(), ready);
+    stream->connect(address, choice);
+    return std::make_unique<TcpSocket>(std::move(stream));
+  } catch (const std::system_error& error) {  // Asio looks names up on a thread.
+    fail(Errc::unavailable, error.what());
+  }
+};
+
+}  // namespace
+
+Network& system_network() {
+  // Never destroyed: a peer's threads may still run while the process exits.
+  static auto* const network = new SystemNetwork;
+  return *network;
+}
+
+// A child forked while another thread was making a function's static would wait for it for ever.
+[[maybe_unused]] static const Network& made_at_load = system_network();
+
+}  // namespace fablock::detail

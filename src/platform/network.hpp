@@ -1,0 +1,39 @@
+// Outgoing connections, as the word client sees them. No call blocks. The simulator swaps in its own.
+#pragma once
+
+#include <span>
+
+#include "platform/signal.hpp"
+
+namespace fablock::detail {
+
+// It belongs to the task that made it, which must also destroy it.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  // Gives how many of the bytes it took. Any thread may call it, if no other call is under way.
+  virtual std::size_t send(std::span<const std::byte> bytes) = 0;
+  // Some of what has arrived, valid until the next call. Fails with Errc::unavailable once there will be no
+  // more.
+  virtual std::span<const std::byte> receive() = 0;
+};
+
+struct HostAndPort {
+  std::string host, port;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Only for tasks. It looks the host up afresh, and `choice` picks among its addresses, round and round.
+  // `ready` is raised when a send() that took too little, or a receive() that gave nothing, is worth
+  // repeating.
+  virtual std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) = 0;
+};
+
+// TCP, on the loop of the calling task.
+Network& system_network();
+
+}  // namespace fablock::detail
