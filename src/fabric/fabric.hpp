@@ -89,6 +89,8 @@ class Fabric {
   virtual void set_deadline(Time /*deadline*/) {}
   // From now on the calling thread's accesses do not queue behind those of other threads. For heartbeats.
   virtual void expedite() {}
+  // Ends the attachment: every wait on it, now or later, throws Errc::revoked. Only a network has such waits.
+  virtual void shut() {}
 };
 
 // Fixed when a pool is made. The region is `stripes` equal address ranges, each starting with `table_bytes`

@@ -2,10 +2,13 @@
 // becomes of accesses when a link fails.
 #include "fabric/word/client.hpp"
 
+#include <filesystem>
+#include <fstream>
 #include <future>
 #include <numeric>
 
 #include "platform/interruption.hpp"
+#include "platform/system.hpp"
 #include "tests/server/marks.hpp"
 #include "tests/server/proxy.hpp"
 #include "tests/server/served.hpp"
@@ -101,13 +104,28 @@ TEST_F(WordClient, AWriteAfterAFenceDoesNotOvertakeOneOnAnotherStripe) {
   EXPECT_EQ(truth(line(0, 0)) + truth(line(0, 1)), 3);
 }
 
-TEST_F(WordClient, AWriteThatCanNeitherWaitNorOvertakeEndsTheLife) {
+TEST_F(WordClient, AWriteThatCanWaitNoLongerStillDoesNotOvertakeAndLandsLater) {
+  first.cut(Proxy::kToServer);
+  {
+    const ScopedDeadline bounded(*fabric, kLongAgo);
+    write_word(*fabric, line(0, 0), 1);
+    EXPECT_THAT(failure_of([&] { publish(*fabric, line(0, 1), 2); }),
+                fails_with(Errc::timeout, first.address()));
+  }
+  EXPECT_TRUE(reached("word.write_held_back"));
+  EXPECT_EQ(truth(line(0, 1)), 0);
+  first.heal();
+  EXPECT_TRUE(eventually([&] { return truth(line(0, 1)) == 2; }));
+  EXPECT_EQ(truth(line(0, 0)), 1);
+  fabric->complete();
+}
+
+TEST_F(WordClient, WritesThatPileUpPastTheirDeadlineEndTheLifeAndNotTheMemory) {
   first.cut(Proxy::kToServer);
   const ScopedDeadline bounded(*fabric, kLongAgo);
-  write_word(*fabric, line(0, 0), 1);
-  EXPECT_THAT(failure_of([&] { publish(*fabric, line(0, 1), 2); }), fails_with(Errc::revoked, "given up"));
+  const word::Bytes row(20 << 20);
+  EXPECT_THAT(failure_of([&] { fabric->store(line(0), row); }), fails_with(Errc::revoked, "given up"));
   EXPECT_TRUE(reached("word.write_given_up"));
-  EXPECT_EQ(truth(line(0, 1)), 0);
 }
 
 TEST_F(WordClient, AReadThatTimedOutDoesNotHoldUpOtherStripes) {
@@ -132,14 +150,76 @@ TEST_F(WordClient, WritesThatTimedOutStillLandInOrderBeforeAnotherThreadsRead) {
   EXPECT_EQ(reader.get(), 2);
 }
 
-TEST_F(WordClient, ABatchLeavesThoughAThreadThatItWaitedForNeverComesBack) {
-  first.set_round_trip(2ms);
-  for (std::uint64_t word = 1; word <= 50; ++word) {
-    const std::jthread reader([&] { read_word(*fabric, line(1)); });
-    std::this_thread::sleep_for(word * 50us);
-    publish(*fabric, line(0), word);
-    EXPECT_EQ(truth(line(0)), word);
+TEST_F(WordClient, AHundredTasksShareOneRunAndEachHasItsOwnDeadline) {
+  Platform& platform = system_platform();
+  const std::size_t before = first.overheard().size();
+  platform.start_task([&] {
+    std::vector<std::unique_ptr<Activity>> tasks;
+    for (std::uint64_t number = 0; number < 100; ++number) {
+      tasks.push_back(platform.start_task([&, number] {
+        if (number == 0) return fabric->set_deadline(kLongAgo);
+        write_word(*fabric, line(number), number);
+        EXPECT_EQ(read_word(*fabric, line(number)), number);
+      }));
+    }
+  });
+  // Each message costs seven bytes, and each task's write and read seventy.
+  EXPECT_LT(first.overheard().size() - before, 99 * 70 + 20 * 7);
+}
+
+TEST_F(WordClient, ATaskThatWaitsForOneStripeHoldsUpNoneOnAnother) {
+  first.cut(Proxy::kBoth);
+  const auto stuck = system_platform().start_task([&] { publish(*fabric, line(0, 0), 1); });
+  system_platform().start_task([&] { publish(*fabric, line(0, 1), 2); });
+  EXPECT_EQ(truth(line(0, 1)), 2);
+  EXPECT_EQ(truth(line(0, 0)), 0);
+  first.heal();
+}
+
+TEST_F(WordClient, SmallAccessesTravelAtTheirOwnSizeAndNeighboursJoin) {
+  const std::size_t before = first.overheard().size();
+  for (std::uint64_t word = 0; word < 1000; ++word) {
+    fabric->store(line(0) + 8 * word, std::as_bytes(std::span(&word, 1)));
   }
+  for (std::size_t word = 0; word < 1000; word += 2) fabric->invalidate(line(0) + 8 * word, 8);
+  fabric->complete();
+  EXPECT_LT(first.overheard().size() - before, 8000 + 500 * 2 + 100);
+  EXPECT_EQ(0, trips_of([&] {
+              for (std::uint64_t word = 0, found = 0; word < 1000; word += 2) {
+                fabric->load(line(0) + 8 * word, std::as_writable_bytes(std::span(&found, 1)));
+                EXPECT_EQ(found, word);
+              }
+            }));
+}
+
+TEST_F(WordClient, InvalidatingOneWordLeavesNoneOfItsLineStale) {
+  EXPECT_EQ(read_line(*fabric, line(0)), Line{});
+  const auto other = direct->attach(1, 1);
+  post_line(*other, line(0), {1, 2, 3, 4, 5, 6, 7, 8});
+  other->complete();
+  fabric->invalidate(line(0) + 8, 8);
+  fabric->fence();
+  EXPECT_EQ(load_line(*fabric, line(0)), (Line{1, 2, 3, 4, 5, 6, 7, 8}));
+}
+
+TEST_F(WordClient, ADiscardedRangeReadsAsZerosAndItsNeighboursStay) {
+  for (const std::size_t number : {0, 1, 5000, 5001}) write_word(*fabric, line(number), 7);
+  EXPECT_EQ(read_word(*fabric, line(1)), 7);
+  fabric->discard(line(1), 5000 * kLineBytes);
+  fabric->complete();
+  EXPECT_EQ(load_word(*fabric, line(1)), 0);
+  EXPECT_EQ(truth(line(5000)), 0);
+  EXPECT_EQ(truth(line(0)) + truth(line(5001)), 14);
+}
+
+TEST_F(WordClient, ALargeWritePutsLittleOfItselfAheadOfASmallOne) {
+  first.cut(Proxy::kToClient);
+  const word::Bytes row(32 << 20, std::byte{1});
+  const auto large = system_platform().start_task([&] { fabric->store(line(1), row); });
+  const auto small = system_platform().start_task([&] { publish(*fabric, line(0), 2); });
+  EXPECT_TRUE(eventually([&] { return truth(line(0)) == 2; }));
+  EXPECT_EQ(truth(line(1) + (9 << 20)), 0);
+  first.heal();
 }
 
 TEST_F(WordClient, AHeartbeatSendsTheWritesOfAThreadThatWentIdle) {
@@ -159,17 +239,77 @@ TEST_F(WordClient, AnInvalidationLongerThanAnyPrefetchLeavesNothingStale) {
   EXPECT_EQ(load_word(*fabric, far), 3);
 }
 
-TEST_F(WordClient, AWriteInDoubtEndsTheLifeAndIsNotSentAgain) {
+TEST_F(WordClient, ARunWhoseAnswerWasLostIsNotCarriedOutTwiceAndKeepsItsPinnedRead) {
+  publish(*fabric, line(0), 9);
   first.cut(Proxy::kToClient);
+  const LateLine before = fabric->read_later(line(0));
   write_word(*fabric, line(0), 1);
   EXPECT_THAT(complete_in_no_time(), fails_with(Errc::timeout));
   ASSERT_TRUE(eventually([&] { return truth(line(0)) == 1; }));
   publish(*direct->attach(1, 1), line(0), 2);
+  served.stop();
+  served.start();
   first.reset();
-  EXPECT_THAT(failure_of([&] { fabric->complete(); }), fails_with(Errc::revoked, "in doubt"));
-  EXPECT_TRUE(reached("word.write_in_doubt"));
-  EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0, 1)); }), fails_with(Errc::revoked));
+  fabric->complete();
+  EXPECT_EQ(before()[0], 9);
   EXPECT_EQ(truth(line(0)), 2);
+}
+
+TEST_F(WordClient, AConnectionThatAProxyHasForgottenIsReplaced) {
+  EXPECT_EQ(pool->recovered_at(), Time::min());
+  const Time before = system_platform().now();
+  first.forget();
+  publish(*fabric, line(0), 1);
+  EXPECT_EQ(pool->revoked_through(0), 0);
+  EXPECT_TRUE(reached("word.left_silent_server"));
+  EXPECT_GT(pool->recovered_at(), before);
+
+  // What the old connection still held does not land over what came after it.
+  publish(*fabric, line(0), 2);
+  first.heal();
+  ASSERT_TRUE(eventually([&] { return !first.holding(); }));
+  publish(*fabric, line(1), 3);
+  EXPECT_EQ(truth(line(0)), 2);
+}
+
+TEST_F(WordClient, ASilentOrForeignMirrorIsPassedOver) {
+  first.cut(Proxy::kBoth);
+  const std::string secret = served.path() + ".secret";
+  std::ofstream(secret) << "sixteen bytes or more";
+  std::filesystem::permissions(secret, std::filesystem::perms::owner_read);
+  const Served foreign(small_table(), {.secret_file = secret, .memory = true});
+  const std::string url =
+      text(first.url(), "+", foreign.address(), "+", served.address(0), ",", served.address(1));
+  publish(*open_pool(url, {})->attach(1, 1), line(0), 4);
+  EXPECT_EQ(truth(line(0)), 4);
+  std::filesystem::remove(secret);
+}
+
+TEST_F(WordClient, ShuttingAFabricEndsItsWaits) {
+  first.cut(Proxy::kBoth);
+  auto waiter =
+      std::async(std::launch::async, [&] { return failure_of([&] { read_word(*fabric, line(0)); }); });
+  ASSERT_TRUE(eventually([&] { return first.holding(); }));
+  fabric->shut();
+  EXPECT_THAT(waiter.get(), fails_with(Errc::revoked));
+}
+
+TEST_F(WordClient, AForkedChildWritesNothingToItsParentsConnection) {
+  Child child([&] { return attempt([&] { publish(*fabric, line(0), 1); }).is(Errc::forked) ? 0 : 1; });
+  EXPECT_EQ(child.wait(), 0);
+  publish(*fabric, line(1), 2);
+  EXPECT_EQ(truth(line(0)), 0);
+}
+
+TEST_F(WordClient, NoCallActsOnAPendingCancellation) {
+  bool finished = false;
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    publish(*open_pool(served.url(), {})->attach(1, 1), line(0), 1);
+    finished = true;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  }).join();
+  EXPECT_TRUE(finished);
 }
 
 TEST_F(WordClient, AReadWhoseConnectionBreaksIsAskedAgain) {
@@ -211,26 +351,24 @@ TEST_F(WordClient, ARevocationIsCompleteOnlyOnceEveryStripeHasIt) {
   EXPECT_TRUE(eventually([&] { return direct->revoked_through(3) == 1; }));
 }
 
-TEST_F(WordClient, HeartbeatsAndTheControlPlaneGoOnWhileDataIsStuck) {
-  const auto stuck = pool->attach(1, 1);
-  publish(*stuck, line(1), 1);
-  first.cut_newest();
-  auto worker = std::async(std::launch::async, [&] { publish(*stuck, line(1), 2); });
-  ASSERT_TRUE(eventually([&] { return first.holding(); }));
+TEST_F(WordClient, HeartbeatsAndTheControlPlaneGoOnBehindATaskThatNeverRests) {
+  std::atomic<bool> done = false;
+  const auto hog = system_platform().start_task([&] { done.wait(false); });
+  auto worker = std::async(std::launch::async, [&] { publish(*fabric, line(1), 2); });
   std::async(std::launch::async, [&] {
-    stuck->expedite();
-    publish(*stuck, line(2), 3);
+    fabric->expedite();
+    publish(*fabric, line(2), 3);
     revoke_fully(*pool, 5, 1);
   }).get();
-  EXPECT_EQ(truth(line(1)), 1);
+  done = true;
+  done.notify_all();
   EXPECT_EQ(truth(line(2)), 3);
-  first.heal();
 }
 
 TEST(WordLatency, FollowsTheMeasuredRoundTrip) {
   const Served served;
   Proxy proxy(served.address(), 20ms);
-  EXPECT_GE(open_pool(proxy.url(), {})->latency().first_line, 20ms);
+  EXPECT_GE(open_pool(proxy.url(), {})->costs().access, 20ms);
 }
 
 TEST(WordAddress, ThatIsMalformedOrDeadIsRefusedByName) {
@@ -248,30 +386,6 @@ TEST(WordAddress, MustListEveryStripeInOrder) {
   for (const std::string& list : {served.address(0), served.address(1) + "," + served.address(0)}) {
     EXPECT_THAT(failure_of([&] { open_pool("tcp://" + list, {}); }), fails_with(Errc::refused, "in order"));
   }
-}
-
-// One client fills a line with one number after another, and the other looks for a line that is mixed.
-TEST(InterleavingServer, LetsOthersInBetweenTheWordsOfAnAccessButTearsNoWord) {
-  const Served served(small_table(), {.memory = true, .interleave = true});
-  const auto pool = served.pool();
-  constexpr std::uint64_t kEveryByte = 0x0101010101010101;
-  const std::jthread writer([&](const std::stop_token& stop) {
-    const auto fabric = pool->attach(0, 1);
-    for (std::uint8_t round = 0; !stop.stop_requested(); ++round) {
-      Line line;
-      line.fill(round * kEveryByte);
-      post_line(*fabric, data_line(*pool, 0), line);
-      fabric->complete();
-    }
-  });
-  const auto reader = pool->attach(1, 1);
-  int mixed = 0;
-  EXPECT_TRUE(eventually([&] {
-    const Line line = read_line(*reader, data_line(*pool, 0));
-    for (const std::uint64_t word : line) EXPECT_EQ(word, (word & 0xff) * kEveryByte);
-    mixed += std::ranges::count(line, line[0]) < 8 ? 1 : 0;
-    return mixed == 50;
-  }));
 }
 
 }  // namespace

@@ -1,71 +1,90 @@
-// The client's cache of reads, against a model that knows every byte.
+// The word client's cache, against a map of where each word was last asked for.
 #include "fabric/word/fetched.hpp"
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 
-namespace fablock::test {
+namespace fablock::detail::word {
 namespace {
 
-using namespace detail;
-using namespace detail::word;
-
-TEST(Fetched, GivesTheNewestReadOfEachByteThatWasNotForgottenSince) {
-  constexpr std::size_t kSpace = 16 << 10;
-  std::mt19937 chance(1);
-  for (int trial = 0; trial < 200; ++trial) {
-    Fetched fetched;
-    std::vector<Place> model(kSpace);
-    for (int step = 0; step < 30; ++step) {
-      const Address address = chance() % kSpace;
-      const std::size_t size = 1 + chance() % std::min<std::size_t>(kSpace - address, 1 << chance() % 15);
-      const Place place{chance() % 3 == 0 ? nullptr : std::make_shared<Exchange>(), kMaxRunBytes - size};
-      place.run ? fetched.remember(address, size, place) : fetched.forget(address, size);
-      for (std::size_t at = 0; at < size; ++at) model[address + at] = {place.run, place.offset + at};
-    }
-    for (Address address = 0; address < kSpace;) {
-      const std::optional<Fetched::Piece> piece = fetched.find(address);
-      if (!piece) {
-        ASSERT_EQ(model[address++].run, nullptr);
-      }
-      for (std::size_t at = 0; piece && at < piece->size; ++at, ++address) {
-        ASSERT_EQ(piece->place.run, model[address].run);
-        ASSERT_EQ(piece->place.offset + at, model[address].offset);
-      }
-    }
-  }
-}
-
-TEST(Fetched, ForgetsTerabytesAndKeepsWhatIsOutside) {
-  Fetched fetched;
-  constexpr Address kFar = Address{1} << 46;
-  for (const Address address : {Address{0}, kFar / 2, kFar}) {
-    fetched.remember(address, kLineBytes, {std::make_shared<Exchange>(), 0});
-  }
-  fetched.forget(8, kFar);
-  EXPECT_EQ(fetched.find(0).value().size, 8);
-  EXPECT_FALSE(fetched.find(kFar / 2) || fetched.find(kFar));
-  EXPECT_EQ(fetched.find(kFar + 8).value().place.offset, 8);
-}
-
-TEST(Fetched, LetsGoOfOldAnswersAndOfLoadedOnesSooner) {
-  Fetched fetched;
-  const Ticket loaded = std::make_shared<Exchange>(), unloaded = std::make_shared<Exchange>();
-  fetched.remember(0, kLineBytes, {loaded, 0});
-  fetched.remember(kLineBytes, kLineBytes, {unloaded, 0});
-  fetched.find(0);
-  Address next = kMaxRunBytes;
-  const auto fetch_until = [&](Address end) {
-    for (; next < end; next += kMaxRunBytes)
-      fetched.remember(next, kMaxRunBytes, {std::make_shared<Exchange>(), 0});
+TEST(Fetched, GivesEachWordFromItsNewestReadOrNotAtAll) {
+  struct Source {
+    Ticket run;
+    std::size_t offset;
+    std::uint64_t fences;
   };
-  fetch_until(2 << 20);
-  EXPECT_EQ(loaded.use_count(), 1);
-  EXPECT_EQ(unloaded.use_count(), 2);
-  fetch_until(40 << 20);
-  EXPECT_EQ(unloaded.use_count(), 1);
+  std::mt19937_64 random(1);
+  std::map<Address, Source> expected;
+  Fetched fetched;
+  std::array<Ticket, 2> runs{std::make_shared<Request>(), std::make_shared<Request>()};
+  std::uint64_t fences = 0;
+  std::size_t found = 0, wanted = 0;
+  for (int step = 0; step < 100'000; ++step) {
+    const Address address = random() % 2048 * kWordBytes;
+    const std::size_t size = (1 + random() % (random() % 16 == 0 ? 400 : 8)) * kWordBytes;
+    Ticket& run = runs.at(random() % runs.size());
+    switch (random() % 16) {
+      case 0:
+        run = std::make_shared<Request>();
+        break;
+      case 1:
+        fetched.fence();
+        ++fences;
+        break;
+      case 2:
+        fetched.forget(address + 1, size - 2);
+        expected.erase(expected.lower_bound(address), expected.lower_bound(address + size));
+        break;
+      case 3:
+      case 4:
+      case 5:
+      case 6:
+        fetched.remember(address, size, run, run->read_bytes);
+        for (Address word = address / kLineBytes * kLineBytes;
+             word < address + size || word % kLineBytes != 0; word += kWordBytes) {
+          const auto old = expected.find(word);
+          if (old != expected.end() && (old->second.run != run || old->second.fences != fences))
+            expected.erase(old);
+          if (word >= address && word < address + size)
+            expected[word] = {run, run->read_bytes + word - address, fences};
+        }
+        run->read_bytes += size;
+        break;
+      default:
+        const std::optional<Fetched::Place> place = fetched.take(address + 3, size);
+        wanted += expected.count(address);
+        found += place ? 1 : 0;
+        for (std::size_t at = 0; place && at < place->size + 3; at += kWordBytes) {
+          ASSERT_EQ(place->run, expected.at(address + at).run.get());
+          ASSERT_EQ(place->offset - 3 + at, expected.at(address + at).offset);
+        }
+    }
+  }
+  EXPECT_GT(found, wanted * 9 / 10);
+}
+
+TEST(Fetched, KeepsWhatIsNotLoadedYetAndLetsGoOfTheRest) {
+  Fetched fetched;
+  const auto poll = [&](int times, Address line) {
+    for (int count = 0; count < times; ++count) {
+      fetched.remember(line += kLineBytes, kLineBytes, std::make_shared<Request>(), 0);
+      ASSERT_TRUE(fetched.take(line, kLineBytes));
+    }
+  };
+  const Ticket prefetch = std::make_shared<Request>();
+  fetched.remember(0, 2 * kLineBytes, prefetch, 0);
+  ASSERT_TRUE(fetched.take(0, kLineBytes));
+  poll(100, 4096);
+  ASSERT_TRUE(fetched.take(kLineBytes, kLineBytes));
+  poll(1, 4096);
+  EXPECT_EQ(prefetch.use_count(), 1);
+
+  fetched.remember(0, kLineBytes, prefetch, 0);
+  poll(1000, 4096);
+  EXPECT_EQ(prefetch.use_count(), 1);
 }
 
 }  // namespace
-}  // namespace fablock::test
+}  // namespace fablock::detail::word

@@ -114,7 +114,7 @@ class Outage : public testing::TestWithParam<std::uint32_t> {
   void expect_locks_to_give_up() {
     const auto timed_out = [](const Domain& domain) {
       const Result<Guard> guard = domain.lock(10ms);
-      return guard.is(Errc::timeout) || guard.is(Errc::revoked);
+      return guard.is(Errc::timeout);
     };
     for (const auto end = std::chrono::steady_clock::now() + 2 * kDeadAfter;
          std::chrono::steady_clock::now() < end;) {
@@ -153,28 +153,16 @@ TEST_P(Outage, OfAPausedServerEndsWaitsAndNoLife) {
   EXPECT_THAT(revocations(*open_pool(url, {})), testing::IsEmpty());
 }
 
-TEST_P(Outage, OfAKilledServerEndsOnlyLivesWithAWriteInDoubtAndLosesNoAppend) {
+TEST_P(Outage, OfAKilledServerEndsNoLifeAndLosesNoAppend) {
   const std::string row = "acknowledged";
   for (const Domain& domain : domains) Column(domain).append(std::as_bytes(std::span(row))).value();
-  std::vector<Identity> before;
-  for (const Table& table : tables) before.push_back(table.identity());
+  Guard held = tables[1].domain("held")->lock().value();
   server().child().kill();
   expect_locks_to_give_up();
   server().start();
   expect_everyone_to_lock();
-  // With stripe 0 down any beat may be in doubt, and such a life ends itself. With stripe 1 down only the
-  // first peer writes there. Its life then stops beating, and others may report that before its own report
-  // lands.
-  const auto pool = open_pool(url, {});
-  for (std::size_t peer = 0; peer < tables.size(); ++peer) {
-    Revocation ended;
-    pool->read_revocations(before[peer].seat, {&ended, 1});
-    if (ended.life == 0) continue;
-    EXPECT_TRUE(GetParam() == 0 || peer == 0) << peer;
-    EXPECT_EQ(ended.life, before[peer].life) << peer;
-    EXPECT_TRUE(ended.cause == Cause::link_lost || (GetParam() == 1 && ended.cause == Cause::silent)) << peer;
-  }
-  EXPECT_THAT(revocations(*pool), testing::SizeIs(testing::Le(GetParam() == 0 ? tables.size() : 1)));
+  EXPECT_TRUE(held.unlock());
+  EXPECT_THAT(revocations(*open_pool(url, {})), testing::IsEmpty());
   for (const Domain& domain : domains) EXPECT_EQ(Column(domain).read()->rows.size(), 1);
 }
 

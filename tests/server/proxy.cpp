@@ -1,12 +1,17 @@
 #include "tests/server/proxy.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <deque>
 #include <future>
 
-#include "fabric/word/endpoint.hpp"
+#include "fabric/word/url.hpp"
+#include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::test {
 
@@ -35,21 +40,25 @@ struct Proxy::Flow {
 };
 
 Proxy::Proxy(const std::string& server, detail::Duration round_trip)
-    : server_(detail::word::resolve(server).found.front()),
-      acceptor_(loop_.context, {asio::ip::address_v4::loopback(), 0}),
+    : acceptor_(io_, {asio::ip::address_v4::loopback(), 0}),
       address_(detail::text(acceptor_.local_endpoint())),
       delay_(round_trip / 2) {
-  on_loop([this] { accept(); });
+  const auto [host, port] = detail::word::split_address(server);
+  server_ = *tcp::resolver(io_).resolve(host, port).begin();
+  accept();
+  thread_ = detail::system_platform().start_thread("proxy", [this] { io_.run(); });
 }
 
-Proxy::~Proxy() { loop_.stop(); }
+Proxy::~Proxy() { io_.stop(); }
 
 void Proxy::cut(Direction directions) {
   on_loop([&] { cut_ = directions; });
 }
 
-void Proxy::cut_newest() {
-  on_loop([&] { flows_.back()->cut = (*std::next(flows_.rbegin()))->cut = true; });
+void Proxy::forget() {
+  on_loop([&] {
+    for (const auto& flow : flows_) flow->cut = true;
+  });
 }
 
 void Proxy::heal() {
@@ -92,11 +101,14 @@ void Proxy::accept() {
   acceptor_.async_accept([this](const std::error_code& failure, tcp::socket accepted) {
     accept();
     const auto client = std::make_shared<tcp::socket>(std::move(accepted));
-    const auto server = std::make_shared<tcp::socket>(loop_.context);
+    const auto server = std::make_shared<tcp::socket>(io_);
     std::error_code down = failure;
     if (!down) server->connect(server_, down);
     if (down) return;
-    for (const auto& socket : {client, server}) detail::word::configure(*socket);
+    for (const auto& socket : {client, server}) {
+      socket->set_option(tcp::no_delay(true), down);
+      fcntl(socket->native_handle(), F_SETFD, FD_CLOEXEC);
+    }
     read(flows_.emplace_back(std::make_shared<Flow>(kToServer, client, server)));
     read(flows_.emplace_back(std::make_shared<Flow>(kToClient, server, client)));
   });
@@ -135,7 +147,7 @@ void Proxy::forward(const std::shared_ptr<Flow>& flow) {
 void Proxy::on_loop(const std::function<void()>& step) {
   std::packaged_task<void()> task(step);
   const std::future<void> done = task.get_future();
-  asio::post(loop_.context, [task = std::move(task)]() mutable { task(); });
+  asio::post(io_, [task = std::move(task)]() mutable { task(); });
   done.wait();
 }
 

@@ -1,10 +1,11 @@
 // A network between clients and one server on loopback, which can be slowed, cut and healed.
 #pragma once
 
-#include <asio/steady_timer.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <list>
 
-#include "fabric/word/channel.hpp"
+#include "platform/platform.hpp"
 
 namespace fablock::test {
 
@@ -21,8 +22,8 @@ class Proxy {
 
   // All of these have taken effect when they return. What a cut holds back arrives once it heals.
   void cut(Direction directions);
-  // Cuts only the connection that was made last.
-  void cut_newest();
+  // Cuts the connections that there are, and no later one.
+  void forget();
   void heal();
   void set_round_trip(detail::Duration round_trip);
   // Closes every connection, losing what was held back. A cut ends too.
@@ -40,7 +41,7 @@ class Proxy {
   void forward(const std::shared_ptr<Flow>& flow);
   void on_loop(const std::function<void()>& step);
 
-  detail::word::Loop loop_{"proxy"};
+  asio::io_context io_{1};
   asio::ip::tcp::endpoint server_;
   asio::ip::tcp::acceptor acceptor_;
   std::string address_;
@@ -48,6 +49,7 @@ class Proxy {
   unsigned cut_ = 0;
   std::list<std::shared_ptr<Flow>> flows_;
   std::string overheard_;
+  std::unique_ptr<detail::Activity> thread_;
 };
 
 }  // namespace fablock::test

@@ -43,12 +43,15 @@ void RunHead::put(Bytes& request) const {
 }
 
 void AccessWriter::put(Bytes& run, const Access& access, bool joins) {
-  const auto head = [&](std::uint64_t size) { return size << 2 | static_cast<std::uint8_t>(access.operation); };
+  const auto head = [&](std::uint64_t size) {
+    return size << 2 | static_cast<std::uint8_t>(access.operation);
+  };
   const auto width = [](std::uint64_t value) { return (std::bit_width(value) + 6) / 7; };
   const bool plain = access.operation == Operation::read || access.operation == Operation::write;
   if (joins && plain && access.operation == last_.operation && access.address == last_.end()) {
     std::uint64_t joined = head(last_.size + access.size);
-    auto at = run.insert(run.begin() + static_cast<std::ptrdiff_t>(last_at_), width(joined) - width(head(last_.size)), {});
+    auto at = run.insert(run.begin() + static_cast<std::ptrdiff_t>(last_at_),
+                         width(joined) - width(head(last_.size)), {});
     for (; joined >= 0x80; joined >>= 7) *at++ = static_cast<std::byte>(joined | 0x80);
     *at = static_cast<std::byte>(joined);
     last_.size += access.size;
