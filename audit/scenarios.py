@@ -46,8 +46,8 @@ SCENARIOS = [
     Scenario("direct", 200, init_options=DIRECT),
     Scenario("one-server", 100, servers=1),
     Scenario("three-servers", 100, servers=3),
-    Scenario("memory-servers", 50, servers=2, serve_options=("--memory", "--interleave")),
-    Scenario("near-server", 50, servers=1, serve_options=("--memory", "--interleave"), proxied=False),
+    Scenario("memory-servers", 50, servers=2, serve_options=("--memory",)),
+    Scenario("near-server", 50, servers=1, serve_options=("--memory",), proxied=False),
 ]
 
 # No share of this `dead_after` fits into even a generous limit, so only prompt news passes.

@@ -101,7 +101,7 @@ def revocations_are_listed(drill: Drill) -> None:
 
 def queued_writes_never_land(drill: Drill) -> None:
     """The victim has thousands of writes under way when it is revoked, and its word is then overwritten."""
-    modes: dict[str, list[str]] = {"queue": [], "queue-in-memory": ["--memory", "--interleave"]}
+    modes: dict[str, list[str]] = {"queue": [], "queue-in-memory": ["--memory"]}
     for name, options in modes.items():
         with Server(drill.region(name, NEVER_DEAD_MS), *options) as server:
             region = url([server.port])

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sysexits.h>
 
 #include <csignal>
@@ -34,6 +35,14 @@ sigset_t hold_stop_signals() {
   return stops;
 }
 
+void warn_of_open_secret(std::string path) {
+  if (const char* const named = std::getenv("FABLOCK_SECRET_FILE"); path.empty() && named != nullptr)
+    path = named;
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & (S_IROTH | S_IWOTH)) == 0) return;
+  complain(fmt::format("warning: every user of this machine can read the secret: run `chmod o-rw {}`", path));
+}
+
 void announce(const word::ServerOptions& options, const std::string& url) {
   fmt::print("serving {} at {}\n", options.region, url);
   if (options.memory) {
@@ -49,10 +58,12 @@ int serve(ServeArguments& arguments) {
   options.report = [](const std::string& news) { complain("word server: " + news); };
   allow_many_connections();
   const sigset_t stops = hold_stop_signals();
-  const auto run = [&](const auto& servers) {
+  warn_of_open_secret(options.secret_file);
+  const auto run = [&](auto&& servers) {
     announce(options, servers.url());
     int signal = 0;
     sigwait(&stops, &signal);
+    servers.stop().value();
     return EX_OK;
   };
   if (!arguments.stripe) return run(word::LocalServers(options));
@@ -75,18 +86,18 @@ Action declare_serve(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--memory", options.memory, "Skip the disk, as fabric memory does");
   command.add_flag("--moved", options.moved, "The file was copied after its last use");
+  command.add_flag("--unmirrored", options.unmirrored,
+                   "Listen beyond loopback with no mirrors, though an old disk may then go unnoticed");
   command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)")
       ->transform(whole_number());
-  command.add_option("--threads", options.threads, "Threads for data (default: one for each core)")
-      ->transform(whole_number())
-      ->check(CLI::Range(1, 1024));
+  command.add_option("--threads", "Ignored: a stripe has three")->group("");
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 3")
       ->transform(whole_number())
       ->check(CLI::PositiveNumber.description(""))
       ->capture_default_str();
-  command.add_flag("--interleave", options.interleave, "For tests: mix clients' accesses word by word");
-  add_examples(command, {"fablock serve pool", "fablock serve /dev/shm/pool --memory",
-                         "fablock serve pool --stripe 1 --listen 0.0.0.0:7411 --secret-file secret"});
+  add_examples(command,
+               {"fablock serve pool", "fablock serve /dev/shm/pool --memory",
+                "fablock serve pool --stripe 1 --listen 0.0.0.0:7411 --secret-file secret --unmirrored"});
   return [arguments] { return serve(*arguments); };
 }
 

@@ -1,55 +1,32 @@
 #include "server/server.hpp"
 
-#include <deque>
-#include <thread>
+#include <future>
 
-#include "fabric/word/client.hpp"
-#include "fabric/word/endpoint.hpp"
-#include "server/guests.hpp"
+#include "fabric/word/url.hpp"
+#include "server/core/front_end.hpp"
+#include "server/io/local_user.hpp"
+#include "server/io/server_mark.hpp"
+#include "server/io/sockets.hpp"
+#include "server/io/stripe_file.hpp"
 
 namespace fablock::detail::word {
 namespace {
 
-using namespace std::chrono_literals;
+using server::tcp;
 
-constexpr Duration kPatrolEvery = 250ms;
-constexpr Duration kAcceptRetry = 10ms;
-constexpr unsigned kDataThreadsPerUrgent = 4;
-
-// Threads that take connections in turn.
-class Loops {
- public:
-  Loops(std::string_view name, unsigned count) {
-    for (unsigned made = 0; made < count; ++made) loops_.emplace_back(name);
-  }
-
-  Loop& next() { return loops_[turn_++ % loops_.size()]; }
-  void stop() {
-    for (Loop& loop : loops_) loop.stop();
-  }
-
- private:
-  std::deque<Loop> loops_;
-  std::atomic<std::size_t> turn_{0};
-};
-
-unsigned data_threads(const ServerOptions& options) {
-  return options.threads != 0 ? options.threads : std::max(1U, std::thread::hardware_concurrency());
-}
-
-tcp::acceptor listen_on(asio::io_context& context, const std::string& name, const Secret& secret) {
-  const tcp::endpoint address = resolve(name).found.front();
-  if (!address.address().is_loopback() && !secret) {
-    fail(Errc::invalid_argument, "listening on ", name,
+tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret) {
+  tcp::endpoint address = server::resolve(options.listen);
+  if (address.address().is_loopback()) return address;
+  if (!secret) {
+    fail(Errc::invalid_argument, "listening on ", options.listen,
          " needs a secret, since it is not loopback: give --secret-file or set FABLOCK_SECRET_FILE");
   }
-  try {
-    tcp::acceptor acceptor(context, address);
-    fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    return acceptor;
-  } catch (const std::system_error& error) {
-    fail(Errc::system, "cannot listen on ", name, ": ", error.code().message());
+  if (!options.make_consensus && !options.unmirrored) {
+    fail(Errc::invalid_argument,
+         "a lone server cannot tell when its whole disk has gone back, so listening on ", options.listen,
+         " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
   }
+  return address;
 }
 
 }  // namespace
@@ -57,62 +34,71 @@ tcp::acceptor listen_on(asio::io_context& context, const std::string& name, cons
 class Server::Parts {
  public:
   explicit Parts(const ServerOptions& options)
-      : secret_(read_secret(options.secret_file)),
-        data_("fablock-data", data_threads(options)),
-        urgent_("fablock-urgent",
-                (data_threads(options) + kDataThreadsPerUrgent - 1) / kDataThreadsPerUrgent),
-        acceptor_(listen_on(door_.context, options.listen, secret_)),
-        stripe_(options),
-        address_(text(acceptor_.local_endpoint())),
-        guests_(stripe_, secret_, options.max_connections, [this]() -> Loop& { return urgent_.next(); }) {
-    asio::post(door_.context, [this] {
-      accept();
-      patrol();
-    });
-  }
+      : options_(options),
+        secret_(read_secret(options.secret_file)),
+        sockets_(loop_, allowed_address(options, secret_), secret_,
+                 [this](const tcp::socket& socket) {
+                   if (!secret_) server::require_local_access(socket, file_->medium());
+                 }),
+        address_(text(sockets_.address())) {}
 
   ~Parts() {
-    door_.stop();
-    data_.stop();
-    urgent_.stop();
+    if (const Result<> stopped = stop(); !stopped) options_.report(stopped.error().what());
+  }
+
+  void start() {
+    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
+    server::StoreOptions store = file_->store_options();
+    store.memory = options_.memory;
+    store.cache_bytes = options_.cache_bytes;
+    store.watch = [this] {
+      if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
+    };
+    consensus_ = options_.make_consensus ? options_.make_consensus(loop_, sockets_, file_->disk(), store)
+                                         : make_lone(store);
+    front_end_.emplace(
+        loop_, sockets_, *consensus_,
+        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections});
+    loop_.start();
+    running_ = true;
+  }
+
+  Result<> stop() {
+    std::promise<Result<>> closed;
+    if (std::exchange(running_, false)) {
+      loop_.post([&] { consensus_->stop([&](const Result<>& outcome) { closed.set_value(outcome); }); });
+    } else {
+      closed.set_value({});
+    }
+    Result<> outcome = closed.get_future().get();
+    loop_.stop();
+    return outcome;
   }
 
   const std::string& address() const { return address_; }
 
  private:
-  void accept() {
-    acceptor_.async_accept(data_.next().context, [this](const std::error_code& code, tcp::socket socket) {
-      if (code) return accept_later();
-      guests_.receive(std::move(socket));
-      accept();
-    });
+  std::unique_ptr<server::Consensus> make_lone(server::StoreOptions store) {
+    server::LoneOptions lone{.report = options_.report};
+    mark_.emplace(file_->medium(), file_->label(), options_.stripe).connect(store, lone);
+    return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);
   }
 
-  // The usual cause is a lack of descriptors.
-  void accept_later() {
-    guests_.drop_strangers(std::chrono::steady_clock::now() - kPatrolEvery);
-    retry_.expires_after(kAcceptRetry);
-    retry_.async_wait([this](const std::error_code&) { accept(); });
-  }
-
-  void patrol() {
-    guests_.drop_strangers(std::chrono::steady_clock::now() - Guests::kAttachTimeout);
-    patrol_.expires_after(kPatrolEvery);
-    patrol_.async_wait([this](const std::error_code&) { patrol(); });
-  }
-
-  // The loops outlive everything that can hold one of their sockets.
+  const ServerOptions options_;
   const Secret secret_;
-  Loops data_, urgent_;
-  Loop door_{"fablock-accept"};
-  asio::steady_timer retry_{door_.context}, patrol_{door_.context};
-  tcp::acceptor acceptor_;
-  Stripe stripe_;
+  server::ThreadedLoop loop_;
+  server::Sockets sockets_;
   const std::string address_;
-  Guests guests_;
+  std::optional<server::StripeFile> file_;
+  std::optional<server::ServerMark> mark_;
+  std::unique_ptr<server::Consensus> consensus_;
+  std::optional<server::FrontEnd> front_end_;
+  bool running_ = false;
 };
 
-Server::Server(const ServerOptions& options) : parts_(std::make_unique<Parts>(options)) {}
+Server::Server(const ServerOptions& options) : Server(std::make_unique<Parts>(options)) {}
+
+Server::Server(std::unique_ptr<Parts> bound) : parts_(std::move(bound)) { parts_->start(); }
 
 Server::~Server() = default;
 
@@ -120,20 +106,33 @@ const std::string& Server::address() const { return parts_->address(); }
 
 std::string Server::url() const { return text(kScheme, address()); }
 
+Result<> Server::stop() { return parts_->stop(); }
+
 std::uint32_t count_stripes(const std::string& region) {
   return read_ready_label(Medium(region)).spec.stripes;
 }
 
 LocalServers::LocalServers(ServerOptions options) : url_(kScheme) {
-  const tcp::endpoint first = resolve(options.listen).found.front();
+  const tcp::endpoint first = server::resolve(options.listen);
   const std::uint32_t stripes = count_stripes(options.region);
+  // If any port is taken, the file is left alone.
+  std::vector<std::unique_ptr<Server::Parts>> bound;
   for (options.stripe = 0; options.stripe < stripes; ++options.stripe) {
     if (options.stripe > 0 && first.port() != 0) {
       options.listen = text(tcp::endpoint(first.address(), first.port() + options.stripe));
     }
-    servers_.push_back(std::make_unique<Server>(options));
-    url_ += (options.stripe > 0 ? "," : "") + servers_.back()->address();
+    bound.push_back(std::make_unique<Server::Parts>(options));
+    url_ += (options.stripe > 0 ? "," : "") + bound.back()->address();
   }
+  for (std::unique_ptr<Server::Parts>& parts : bound) servers_.emplace_back(new Server(std::move(parts)));
+}
+
+Result<> LocalServers::stop() {
+  Result<> outcome;
+  for (const std::unique_ptr<Server>& server : servers_) {
+    if (Result<> stopped = server->stop(); outcome) outcome = std::move(stopped);
+  }
+  return outcome;
 }
 
 }  // namespace fablock::detail::word

@@ -1,10 +1,11 @@
 // A word server: memory that can be read and written over TCP, and nothing more. It knows nothing of locks.
 //
-//   Server     accepts connections and bounds their number
-//   Session    one connection: checks each request and keeps the replies in order
-//   Engine     carries out runs: at once, after a group commit, or a word at a time
-//   Warden     who may have access: revocations, old disks, restores
-//   Stripe     the served part of the region's file, with its Ledger and its Log
+//   core/    does no I/O, and runs on one thread
+//     FrontEnd       takes requests, gathers them into entries and answers them
+//     Consensus      says when an entry is committed: Lone, or the mirrors
+//     Store          the Log, the StateMachine with its Pages, and their checkpoints
+//   io/      the real loop, file and sockets
+//   fake/    hostile ones, for tests and the simulator
 #pragma once
 
 #include <cstdint>
@@ -13,7 +14,20 @@
 #include <string>
 #include <vector>
 
+#include "fablock/error.hpp"
+
+namespace fablock::detail::server {
+class Consensus;
+class Disk;
+class EventLoop;
+class Network;
+struct StoreOptions;
+}  // namespace fablock::detail::server
+
 namespace fablock::detail::word {
+
+using MakeConsensus = std::function<std::unique_ptr<server::Consensus>(server::EventLoop&, server::Network&,
+                                                                       server::Disk&, server::StoreOptions)>;
 
 struct ServerOptions {
   std::string region{};                // A file that Table::format made.
@@ -21,16 +35,18 @@ struct ServerOptions {
   std::string secret_file{};           // Empty means $FABLOCK_SECRET_FILE, or no secret.
   bool memory = false;                 // Acknowledge writes without waiting for the disk.
   bool moved = false;                  // The file is a copy, made after the original's last use.
-  bool interleave = false;             // For tests: force other clients' accesses between the words of a run.
+  bool unmirrored = false;             // A lone server may listen beyond loopback.
   std::uint32_t stripe = 0;
-  unsigned threads = 0;  // For data. 0 means one for each core.
+  unsigned threads = 0;
   std::size_t max_connections = 4096;
-  std::size_t log_bytes = std::size_t{64} << 20;  // From 4 to 64 MiB.
+  std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
+  std::size_t cache_bytes = std::size_t{256} << 20;
   // Hears what an operator should know. Any thread may call it.
   std::function<void(const std::string&)> report = [](const std::string&) {};
+  MakeConsensus make_consensus{};  // Empty for a lone server.
 };
 
-// Serves from its own threads until it is destroyed, which leaves everything on disk.
+// Serves one stripe from threads of its own.
 class Server {
  public:
   explicit Server(const ServerOptions& options);
@@ -40,12 +56,20 @@ class Server {
   const std::string& address() const;
   std::string url() const;
 
+  // Leaves everything on disk, or says why not. The destructor can only report that.
+  Result<> stop();
+
  private:
+  friend class LocalServers;
   class Parts;
+
+  // It has its address, and has not touched the file.
+  explicit Server(std::unique_ptr<Parts> bound);
+
   std::unique_ptr<Parts> parts_;
 };
 
-// How many servers the region in this file needs.
+// How many stripes the region in this file has.
 std::uint32_t count_stripes(const std::string& region);
 
 // A server in this process for each stripe of a region, on free ports or on consecutive ones.
@@ -54,6 +78,7 @@ class LocalServers {
   explicit LocalServers(ServerOptions options);
 
   const std::string& url() const { return url_; }
+  Result<> stop();
 
  private:
   std::vector<std::unique_ptr<Server>> servers_;

@@ -7,6 +7,7 @@
 #include "platform/system.hpp"
 #include "server/server.hpp"
 #include "sim/world.hpp"
+#include "tests/server/interleaver.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::test {
@@ -49,14 +50,15 @@ class ServedRig : public FileRig {
  private:
   std::string region() override {
     if (!servers_) {
-      servers_.emplace(word::ServerOptions{
-          .region = FileRig::region(), .memory = true, .interleave = interleave_, .threads = 2});
+      servers_.emplace(word::ServerOptions{.region = FileRig::region(), .memory = true});
+      if (interleave_) interleaver_.emplace(servers_->url());
     }
-    return servers_->url();
+    return interleaver_ ? interleaver_->url() : servers_->url();
   }
 
   bool interleave_;
   std::optional<word::LocalServers> servers_;
+  std::optional<Interleaver> interleaver_;
 };
 
 class SimulatedRig : public Rig {

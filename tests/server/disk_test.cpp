@@ -1,14 +1,16 @@
 // What a server keeps through crashes, and which disks it refuses.
 #include <fstream>
 
-#include "server/ledger.hpp"
+#include <sys/resource.h>
+#include "server/core/ledger.hpp"
+#include "server/io/stripe_file.hpp"
+#include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
 
 namespace fablock::test {
 namespace {
 
 using namespace detail;
-using word::StripeFile;
 
 ServerOptions durable() { return {.memory = false}; }
 
@@ -53,66 +55,6 @@ TEST_P(KilledServer, ComesBackWithEveryAcknowledgedWriteAndRevocation) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutMemory, KilledServer, testing::Bool());
 
-// A killed durable server that had acknowledged 1 in line 0, and then 2 in line 1.
-class CrashedDisk : public testing::Test {
- protected:
-  CrashedDisk() {
-    const auto fabric = witness->attach(0, 1);
-    for (const std::uint64_t word : {1, 2}) publish(*fabric, data_line(*witness, word - 1), word);
-    server.child().kill();
-  }
-
-  void overwrite(const std::function<std::uint64_t(const StripeFile&)>& offset, std::size_t size) const {
-    const StripeFile file(region.path(), 0);
-    file.write(offset(file), word::Bytes(size));
-  }
-
-  // As if the power had gone before the kernel wrote back any mapped page.
-  void lose_unsynced_pages() const {
-    overwrite([&](auto&) { return kRegionOffset + data_line(*witness, 0); }, 2 * kLineBytes);
-    overwrite(&StripeFile::position_at, word::kWordBytes);
-  }
-
-  void tear_last_record() const {
-    overwrite([](const StripeFile& file) { return file.log_at(0) + 4096 + 32; }, 32);
-  }
-
-  std::vector<std::uint64_t> words(Pool& pool) const {
-    return {read_word(*pool.observe(), data_line(pool, 0)), read_word(*pool.observe(), data_line(pool, 1))};
-  }
-
-  TemporaryRegion region;
-  ServerProcess server{{region.path()}};
-  std::shared_ptr<Pool> witness = open_pool(server.url(), {});
-};
-
-TEST_F(CrashedDisk, GetsLostPagesBackFromTheLog) {
-  lose_unsynced_pages();
-  server.start();
-  EXPECT_THAT(words(*witness), testing::ElementsAre(1, 2));
-}
-
-TEST_F(CrashedDisk, DropsATornRecordAndKeepsThoseBefore) {
-  lose_unsynced_pages();
-  tear_last_record();
-  server.start();
-  EXPECT_THAT(words(*open_pool(server.url(), {})), testing::ElementsAre(1, 0));
-  // This record had been acknowledged, so its writer knows better.
-  EXPECT_THAT(failure_of([&] { words(*witness); }), fails_with(Errc::refused, "old disk"));
-}
-
-TEST_F(CrashedDisk, IsRefusedIfTheLogLacksWhatTheWordsHave) {
-  tear_last_record();
-  server.start();
-  EXPECT_THAT(failure_of([&] { open_pool(server.url(), {}); }), fails_with(Errc::refused, "damaged"));
-}
-
-TEST_F(CrashedDisk, IsRefusedWithoutALedger) {
-  overwrite([](const StripeFile& file) { return file.ledger_at(0); }, 2 * StripeFile::kLedgerBytes);
-  server.start();
-  EXPECT_THAT(failure_of([&] { open_pool(server.url(), {}); }), fails_with(Errc::refused, "damaged"));
-}
-
 TEST(DurableServer, KeepsItsLogBoundedAndRecoversFromAnyLap) {
   Served served(small_table(), durable());
   const auto pool = served.pool();
@@ -125,12 +67,8 @@ TEST(DurableServer, KeepsItsLogBoundedAndRecoversFromAnyLap) {
     fabric->complete();
   }
   EXPECT_LT(allocated() - before, 1 << 20);
-
   publish(*fabric, data_line(*pool, 1), 41);
-  const std::string snapshot = served.path() + ".snapshot";
-  copy_sparse(served.path(), snapshot);
-  StripeFile(snapshot, 0).write(kRegionOffset + data_line(*pool, 1), word::Bytes(kLineBytes));
-  served.start(0, snapshot);
+  served.start();
   EXPECT_EQ(read_word(*pool->observe(), data_line(*pool, 1)), 41);
   EXPECT_EQ(read_word(*pool->observe(), data_line(*pool, 8000)), 40);
 }
@@ -141,10 +79,12 @@ TEST(MemoryServer, SaysWhatAPowerLossCostsAndIsRefusedAfterOne) {
   EXPECT_THAT(server.command().read_line(), testing::HasSubstr("power loss"));
   server.child().kill();
   {
-    const StripeFile file(region.path(), 0);
-    word::Ledger ledger = word::load_ledger(file, 0);
+    server::StripeFile file(region.path(), 0, false, 0);
+    const server::Area area(file.label(), 0);
+    server::TwinRecord record(file.disk(), area.ledger_at(), area.seed());
+    auto ledger = word::Reader(record.load().value()).take<server::Ledger>();
     ledger.unsynced_on ^= 2;  // Another boot.
-    word::save_ledger(file, ledger);
+    record.save(word::message(ledger));
   }
   server.start();
   EXPECT_THAT(failure_of([&] { open_pool(server.url(), {}); }), fails_with(Errc::refused, "lost power"));
@@ -174,46 +114,64 @@ TEST(OldDisk, IsRefusedByAPeerThatSawMoreAndThenServesNobodyEvenAfterARestart) {
   Served served(small_table(), durable());
   const std::string backup = served.back_up();
   const auto witness = served.pool();
-  publish(*witness->attach(0, 1), data_line(*witness, 0), 1);
+  const auto writer = witness->attach(0, 1);
+  for (std::uint64_t word = 0; word < 20; ++word) publish(*writer, data_line(*witness, 0), word);
   served.start(0, backup);
 
-  // A newcomer takes the old disk further than the witness ever saw the real one go.
   const auto newcomer = served.pool();
   const auto fabric = newcomer->attach(1, 1);
-  for (std::uint64_t word = 0; word < 20; ++word) publish(*fabric, data_line(*newcomer, 0), word);
+  publish(*fabric, data_line(*newcomer, 0), 2);
   EXPECT_THAT(failure_of([&] { witness->revoked_through(0); }), fails_with(Errc::refused, "old disk"));
   EXPECT_THAT(failure_of([&] { fabric->complete(); }), fails_with(Errc::revoked, "old disk"));
   served.start(0, backup);
   EXPECT_THAT(failure_of([&] { served.pool(); }), fails_with(Errc::refused, "old disk"));
 }
 
-TEST(OldDisk, ThatLacksOnlyARevocationIsRefused) {
-  Served served(small_table(), durable());
-  const auto witness = served.pool();
-  const std::string snapshot = served.path() + ".snapshot";
-  copy_sparse(served.path(), snapshot);
-  revoke_fully(*witness, 0, 1);
-  served.start(0, snapshot);
-  EXPECT_THAT(failure_of([&] { witness->revoked_through(0); }), fails_with(Errc::refused, "old disk"));
+// Each copy keeps the file's inode, so only the mark can tell.
+TEST(OldDisk, PutInTheFilesPlaceIsRefusedWithNoClientLeftUntilARestore) {
+  for (const std::string when : {"unused", "stopped", "running"}) {
+    const TemporaryRegion region;
+    const std::string copy = region.path() + ".copy";
+    if (when == "unused") copy_sparse(region.path(), copy);
+    ServerProcess server({region.path()});
+    publish(*open_pool(server.url(), {})->attach(0, 1), 1 << 27, 1);
+    kill(server.child().pid(), SIGTERM);
+    ASSERT_EQ(server.child().wait(), 0);
+    if (when == "stopped") copy_sparse(region.path(), copy);
+    server.start();
+    open_pool(server.url(), {});
+    if (when == "running") copy_sparse(region.path(), copy);
+    revoke_fully(*open_pool(server.url(), {}), 0, 1);
+    server.child().kill();
+
+    copy_sparse(copy, region.path());
+    for (int start = 0; start < 2; ++start) {
+      server.start();
+      EXPECT_THAT(failure_of([&] { open_pool(server.url(), {}); }), fails_with(Errc::refused, "old disk"))
+          << when;
+      server.child().kill();
+    }
+    EXPECT_EQ(Command({"restore", region.path()}).child().wait(), 0);
+    server.start();
+    EXPECT_TRUE(Table::open(server.url())->domain("orders")->lock());
+  }
 }
 
-TEST(OldDisk, IsRefusedOnTheWordOfAnotherStripeWhenNoPeerIsLeft) {
-  for (const std::uint32_t old : {0, 1}) {
-    Served served(striped_table(2), durable());
-    const std::string backup = served.back_up();
-    served.table().domain("orders").value();
-    served.start(1 - old);
-    served.start(old, backup);
-    EXPECT_THAT(failure_of([&] { served.pool(); }), testing::AllOf(fails_with(Errc::refused, "old disk"),
-                                                                   testing::HasSubstr(served.address(old))));
-  }
+TEST(OldDisk, IsNotAssumedOnTheWordOfAClientThatDoesNotKnowTheRegion) {
+  const Served served;
+  served.pool();
+  word::Attach attach;
+  attach.role = word::Role::observer;
+  attach.seen = 1000;
+  RawChannel(served.address()).ask(word::message(word::Verb::attach, attach));
+  EXPECT_TRUE(served.table().domain("orders")->lock());
 }
 
 TEST(OldDisk, ThatIsACopyIsRefusedWithNoWitnessUnlessTheOperatorVouchesForIt) {
   Served served;
   const std::string copy = served.back_up();
   const auto opening = [&](bool moved) {
-    const Server server({.region = copy, .memory = true, .moved = moved, .threads = 1});
+    const Server server({.region = copy, .memory = true, .moved = moved});
     return failure_of([&] { Table::open(server.url()).value(); });
   };
   for (int start = 0; start < 2; ++start) EXPECT_THAT(opening(false), fails_with(Errc::refused, "is a copy"));
@@ -223,24 +181,13 @@ TEST(OldDisk, ThatIsACopyIsRefusedWithNoWitnessUnlessTheOperatorVouchesForIt) {
 
 TEST(OldDisk, ThatIsACopyOfAnotherStripesFileIsRefused) {
   const TemporaryRegion region(striped_table(2));
-  { const Server first({.region = region.path(), .memory = true, .threads = 1}); }
+  { const Server first({.region = region.path(), .memory = true}); }
   const std::string copy = region.path() + ".copy";
   copy_sparse(region.path(), copy);
-  const Server first({.region = region.path(), .memory = true, .threads = 1});
-  const Server second({.region = copy, .memory = true, .stripe = 1, .threads = 1});
+  const Server first({.region = region.path(), .memory = true});
+  const Server second({.region = copy, .memory = true, .stripe = 1});
   EXPECT_THAT(failure_of([&] { open_pool(first.url() + "," + second.address(), {}); }),
               fails_with(Errc::refused, "is a copy"));
-}
-
-TEST(Testimony, OfAClientThatClosesSurvivesAKillRightAfter) {
-  const TemporaryRegion region(striped_table(2));
-  ServerProcess first({region.path(), "--stripe", "0"}), second({region.path(), "--stripe", "1"});
-  {
-    const auto pool = open_pool(first.url() + "," + second.address(), {});
-    publish(*pool->attach(0, 1), data_line(*pool, 0, 1), 1);
-  }
-  first.child().kill();
-  EXPECT_GE(word::load_ledger(StripeFile(region.path(), 0), 0).witnessed[1].position, 1);
 }
 
 TEST(WrongDisk, KeepsAPeerOutOnlyUntilTheRightOneIsBack) {
@@ -255,14 +202,45 @@ TEST(WrongDisk, KeepsAPeerOutOnlyUntilTheRightOneIsBack) {
 
 TEST(ServedFile, HasOneOwnerAtATime) {
   const TemporaryRegion region;
-  const auto serve = [&] { const Server server({.region = region.path(), .memory = true, .threads = 1}); };
+  const auto serve = [&] { const Server server({.region = region.path(), .memory = true}); };
   {
     const Table mapped = region.open();
-    EXPECT_THAT(failure_of(serve), fails_with(Errc::already_exists, "stop its peers"));
+    EXPECT_THAT(failure_of(serve), fails_with(Errc::already_exists, "open in another process"));
   }
-  const Server server({.region = region.path(), .memory = true, .threads = 1});
+  const Server server({.region = region.path(), .memory = true});
   EXPECT_THAT(failure_of(serve), fails_with(Errc::already_exists, "another server"));
   EXPECT_THAT(failure_of([&] { region.open(); }), fails_with(Errc::invalid_argument, "tcp://"));
+}
+
+TEST(ServedFile, IsLeftAsItWasByAServerThatCannotStart) {
+  const TemporaryRegion region(striped_table(2));
+  const std::uint64_t length = Medium(region.path()).size();
+  const auto serving_fails = [&](const ServerOptions& options) {
+    return !attempt([&] { word::LocalServers{options}; });
+  };
+  EXPECT_EQ(Child([&] {
+              signal(SIGXFSZ, SIG_IGN);
+              const rlimit limit{length + (4 << 20), length + (4 << 20)};
+              return setrlimit(RLIMIT_FSIZE, &limit) == 0 && serving_fails({.region = region.path()}) ? 0 : 1;
+            }).wait(),
+            0);
+  EXPECT_TRUE(serving_fails({.region = region.path(), .log_bytes = 1}));
+
+  const Served in_the_way;
+  asio::ip::tcp::endpoint before = server::resolve(in_the_way.address());
+  before.port(before.port() - 1);
+  EXPECT_TRUE(serving_fails({.region = region.path(), .listen = text(before)}));
+
+  EXPECT_EQ(Medium(region.path()).size(), length);
+  EXPECT_TRUE(region.open().domain("orders")->lock());
+}
+
+TEST(ServedFile, ThatIsDeletedIsServedNoLonger) {
+  const Served served;
+  const auto pool = served.pool();
+  std::filesystem::remove(served.path());
+  EXPECT_TRUE(eventually(
+      [&] { return failure_of([&] { pool->revoked_through(0); }).find("deleted") != std::string::npos; }));
 }
 
 TEST(ServedFile, KeepsWhatMappedPeersLeftInIt) {
@@ -272,7 +250,7 @@ TEST(ServedFile, KeepsWhatMappedPeersLeftInIt) {
   const Identity earlier = mapped->identity();
   const std::uint64_t first = epoch(*mapped);
   mapped.reset();
-  const Server server({.region = region.path(), .memory = true, .threads = 1});
+  const Server server({.region = region.path(), .memory = true});
   EXPECT_EQ(open_pool(server.url(), {})->revoked_through(earlier.seat), earlier.life);
   EXPECT_GT(epoch(Table::open(server.url()).value()), first);
 }

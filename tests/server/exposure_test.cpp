@@ -1,14 +1,11 @@
 // Secrets, limits and bad input. In each test a well-behaved client goes on being served.
-#include <asio/read.hpp>
-#include <asio/write.hpp>
 #include <fstream>
 #include <list>
 #include <random>
 
-#include "fabric/word/endpoint.hpp"
-#include "server/guests.hpp"
 #include "tests/server/fuzz/feed.hpp"
 #include "tests/server/proxy.hpp"
+#include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
 
 namespace fablock::test {
@@ -19,64 +16,27 @@ using namespace detail::word;
 using testing::HasSubstr;
 using word::Bytes;
 
-// Speaks the protocol by hand.
-class RawClient {
- public:
-  explicit RawClient(const std::string& address) { socket_.connect(resolve(address).found.front()); }
+// "ok", or why not.
+std::string outcome(View reply) {
+  Reader reader(reply);
+  const auto status = reader.take<Status>();
+  reader.take<std::uint64_t>();
+  if (status == Status::redirect) return Redirect::from(reader).reason;
+  return status == Status::ok ? "ok" : error_of(status, reader.rest()).what();
+}
 
-  void attach(Role role) {
-    write(framing_.greeting());
-    while (!framing_.take_greeting()) fill();
-    Attach attach;
-    attach.role = role;
-    attach.life = 1;
-    ASSERT_EQ(ask(message(Verb::attach, attach)), "ok");
-  }
+std::string attach(RawChannel& client, Role role) {
+  Attach attach;
+  attach.role = role;
+  attach.life = 1;
+  return outcome(client.ask(message(Verb::attach, attach)));
+}
 
-  Bytes wrapped(View request) {
-    Bytes stream;
-    framing_.wrap(request, stream);
-    return stream;
-  }
-
-  // False once the server has dropped the connection.
-  bool write(View bytes) {
-    std::error_code code;
-    asio::write(socket_, asio::buffer(bytes.data(), bytes.size()), code);
-    return !code;
-  }
-
-  std::string ask(View request) { return write(wrapped(request)), reply(); }
-
-  std::string reply() {
-    std::optional<View> frame;
-    while (!(frame = framing_.take_message())) fill();
-    Reader reader(*frame);
-    const auto status = reader.take<Status>();
-    reader.take<std::uint64_t>();
-    return status == Status::ok ? "ok" : error_of(status, reader.rest()).what();
-  }
-
-  void await_end() {
-    std::error_code ended;
-    std::string rest;
-    asio::read(socket_, asio::dynamic_buffer(rest), ended);
-  }
-
- private:
-  void fill() {
-    const std::span<std::byte> space = framing_.space();
-    framing_.received(socket_.read_some(asio::buffer(space.data(), space.size())));
-  }
-
-  static inline asio::io_context context_;
-  tcp::socket socket_{context_};
-  Framing framing_{Side::client, std::nullopt};
-};
-
-Bytes run_of(std::initializer_list<word::Access> accesses) {
+Bytes run_of(std::initializer_list<word::Access> accesses, std::uint64_t number = 1) {
   Bytes run = message(Verb::run);
-  for (const word::Access& access : accesses) put_access(run, access);
+  RunHead{number, number}.put(run);
+  AccessWriter writer;
+  for (const word::Access& access : accesses) writer.put(run, access);
   return run;
 }
 
@@ -89,16 +49,22 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
   const auto pool = served.pool();
   const Address line = data_line(*pool, 0), end = pool->spec().size();
   const Bytes ones(8, std::byte{1});
-  const word::Access good{line, 8, ones.data()};
+  const word::Access good{Operation::write, line, 8, ones.data()};
   Bytes cut_short = run_of({good, good});
   cut_short.pop_back();
   const std::vector<std::tuple<Role, Bytes, std::string>> cases{
-      {Role::peer, run_of({good, {end - 4, 8}}), "outside stripe"},
-      {Role::peer, run_of({good, {~Address{0} - 3, 8, ones.data()}}), "outside stripe"},
-      {Role::peer, run_of({good, {0, kMaxRunBytes}, {0, 1}}), "at most 65536"},
-      {Role::peer, run_of({good, {0, 0}}), "empty"},
+      {Role::peer, run_of({good, {Operation::read, end - 4, 8}}), "outside stripe"},
+      {Role::peer, run_of({good, {Operation::write, ~Address{0} - 3, 8, ones.data()}}), "outside stripe"},
+      {Role::peer, run_of({good, {Operation::discard, end - 64, 128}}), "outside stripe"},
+      {Role::peer, run_of({good, {Operation::discard, 0, 64}}), "cannot be discarded"},
+      {Role::peer,
+       run_of({good, {Operation::discard, line, kMaxDiscardBytes}, {Operation::discard, line, 64}}),
+       "discard at most"},
+      {Role::peer, run_of({good, {Operation::read, 0, kMaxRunBytes}, {Operation::read, 0, 1}}),
+       "read at most"},
+      {Role::peer, run_of({good, {Operation::read, 0, 0}}), "empty"},
       {Role::peer, cut_short, "cut short"},
-      {Role::peer, message(Verb::run, std::uint8_t{3}), "neither a read nor a write"},
+      {Role::peer, run_of({good}, 2), "cannot follow run 0"},
       {Role::peer, Bytes(kMaxMessageBytes + 1), "over the limit"},
       {Role::peer, message(Verb::attach, Attach{}), "only once"},
       {Role::observer, run_of({good}), "observer cannot write"},
@@ -112,9 +78,9 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
       {Role::control, message(Verb::begin_restore, std::uint64_t{1}), "no request"},
       {Role::control, message(std::uint8_t{99}), "no request 99"}};
   for (const auto& [role, request, cause] : cases) {
-    RawClient client(served.address());
-    client.attach(role);
-    EXPECT_THAT(client.ask(request), HasSubstr(cause));
+    RawChannel client(served.address());
+    ASSERT_EQ(attach(client, role), "ok");
+    EXPECT_THAT(outcome(client.ask(request)), HasSubstr(cause));
     client.await_end();
   }
   EXPECT_EQ(read_word(*pool->observe(), line), 0);
@@ -123,7 +89,7 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
 
 TEST(Stranger, ThatSpeaksAnotherProtocolOrNoneIsDropped) {
   const Served served;
-  RawClient browser(served.address()), mute(served.address());
+  RawChannel browser(served.address()), mute(served.address());
   browser.write(std::as_bytes(std::span("GET / HTTP/1.1\r\n")));
   browser.await_end();
   expect_service(served.url());
@@ -135,25 +101,79 @@ TEST(Flood, OfConnectionsCostsOnlyStrangersTheirPlace) {
   ServerProcess server({region.path(), "--memory"});
   const Table table = Table::open(server.url()).value();
   Guard guard = table.domain("held")->lock().value();
-  std::list<RawClient> flood;
-  for (std::size_t made = 0; made < Guests::kMaxStrangers + 300; ++made) flood.emplace_back(server.address());
+  std::list<RawChannel> flood;
+  for (std::size_t made = 0; made < server::Sockets::kMaxStrangers + 300; ++made)
+    flood.emplace_back(server.address());
   expect_service(server.url());
   EXPECT_TRUE(guard.unlock());
   const std::filesystem::path descriptors = text("/proc/", server.child().pid(), "/fd");
   EXPECT_TRUE(eventually([&] {
     return std::distance(std::filesystem::directory_iterator(descriptors), {}) <
-           std::ptrdiff_t{Guests::kMaxStrangers + 50};
+           std::ptrdiff_t{server::Sockets::kMaxStrangers + 50};
   }));
 }
 
-TEST(Connections, PastTheLimitAreRefusedUntilOneEnds) {
+TEST(Connections, OfPeersPastTheLimitAreTurnedAwayUntilOneEnds) {
   const Served served(small_table(), {.memory = true, .max_connections = 2});
-  const auto first = served.pool();
-  auto second = served.pool();
-  EXPECT_THAT(failure_of([&] { served.pool(); }), fails_with(Errc::refused, "limit of 2 connections"));
-  EXPECT_EQ(first->revoked_through(0), 0);
-  second.reset();
-  EXPECT_TRUE(eventually([&] { return failure_of([&] { served.pool(); }) == "no failure"; }));
+  served.pool();  // The server has started.
+  const auto newcomer = [&] {
+    RawChannel client(served.address());
+    return attach(client, Role::peer);
+  };
+  std::list<RawChannel> peers;
+  for (int count = 0; count < 2; ++count)
+    ASSERT_EQ(attach(peers.emplace_back(served.address()), Role::peer), "ok");
+  EXPECT_THAT(newcomer(), HasSubstr("limit of 2 connections"));
+  for (RawChannel& peer : peers) EXPECT_EQ(outcome(peer.ask(run_of({}, 0))), "ok");
+  peers.pop_back();
+  EXPECT_TRUE(eventually([&] { return newcomer() == "ok"; }));
+}
+
+TEST(Connections, OfReadersMakeWayForOperatorsAndComeBackWhenNeeded) {
+  const Served served(small_table(), {.memory = true, .max_connections = 8});
+  const Table table = served.table();
+  Guard guard = table.domain("held")->lock().value();
+  std::vector<std::shared_ptr<Pool>> pools;
+  std::vector<std::unique_ptr<Fabric>> readers;
+  for (int count = 0; count < 20; ++count) {
+    readers.push_back(pools.emplace_back(served.pool())->observe());
+    read_word(*readers.back(), 0);
+  }
+  EXPECT_TRUE(guard.check());
+  revoke_fully(*served.pool(), table.identity().seat, table.identity().life);
+  for (const auto& reader : readers) EXPECT_EQ(read_word(*reader, data_line(*pools[0], 1 << 20)), 0);
+}
+
+// The child asks, so that the socket is that user's.
+std::string outcome_for_user(uid_t user, const std::string& address) {
+  const int refused =
+      Child([&] {
+        asio::io_context own;
+        RawChannel::Socket socket(own);
+        if (setgid(user) != 0 || setuid(user) != 0) return 2;
+        socket.connect(server::resolve(address));
+        RawChannel client(std::move(socket), Side::client);
+        const std::string said = attach(client, Role::observer);
+        return said == "ok" ? 0 : said.find("may not read and write") != std::string::npos ? 1 : 2;
+      }).wait();
+  return refused == 0 ? "ok" : refused == 1 ? "refused" : "failed";
+}
+
+TEST(Loopback, GivesAnotherUserNoMoreThanTheFileDoes) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can connect as another user";
+  constexpr uid_t kNobody = 65534;
+  const TemporaryRegion region;
+  ServerProcess server({region.path(), "--memory"});
+  expect_service(server.url());
+  const auto outcome_with = [&](uid_t owner, gid_t group, mode_t mode) {
+    EXPECT_EQ(chown(region.path().c_str(), owner, group) + chmod(region.path().c_str(), mode), 0);
+    return outcome_for_user(kNobody, server.address());
+  };
+  EXPECT_EQ(outcome_with(0, 0, 0600), "refused");
+  EXPECT_EQ(outcome_with(0, 0, 0664), "refused");
+  EXPECT_EQ(outcome_with(0, kNobody, 0660), "ok");
+  EXPECT_EQ(outcome_with(0, 0, 0666), "ok");
+  EXPECT_EQ(outcome_with(kNobody, 0, 0600), "ok");
 }
 
 std::uint64_t peak_memory_kib(pid_t process) {
@@ -164,18 +184,18 @@ std::uint64_t peak_memory_kib(pid_t process) {
   return peak;
 }
 
-// Each request of 14 bytes asks for 64 KiB, and the client sends them until it is dropped.
+// Each request of a few bytes asks for 256 KiB, and the client sends them until it is dropped.
 TEST(ClientThatNeverReads, IsDroppedWhileMemoryStaysFlat) {
   const TemporaryRegion region;
   ServerProcess server({region.path()});
   expect_service(server.url());
   [[maybe_unused]] const std::uint64_t before = peak_memory_kib(server.child().pid());
-  RawClient deaf(server.address());
-  deaf.attach(Role::observer);
-  const Bytes request = deaf.wrapped(run_of({{0, kMaxRunBytes}}));
+  RawChannel deaf(server.address());
+  ASSERT_EQ(attach(deaf, Role::observer), "ok");
+  const Bytes request = run_of({{Operation::read, 0, kMaxRunBytes}}, 0);
   std::size_t asked = 0;
   std::jthread pest([&] {
-    while (deaf.write(request)) ++asked;
+    while (deaf.send(request)) ++asked;
   });
   expect_service(server.url());
   pest.join();
@@ -235,29 +255,38 @@ TEST_F(SharedSecret, AndTheDataNeverCrossTheWire) {
     EXPECT_THAT(overheard, testing::Not(HasSubstr(secret)));
 }
 
-TEST_F(SharedSecret, MakesAFrameUselessIfAlteredRepeatedOrFromAnotherConnection) {
+TEST_F(SharedSecret, IsNotEnoughForALoneServerBeyondLoopback) {
+  const TemporaryRegion region;
+  EXPECT_THAT(failure_of([&] {
+                const Server server(
+                    {.region = region.path(), .listen = "0.0.0.0:0", .secret_file = file_with(kSecret)});
+              }),
+              fails_with(Errc::invalid_argument, "--unmirrored"));
+  EXPECT_TRUE(Table::open(region.path()));
+}
+
+TEST_F(SharedSecret, MakesAStreamUselessIfAlteredRepeatedOrFromAnotherConnection) {
   const Secret secret = read_secret(file_with(kSecret));
-  const auto hand = [](Framing& to, View bytes) {
-    std::memcpy(to.space().data(), bytes.data(), bytes.size());
-    to.received(bytes.size());
+  const auto drain = [](Framing& end) {
+    const View output = end.output();
+    Bytes bytes(output.begin(), output.end());
+    end.sent(bytes.size());
+    return bytes;
   };
-  Framing client(Side::client, secret), server(Side::server, secret), other(Side::server, secret);
-  hand(client, server.greeting());
-  for (Framing* end : {&server, &other}) hand(*end, client.greeting());
-  for (Framing* end : {&client, &server, &other}) ASSERT_TRUE(end->take_greeting());
-  Bytes frame;
-  client.wrap(message(Verb::run), frame);
-  const auto reception = [&](Framing end, std::initializer_list<Bytes> frames) {
-    return failure_of([&] {
-      for (const Bytes& sent : frames) hand(end, sent), end.take_message().value();
-    });
+  // Gives what a server makes of the bytes that `tamper` makes of its client's first message.
+  const auto reception = [&](const std::function<Bytes(Bytes)>& tamper) {
+    Framing client(Side::client, secret), server(Side::server, secret);
+    for (int round = 0; round < 3; ++round) server.receive(drain(client)), client.receive(drain(server));
+    client.send(message(Verb::run));
+    return failure_of([&] { server.receive(tamper(drain(client))), server.take_message().value(); });
   };
-  Bytes altered = frame;
-  altered[4] ^= std::byte{1};
-  EXPECT_EQ(reception(server, {frame}), "no failure");
-  EXPECT_THAT(reception(server, {altered}), fails_with(Errc::refused));
-  EXPECT_THAT(reception(server, {frame, frame}), fails_with(Errc::refused));
-  EXPECT_THAT(reception(other, {frame}), fails_with(Errc::refused));
+  Bytes earlier;
+  EXPECT_EQ(reception([&](const Bytes& sent) { return earlier = sent; }), "no failure");
+  EXPECT_THAT(reception([&](const Bytes&) { return earlier; }), fails_with(Errc::unavailable));
+  EXPECT_THAT(reception([](Bytes sent) { return sent.back() ^= std::byte{1}, sent; }),
+              fails_with(Errc::unavailable));
+  EXPECT_THAT(reception([](Bytes sent) { return put_bytes(sent, Bytes(sent)), sent; }),
+              fails_with(Errc::unavailable));
 }
 
 void mutate(Bytes& stream, std::mt19937_64& chance) {

@@ -176,7 +176,7 @@ TEST(Cluster, RunsServersAndPeersAsProcessesAndKeepsWhatTheyCommitted) {
   }
   EXPECT_EQ(processes, 5);
 
-  const detail::word::LocalServers servers({.region = region.path(), .threads = 1});
+  const detail::word::LocalServers servers({.region = region.path()});
   const Table table = Table::open(servers.url()).value();
   std::size_t stored = 0;
   for (int column = 0; column < 8; ++column) stored += rows_in(table, "demo/" + std::to_string(column));

@@ -26,7 +26,6 @@ std::string private_address() {
 
 Served::Served(const FormatOptions& format, ServerOptions options)
     : region_(format), options_(std::move(options)), servers_(format.stripes) {
-  options_.threads = 2;
   options_.log_bytes = 4 << 20;
   for (std::uint32_t stripe = 0; stripe < format.stripes; ++stripe) {
     addresses_.push_back(private_address());
@@ -85,7 +84,7 @@ std::string Command::read_all() {
 
 void ServerProcess::start() {
   if (address_.empty()) address_ = private_address();
-  std::vector<std::string> arguments{"serve", "--threads", "2", "--listen", address_};
+  std::vector<std::string> arguments{"serve", "--listen", address_};
   arguments.insert(arguments.end(), arguments_.begin(), arguments_.end());
   command_.emplace(arguments);
   for (std::string said, line; !line.starts_with("serving "); said += line) {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "server/server.hpp"
+#include "tests/server/interleaver.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::test {
@@ -37,15 +38,14 @@ TEST_P(ServedTable, PeersAndTheirThreadsLoseNoIncrement) {
   FormatOptions format = small_table();
   format.stripes = GetParam().stripes;
   const TemporaryRegion region(format);
-  const LocalServers servers({.region = region.path(),
-                              .memory = GetParam().memory,
-                              .interleave = GetParam().interleave,
-                              .threads = 2});
+  const LocalServers servers({.region = region.path(), .memory = GetParam().memory});
+  const Interleaver interleaver(servers.url());
+  const std::string& url = GetParam().interleave ? interleaver.url() : servers.url();
   const std::vector<std::string> names{"a", "b", "c"};
   {
     std::vector<std::jthread> threads;
     for (int peer = 0; peer < kPeers; ++peer) {
-      const Table table = Table::open(servers.url()).value();
+      const Table table = Table::open(url).value();
       for (int thread = 0; thread < kThreads; ++thread) {
         threads.emplace_back([table, &names] {
           for (int round = 0; round < kRounds; ++round) {
@@ -55,7 +55,7 @@ TEST_P(ServedTable, PeersAndTheirThreadsLoseNoIncrement) {
       }
     }
   }
-  const Table table = Table::open(servers.url()).value();
+  const Table table = Table::open(url).value();
   for (const std::string& name : names) {
     EXPECT_EQ(increment(table.find(name).value()), kPeers * kThreads * kRounds + 1);
   }

@@ -27,13 +27,16 @@ class Consensus {
     virtual void on_deposed() = 0;
     // Follows each Store::apply() while it leads.
     virtual void on_applied() = 0;
-    // wants_entry() may have become true.
+    // wants_entry() may have become true, or Store::crowded() false.
     virtual void on_room() = 0;
   };
 
   virtual ~Consensus() = default;
 
+  // It may block, and throw. The loop is not running yet.
   virtual void start(Listener& listener) = 0;
+  // Deposes the listener and closes the store.
+  virtual void stop(std::function<void(Result<>)> done) = 0;
 
   // These three are called only while it leads.
 
@@ -49,6 +52,9 @@ class Consensus {
   // Takes a connection whose first message is no attach, by Network::hand_over(). False if it has no use for
   // it.
   virtual bool take_connection(ConnectionId /*connection*/, View /*first_message*/) { return false; }
+
+  // A client has seen the stripe at this index, which the leader has not reached.
+  virtual void disk_is_old(Index /*seen*/) {}
 
   // While it does not lead: the store, if a restore could put it back into service.
   virtual const Store* restorable() const { return nullptr; }

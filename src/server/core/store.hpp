@@ -16,6 +16,7 @@
 namespace fablock::detail::server {
 
 class StateMachine;
+struct State;
 
 // Why a store cannot be served as it is.
 struct Fault {
@@ -30,6 +31,9 @@ struct Fault {
 
   Kind kind;
   std::string detail{};
+
+  // For an operator, of the server: "its file is a copy".
+  std::string cause() const;
 };
 
 struct StoreOptions {
@@ -39,7 +43,14 @@ struct StoreOptions {
   std::uint64_t boot = 1;  // Not 0, and different after each power loss.
   std::uint64_t home = 0;  // Tells the file from its copies.
   bool moved = true;       // A copy is no fault.
-  std::size_t cache_bytes = std::size_t{256} << 20;
+  std::size_t cache_bytes = std::size_t{256}
+                            << 20;  // Of pages as they are on disk, and as many of changed ones.
+  // Hears on any thread how far the log is on disk, before the listener does. It may block and throw.
+  std::function<void(Index)> note_flush{};
+  // Hears of each entry before it is applied. For checkers.
+  std::function<void(const Entry&)> note_apply{};
+  // Is called twice a second, and throws if the disk may no longer be used.
+  Step watch{};
 };
 
 // Consecutive pages of the region, as the file holds them.
@@ -65,6 +76,9 @@ class Store {
 
   // Gives a disk that has only the region's pages a stripe at kFirstPosition, with nobody revoked. It blocks.
   static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes);
+  // The same for a region with a past, which may have left a fault.
+  static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
+                     std::optional<Fault::Kind> fault);
 
   // Reads the last checkpoint and the log. What is wrong with them shows in fault().
   Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener);
@@ -76,8 +90,8 @@ class Store {
   const std::optional<Fault>& fault() const;
   // The entries after applied() that the log had on opening. They may not be committed.
   std::vector<Entry> take_unapplied();
-  // Records a start, and makes sure that what was read is on disk. It blocks, and may throw. It must precede
-  // every call below.
+  // Records a start, and makes sure that what was read is on disk. It blocks, and may throw. Until then the
+  // store can only be read and applied to.
   void start();
   // Checkpoints everything that is applied, and records a clean stop.
   void close(std::function<void(Result<>)> done);
@@ -86,6 +100,8 @@ class Store {
   void append(Entry entry);
   // True while the disk lags or is full. A leader should propose nothing, and a follower may take no entries.
   bool congested() const;
+  // It soon will be, so only heartbeats and revocations should be logged.
+  bool crowded() const;
 
   // A small record of the Consensus's own, of up to 4,000 bytes. It is empty in a new store, and if damaged.
   View hard_state() const;
@@ -100,6 +116,8 @@ class Store {
   Position checkpointed() const;
   StateMachine& machine();
   const StateMachine& machine() const;
+  // Call it after reading the machine's words. It bounds the cache, and turns damage into a fault.
+  void tidy();
 
   // Copying a stripe out. Both show it as it is at applied().
   Bytes save_state() const;  // All but the pages: revocations, the restore, run numbers and saved answers.
@@ -113,14 +131,16 @@ class Store {
   void put_pages(Address address, View bytes);
   void finish_copy(Position position, View state, Step done);
 
-  // For a restore: goes on from whatever has survived, above `index`, with no fault but closed to all except
-  // a restore. Gives a sentence for each loss that it found.
+  // Checks every stored page, a few at each turn of the loop. A fault cancels it.
+  void scrub(Step done);
+  // For a restore of a store with a fault: goes on from whatever has survived, above `index` and closed to
+  // all but a restore. Gives a sentence for each loss. It includes start(), and may throw as that does.
   void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);
 
-  // Why a write may not be logged now, which is that the disk is full.
-  std::optional<Error> lack_of_space(bool takes_new_pages) const;
-  // Whether lack_of_space(true) would object.
-  bool short_of_space() const;
+  // Why nothing can be logged for now, which is that the disk is full.
+  std::optional<Error> lack_of_space() const;
+  // Whether the disk has no room for a page that is not stored yet.
+  bool short_of_space();
 
  private:
   class Parts;

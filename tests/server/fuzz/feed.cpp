@@ -1,5 +1,7 @@
 #include "tests/server/fuzz/feed.hpp"
 
+#include "fabric/word/framing.hpp"
+
 namespace fablock::test {
 
 using namespace detail;
@@ -7,82 +9,81 @@ using namespace detail::word;
 
 namespace {
 
+constexpr PoolSpec kSpec{.seats = 8, .stripe_bytes = 1 << 28, .table_bytes = 1 << 16};
+
+server::StoreOptions store_options() { return {.label = {kSpec, 1, true}, .memory = true}; }
+
+server::Disk& formatted(server::Disk& disk) {
+  server::Store::create(disk, store_options(), server::kMinLogBytes);
+  return disk;
+}
+
 Bytes conversation(Role role, std::uint8_t restoring, const std::vector<Bytes>& requests) {
   Framing client(Side::client, std::nullopt);
-  Bytes stream = client.greeting();
   Attach attach;
   attach.role = role;
   attach.life = ~Life{0};
   attach.restoring = restoring;
-  client.wrap(message(Verb::attach, attach), stream);
-  for (const Bytes& request : requests) client.wrap(request, stream);
-  return stream;
+  client.send(message(Verb::attach, attach));
+  for (const Bytes& request : requests) client.send(request);
+  return {client.output().begin(), client.output().end()};
+}
+
+Bytes run(std::uint64_t number, const std::vector<word::Access>& accesses) {
+  Bytes request = message(Verb::run);
+  RunHead{number, 0}.put(request);
+  AccessWriter writer;
+  for (const word::Access& access : accesses) writer.put(request, access);
+  return request;
 }
 
 }  // namespace
 
 std::vector<Bytes> Feeder::examples() {
   const Bytes data(100, std::byte{7});
-  Bytes reads = message(Verb::run);
-  put_access(reads, {4096, 64});
-  put_access(reads, {small_table().size - 9, 9});
-  Bytes writes = reads;
-  put_access(writes, {4099, 100, data.data()});
-  return {conversation(Role::peer, 0, {writes, message(Verb::run), reads}),
-          conversation(Role::observer, 0, {reads}),
+  const Bytes reads = run(0, {{Operation::read, 4096, 64}, {Operation::read, kSpec.size() - 9, 9}});
+  const Bytes writes = run(1, {{Operation::pinned_read, 4096, 64},
+                               {Operation::write, 4099, 100, data.data()},
+                               {Operation::discard, kSpec.table_bytes + 100, 10000}});
+  return {conversation(Role::peer, 0, {writes, writes, reads}), conversation(Role::observer, 0, {reads}),
           conversation(Role::control, 0,
-                       {message(Verb::read_revocations, Seat{1}, Seat{7}), message(Verb::witness, Mark{}),
-                        message(Verb::next_written, Address{4099}, Address{1 << 16}),
+                       {message(Verb::read_revocations, Seat{1}, Seat{7}),
+                        message(Verb::next_written, Address{4099}, Address{1 << 17}),
                         message(Verb::revoke, Seat{7}, Ended{.life = 1})}),
-          conversation(Role::control, 1, {message(Verb::witness, Mark{}), message(Verb::end_restore)})};
+          conversation(Role::control, 1,
+                       {message(Verb::begin_restore, std::uint64_t{1}), message(Verb::end_restore)})};
+}
+
+Feeder::Server::Server(Network& network)
+    : lone(loop, formatted(disk), store_options()), front_end(loop, network, lone, {kSpec}) {
+  loop.run_until_idle();
 }
 
 std::size_t Feeder::feed(View stream, std::size_t chunk_bytes) {
-  renew_if_spoiled();
+  // A conversation may leave a server that refuses everybody.
+  server_.emplace(static_cast<Network&>(*this));
+  ++connection_;
+  closed_ = false;
   replies_ = 0;
-  const Result<> ended = attempt([&] { converse(stream, chunk_bytes); });
-  next_step_ = {};
-  if (!ended.is(Errc::refused) && !ended.is(Errc::revoked)) ended.value();
+  Framing framing(Side::server, std::nullopt);
+  while (!stream.empty() && !closed_) {
+    const View chunk = stream.first(std::min(stream.size(), chunk_bytes));
+    stream = stream.subspan(chunk.size());
+    closed_ = !attempt([&] { framing.receive(chunk); });
+    while (!closed_) {
+      const Result<std::optional<View>> request = attempt([&] { return framing.take_message(); });
+      closed_ = !request;
+      if (closed_ || !*request) break;
+      handler_->on_message(connection_, **request);
+    }
+    server_->loop.run_until_idle();
+  }
   return replies_;
 }
 
-void Feeder::converse(View stream, std::size_t chunk_bytes) {
-  Framing framing(Side::server, std::nullopt);
-  Session session(*stripe_, *this);
-  while (!stream.empty()) {
-    const std::span<std::byte> space = framing.space();
-    if (space.size() > 2 * kMaxMessageBytes)
-      throw std::logic_error("the input buffer has outgrown its limit");
-    const std::size_t size = std::min({stream.size(), space.size(), chunk_bytes});
-    std::memcpy(space.data(), stream.data(), size);
-    framing.received(size);
-    stream = stream.subspan(size);
-    if (!framing.greeted() && !framing.take_greeting()) continue;
-    while (const std::optional<View> request = framing.take_message()) {
-      session.handle(*request);
-      if (next_step_.valid()) next_step_.get()();
-    }
-  }
-}
-
-void Feeder::send(View reply) {
-  if (reply.size() > kMaxMessageBytes) throw std::logic_error("a reply is over the limit");
-  ++replies_;
-}
-
-std::function<void()> Feeder::later(std::function<void()> step) {
-  const auto ready = std::make_shared<std::promise<std::function<void()>>>();
-  next_step_ = ready->get_future();
-  return [ready, step = std::move(step)] { ready->set_value(step); };
-}
-
-// A client that has the secret may tell a server that its disk is old, after which it would refuse
-// everything.
-void Feeder::renew_if_spoiled() {
-  if (stripe_ && !stripe_->warden.objection({})) return;
-  stripe_.reset();
-  region_.emplace();
-  stripe_.emplace(ServerOptions{.region = region_->path(), .memory = true});
+void Feeder::send(ConnectionId /*connection*/, View head, View body) {
+  if (head.size() + body.size() > kMaxMessageBytes) throw std::logic_error("a reply is over the limit");
+  if (static_cast<Status>(head[0]) == Status::ok) ++replies_;
 }
 
 }  // namespace fablock::test

@@ -1,14 +1,14 @@
-// Feeds a byte stream to a server's frame parser and request handling, with no socket in between.
+// Feeds a byte stream to a server's framing and its whole core, with no socket or file in between.
 #pragma once
 
-#include <future>
-
-#include "server/session.hpp"
-#include "tests/support/temporary.hpp"
+#include "server/core/front_end.hpp"
+#include "server/core/lone.hpp"
+#include "server/fake/manual_loop.hpp"
+#include "server/fake/memory_disk.hpp"
 
 namespace fablock::test {
 
-class Feeder : detail::word::Connection {
+class Feeder : detail::server::Network {
  public:
   using Bytes = detail::word::Bytes;
   using View = detail::word::View;
@@ -16,19 +16,33 @@ class Feeder : detail::word::Connection {
   // Whole conversations that a server accepts, to mutate.
   static std::vector<Bytes> examples();
 
-  // Gives the number of good replies. A refusal ends the stream. Anything else that is thrown is a bug.
+  // Gives the number of good replies. A refusal ends the stream. Anything that is thrown is a bug.
   std::size_t feed(View stream, std::size_t chunk_bytes);
 
  private:
-  void attached(bool /*urgent*/) override {}
-  void send(View reply) override;
-  std::function<void()> later(std::function<void()> step) override;
-  void converse(View stream, std::size_t chunk_bytes);
-  void renew_if_spoiled();
+  using ConnectionId = detail::server::ConnectionId;
 
-  std::optional<TemporaryRegion> region_;
-  std::optional<detail::word::Stripe> stripe_;
-  std::future<std::function<void()>> next_step_;
+  struct Server {
+    explicit Server(Network& network);
+
+    detail::server::ManualLoop loop;
+    detail::server::MemoryDisk disk;
+    detail::server::Lone lone;
+    detail::server::FrontEnd front_end;
+  };
+
+  void listen(Handler& handler) override { handler_ = &handler; }
+  ConnectionId connect(const std::string& /*address*/, Handler& /*handler*/) override { return 0; }
+  void hand_over(ConnectionId /*connection*/, Handler& /*handler*/) override {}
+  void send(ConnectionId connection, View head, View body) override;
+  std::size_t unsent_bytes(ConnectionId /*connection*/) override { return 0; }
+  void set_paused(ConnectionId /*connection*/, bool /*paused*/) override {}
+  void close(ConnectionId /*connection*/) override { closed_ = true; }
+
+  std::optional<Server> server_;
+  Handler* handler_ = nullptr;
+  ConnectionId connection_ = 0;
+  bool closed_ = false;
   std::size_t replies_ = 0;
 };
 

@@ -1,0 +1,29 @@
+#include "server/core/access_control.hpp"
+
+namespace fablock::detail::server {
+
+void AccessControl::apply(const Command& command) {
+  if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
+    if (revoke->ended.life > ended.at(revoke->seat).life) ended[revoke->seat] = revoke->ended;
+  } else if (const auto* begin = std::get_if<BeginRestoreCommand>(&command)) {
+    restoring |= begin->restore > restore;
+    restore = std::max(restore, begin->restore);
+  } else if (std::holds_alternative<EndRestoreCommand>(command)) {
+    restoring = false;
+  }
+}
+
+std::optional<Error> AccessControl::objection(const word::Attach& client) const {
+  if (client.region.restore < restore) {
+    return Error(Errc::refused, "the region has been restored or formatted since: open it again");
+  }
+  if (restoring && client.restoring == 0) {
+    return Error(Errc::refused, "it is being restored or formatted; if that was interrupted, run it again");
+  }
+  if (client.role == word::Role::peer && client.life <= ended[client.seat].life) {
+    return Error(Errc::revoked, text("life ", client.life, " of seat ", client.seat, " is revoked"));
+  }
+  return std::nullopt;
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,73 @@
+#include "server/core/answer.hpp"
+
+#include "server/core/state_machine.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using word::Verb;
+
+void put_reads(const word::Attach& client, const Request& run, const StateMachine& machine, Bytes& reply) {
+  std::byte* next = word::extend(reply, run.read_bytes);
+  std::optional<View> pinned;
+  for (const auto& [address, size, is_pinned] : run.reads) {
+    if (!is_pinned) {
+      machine.words().read(address, {next, size});
+    } else {
+      if (!pinned) pinned = machine.state().streams.answer(client.stream, run.head.number);
+      if (!pinned || pinned->size() < size) {
+        fail(Errc::refused, "the first answer to run ", run.head.number, " is no longer kept");
+      }
+      std::memcpy(next, pinned->data(), size);
+      pinned = pinned->subspan(size);
+    }
+    next += size;
+  }
+}
+
+}  // namespace
+
+void identify(word::Attach& client, const Store& store) {
+  const std::uint64_t format = store.options().label.id;
+  const std::uint64_t restore = store.machine().state().access.restore;
+  if (client.region.format == 0) {
+    client.region = {format, restore};
+    client.seen = 0;
+  }
+  if (client.region.format != format) {
+    fail(Errc::refused, "it holds another region: its disk was emptied, formatted anew or swapped");
+  }
+  // A restore starts from whatever each stripe has.
+  if (client.restoring != 0 && client.region.restore == 0) {
+    client.region.restore = restore;
+    client.seen = 0;
+  }
+}
+
+bool has_seen_more(const word::Attach& client, const Store& store) {
+  const std::uint64_t restore = store.machine().state().access.restore;
+  return client.region.restore > restore ||
+         (client.region.restore == restore && client.seen > store.applied().index);
+}
+
+void answer(const word::Attach& client, const Request& request, const Store& store, Bytes& reply) {
+  const StateMachine& machine = store.machine();
+  const State& state = machine.state();
+  if (const std::optional<Error> objection = state.access.objection(client)) throw Error(*objection);
+  reply.clear();
+  word::put(reply, word::Status::ok, store.applied().index);
+  const auto [begin, end] = request.range;
+  if (request.verb == Verb::run) {
+    put_reads(client, request, machine, reply);
+  } else if (request.verb == Verb::read_revocations) {
+    word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
+  } else if (request.verb == Verb::next_written) {
+    word::put(reply, machine.words().next_written(request.range));
+  } else if (request.verb == Verb::attach) {
+    const PoolSpec& spec = store.options().label.spec;
+    word::put(reply, word::Welcome{client.region, store.applied().term, spec.stripe_bytes, spec.table_bytes,
+                                   state.first_served, spec.seats, static_cast<std::uint32_t>(spec.profile)});
+  }
+}
+
+}  // namespace fablock::detail::server

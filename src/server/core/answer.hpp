@@ -1,0 +1,19 @@
+// Replies, made from a stripe's state as it is applied.
+#pragma once
+
+#include "server/core/request.hpp"
+#include "server/core/store.hpp"
+
+namespace fablock::detail::server {
+
+// Fails unless the client means this region, and fills in what it has yet to learn of it.
+void identify(word::Attach& client, const Store& store);
+
+// Whether the client knows of a later state than the store's.
+bool has_seen_more(const word::Attach& client, const Store& store);
+
+// Makes the whole reply. What the request logged, if anything, must have been applied. It fails if the client
+// has lost its access.
+void answer(const word::Attach& client, const Request& request, const Store& store, Bytes& reply);
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,70 @@
+// Where a stripe's parts lie in a region's file. docs/server-format.md describes each.
+//
+//   the label, the region, the areas of version 1 (now holes), an area for each stripe, one last block
+//
+// So a copy of the one file is a whole backup, and the servers on one machine can share a file.
+#pragma once
+
+#include "fabric/file/label.hpp"
+#include "server/core/block.hpp"
+
+namespace fablock::detail::server {
+
+inline constexpr std::size_t kPageBytes = kBlockBytes;
+// A directory is a page of checksums, of pages or of other directories.
+inline constexpr unsigned kFanOutBits = 9;
+inline constexpr std::uint64_t kFanOut = 1 << kFanOutBits;
+
+inline constexpr std::size_t kMinLogBytes = 4 << 20;
+inline constexpr std::size_t kMaxLogBytes = 256 << 20;
+inline constexpr std::size_t kMaxStateBytes = 16 << 20;
+
+class Area {
+ public:
+  Area(const Label& label, std::uint32_t stripe)
+      : seed_(label.id),
+        pages_(label.spec.stripe_bytes / kPageBytes),
+        first_page_at_(kRegionOffset + stripe * label.spec.stripe_bytes) {
+    const std::uint64_t first_area = label.medium_bytes() + label.spec.stripes * kServerAreaBytes;
+    std::uint64_t bytes = kDirectoriesAt;
+    for (std::uint64_t count = pages_; depth_ == 0 || count > 1;) {
+      count = (count + kFanOut - 1) / kFanOut;
+      levels_[++depth_] = bytes;
+      bytes += count * 2 * kPageBytes;
+    }
+    start_ = first_area + stripe * bytes;
+    end_ = start_ + bytes;
+    file_bytes_ = first_area + label.spec.stripes * bytes + kBlockBytes;
+  }
+
+  std::uint64_t seed() const { return seed_; }
+  std::uint64_t pages() const { return pages_; }
+  // The level of the one directory at the top. Pages are level 0.
+  unsigned depth() const { return depth_; }
+
+  std::uint64_t page_at(std::uint64_t number) const { return first_page_at_ + number * kPageBytes; }
+  std::uint64_t ledger_at() const { return start_; }
+  std::uint64_t hard_state_at() const { return start_ + TwinRecord::kBytes; }
+  // Checkpoints use the two places of the state, and of each directory, in turn.
+  std::uint64_t state_at(unsigned place) const { return start_ + kStatesAt + place * kStatePlaceBytes; }
+  std::uint64_t log_at() const { return start_ + kLogAt; }
+  std::uint64_t directory_at(unsigned level, std::uint64_t number, unsigned place) const {
+    return start_ + levels_[level] + (2 * number + place) * kPageBytes;
+  }
+  std::uint64_t end() const { return end_; }
+  std::uint64_t file_bytes() const { return file_bytes_; }
+
+  static constexpr std::uint64_t kStatePlaceBytes = 2 * kMaxStateBytes;  // Each holds it twice.
+
+ private:
+  static constexpr std::uint64_t kStatesAt = 2 * TwinRecord::kBytes;
+  static constexpr std::uint64_t kLogAt = kStatesAt + 2 * kStatePlaceBytes;
+  static constexpr std::uint64_t kDirectoriesAt = kLogAt + kMaxLogBytes;
+
+  std::uint64_t seed_, pages_, first_page_at_;
+  std::uint64_t start_ = 0, end_ = 0, file_bytes_ = 0;
+  unsigned depth_ = 0;
+  std::array<std::uint64_t, 8> levels_{};
+};
+
+}  // namespace fablock::detail::server

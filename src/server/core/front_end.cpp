@@ -1,0 +1,302 @@
+#include "server/core/front_end.hpp"
+
+#include <utility>
+
+#include "server/core/answer.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using word::Role;
+using word::Verb;
+
+bool may_be_logged(const Request& request) { return request.control || !request.recorded.empty(); }
+
+Bytes not_now(std::string reason) { return word::Redirect{0, "", std::move(reason)}.reply(); }
+
+}  // namespace
+
+FrontEnd::FrontEnd(EventLoop& loop, Network& network, Consensus& consensus, const FrontEndOptions& options)
+    : loop_(loop), network_(network), consensus_(consensus), options_(options) {
+  network_.listen(*this);
+  consensus_.start(*this);
+}
+
+FrontEnd::Client* FrontEnd::find(ConnectionId connection) {
+  const auto found = clients_.find(connection);
+  return found == clients_.end() ? nullptr : &found->second;
+}
+
+void FrontEnd::on_message(ConnectionId connection, View message) {
+  Client* client = find(connection);
+  if (client == nullptr) client = admit(connection, message);
+  if (client == nullptr || client->failed) return;
+  client->heard = loop_.now();
+  if (const Result<> taken = attempt([&] { take(*client, message); }); !taken) {
+    dismiss(*client, word::refusal(taken.error()));
+  }
+}
+
+FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
+  const bool attaches = !message.empty() && static_cast<Verb>(message[0]) == Verb::attach;
+  if (!attaches && consensus_.take_connection(connection, message)) return nullptr;
+  if (clients_.size() < options_.max_connections || make_room())
+    return &(clients_[connection] = {connection});
+  network_.send(connection,
+                not_now(text("it has reached its limit of ", options_.max_connections, " connections")));
+  network_.close(connection);
+  return nullptr;
+}
+
+// Readers must not keep peers and operators out. One that is dropped connects again when it next reads.
+bool FrontEnd::make_room() {
+  const auto rank = [](const Client& client) {
+    return std::pair(client.attach && client.attach->role != Role::observer, client.heard);
+  };
+  Client* idlest = nullptr;
+  for (auto& [id, client] : clients_) {
+    if (!client.pending.empty() || (client.attach && client.attach->role == Role::peer)) continue;
+    if (idlest == nullptr || rank(client) < rank(*idlest)) idlest = &client;
+  }
+  if (idlest != nullptr) dismiss(*idlest, not_now("it needed the connection for another client"));
+  return idlest != nullptr;
+}
+
+const Store* FrontEnd::store_for(const Client& client) const {
+  if (store_ != nullptr) return store_;
+  return client.attach && client.attach->restoring != 0 ? consensus_.restorable() : nullptr;
+}
+
+void FrontEnd::take(Client& client, View message) {
+  Request request = parse_request(message, client.attach, options_.spec, options_.stripe);
+  const Verb verb = request.verb;
+  if (verb == Verb::attach) client.attach = request.attach;
+  const Store* const store = store_for(client);
+  const bool opens_restore =
+      verb == Verb::attach || verb == Verb::read_revocations || verb == Verb::begin_restore;
+  if (store == nullptr || (store_ == nullptr && !opens_restore)) return turn_away(client);
+  if (verb == Verb::attach) identify(*client.attach, *store);
+
+  if (client.pending.empty()) client.spoken = client.heard;
+  client.weight += request.weight();
+  client.pending.push_back({std::move(request), asked_ + 1});
+  // A run that is sent again needs the round too, and only judging it will tell.
+  if (!may_be_logged(client.pending.back().request)) awaiting_round_.push_back(client.id);
+  pace(client);
+  line_up(client);
+  turn_soon();
+  keep_saying_working();
+}
+
+// A client that has only tried to attach may try again on the same connection.
+void FrontEnd::turn_away(Client& client) {
+  const bool restores = store_for(client) != nullptr;
+  const Bytes reply =
+      restores ? not_now("it has found a fault, which the restore will take up") : consensus_.turn_away();
+  if (client.welcomed || client.pending.size() > 1 ||
+      static_cast<word::Status>(reply[0]) != word::Status::redirect) {
+    return dismiss(client, reply);
+  }
+  network_.send(client.id, reply);
+  client = {.id = client.id, .heard = client.heard};
+}
+
+void FrontEnd::dismiss(Client& client, View reply) {
+  const ConnectionId connection = client.id;
+  network_.send(connection, reply);
+  network_.close(connection);
+  clients_.erase(connection);
+}
+
+void FrontEnd::on_drained(ConnectionId connection) { answer_ready(connection); }
+
+void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { clients_.erase(connection); }
+
+void FrontEnd::on_leading(Store& store) {
+  store_ = &store;
+  proposer_.emplace(store);
+  store.machine().after_each_command([this] { after_command(); });
+}
+
+void FrontEnd::on_deposed() {
+  if (store_ != nullptr) store_->machine().after_each_command({});
+  store_ = nullptr;
+  proposer_.reset();
+  ++depositions_;
+  urgent_line_ = ordinary_line_ = authors_ = {};
+  awaiting_round_ = awaiting_commands_ = {};
+  std::vector<ConnectionId> attached;
+  for (const auto& [id, client] : clients_) {
+    if (client.attach) attached.push_back(id);
+  }
+  for (const ConnectionId id : attached) turn_away(clients_.at(id));
+}
+
+void FrontEnd::on_applied() {
+  proposer_->forget_applied();
+  for (const ConnectionId connection : std::exchange(awaiting_commands_, {})) answer_ready(connection);
+}
+
+void FrontEnd::on_room() { turn(); }
+
+// Requests that will not be logged need no judging, so they never wait for room in the log.
+void FrontEnd::line_up(Client& client) {
+  while (client.judged < client.pending.size() && !may_be_logged(client.pending[client.judged].request)) {
+    ++client.judged;
+  }
+  if (client.judged == client.pending.size() || client.failed || std::exchange(client.in_line, true)) return;
+  (client.attach->urgent != 0 ? urgent_line_ : ordinary_line_).push_back(client.id);
+}
+
+// All that arrives in one turn of the loop shares an entry and a round.
+void FrontEnd::turn_soon() {
+  if (std::exchange(turn_posted_, true)) return;
+  loop_.post([this] {
+    turn_posted_ = false;
+    turn();
+  });
+}
+
+void FrontEnd::turn() {
+  if (store_ == nullptr) {
+    for (const ConnectionId connection : std::exchange(awaiting_round_, {})) answer_ready(connection);
+    for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) fill_entry(*line);
+    return;
+  }
+  if (const std::optional<Error> full = store_->lack_of_space()) refuse_for_space(*full);
+  while (consensus_.wants_entry() && !store_->fault()) {
+    fill_entry(urgent_line_);
+    if (!store_->crowded()) fill_entry(ordinary_line_);
+    Bytes payload = proposer_->take_payload();
+    if (payload.empty()) break;
+    consensus_.propose(std::move(payload));
+  }
+  confirm();
+}
+
+// Each client in the line has one request judged, and goes to the back if it has more.
+void FrontEnd::fill_entry(std::deque<ConnectionId>& line) {
+  while (!line.empty()) {
+    Client* const client = find(line.front());
+    const bool waits = client != nullptr && client->in_line;
+    if (waits && proposer_ && !proposer_->has_room(client->pending[client->judged].request)) return;
+    line.pop_front();
+    if (!waits) continue;
+    const Pending& next = client->pending[client->judged];
+    next.request.verb == Verb::begin_restore && !next.prepared ? prepare_restore(*client) : judge(*client);
+  }
+}
+
+void FrontEnd::judge(Client& client) {
+  Pending& pending = client.pending[client.judged++];
+  pending.verdict = proposer_->judge(*client.attach, pending.request);
+  client.failed = pending.verdict.refusal.has_value();
+  if (pending.verdict.logged) {
+    authors_.push_back(client.id);
+  } else {
+    pending.round = asked_ + 1;
+    awaiting_round_.push_back(client.id);
+  }
+  client.in_line = false;
+  line_up(client);
+}
+
+// The client stays out of the line meanwhile.
+void FrontEnd::prepare_restore(Client& client) {
+  consensus_.prepare_restore([this, connection = client.id] {
+    Client* const ready = find(connection);
+    if (ready == nullptr || !ready->in_line) return;
+    ready->pending[ready->judged].prepared = true;
+    urgent_line_.push_back(connection);
+    turn_soon();
+  });
+}
+
+void FrontEnd::refuse_for_space(const Error& error) {
+  for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) {
+    for (const ConnectionId connection : std::exchange(*line, {})) {
+      if (Client* const client = find(connection)) dismiss(*client, word::refusal(error));
+    }
+  }
+}
+
+void FrontEnd::confirm() {
+  if (awaiting_round_.empty()) return;
+  consensus_.confirm(
+      [this, round = ++asked_, deposed = depositions_, waiting = std::exchange(awaiting_round_, {})] {
+        if (deposed != depositions_) return;
+        confirmed_ = round;
+        for (const ConnectionId connection : waiting) answer_ready(connection);
+      });
+}
+
+// The run's plain reads are made here, before the next client's writes.
+void FrontEnd::after_command() {
+  proposer_->note_applied();
+  const ConnectionId author = authors_.front();
+  authors_.pop_front();
+  answer_ready(author);
+}
+
+void FrontEnd::answer_ready(ConnectionId connection) {
+  Client* const client = find(connection);
+  if (client == nullptr) return;
+  while (client->judged > 0 && is_ready(*client) && network_.unsent_bytes(connection) < kMaxBufferedBytes) {
+    const Result<> made = attempt([&] { make_reply(*client); });
+    // The reply may rest on damage. The Consensus is about to depose this server.
+    if (store_ != nullptr && (store_->tidy(), store_->fault())) return;
+    if (!made) return dismiss(*client, word::refusal(made.error()));
+    network_.send(connection, reply_);
+    client->welcomed = true;
+    client->spoken = loop_.now();
+    client->weight -= client->pending.front().request.weight();
+    client->pending.pop_front();
+    --client->judged;
+  }
+  pace(*client);
+}
+
+bool FrontEnd::is_ready(const Client& client) {
+  if (store_ == nullptr) return store_for(client) != nullptr;
+  const Pending& first = client.pending.front();
+  if (!first.verdict.logged && first.round > confirmed_) return false;
+  if (first.verdict.after <= proposer_->applied()) return true;
+  if (!first.verdict.logged) awaiting_commands_.push_back(client.id);
+  return false;
+}
+
+void FrontEnd::make_reply(const Client& client) {
+  const Pending& first = client.pending.front();
+  const Store& store = *store_for(client);
+  if (first.verdict.refusal) throw Error(*first.verdict.refusal);
+  if (first.request.verb == Verb::attach && store_ != nullptr && has_seen_more(*client.attach, store)) {
+    consensus_.disk_is_old(client.attach->seen);
+    fail(Errc::refused, "it has an old disk: this client has seen later state");
+  }
+  answer(*client.attach, first.request, store, reply_);
+}
+
+void FrontEnd::pace(Client& client) {
+  const bool full = client.weight + network_.unsent_bytes(client.id) >= kMaxBufferedBytes;
+  if (std::exchange(client.paused, full) != full) network_.set_paused(client.id, full);
+}
+
+// So that clients can tell a slow disk from a dead server.
+void FrontEnd::keep_saying_working() {
+  if (std::exchange(saying_working_, true)) return;
+  loop_.post_at(loop_.now() + word::kWorkingEvery / 2, [this] {
+    saying_working_ = false;
+    const Time now = loop_.now();
+    for (auto& [id, client] : clients_) {
+      if (client.pending.empty()) continue;
+      keep_saying_working();
+      if (now - client.spoken < word::kWorkingEvery || network_.unsent_bytes(id) > 0) continue;
+      network_.send(id, word::message(word::Status::working, std::uint64_t{0}));
+      client.spoken = now;
+    }
+    // A disk that has filled up wakes nobody else.
+    if (saying_working_) turn();
+  });
+}
+
+}  // namespace fablock::detail::server

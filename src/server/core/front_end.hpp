@@ -1,0 +1,107 @@
+// Takes clients' requests, gathers those that change anything into entries, and answers each connection in
+// order.
+//
+//   A request that is logged is answered when its command has been applied.
+//   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
+//
+// Whatever is wrong with a request ends its connection, so no later one overtakes it.
+#pragma once
+
+#include <deque>
+
+#include "server/core/consensus.hpp"
+#include "server/core/proposer.hpp"
+
+namespace fablock::detail::server {
+
+struct FrontEndOptions {
+  PoolSpec spec;
+  std::uint32_t stripe = 0;
+  std::size_t max_connections = 4096;
+};
+
+class FrontEnd : private Network::Handler, private Consensus::Listener {
+ public:
+  // A connection is not read while its requests and replies take up this much.
+  static constexpr std::size_t kMaxBufferedBytes = 512 << 10;
+
+  // Listens on the network, and starts the Consensus.
+  FrontEnd(EventLoop& loop, Network& network, Consensus& consensus, const FrontEndOptions& options);
+
+ private:
+  using Round = std::uint64_t;  // Counts confirmations.
+
+  struct Pending {
+    Request request;
+    Round round = 0;  // The first that was asked for after it arrived.
+    Proposer::Verdict verdict{};
+    bool prepared = false;  // For a restore's beginning.
+  };
+
+  struct Client {
+    ConnectionId id = 0;
+    std::optional<word::Attach> attach{};
+    std::deque<Pending> pending{};
+    std::size_t judged = 0;  // So many of them, from the front.
+    std::size_t weight = 0;
+    bool welcomed = false;
+    bool in_line = false;
+    bool paused = false;
+    bool failed = false;  // A request of its has been refused, so nothing after that is taken.
+    Time heard{}, spoken{};
+  };
+
+  void on_message(ConnectionId connection, View message) override;
+  void on_drained(ConnectionId connection) override;
+  void on_closed(ConnectionId connection, const Error& why) override;
+
+  void on_leading(Store& store) override;
+  void on_deposed() override;
+  void on_applied() override;
+  void on_room() override;
+
+  Client* find(ConnectionId connection);
+  Client* admit(ConnectionId connection, View message);
+  bool make_room();
+  const Store* store_for(const Client& client) const;
+  void take(Client& client, View message);
+  void turn_away(Client& client);
+  void dismiss(Client& client, View reply);
+
+  void line_up(Client& client);
+  void turn_soon();
+  void turn();
+  void fill_entry(std::deque<ConnectionId>& line);
+  void judge(Client& client);
+  void prepare_restore(Client& client);
+  void confirm();
+  void after_command();
+  void refuse_for_space(const Error& error);
+
+  void answer_ready(ConnectionId connection);
+  bool is_ready(const Client& client);
+  void make_reply(const Client& client);
+  void pace(Client& client);
+  void keep_saying_working();
+
+  EventLoop& loop_;
+  Network& network_;
+  Consensus& consensus_;
+  const FrontEndOptions options_;
+  std::unordered_map<ConnectionId, Client> clients_;
+
+  // All these are for as long as it leads.
+  Store* store_ = nullptr;
+  std::optional<Proposer> proposer_;
+  std::deque<ConnectionId> urgent_line_, ordinary_line_;  // They have requests to log.
+  std::deque<ConnectionId> authors_;                      // Of the commands that are not applied yet.
+  std::vector<ConnectionId> awaiting_round_, awaiting_commands_;
+
+  Round asked_ = 0, confirmed_ = 0;
+  std::uint64_t depositions_ = 0;
+  bool turn_posted_ = false;
+  bool saying_working_ = false;
+  Bytes reply_;
+};
+
+}  // namespace fablock::detail::server

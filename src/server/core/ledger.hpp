@@ -1,0 +1,34 @@
+// The record at the root of a stripe's area, which names its last checkpoint.
+#pragma once
+
+#include "server/core/log_format.hpp"
+#include "server/core/pages.hpp"
+
+namespace fablock::detail::server {
+
+struct Ledger {
+  static constexpr std::uint32_t kVersion = 2;
+
+  std::uint32_t version = kVersion;
+  std::uint32_t starts = 0;
+  std::uint64_t home = 0;
+  std::uint64_t unsynced_on =
+      0;                       // While entries may be in memory alone: the boot of the kernel that has them.
+  std::uint32_t fault = 0;     // A Fault::Kind that could not be seen again, or 0.
+  std::uint32_t unsummed = 1;  // Some pages may have no checksum yet.
+
+  // The checksums and the state are those of this entry.
+  Position position{};
+  Sum root = kUnsummed;
+  std::uint64_t state_sum = 0;
+  std::uint32_t state_bytes = 0;
+  std::uint32_t state_place = 0;
+
+  // The pages have every change up to this one, and the log has those after it.
+  Index written = 0;
+  BlockNumber log_first = 0;
+  std::uint64_t log_blocks = kMinLogBytes / kBlockBytes;
+  BlockNumber erase_below = 0;  // Lower blocks may still hold bytes that were discarded.
+};
+
+}  // namespace fablock::detail::server

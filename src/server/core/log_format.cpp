@@ -1,0 +1,159 @@
+#include "server/core/log_format.hpp"
+
+#include <map>
+
+namespace fablock::detail::server {
+namespace {
+
+struct BlockHead {
+  BlockNumber number;
+  BlockNumber flush;  // Its first block.
+  std::uint32_t start;
+  std::uint32_t flush_bytes;
+};
+
+struct EntryHead {
+  Position position;
+  std::uint32_t size;
+  std::uint32_t kind;
+};
+
+constexpr std::size_t kRoomInBlock = kBlockContentBytes - sizeof(BlockHead);
+constexpr std::size_t kPieceBytes = 1 << 20;  // Of a long read or write.
+
+// The blocks of one flush that have been found.
+struct Pieces {
+  Bytes bytes;
+  std::size_t blocks = 0;
+};
+using PiecesByFlush = std::map<std::pair<BlockNumber, std::uint32_t>, Pieces>;
+
+void gather(View block, BlockNumber first, PiecesByFlush& found) {
+  word::Reader reader(block);
+  const auto head = reader.take<BlockHead>();
+  if (head.flush < first) return;
+  Pieces& pieces = found[{head.flush, head.start}];
+  pieces.bytes.resize(head.flush_bytes);
+  const std::size_t offset = (head.number - head.flush) * kRoomInBlock;
+  if (offset >= head.flush_bytes) return;
+  std::memcpy(&pieces.bytes[offset], reader.rest().data(), std::min(kRoomInBlock, head.flush_bytes - offset));
+  ++pieces.blocks;
+}
+
+PiecesByFlush scan(Disk& disk, const Area& area, BlockNumber first) {
+  PiecesByFlush found;
+  Bytes piece(kPieceBytes);
+  const std::uint64_t end = area.log_at() + kMaxLogBytes;
+  for (std::uint64_t at = disk.next_data(area.log_at()); at < end; at = disk.next_data(at + piece.size())) {
+    at -= at % kBlockBytes;
+    piece.resize(std::min(kPieceBytes, end - at));
+    disk.read(at, piece);
+    for (std::size_t offset = 0; offset < piece.size(); offset += kBlockBytes) {
+      const std::span block = std::span(piece).subspan(offset, kBlockBytes);
+      if (!is_zero(block) && unseal(block, area.seed() + at + offset)) gather(block, first, found);
+    }
+  }
+  return found;
+}
+
+std::vector<Entry> entries_in(View bytes) {
+  std::vector<Entry> entries;
+  for (word::Reader reader(bytes); !reader.rest().empty();) {
+    const auto head = reader.take<EntryHead>();
+    const View payload = reader.take_bytes(head.size);
+    entries.push_back({head.position, static_cast<std::uint8_t>(head.kind),
+                       std::make_shared<Bytes>(payload.begin(), payload.end())});
+  }
+  return entries;
+}
+
+}  // namespace
+
+std::size_t Flush::bytes() const {
+  std::size_t sum = 0;
+  for (const Entry& entry : entries) sum += bytes_of(entry);
+  return sum;
+}
+
+std::size_t Flush::bytes_of(const Entry& entry) { return sizeof(EntryHead) + entry.payload->size(); }
+
+std::size_t Flush::blocks_for(std::size_t bytes) { return (bytes + kRoomInBlock - 1) / kRoomInBlock; }
+
+void Ring::write(const Flush& flush, bool through) {
+  buffer_.clear();
+  BlockHead head{flush.first, flush.first, flush.start, static_cast<std::uint32_t>(flush.bytes())};
+  const auto finish_block = [&] {
+    buffer_.resize((head.number - flush.first + 1) * kBlockBytes);
+    seal(std::span(buffer_).last(kBlockBytes), area_.seed() + offset_of(head.number++));
+  };
+  const auto put = [&](View bytes) {
+    while (!bytes.empty()) {
+      if (buffer_.size() % kBlockBytes == 0) word::put(buffer_, head);
+      const std::size_t size = std::min(bytes.size(), kBlockContentBytes - buffer_.size() % kBlockBytes);
+      word::put_bytes(buffer_, bytes.first(size));
+      bytes = bytes.subspan(size);
+      if (buffer_.size() % kBlockBytes == kBlockContentBytes) finish_block();
+    }
+  };
+  for (const Entry& entry : flush.entries) {
+    const EntryHead entry_head{entry.position, static_cast<std::uint32_t>(entry.payload->size()), entry.kind};
+    put(std::as_bytes(std::span(&entry_head, 1)));
+    put(*entry.payload);
+  }
+  if (buffer_.size() % kBlockBytes != 0) finish_block();
+  write_buffer(flush.first, through);
+}
+
+void Ring::erase(BlockNumber first, BlockNumber end) {
+  buffer_.assign((end - first) * kBlockBytes, std::byte{0});
+  write_buffer(first, true);
+}
+
+void Ring::allocate() {
+  const Bytes zeros(kPieceBytes);
+  const std::uint64_t end = offset_of(blocks_ - 1) + kBlockBytes;
+  for (std::uint64_t at = area_.log_at(); at < end;) {
+    const std::uint64_t hole = std::min({disk_.next_data(at), end, at + kPieceBytes}) - at;
+    if (hole > 0) disk_.write(at, View(zeros).first(hole));
+    at += hole > 0 ? hole : kBlockBytes - at % kBlockBytes;
+  }
+}
+
+void Ring::write_buffer(BlockNumber first, bool through) {
+  for (View rest = buffer_; !rest.empty();) {
+    const View part = rest.first(std::min(rest.size(), (blocks_ - first % blocks_) * kBlockBytes));
+    through ? disk_.write_through(offset_of(first), part) : disk_.write(offset_of(first), part);
+    first += part.size() / kBlockBytes;
+    rest = rest.subspan(part.size());
+  }
+}
+
+LogContents read_log(Disk& disk, const Area& area, BlockNumber first) {
+  LogContents log;
+  log.unused = first;
+  BlockNumber next = first;
+  for (auto& [key, pieces] : scan(disk, area, first)) {
+    const auto [block, start] = key;
+    const Bytes bytes = std::move(pieces.bytes);
+    const std::size_t blocks = Flush::blocks_for(bytes.size());
+    log.damaged |= block > next;
+    log.unused = std::max(log.unused, block + blocks);
+    if (pieces.blocks != blocks || block < next) continue;
+    (log.damaged ? log.stranded : log.flushes).push_back({block, start, entries_in(bytes)});
+    next = block + blocks;
+  }
+  return log;
+}
+
+std::vector<Entry> live_entries(const std::vector<Flush>& flushes, Index index) {
+  std::vector<Entry> live;
+  for (const Flush& flush : flushes) {
+    for (const Entry& entry : flush.entries) {
+      while (!live.empty() && live.back().position.index >= entry.position.index) live.pop_back();
+      if (entry.position.index > index) live.push_back(entry);
+    }
+  }
+  return live;
+}
+
+}  // namespace fablock::detail::server

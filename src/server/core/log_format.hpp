@@ -1,0 +1,60 @@
+// The log on disk: a ring of sealed blocks, numbered without end.
+//
+// A flush is the entries that one write carries. It has blocks of its own, so a tear cannot damage an earlier
+// one, and it counts only if they are all whole. The next flush starts once it is on disk. So a flush that is
+// not whole is the log's end if no later one has left a block, and damage otherwise.
+#pragma once
+
+#include "server/core/area.hpp"
+#include "server/core/entry.hpp"
+
+namespace fablock::detail::server {
+
+using BlockNumber = std::uint64_t;
+
+struct Flush {
+  BlockNumber first = 0;
+  std::uint32_t start = 0;  // Which start of the server wrote it. After a crash the next reuses its blocks.
+  std::vector<Entry> entries{};
+
+  std::size_t bytes() const;
+  BlockNumber end() const { return first + blocks_for(bytes()); }
+
+  static std::size_t bytes_of(const Entry& entry);
+  static std::size_t blocks_for(std::size_t bytes);
+};
+
+class Ring {
+ public:
+  Ring(Disk& disk, const Area& area, std::uint64_t blocks) : disk_(disk), area_(area), blocks_(blocks) {}
+
+  std::uint64_t blocks() const { return blocks_; }
+
+  void write(const Flush& flush, bool through);
+  void erase(BlockNumber first, BlockNumber end);
+  // Gives every block its space, so that a flush changes no metadata and does not find the disk full.
+  void allocate();
+
+ private:
+  std::uint64_t offset_of(BlockNumber block) const { return area_.log_at() + block % blocks_ * kBlockBytes; }
+  void write_buffer(BlockNumber first, bool through);
+
+  Disk& disk_;
+  const Area& area_;
+  const std::uint64_t blocks_;
+  Bytes buffer_;
+};
+
+struct LogContents {
+  std::vector<Flush> flushes;   // Whole, and one after the other from the log's first block.
+  std::vector<Flush> stranded;  // Whole, but beyond damage.
+  bool damaged = false;
+  BlockNumber unused = 0;  // No block has this number or a greater one.
+};
+
+LogContents read_log(Disk& disk, const Area& area, BlockNumber first);
+
+// The entries above `index` that no later one has overwritten.
+std::vector<Entry> live_entries(const std::vector<Flush>& flushes, Index index);
+
+}  // namespace fablock::detail::server

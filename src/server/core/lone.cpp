@@ -1,0 +1,131 @@
+#include "server/core/lone.hpp"
+
+#include <utility>
+
+namespace fablock::detail::server {
+
+using Kind = Fault::Kind;
+
+Lone::Lone(EventLoop& loop, Disk& disk, const StoreOptions& store, LoneOptions options)
+    : loop_(loop), options_(std::move(options)), store_(loop, disk, store, *this) {
+  if (!store_.hard_state().empty()) {
+    fail(Errc::invalid_argument, "the file is one mirror of several: serve it with --mirror and --cluster");
+  }
+  for (const Entry& entry : store_.take_unapplied()) store_.apply(entry);
+  last_ = store_.applied();
+  fault_ = store_.fault() ? store_.fault() : options_.fault;
+  if (options_.mark > last_.index && (!fault_ || fault_->kind == Kind::copied)) {
+    fault_ = {Kind::old_disk,
+              text("its file ends at entry ", last_.index, ", and the mark beside it says ", options_.mark)};
+  }
+}
+
+void Lone::start(Consensus::Listener& listener) {
+  listener_ = &listener;
+  if (fault_) return options_.report(explanation());
+  store_.start();
+  options_.save_mark(last_.index);
+  open_term();
+}
+
+// The first entry puts the term on disk, and takes the mark past every copy that was made before.
+void Lone::open_term() {
+  ++last_.term;
+  propose({});
+}
+
+void Lone::stop(std::function<void(Result<>)> done) {
+  stopped_ = true;
+  if (std::exchange(leading_, false)) listener_->on_deposed();
+  if (fault_ && fault_->kind != Kind::disk_failed) return done({});
+  store_.close([this, done = std::move(done)](const Result<>& closed) {
+    done(closed ? attempt([this] { options_.save_mark(store_.applied().index); }) : closed);
+  });
+}
+
+Index Lone::propose(Bytes payload) {
+  ++last_.index;
+  proposed_.push_back({last_, Entry::kCommands, std::make_shared<Bytes>(std::move(payload))});
+  store_.append(proposed_.back());
+  return last_.index;
+}
+
+void Lone::on_durable(Position last) {
+  std::vector<Entry> durable;
+  for (; !proposed_.empty() && proposed_.front().position.index <= last.index; proposed_.pop_front()) {
+    durable.push_back(std::move(proposed_.front()));
+  }
+  // The disk takes the next entry while this one is applied.
+  if (leading_) listener_->on_room();
+  for (const Entry& entry : durable) {
+    store_.apply(entry);
+    if (leading_) listener_->on_applied();
+  }
+  if (leading_ || stopped_ || fault_ || store_.fault() || !proposed_.empty()) return;
+  leading_ = true;
+  listener_->on_leading(store_);
+  for (const Step& ready : std::exchange(awaiting_salvage_, {})) ready();
+}
+
+void Lone::on_checkpoint() {
+  if (leading_) listener_->on_room();
+}
+
+void Lone::on_fault() {
+  if (store_.fault()) refuse(*store_.fault());
+}
+
+void Lone::refuse(const Fault& fault) {
+  if (fault_ && fault.kind != Kind::disk_failed) return;
+  fault_ = fault;
+  salvaging_ = leading_ = false;
+  awaiting_salvage_.clear();
+  options_.report(explanation());
+  listener_->on_deposed();
+}
+
+void Lone::disk_is_old(Index seen) {
+  options_.mark = std::max(seen, last_.index + 1);
+  loop_.post([this] { refuse({Kind::old_disk, "a client has seen later state"}); });
+  // After the flush that may be moving the mark.
+  loop_.offload(
+      Worker::log, [this, mark = options_.mark] { std::ignore = attempt([&] { options_.save_mark(mark); }); },
+      [] {});
+}
+
+std::string Lone::explanation() const {
+  if (fault_->kind == Kind::disk_failed)
+    return fault_->cause() + ", so it serves nobody until it is restarted";
+  return fault_->cause() + ", so it serves nobody until `fablock restore` has run" +
+         (fault_->kind == Kind::copied
+              ? "; if the copy was made after the server last stopped, serve it with --moved"
+              : "");
+}
+
+Bytes Lone::turn_away() const {
+  if (fault_) return word::refusal({Errc::refused, explanation()});
+  return word::Redirect{last_.term, "", stopped_ ? "it is stopping" : "it is starting"}.reply();
+}
+
+const Store* Lone::restorable() const {
+  return fault_ && fault_->kind != Kind::disk_failed && !stopped_ ? &store_ : nullptr;
+}
+
+void Lone::prepare_restore(Step ready) {
+  // If that finds damage, the restore is sent again and comes the other way.
+  if (leading_) return store_.scrub(std::move(ready));
+  awaiting_salvage_.push_back(std::move(ready));
+  if (std::exchange(salvaging_, true)) return;
+  const Result<> begun = attempt([this] {
+    store_.salvage(std::max(options_.mark, last_.index), [this](const std::vector<std::string>& losses) {
+      for (const std::string& loss : losses) options_.report("restoring although " + loss);
+      fault_.reset();
+      salvaging_ = false;
+      last_ = store_.applied();
+      open_term();
+    });
+  });
+  if (!begun) loop_.post([this, begun] { refuse({Kind::disk_failed, begun.error().what()}); });
+}
+
+}  // namespace fablock::detail::server

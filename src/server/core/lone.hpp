@@ -1,0 +1,60 @@
+// A stripe with one server: an entry is committed once it is on that server's disk.
+//
+// Nobody else can say whether the disk is old. So a mark, kept outside the file, follows the log's last
+// index, and a file that is behind it is refused.
+#pragma once
+
+#include <deque>
+
+#include "server/core/consensus.hpp"
+#include "server/core/store.hpp"
+
+namespace fablock::detail::server {
+
+struct LoneOptions {
+  Index mark = 0;                // As it was found. StoreOptions::note_flush moves it on.
+  std::optional<Fault> fault{};  // One that was found outside the store.
+  std::function<void(Index)> save_mark = [](Index) {};  // Durably. It may block and throw.
+  std::function<void(const std::string&)> report = [](const std::string&) {};
+};
+
+class Lone : public Consensus, private Store::Listener {
+ public:
+  // Reads the disk and replays the log, which blocks and may throw.
+  Lone(EventLoop& loop, Disk& disk, const StoreOptions& store, LoneOptions options = {});
+
+  void start(Consensus::Listener& listener) override;
+  void stop(std::function<void(Result<>)> done) override;
+
+  bool wants_entry() const override { return proposed_.empty() && !store_.congested(); }
+  Index propose(Bytes payload) override;
+  void confirm(Step confirmed) override { confirmed(); }
+  Bytes turn_away() const override;
+
+  void disk_is_old(Index seen) override;
+  const Store* restorable() const override;
+  void prepare_restore(Step ready) override;
+
+ private:
+  void on_durable(Position last) override;
+  void on_checkpoint() override;
+  void on_fault() override;
+
+  void open_term();
+  void refuse(const Fault& fault);
+  std::string explanation() const;
+
+  EventLoop& loop_;
+  LoneOptions options_;
+  Store store_;
+  Consensus::Listener* listener_ = nullptr;
+  std::optional<Fault> fault_;
+  Position last_;
+  std::deque<Entry> proposed_;
+  bool leading_ = false;
+  bool stopped_ = false;
+  bool salvaging_ = false;
+  std::vector<Step> awaiting_salvage_;
+};
+
+}  // namespace fablock::detail::server

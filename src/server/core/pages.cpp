@@ -1,0 +1,215 @@
+#include "server/core/pages.hpp"
+
+#include <utility>
+
+#include "platform/hash.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+constexpr std::size_t kMaxDamageNamed = 100;
+constexpr std::size_t kMaxEvictionSteps = 1024;
+
+// How many pages a node of that level stands for.
+std::uint64_t span_of(unsigned level) { return std::uint64_t{1} << (level * kFanOutBits); }
+
+}  // namespace
+
+Sum sum_of(const Page& page, const Area& area, unsigned level, std::uint64_t number) {
+  return (hash(std::span(page), area.seed() + area.page_at(number) + level) & ~Sum{3}) | 4;
+}
+
+Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes)
+    : disk_(disk),
+      area_(area),
+      cache_pages_(cache_bytes / kPageBytes),
+      top_{.page = std::make_shared<Page>(Page{root}),
+           .children = std::make_unique<std::array<Node*, kFanOut>>(),
+           .level = static_cast<std::uint8_t>(area.depth() + 1),
+           .dirty = true} {}
+
+const std::byte* Pages::find(PageNumber number) {
+  const Node* const node = descend(number, false);
+  return node != nullptr ? reinterpret_cast<const std::byte*>(node->page->data()) : nullptr;
+}
+
+std::byte* Pages::change(PageNumber number) {
+  Node& node = *descend(number, true);
+  make_dirty(node);
+  unshare(node);
+  return reinterpret_cast<std::byte*>(node.page->data());
+}
+
+Pages::Node* Pages::descend(PageNumber number, bool create) {
+  Node* node = &top_;
+  for (unsigned level = top_.level; node != nullptr && level-- > 0;) {
+    const std::size_t slot = (number >> level * kFanOutBits) % kFanOut;
+    Node* const next = (*node->children)[slot];
+    node = next != nullptr ? next : child(*node, slot, create);
+  }
+  if (node != nullptr) node->used = true;
+  return node;
+}
+
+Pages::Node* Pages::child(Node& parent, std::size_t slot, bool create) {
+  Node*& place = (*parent.children)[slot];
+  const Sum sum = (*parent.page)[slot];
+  if (place != nullptr || (sum == kHole && !create)) return place;
+  Node& node = *loaded_.emplace_back(std::make_unique<Node>());
+  node.page = std::make_shared<Page>();
+  node.parent = &parent;
+  node.number = parent.number * kFanOut + slot;
+  node.level = parent.level - 1;
+  if (node.level > 0) node.children = std::make_unique<std::array<Node*, kFanOut>>();
+  ++parent.loaded_children;
+  place = &node;
+  if (sum != kHole) load(node, sum);
+  return place;
+}
+
+void Pages::load(Node& node, Sum sum) {
+  if (sum == kUnsummed && node.level > 0) return rebuild(node);
+  const std::uint64_t offset =
+      node.level == 0 ? area_.page_at(node.number) : area_.directory_at(node.level, node.number, sum & 1);
+  const Result<> read = attempt([&] { disk_.read(offset, std::as_writable_bytes(std::span(*node.page))); });
+  if (read && redoing_ && node.level == 0) return make_dirty(node);
+  const Sum found = sum_of(*node.page, area_, node.level, node.number);
+  if (read && sum == kUnsummed) return set_sum(*node.parent, node.slot(), found);
+  if (read && found == (sum & ~Sum{1})) return;
+  note_damage(node, read ? "are damaged" : text("cannot be read (", read.error().what(), ")"));
+  node.level > 0 ? rebuild(node) : make_dirty(node);
+}
+
+// Takes the file's word for what is stored.
+void Pages::rebuild(Node& directory) {
+  directory.page->fill(kHole);
+  const std::uint64_t child_pages = span_of(directory.level - 1);
+  const PageNumber first = directory.number * span_of(directory.level);
+  for (PageNumber page = first;; page += child_pages - page % child_pages) {
+    page = (disk_.next_data(area_.page_at(page)) - area_.page_at(0)) / kPageBytes;
+    if (page >= std::min(first + span_of(directory.level), area_.pages())) break;
+    (*directory.page)[(page - first) / child_pages] = kUnsummed;
+  }
+  make_dirty(directory);
+}
+
+void Pages::note_damage(const Node& node, std::string_view how) {
+  if (damage_.size() == kMaxDamageNamed) damage_.emplace_back("more pages are damaged");
+  if (damage_.size() > kMaxDamageNamed) return;
+  const PageNumber first = node.number * span_of(node.level);
+  const std::uint64_t count = std::min(span_of(node.level), area_.pages() - first);
+  damage_.push_back(text(node.level > 0 ? "the checksums of the " : "the ", count * kPageBytes,
+                         " bytes at address ", area_.page_at(first) - kRegionOffset, " ", how));
+}
+
+void Pages::make_dirty(Node& node) {
+  for (Node* next = &node; !next->dirty; next = next->parent) {
+    next->dirty = true;
+    dirty_.push_back(next);
+  }
+}
+
+void Pages::unshare(Node& node) {
+  if (!node.shared) return;
+  node.page = std::make_shared<Page>(*node.page);
+  node.shared = false;
+}
+
+void Pages::set_sum(Node& directory, std::size_t slot, Sum sum) {
+  make_dirty(directory);
+  unshare(directory);
+  (*directory.page)[slot] = sum;
+}
+
+void Pages::detach(Node& node) {
+  (*node.parent->children)[node.slot()] = nullptr;
+  --node.parent->loaded_children;
+  node.parent = nullptr;
+  node.page.reset();
+}
+
+void Pages::discard(PageRange range) {
+  if (!holes_.empty() && holes_.back().end == range.first) {
+    holes_.back().end = range.end;
+  } else {
+    holes_.push_back(range);
+  }
+  while ((range.first = next_stored(range)) < range.end) {
+    Node* directory = &top_;
+    while (directory->level > 1) {
+      directory = child(*directory, range.first / span_of(directory->level - 1) % kFanOut, false);
+    }
+    do {
+      const std::size_t slot = range.first % kFanOut;
+      if (Node* const page = (*directory->children)[slot]) detach(*page);
+      set_sum(*directory, slot, kHole);
+    } while (++range.first < range.end && range.first % kFanOut != 0);
+  }
+}
+
+PageNumber Pages::next_stored(PageRange range) { return next_stored(top_, range); }
+
+// The range begins within the directory's pages.
+PageNumber Pages::next_stored(Node& directory, PageRange range) {
+  const std::uint64_t child_pages = span_of(directory.level - 1);
+  const PageNumber end = std::min(range.end, (directory.number + 1) * span_of(directory.level));
+  for (PageNumber page = range.first; page < end; page += child_pages - page % child_pages) {
+    const std::size_t slot = page / child_pages % kFanOut;
+    if ((*directory.page)[slot] == kHole && (*directory.children)[slot] == nullptr) continue;
+    const PageNumber found =
+        directory.level == 1 ? page : next_stored(*child(directory, slot, false), {page, range.end});
+    if (found < range.end) return found;
+  }
+  return range.end;
+}
+
+// Second chance: a node goes if it has not been used since it was last looked at.
+void Pages::evict() {
+  for (std::size_t step = 0; step < kMaxEvictionSteps && loaded_.size() > cache_pages_ + unsaved_pages();
+       ++step) {
+    std::unique_ptr<Node> node = std::move(loaded_.front());
+    loaded_.pop_front();
+    if (std::exchange(node->used, false) || node->dirty || node->frozen || node->loaded_children > 0) {
+      loaded_.push_back(std::move(node));
+    } else if (node->parent != nullptr) {
+      detach(*node);
+    }
+  }
+}
+
+void Pages::redo(const Step& rewrite) {
+  redoing_ = true;
+  rewrite();
+  redoing_ = false;
+  for (const Node* node : dirty_) {
+    if (node->level > 0 || node->parent == nullptr) continue;
+    // A page that has been discarded since it was loaded owes nothing to the file.
+    const Sum sum = (*node->parent->page)[node->slot()];
+    if (sum == kHole || sum == kUnsummed || sum == sum_of(*node->page, area_, 0, node->number)) continue;
+    note_damage(*node, "are damaged");
+  }
+}
+
+PageChanges Pages::freeze() {
+  PageChanges changes{(*top_.page)[0], std::exchange(holes_, {}), {}};
+  changes.items.reserve(dirty_.size());
+  for (Node* node : std::exchange(dirty_, {})) {
+    node->dirty = false;
+    if (node->parent == nullptr) continue;
+    node->frozen = node->shared = true;
+    frozen_.push_back(node);
+    changes.items.push_back({node->level, node->number, node->page});
+  }
+  return changes;
+}
+
+void Pages::finish(const PageChanges& written) {
+  for (std::size_t item = 0; item < frozen_.size(); ++item) {
+    Node& node = *frozen_[item];
+    node.frozen = node.shared = false;
+    if (node.parent != nullptr) (*node.parent->page)[node.slot()] = written.items[item].sum;
+  }
+  frozen_.clear();
+}
+
+}  // namespace fablock::detail::server

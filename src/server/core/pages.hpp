@@ -1,0 +1,105 @@
+// A stripe's pages: a cache over the file, and the tree of checksums that vouches for them.
+//
+// A directory holds the checksums of 512 pages, or of 512 lower directories, and the ledger holds the top
+// one's. A page is checked as it is loaded. A changed one stays in memory until a checkpoint has written it.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "server/core/area.hpp"
+
+namespace fablock::detail::server {
+
+using PageNumber = std::uint64_t;
+using Page = std::array<std::uint64_t, kFanOut>;
+
+// What a directory says of a child. For a directory, the lowest bit names its place.
+using Sum = std::uint64_t;
+inline constexpr Sum kHole = 0;      // All zeros, whatever the file has there.
+inline constexpr Sum kUnsummed = 2;  // As the file has it. It gets its checksum when it is first loaded.
+
+Sum sum_of(const Page& page, const Area& area, unsigned level, std::uint64_t number);
+
+struct PageRange {
+  PageNumber first = 0, end = 0;
+};
+
+// All that has changed since the last checkpoint, as it was at one moment.
+struct PageChanges {
+  struct Item {
+    unsigned level;
+    std::uint64_t number;
+    std::shared_ptr<const Page> page;  // A directory lacks the new sums of its children among the items.
+    Sum sum = kHole;                   // For the checkpoint to fill in.
+  };
+
+  Sum root = kHole;  // Before them.
+  std::vector<PageRange> holes;
+  std::vector<Item> items;  // They come after the holes.
+};
+
+class Pages {
+ public:
+  Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes);
+
+  // A pointer lasts until the next evict() or freeze(). Null stands for a hole.
+  const std::byte* find(PageNumber number);
+  std::byte* change(PageNumber number);
+  void discard(PageRange range);
+  // The first page of the range that is not a hole, or its end.
+  PageNumber next_stored(PageRange range);
+  void evict();
+
+  // A sentence for each page or directory that failed its checksum. It was taken as the file has it.
+  std::vector<std::string>& damage() { return damage_; }
+
+  // A checkpoint that was cut short has left some of its pages torn. `rewrite` makes its changes again, and
+  // only then are they checked.
+  void redo(const Step& rewrite);
+
+  std::size_t dirty_pages() const { return dirty_.size() + holes_.size(); }
+  std::size_t unsaved_pages() const { return dirty_.size() + frozen_.size(); }
+  // One checkpoint at a time. Its pages are copied if they change before it is finished.
+  PageChanges freeze();
+  void finish(const PageChanges& written);
+
+ private:
+  struct Node {
+    std::shared_ptr<Page> page;
+    std::unique_ptr<std::array<Node*, kFanOut>> children;  // Those of a directory's that are loaded.
+    Node* parent = nullptr;                                // Null once it is discarded.
+    std::uint64_t number = 0;
+    std::uint16_t loaded_children = 0;
+    std::uint8_t level = 0;
+    bool used = true;
+    bool dirty = false;   // Then so is its parent.
+    bool frozen = false;  // The checkpoint that is under way has it,
+    bool shared = false;  // and has this very copy.
+
+    std::size_t slot() const { return number % kFanOut; }
+  };
+
+  Node* descend(PageNumber number, bool create);
+  Node* child(Node& parent, std::size_t slot, bool create);
+  void load(Node& node, Sum sum);
+  void rebuild(Node& directory);
+  void note_damage(const Node& node, std::string_view how);
+  void make_dirty(Node& node);
+  static void unshare(Node& node);
+  void set_sum(Node& directory, std::size_t slot, Sum sum);
+  static void detach(Node& node);
+  PageNumber next_stored(Node& directory, PageRange range);
+
+  Disk& disk_;
+  const Area& area_;
+  const std::size_t cache_pages_;
+  Node top_;                                  // Its one child is the tree's root. It is not stored.
+  std::deque<std::unique_ptr<Node>> loaded_;  // In the order in which evict() looks at them.
+  std::vector<Node*> dirty_, frozen_;
+  std::vector<PageRange> holes_;
+  bool redoing_ = false;
+  std::vector<std::string> damage_;
+};
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,29 @@
+// What a stripe's area holds after a stop or a crash. It is only read here.
+#pragma once
+
+#include "server/core/ledger.hpp"
+#include "server/core/state_machine.hpp"
+#include "server/core/store.hpp"
+
+namespace fablock::detail::server {
+
+struct Recovery {
+  Ledger ledger;
+  State state;
+  std::vector<Flush> flushes;
+  BlockNumber unused_block = 0;
+
+  std::vector<Entry> unwritten;  // Up to the ledger's position. The state has them, and the pages may not.
+  std::vector<Entry> unapplied;  // The rest of the log.
+  std::vector<Entry> stranded;   // Beyond a gap.
+
+  std::optional<Fault> fault;       // The first that was found.
+  std::vector<std::string> losses;  // All of them that cost anything.
+};
+
+// Whatever cannot be read is blank.
+Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOptions& options);
+
+State blank_state(const Label& label);
+
+}  // namespace fablock::detail::server

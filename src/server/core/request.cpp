@@ -1,0 +1,122 @@
+#include "server/core/request.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using word::Operation;
+using word::Role;
+using word::Verb;
+
+class Parser {
+ public:
+  Parser(View message, const PoolSpec& spec, std::uint32_t stripe)
+      : reader_(message), spec_(spec), stripe_(stripe), start_(stripe * spec.stripe_bytes) {}
+
+  Request parse(const std::optional<word::Attach>& client) {
+    const Verb verb = request_.verb = reader_.take<Verb>();
+    if (client.has_value() == (verb == Verb::attach))
+      fail(Errc::refused, "attach comes first, and only once");
+    if (!client) {
+      attach();
+    } else if ((client->role == Role::control) == (verb == Verb::run)) {
+      fail(Errc::refused, "that request does not belong on this kind of connection");
+    } else {
+      verb == Verb::run ? run(client->role) : control(client->restoring != 0);
+    }
+    return std::move(request_);
+  }
+
+ private:
+  void attach() {
+    const auto [client] = reader_.take_last<word::Attach>();
+    if (client.role < Role::peer || client.role > Role::control) fail(Errc::refused, "there is no such role");
+    if (client.stripe != stripe_ || client.stripes != spec_.stripes) {
+      fail(Errc::refused, "it serves stripe ", stripe_, " of a region with ", spec_.stripes,
+           ", but is number ", client.stripe, " in a list of ", client.stripes,
+           ": list every server in order, as in tcp://A:PORT,B:PORT");
+    }
+    if (client.role == Role::peer) require_seats(client.seat, 1);
+    request_.attach = client;
+  }
+
+  void run(Role role) {
+    request_.head = word::RunHead::take(reader_);
+    if (reader_.rest().size() > word::kMaxRunBytes) {
+      fail(Errc::refused, "a run may have at most ", word::kMaxRunBytes, " bytes");
+    }
+    word::AccessWriter recorder;
+    std::uint64_t discarded = 0;
+    for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {
+      const word::Access access = accesses.take();
+      require_inside(access.address, access.size);
+      if (access.reads()) {
+        request_.reads.push_back({access.address, access.size, access.operation == Operation::pinned_read});
+        request_.read_bytes += access.size;
+      } else if (role == Role::observer) {
+        fail(Errc::refused, "an observer cannot write");
+      } else if (access.operation == Operation::discard) {
+        if (spec_.is_table(access.address)) fail(Errc::refused, "the lock table cannot be discarded");
+        discarded += access.size;
+      }
+      if (access.operation == Operation::read) continue;
+      if (request_.recorded.empty()) request_.recorded.reserve(reader_.rest().size());
+      recorder.put(request_.recorded, access);
+    }
+    if (request_.read_bytes > word::kMaxRunBytes) {
+      fail(Errc::refused, "a run may read at most ", word::kMaxRunBytes, " bytes");
+    }
+    if (discarded > word::kMaxDiscardBytes) {
+      fail(Errc::refused, "a run may discard at most ", word::kMaxDiscardBytes, " bytes");
+    }
+    // Leaving reads out lengthens a distance by no more than they took.
+    static_assert(word::kMaxRunBytes + 2 * kMaxCommandHeadBytes < kMaxPayloadBytes);
+  }
+
+  void control(bool restoring) {
+    if (request_.verb == Verb::revoke) {
+      const auto [seat, ended] = reader_.take_last<Seat, word::Ended>();
+      require_seats(seat, 1);
+      request_.control = RevokeCommand{seat, ended};
+    } else if (request_.verb == Verb::read_revocations) {
+      const auto [first, count] = reader_.take_last<Seat, Seat>();
+      require_seats(first, count);
+      request_.range = {first, first + count};
+    } else if (request_.verb == Verb::next_written) {
+      std::tie(request_.range) = reader_.take_last<AddressRange>();
+      require_inside(request_.range.begin, request_.range.end - request_.range.begin);
+    } else if (request_.verb == Verb::begin_restore && restoring) {
+      request_.control = std::get<0>(reader_.take_last<BeginRestoreCommand>());
+    } else if (request_.verb == Verb::end_restore && restoring) {
+      reader_.take_last();
+      request_.control = EndRestoreCommand{};
+    } else {
+      fail(Errc::refused, "there is no request ", static_cast<int>(request_.verb), " for this connection");
+    }
+  }
+
+  void require_seats(Seat first, std::uint64_t count) const {
+    if (first + count > spec_.seats) fail(Errc::refused, "the region has only ", spec_.seats, " seats");
+  }
+
+  void require_inside(Address address, std::uint64_t size) const {
+    const std::uint64_t offset = address - start_;
+    if (offset >= spec_.stripe_bytes || size > spec_.stripe_bytes - offset) [[unlikely]] {
+      fail(Errc::refused, size, " bytes at ", address, " lie outside stripe ", stripe_);
+    }
+  }
+
+  word::Reader reader_;
+  const PoolSpec& spec_;
+  const std::uint32_t stripe_;
+  const Address start_;
+  Request request_;
+};
+
+}  // namespace
+
+Request parse_request(View message, const std::optional<word::Attach>& client, const PoolSpec& spec,
+                      std::uint32_t stripe) {
+  return Parser(message, spec, stripe).parse(client);
+}
+
+}  // namespace fablock::detail::server

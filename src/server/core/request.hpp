@@ -1,0 +1,37 @@
+// A client's request, checked and taken apart. Nothing that is wrong with its form can show later.
+#pragma once
+
+#include <optional>
+
+#include "server/core/commands.hpp"
+
+namespace fablock::detail::server {
+
+struct Request {
+  struct Read {
+    Address address;
+    std::uint32_t size;
+    bool pinned;
+  };
+
+  word::Verb verb = word::Verb::attach;
+
+  word::Attach attach{};
+  word::RunHead head{};
+  Bytes recorded{};  // A run's accesses, less its plain reads.
+  std::vector<Read> reads{};
+  std::size_t read_bytes = 0;
+  std::optional<Command> control{};  // For a revocation, or a restore's beginning or end.
+  AddressRange range{};              // Of addresses or of seats.
+
+  // Roughly what it and its reply take up in memory.
+  std::size_t weight() const {
+    return sizeof(Request) + recorded.size() + reads.size() * sizeof(Read) + read_bytes;
+  }
+};
+
+// `client` is empty before an attach. Fails with Errc::refused.
+Request parse_request(View message, const std::optional<word::Attach>& client, const PoolSpec& spec,
+                      std::uint32_t stripe);
+
+}  // namespace fablock::detail::server

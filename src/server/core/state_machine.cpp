@@ -1,0 +1,64 @@
+#include "server/core/state_machine.hpp"
+
+namespace fablock::detail::server {
+
+Bytes State::save() const {
+  Bytes bytes = word::message(first_served, access.restore, std::uint32_t{access.restoring},
+                              static_cast<Seat>(access.ended.size()));
+  word::put_bytes(bytes, std::as_bytes(std::span(access.ended)));
+  streams.save(bytes);
+  return bytes;
+}
+
+State State::load(View bytes) {
+  word::Reader reader(bytes);
+  State state;
+  state.first_served = reader.take<std::uint64_t>();
+  state.access.restore = reader.take<std::uint64_t>();
+  state.access.restoring = reader.take<std::uint32_t>() != 0;
+  for (auto seats = reader.take<Seat>(); seats > 0; --seats)
+    state.access.ended.push_back(reader.take<word::Ended>());
+  state.streams = Streams::load(reader);
+  return state;
+}
+
+void StateMachine::apply(const Entry& entry) {
+  for (CommandReader commands(entry); !commands.done();) {
+    const Command command = commands.take();
+    const std::uint64_t restore = state_.access.restore;
+    state_.access.apply(command);
+    if (const auto* run = std::get_if<RunCommand>(&command)) {
+      answer_.clear();
+      carry_out(*run, &answer_);
+      state_.streams.record(*run, answer_);
+    } else if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
+      state_.streams.drop_lives(revoke->seat, revoke->ended.life);
+    } else if (state_.access.restore != restore) {
+      state_.streams = {};
+    }
+    if (after_command_) after_command_();
+  }
+}
+
+void StateMachine::redo(const Entry& entry) {
+  for (CommandReader commands(entry); !commands.done();) {
+    const Command command = commands.take();
+    if (const auto* run = std::get_if<RunCommand>(&command)) carry_out(*run, nullptr);
+  }
+}
+
+void StateMachine::carry_out(const RunCommand& run, Bytes* answer) {
+  for (word::AccessReader accesses(run.accesses); !accesses.done();) {
+    const word::Access access = accesses.take();
+    if (access.operation == word::Operation::write) {
+      words_.write(access.address, {access.written, access.size});
+    } else if (access.operation == word::Operation::discard) {
+      words_.discard(access.address, access.size);
+      discarded_ = true;
+    } else if (answer != nullptr) {
+      words_.read(access.address, {word::extend(*answer, access.size), access.size});
+    }
+  }
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,496 @@
+#include "server/core/store.hpp"
+
+#include <utility>
+
+#include "server/core/checkpoint.hpp"
+#include "server/core/log.hpp"
+#include "server/core/recovery.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Fault::Kind;
+
+constexpr Duration kEraseWithin = 1s;
+constexpr Duration kWatchEvery = 500ms;
+constexpr Duration kAskFreeSpaceEvery = 5ms;
+constexpr std::uint64_t kSpareBytes = 2 << 20;
+constexpr std::size_t kPagesScrubbedAtOnce = 256;
+// Room for the largest entry, twice.
+constexpr std::uint64_t kSpareLogBlocks = 2 * kMaxPayloadBytes / kBlockContentBytes + 8;
+
+std::uint32_t stored(std::optional<Kind> fault) { return fault ? static_cast<std::uint32_t>(*fault) : 0; }
+
+}  // namespace
+
+std::string Fault::cause() const {
+  const std::string more = detail.empty() ? "" : " (" + detail + ")";
+  switch (kind) {
+    case Kind::empty:
+      return "its file was being filled from a mirror, and is not whole" + more;
+    case Kind::damaged:
+      return "its file is damaged" + more;
+    case Kind::lost_power:
+      return "it ran with --memory and lost power, or its file was copied while it ran" + more;
+    case Kind::copied:
+      return "its file is a copy, and so may be an old disk" + more;
+    case Kind::old_disk:
+      return "it has an old disk" + more;
+    default:
+      return "its disk has failed" + more;
+  }
+}
+
+class Store::Parts : public Log::Listener {
+ public:
+  Parts(EventLoop& loop, Disk& disk, const StoreOptions& options, Store::Listener& listener)
+      : loop(loop),
+        disk(disk),
+        options(options),
+        listener(listener),
+        found(recover(disk, area, ledger_record, options)),
+        hard_state(hard_state_record.load().value_or(Bytes())),
+        pages(std::in_place, disk, area, ledger.root, options.cache_bytes),
+        machine(*pages, this->options.label, options.stripe, std::move(found.state)) {
+    pages->redo([&] {
+      for (const Entry& entry : std::exchange(found.unwritten, {})) machine.redo(entry);
+    });
+    if (!fault && !pages->damage().empty()) fault = {Kind::damaged, pages->damage().front()};
+  }
+
+  void start();
+  void keep_watching();
+  void raise(Fault found_now);
+  void tidy();
+  void after_use();
+  void scrub_from(PageNumber page, Step done);
+
+  // Runs the step once no job is under way, and no checkpoint waits to be.
+  void when_quiet(Step step);
+  // The log is empty and the pages are those in memory, at applied, from `done` on.
+  void rebase(Kind fault_midway, std::optional<Kind> fault_after, Step done);
+  void consider_checkpoint();
+  void begin_checkpoint(Step done);
+  void launch_checkpoint();
+  void end_checkpoint(const Result<>& outcome);
+  void go_on();
+
+  void on_flushed(std::optional<Position> last) override;
+  void on_flush_failed(const Error& error) override;
+
+  std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
+
+  EventLoop& loop;
+  Disk& disk;
+  const StoreOptions options;
+  Store::Listener& listener;
+  const Area area{options.label, options.stripe};
+  TwinRecord ledger_record{disk, area.ledger_at(), area.seed()};
+  TwinRecord hard_state_record{disk, area.hard_state_at(), area.seed()};
+
+  Recovery found;
+  Ledger ledger = found.ledger;  // As on disk.
+  std::optional<Fault> fault = found.fault;
+  Position applied = ledger.position;
+  Bytes hard_state;
+  std::optional<Pages> pages;
+  StateMachine machine;
+  std::optional<Log> log;  // From start() on.
+
+  struct UnderWay {
+    Checkpoint checkpoint;
+    Step done;
+    bool awaits_log = true;
+    Result<> outcome{};
+  };
+  std::unique_ptr<UnderWay> under_way;
+  std::optional<Error> checkpoint_trouble;
+  bool checkpoint_wanted = false;
+  bool discarded = false;  // Since the last checkpoint began.
+  bool unsummed = ledger.unsummed != 0;
+  bool filling = false;  // A copy is coming in.
+  bool salvaging = false;
+  bool stopping = false;
+  std::deque<Step> awaiting_quiet;
+  std::function<void(Result<>)> closed;
+
+  std::uint64_t free_bytes = 0;
+  Time free_bytes_due{};
+};
+
+void Store::Parts::start() {
+  ++ledger.starts;
+  ledger.home = options.home;
+  ledger.unsynced_on = options.memory ? options.boot : 0;
+  ledger.fault = stored(fault ? std::optional(fault->kind) : std::nullopt);
+  ledger_record.save(word::message(ledger));
+  hard_state_record.save(hard_state);
+  // A log that is about to be dropped gets no more than a place.
+  if (fault) found.flushes.clear();
+  log.emplace(loop, disk, area, hard_state_record,
+              Log::Options{ledger.log_blocks, ledger.starts, options.memory, options.note_flush}, *this,
+              ledger.log_first, ledger.written, std::exchange(found.flushes, {}));
+  if (options.watch) keep_watching();
+  if (fault) return;
+  log->erase_below(ledger.erase_below);
+  if (!unsummed) return;
+  scrub_from(0, [this] {
+    unsummed = false;
+    checkpoint_wanted = true;
+    consider_checkpoint();
+  });
+}
+
+void Store::Parts::keep_watching() {
+  loop.post_at(loop.now() + kWatchEvery, [this] {
+    const Result<> watched = attempt(options.watch);
+    watched ? keep_watching() : raise({Kind::disk_failed, watched.error().what()});
+  });
+}
+
+void Store::Parts::raise(Fault found_now) {
+  if (fault && found_now.kind != Kind::disk_failed && !filling) return;
+  filling = salvaging = false;
+  fault = std::move(found_now);
+  if (closed) std::exchange(closed, {})(Error(Errc::system, fault->cause()));
+  loop.post([this] { listener.on_fault(); });
+}
+
+// It may be called between an entry's commands, where no checkpoint may begin.
+void Store::Parts::tidy() {
+  if (!pages->damage().empty() && !salvaging) raise({Kind::damaged, pages->damage().front()});
+  pages->evict();
+}
+
+void Store::Parts::after_use() {
+  tidy();
+  if (machine.take_discarded() && !std::exchange(discarded, true)) {
+    loop.post_at(loop.now() + kEraseWithin, [this] {
+      checkpoint_wanted |= discarded;
+      consider_checkpoint();
+    });
+  }
+  consider_checkpoint();
+}
+
+void Store::Parts::scrub_from(PageNumber page, Step done) {
+  for (std::size_t count = 0; count < kPagesScrubbedAtOnce && page < area.pages(); ++count) {
+    page = pages->next_stored({page, area.pages()});
+    if (page < area.pages()) pages->find(page++);
+  }
+  after_use();
+  if (fault && !salvaging) return;
+  loop.post([this, page, done = std::move(done)] { page < area.pages() ? scrub_from(page, done) : done(); });
+}
+
+void Store::Parts::when_quiet(Step step) {
+  awaiting_quiet.push_back(std::move(step));
+  loop.post([this] { go_on(); });
+}
+
+void Store::Parts::go_on() {
+  if (under_way && under_way->awaits_log && log->durable() >= under_way->checkpoint.after.position.index) {
+    Ledger& after = under_way->checkpoint.after;
+    after.log_first = log->first_block_after(after.position.index);
+    launch_checkpoint();
+  }
+  while (!awaiting_quiet.empty() && !under_way && log->idle()) {
+    const Step step = std::move(awaiting_quiet.front());
+    awaiting_quiet.pop_front();
+    step();
+  }
+  consider_checkpoint();
+}
+
+void Store::Parts::consider_checkpoint() {
+  if (!log || under_way || stopping || (fault && !filling)) return;
+  const bool log_is_long = log->used_blocks() > log->blocks() / 3 && applied != ledger.position && !filling;
+  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < max_dirty_pages() / 3) return;
+  begin_checkpoint({});
+  // What is copied in has no log, and is worth nothing until it is whole.
+  filling ? launch_checkpoint() : go_on();
+}
+
+void Store::Parts::begin_checkpoint(Step done) {
+  Ledger midway = ledger;
+  midway.position = applied;
+  midway.unsummed = unsummed ? 1 : 0;
+  midway.state_place ^= 1;
+  if (std::exchange(discarded, false)) midway.erase_below = log->head();
+  Ledger after = midway;
+  after.written = applied.index;
+  if (!log->erasing() && after.erase_below == ledger.erase_below) after.erase_below = 0;
+  checkpoint_wanted = false;
+  under_way = std::make_unique<UnderWay>(
+      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done)});
+}
+
+void Store::Parts::launch_checkpoint() {
+  UnderWay& job = *under_way;
+  job.awaits_log = false;
+  loop.offload(
+      Worker::checkpoint,
+      [this, &job] { job.outcome = attempt([&] { job.checkpoint.write(disk, area, ledger_record); }); },
+      [this, &job] { end_checkpoint(job.outcome); });
+}
+
+void Store::Parts::end_checkpoint(const Result<>& outcome) {
+  if (!outcome) {
+    checkpoint_trouble = outcome.error();
+    if (outcome.is(Errc::no_space)) loop.post_at(loop.now() + kRetryAfter, [this] { launch_checkpoint(); });
+    return on_flush_failed(outcome.error());
+  }
+  checkpoint_trouble.reset();
+  const std::unique_ptr<UnderWay> job = std::move(under_way);
+  pages->finish(job->checkpoint.changes);
+  ledger = job->checkpoint.after;
+  if (job->done) job->done();
+  log->trim(ledger.log_first);
+  if (!fault) log->erase_below(ledger.erase_below);
+  go_on();
+  listener.on_checkpoint();
+}
+
+void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, Step done) {
+  log->drop_queue();
+  // A whole lap on, so that no block in the ring can be taken for a new one.
+  const BlockNumber first = std::max(log->head(), found.unused_block) + log->blocks();
+  begin_checkpoint([this, first, done = std::move(done)] {
+    log->restart(first, applied.index);
+    done();
+  });
+  under_way->checkpoint.midway.fault = stored(fault_midway);
+  under_way->checkpoint.after.fault = stored(fault_after);
+  under_way->checkpoint.after.log_first = first;
+  launch_checkpoint();
+}
+
+void Store::Parts::on_flushed(std::optional<Position> last) {
+  if (last && !(fault && fault->kind == Kind::empty)) listener.on_durable(*last);
+  go_on();
+}
+
+void Store::Parts::on_flush_failed(const Error& error) {
+  if (closed) std::exchange(closed, {})(error);
+  if (error.code() != Errc::no_space) raise({Kind::disk_failed, error.what()});
+}
+
+void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_bytes) {
+  create(disk, options, log_bytes, blank_state(options.label), std::nullopt);
+}
+
+void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
+                   std::optional<Fault::Kind> fault) {
+  if (log_bytes < kMinLogBytes || log_bytes > kMaxLogBytes) {
+    fail(Errc::invalid_argument, "the log must have 4 to 256 MiB, not ", log_bytes, " bytes");
+  }
+  const Area area(options.label, options.stripe);
+  disk.discard(area.ledger_at(), area.end() - area.ledger_at());
+  const Ledger first{.home = options.home,
+                     .fault = stored(fault),
+                     .position = kFirstPosition,
+                     .written = kFirstPosition.index,
+                     .log_blocks = log_bytes / kBlockBytes};
+  TwinRecord record(disk, area.ledger_at(), area.seed());
+  Checkpoint{{.root = kUnsummed, .holes = {}, .items = {}}, state.save(), first, first}.write(disk, area,
+                                                                                              record);
+}
+
+Store::Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
+    : parts_(std::make_unique<Parts>(loop, disk, options, listener)) {}
+
+Store::~Store() = default;
+
+const StoreOptions& Store::options() const { return parts_->options; }
+
+const std::optional<Fault>& Store::fault() const { return parts_->fault; }
+
+std::vector<Entry> Store::take_unapplied() { return std::exchange(parts_->found.unapplied, {}); }
+
+void Store::start() { parts_->start(); }
+
+void Store::close(std::function<void(Result<>)> done) {
+  Parts& parts = *parts_;
+  if (fault() && fault()->kind == Kind::disk_failed) return done(Error(Errc::system, fault()->cause()));
+  if (fault() || !parts.log) return done({});
+  parts.stopping = true;
+  parts.closed = std::move(done);
+  parts.when_quiet([&parts] {
+    parts.begin_checkpoint([&parts] {
+      parts.when_quiet([&parts] {
+        if (parts.closed) std::exchange(parts.closed, {})({});
+      });
+    });
+    parts.under_way->checkpoint.after.unsynced_on = 0;
+    parts.go_on();
+  });
+}
+
+void Store::append(Entry entry) { parts_->log->append(std::move(entry)); }
+
+bool Store::congested() const {
+  return parts_->log->used_blocks() + kSpareLogBlocks / 2 > parts_->log->blocks() ||
+         parts_->pages->unsaved_pages() > 2 * parts_->max_dirty_pages();
+}
+
+bool Store::crowded() const {
+  return parts_->log->used_blocks() + kSpareLogBlocks > parts_->log->blocks() / 8 * 7 ||
+         parts_->pages->unsaved_pages() > parts_->max_dirty_pages();
+}
+
+View Store::hard_state() const { return parts_->hard_state; }
+
+void Store::save_hard_state(Bytes state, Step saved) {
+  parts_->hard_state = state;
+  parts_->log->save_hard_state(std::move(state), std::move(saved));
+}
+
+// A checkpoint waits until its entry is durable, so that entry must not be waiting for a checkpoint.
+bool Store::may_apply(Index index) const {
+  const Log& log = *parts_->log;
+  return parts_->filling || index <= log.durable() || log.used_blocks() <= log.blocks();
+}
+
+void Store::apply(const Entry& entry) {
+  if (options().note_apply) options().note_apply(entry);
+  parts_->applied = entry.position;
+  parts_->machine.apply(entry);
+  parts_->after_use();
+}
+
+Position Store::applied() const { return parts_->applied; }
+
+Position Store::checkpointed() const { return parts_->ledger.position; }
+
+StateMachine& Store::machine() { return parts_->machine; }
+
+const StateMachine& Store::machine() const { return parts_->machine; }
+
+void Store::tidy() { parts_->tidy(); }
+
+Bytes Store::save_state() const { return parts_->machine.state().save(); }
+
+StoredPages Store::read_stored(Address from, std::size_t max_bytes) {
+  Pages& pages = *parts_->pages;
+  const Address start = options().stripe * options().label.spec.stripe_bytes;
+  const PageNumber end = parts_->area.pages();
+  PageNumber page = pages.next_stored({std::min((std::max(from, start) - start) / kPageBytes, end), end});
+  StoredPages stored{start + page * kPageBytes, {}};
+  for (; page < end && stored.bytes.size() < std::max(max_bytes / kPageBytes, 1UL) * kPageBytes; ++page) {
+    const std::byte* const bytes = pages.find(page);
+    if (bytes == nullptr) break;
+    word::put_bytes(stored.bytes, {bytes, kPageBytes});
+  }
+  parts_->after_use();
+  return stored;
+}
+
+void Store::wipe(Step done) {
+  Parts& parts = *parts_;
+  if (fault() && fault()->kind == Kind::disk_failed) return;
+  parts.filling = false;
+  parts.fault = {Kind::empty};
+  parts.log->drop_queue();
+  if (parts.under_way && parts.under_way->awaits_log) parts.under_way.reset();
+  parts.when_quiet([&parts, done = std::move(done)] {
+    parts.filling = false;
+    parts.found.stranded = parts.found.unapplied = {};
+    parts.found.losses.clear();
+    parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes);
+    parts.pages->discard({0, parts.area.pages()});
+    parts.machine.replace(blank_state(parts.options.label));
+    parts.applied = kFirstPosition;
+    parts.unsummed = false;
+    parts.rebase(Kind::empty, Kind::empty, [&parts, done] {
+      parts.filling = true;
+      parts.loop.post(done);
+    });
+  });
+}
+
+void Store::put_pages(Address address, View bytes) {
+  const PageNumber first = (address - options().stripe * options().label.spec.stripe_bytes) / kPageBytes;
+  const std::size_t count = bytes.size() / kPageBytes;
+  if (address % kPageBytes != 0 || bytes.size() % kPageBytes != 0 || first > parts_->area.pages() ||
+      count > parts_->area.pages() - first) {
+    fail(Errc::refused, bytes.size(), " bytes at ", address, " are not whole pages of the stripe");
+  }
+  for (std::size_t page = 0; page < count; ++page) {
+    std::memcpy(parts_->pages->change(first + page), &bytes[page * kPageBytes], kPageBytes);
+  }
+  parts_->after_use();
+}
+
+void Store::finish_copy(Position position, View state, Step done) {
+  Parts& parts = *parts_;
+  parts.machine.replace(State::load(state));
+  parts.applied = position;
+  if (!std::exchange(parts.filling, false)) return;
+  parts.when_quiet([&parts, done = std::move(done)] {
+    parts.rebase(Kind::empty, std::nullopt, [&parts, done] {
+      if (!parts.awaiting_quiet.empty()) return;  // It is to be wiped again.
+      parts.fault.reset();
+      parts.loop.post(done);
+    });
+  });
+}
+
+void Store::scrub(Step done) { parts_->scrub_from(0, std::move(done)); }
+
+void Store::salvage(Index index, std::function<void(const std::vector<std::string>&)> done) {
+  Parts& parts = *parts_;
+  if (!parts.fault) parts.fault = {Kind::old_disk};
+  if (!parts.log) parts.start();
+  parts.salvaging = true;
+  parts.filling = false;
+  for (std::vector<Entry>* entries : {&parts.found.unapplied, &parts.found.stranded}) {
+    for (const Entry& entry : std::exchange(*entries, {})) {
+      index = std::max(index, entry.position.index);
+      parts.applied.term = std::max(parts.applied.term, entry.position.term);
+      parts.machine.apply(entry);
+    }
+  }
+  const Step rebased = [&parts, done = std::move(done)] {
+    std::vector<std::string> losses = std::exchange(parts.found.losses, {});
+    for (std::string& damage : std::exchange(parts.pages->damage(), {})) losses.push_back(std::move(damage));
+    parts.fault.reset();
+    parts.salvaging = false;
+    parts.loop.post([done, losses] { done(losses); });
+  };
+  parts.scrub_from(0, [&parts, index, rebased] {
+    parts.when_quiet([&parts, index, rebased] {
+      State state = parts.machine.state();
+      state.access.restoring = true;
+      state.streams = {};
+      parts.machine.replace(std::move(state));
+      parts.applied.index = std::max({index, parts.applied.index, parts.log->durable()}) + 1;
+      parts.unsummed = false;
+      parts.rebase(Kind::damaged, std::nullopt, rebased);
+    });
+  });
+}
+
+std::optional<Error> Store::lack_of_space() const {
+  // A checkpoint that waits for space holds nobody up until the log or the memory is used up too.
+  const std::optional<Error>& trouble =
+      crowded() && parts_->checkpoint_trouble ? parts_->checkpoint_trouble : parts_->log->trouble();
+  if (!trouble || trouble->code() != Errc::no_space) return std::nullopt;
+  return Error(Errc::no_space, text("the server's disk is full: ", trouble->what()));
+}
+
+bool Store::short_of_space() {
+  Parts& parts = *parts_;
+  if (const Time now = parts.loop.now(); now >= parts.free_bytes_due) {
+    const Result<std::uint64_t> free = attempt([&] { return parts.disk.free_bytes(); });
+    if (free) parts.free_bytes = *free;
+    parts.free_bytes_due = now + kAskFreeSpaceEvery;
+  }
+  // With --memory the log takes its space during its first lap.
+  const std::uint64_t log_blocks = parts.options.memory ? parts.log->blocks() : 0;
+  const std::uint64_t owed =
+      parts.pages->unsaved_pages() + log_blocks - std::min(log_blocks, parts.log->head());
+  return parts.checkpoint_trouble || parts.free_bytes < owed * kPageBytes + kSpareBytes;
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,33 @@
+// The real Disk. It never maps the file, so a full or failing disk gives an error and not a signal.
+#pragma once
+
+#include "fabric/file/medium.hpp"
+#include "server/core/environment.hpp"
+
+namespace fablock::detail::server {
+
+class FileDisk : public Disk {
+ public:
+  // The medium must outlive it.
+  explicit FileDisk(const Medium& medium);
+
+  void read(std::uint64_t offset, std::span<std::byte> into) override;
+  void write(std::uint64_t offset, View bytes) override { write(offset, bytes, 0); }
+  void write_through(std::uint64_t offset, View bytes) override;
+  void discard(std::uint64_t offset, std::uint64_t size) override;
+  void sync() override;
+  std::uint64_t next_data(std::uint64_t offset) override { return medium_.next_data(offset); }
+  std::uint64_t free_bytes() override;
+
+  void resize(std::uint64_t size) const;
+
+ private:
+  void write(std::uint64_t offset, View bytes, int flags) const;
+
+  const Medium& medium_;
+  // The kernel reports a failed write-back once to each open file, so write_through() must not share this
+  // one.
+  const Descriptor synced_;
+};
+
+}  // namespace fablock::detail::server

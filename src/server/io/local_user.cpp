@@ -1,0 +1,83 @@
+#include "server/io/local_user.hpp"
+
+#include <grp.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/tcp.h>
+#include <pwd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "platform/fail.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using asio::ip::tcp;
+
+void put_address(const tcp::endpoint& endpoint, __be32* into) {
+  const auto put = [&](const auto& bytes) { std::memcpy(into, bytes.data(), bytes.size()); };
+  endpoint.address().is_v4() ? put(endpoint.address().to_v4().to_bytes())
+                             : put(endpoint.address().to_v6().to_bytes());
+}
+
+// Asks the kernel, as ss(8) does.
+uid_t owner_of_other_end(const tcp::socket& socket) {
+  const tcp::endpoint ours = socket.local_endpoint(), theirs = socket.remote_endpoint();
+  struct {
+    nlmsghdr head;
+    inet_diag_req_v2 body;
+  } request{};
+  request.head = {sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0};
+  request.body.sdiag_family = theirs.protocol().family();
+  request.body.sdiag_protocol = IPPROTO_TCP;
+  request.body.id.idiag_sport = htons(theirs.port());
+  request.body.id.idiag_dport = htons(ours.port());
+  put_address(theirs, request.body.id.idiag_src);
+  put_address(ours, request.body.id.idiag_dst);
+  std::ranges::fill(request.body.id.idiag_cookie, INET_DIAG_NOCOOKIE);
+
+  struct {
+    nlmsghdr head;
+    inet_diag_msg body;
+  } reply{};
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (!kernel && errno != EAFNOSUPPORT && errno != EPROTONOSUPPORT)
+    fail_errno("cannot ask who has connected");
+  const bool answered = kernel && send(kernel.get(), &request, sizeof request, 0) > 0 &&
+                        recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT) == sizeof reply &&
+                        reply.head.nlmsg_type == SOCK_DIAG_BY_FAMILY;
+  // A socket that has been closed shows as root's.
+  if (!answered || reply.body.idiag_state != TCP_ESTABLISHED || reply.body.idiag_inode == 0) {
+    fail(Errc::refused, "it cannot tell which user has connected, so both ends need --secret-file");
+  }
+  return reply.body.idiag_uid;
+}
+
+bool is_member(uid_t user, gid_t group) {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::vector<char> strings(16 << 10);
+  if (getpwuid_r(user, &entry, strings.data(), strings.size(), &found) != 0 || found == nullptr) return false;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  int count = static_cast<int>(groups.size());
+  if (getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) < 0) return false;
+  groups.resize(count);
+  return std::ranges::find(groups, group) != groups.end();
+}
+
+}  // namespace
+
+void require_local_access(const tcp::socket& socket, const Medium& file) {
+  const uid_t user = owner_of_other_end(socket);
+  const struct stat status = file.status();
+  if (user == 0 || user == geteuid() || user == status.st_uid) return;
+  const mode_t needed = is_member(user, status.st_gid) ? S_IRGRP | S_IWGRP : S_IROTH | S_IWOTH;
+  if ((status.st_mode & needed) == needed) return;
+  fail(Errc::refused, "user ", user,
+       " may not read and write its file: share a secret with --secret-file, or widen the file's mode");
+}
+
+}  // namespace fablock::detail::server

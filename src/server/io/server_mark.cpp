@@ -1,0 +1,26 @@
+#include "server/io/server_mark.hpp"
+
+namespace fablock::detail::server {
+
+void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
+  const Result<std::optional<Mark>> found = attempt([this] { return file_.read(); });
+  if (found.is(Errc::bad_region)) {
+    lone.fault = {Fault::Kind::damaged,
+                  text("so is the mark ", file_.path(), ", which would show an old disk")};
+  } else {
+    lone.mark = index_ = found->value_or(Mark{}).count;
+  }
+  // A mark that the power takes back is only behind the file, which is allowed.
+  store.note_flush = [this](Index index) { raise(index, MarkFile::Sync::no); };
+  lone.save_mark = [this](Index index) { raise(index, MarkFile::Sync::yes); };
+}
+
+void ServerMark::raise(Index index, MarkFile::Sync sync) {
+  const std::lock_guard lock(mutex_);
+  index_ = std::max(index_, index);
+  if (!file_.write({.count = index_}, sync)) {
+    fail(Errc::system, "cannot write ", file_.path(), ", by which the server knows an old copy of its file");
+  }
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,123 @@
+#include "server/io/stripe_file.hpp"
+
+#include <fcntl.h>
+
+#include "fabric/locate.hpp"
+#include "platform/system.hpp"
+#include "server/core/recovery.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+// The kernel may let go of a killed process's locks some time after it has reported the exit.
+constexpr std::chrono::seconds kLocksLinger{2};
+
+std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes(); }
+
+// While the areas are being made. No copy that was cut short is likely to end here.
+std::uint64_t unfinished_length(const Label& label) { return full_length(label) - 999; }
+
+// A longer log makes checkpoints rarer, and each writes every page that was touched.
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
+  const std::uint64_t bytes =
+      std::min({label.spec.stripe_bytes / 8, free_bytes / 8 / label.spec.stripes, 64UL << 20});
+  return std::max(bytes, kMinLogBytes);
+}
+
+}  // namespace
+
+StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)
+    : medium_(path),
+      label_(read_ready_label(medium_)),
+      stripe_(stripe),
+      moved_(moved),
+      log_bytes_(log_bytes) {
+  if (label_.spec.backend != Backend::shim) {
+    fail(Errc::bad_region, path, " was formatted for the direct back end, which a word server cannot serve");
+  }
+  if (stripe >= label_.spec.stripes) {
+    fail(Errc::invalid_argument, path, " has stripes 0 to ", label_.spec.stripes - 1, ", and no stripe ",
+         stripe);
+  }
+  const ByteLock no_other_start(medium_, kFormatLockByte);
+  label_ = read_label(medium_);
+  const std::uint64_t length = medium_.size();
+  const bool has_version1_area =
+      disk_.next_data(label_.medium_bytes()) < version1_area(label_, label_.spec.stripes);
+  if (length != full_length(label_) && has_version1_area) {
+    migrate();
+  } else if (length == label_.medium_bytes() || length == unfinished_length(label_)) {
+    adopt();
+  } else if (length < full_length(label_)) {
+    disk_.resize(full_length(label_));  // The checksums will say what was cut off.
+  }
+
+  const auto mine = static_cast<std::int64_t>(version1_area(label_, stripe));
+  if (!try_for(kLocksLinger, [&] { return try_lock_byte(medium_.descriptor(), mine, F_WRLCK); })) {
+    fail(Errc::already_exists, "another server is serving stripe ", stripe, " of ", path);
+  }
+  raise_label();
+  disk_.discard(label_.medium_bytes(), label_.spec.stripes * kServerAreaBytes);
+  sync_folder_of(path);
+}
+
+StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
+  return {
+      .label = label_, .stripe = stripe, .boot = this_boot(), .home = medium_.identity(), .moved = moved_};
+}
+
+// Being longer keeps mapped peers out from then on.
+void StripeFile::adopt() {
+  disk_.resize(label_.medium_bytes());
+  const Takeover alone(medium_, label_, moved_);
+  Origin origin{blank_state(label_)};
+  std::ranges::transform(alone.revocations(), origin.state.access.ended.begin(), word::Ended::from);
+  origin.state.first_served = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  create_areas([&](std::uint32_t /*stripe*/) { return origin; });
+  disk_.resize(full_length(label_));
+  disk_.sync();
+}
+
+void StripeFile::migrate() {
+  if (!try_for(kLocksLinger, [&] { return !locked_from(medium_, kRegionOffset); })) {
+    fail(Errc::already_exists, "a server of version 1 is serving ", medium_.path(),
+         ": stop every one of them first");
+  }
+  create_areas([&](std::uint32_t stripe) { return recover_version1(disk_, label_, stripe, this_boot()); });
+  raise_label();
+  disk_.resize(full_length(label_));
+  disk_.sync();
+}
+
+void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin_of) {
+  const std::uint64_t length = medium_.size();
+  const Result<> created = attempt([&] {
+    disk_.resize(unfinished_length(label_));
+    std::vector<Origin> origins;
+    // A stripe that was never served from the file goes by those that were.
+    std::uint64_t usual_home = medium_.identity();
+    for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
+      const std::uint64_t home = origins.emplace_back(origin_of(stripe)).home;
+      if (home != 0 && home != medium_.identity()) usual_home = home;
+    }
+    const std::size_t log_bytes = log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes());
+    for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
+      StoreOptions options = store_options(stripe);
+      options.home = origins[stripe].home != 0 ? origins[stripe].home : usual_home;
+      Store::create(disk_, options, log_bytes, origins[stripe].state, origins[stripe].fault);
+    }
+    if (disk_.free_bytes() < log_bytes)
+      fail(Errc::no_space, "the disk of ", medium_.path(), " has no room for a log");
+  });
+  if (!created) disk_.resize(length);
+  created.value();
+}
+
+// From here on, programs of version 1 refuse the file.
+void StripeFile::raise_label() {
+  if (std::exchange(label_.version, kLabelVersion) == kLabelVersion) return;
+  write_label(medium_, label_);
+  disk_.sync();
+}
+
+}  // namespace fablock::detail::server

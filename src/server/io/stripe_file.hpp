@@ -1,0 +1,40 @@
+// A region's file, opened to serve one of its stripes.
+//
+// The first server to start gives every stripe its area, from a file that peers had mapped or that version 1
+// served. The file gets its full length last. So a start that is killed is simply done again, and one that
+// fails leaves the file as it was.
+#pragma once
+
+#include "server/core/store.hpp"
+#include "server/io/file_disk.hpp"
+#include "server/io/version1.hpp"
+
+namespace fablock::detail::server {
+
+class StripeFile {
+ public:
+  // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.
+  // `log_bytes` counts only at the first start, and 0 picks a size.
+  StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes);
+
+  const Medium& medium() const { return medium_; }
+  const Label& label() const { return label_; }
+  Disk& disk() { return disk_; }
+  StoreOptions store_options() const { return store_options(stripe_); }
+
+ private:
+  StoreOptions store_options(std::uint32_t stripe) const;
+  void adopt();
+  void migrate();
+  void create_areas(const std::function<Origin(std::uint32_t)>& origin_of);
+  void raise_label();
+
+  const Medium medium_;
+  Label label_;
+  const std::uint32_t stripe_;
+  const bool moved_;
+  const std::size_t log_bytes_;
+  FileDisk disk_{medium_};
+};
+
+}  // namespace fablock::detail::server
