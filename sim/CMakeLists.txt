@@ -1,8 +1,8 @@
 find_package(fmt REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp net/*.cpp)
 add_library(fablock_sim STATIC ${sources})
-target_link_libraries(fablock_sim PUBLIC fablock_internal fmt::fmt)
+target_link_libraries(fablock_sim PUBLIC fablock_server fmt::fmt)
 
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)

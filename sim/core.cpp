@@ -2,6 +2,7 @@
 
 #include "platform/fail.hpp"
 #include "sim/device.hpp"
+#include "sim/net/servers.hpp"
 
 namespace fablock::sim {
 
@@ -20,6 +21,12 @@ Duration Core::vary(Duration price) {
   if (chance.one_in(options.stall_one_in * lines_per_access))
     time += chance.between(microseconds(2), microseconds(20));
   return time;
+}
+
+void Core::revoke(Seat seat, Life life) const {
+  const detail::Revocation revocation{.life = life, .cause = detail::Cause::by_operator};
+  if (servers) return servers->revoke(seat, revocation);
+  device->revoke(seat, revocation);
 }
 
 void Core::maybe_time_out() {

@@ -17,6 +17,15 @@ using detail::Seat;
 
 class Device;
 class Process;
+class Servers;
+
+// The real word client and servers, with a simulated network and disks.
+struct ServerOptions {
+  Duration round_trip = std::chrono::microseconds(100);  // Between any two machines.
+  std::uint32_t mirrors = 1;                             // Of each of the pool's stripes.
+  bool memory = false;                                   // As `serve --memory`.
+  Duration sync_time = std::chrono::microseconds(500);
+};
 
 struct WorldOptions {
   std::uint64_t seed = 1;
@@ -31,8 +40,9 @@ struct WorldOptions {
   Duration longest_revocation = std::chrono::microseconds(50);  // From the request until it is complete.
   // What the pool tells the library that reads cost, to steer it onto the paths that it takes over a network.
   std::optional<detail::Latency> stated_latency{};
-  bool outboxes = false;     // Fenced writes wait to travel with the next load, as over a network.
-  Duration round_trip{};     // What sending an outbox takes, besides its accesses.
+  bool outboxes = false;  // Fenced writes wait to travel with the next load, as over a network.
+  Duration round_trip{};  // What sending an outbox takes, besides its accesses.
+  std::optional<ServerOptions> servers{};  // With none, processes share the memory itself.
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.
   std::uint32_t idle_revoke_one_in = 0;  // Calls of revoke() that achieve nothing, and must be made again.
@@ -105,6 +115,8 @@ struct Core {
   Duration vary(Duration price);
   // May fail with Errc::timeout, if the calling thread's deadline for the pool has passed.
   void maybe_time_out();
+  // Starts to revoke a life, as an operator would.
+  void revoke(Seat seat, Life life) const;
 
   const WorldOptions options;
   Scheduler scheduler;
@@ -114,6 +126,7 @@ struct Core {
   std::uint32_t late_timeout_one_in = 0;
 
   std::unique_ptr<Device> device;
+  std::unique_ptr<Servers> servers;
   std::optional<detail::Layout> layout;
   const detail::Protocol* protocol = nullptr;
 

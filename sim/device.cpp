@@ -40,6 +40,22 @@ void Device::write(detail::CacheUser writer, Address line, WordMask words, const
   core_.on_landing({attachment.seat, attachment.life, line});
 }
 
+void Device::land(Seat seat, Life life, Address address, std::span<const std::byte> bytes) {
+  if (seat != detail::kNoSeat && revocation(seat).life >= life) {
+    throw std::logic_error(
+        detail::text("promise 1: a write of seat ", seat, " life ", life, " landed after its revocation"));
+  }
+  const Address end = address + bytes.size();
+  for (Address line = address - address % kLineBytes; line < end; line += kLineBytes) {
+    const Address begin = std::max(line, address);
+    memory_.store(begin, bytes.subspan(begin - address, std::min(line + kLineBytes, end) - begin));
+    if (core_.timeline.enabled()) {
+      core_.timeline.add(Timeline::kNoProcess, "wrote", line, memory_.read(line));
+    }
+    core_.on_landing({seat, life, line});
+  }
+}
+
 Time Device::revoke(Seat seat, const Revocation& revocation) {
   auto& [life, complete_at] = latest_requests_.at(seat);
   if (revocation.life <= life) return complete_at;

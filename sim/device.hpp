@@ -38,9 +38,12 @@ class Device {
   // The reference lasts as long as the device.
   Attachment& attach(std::uint32_t process, HostCache& host, Seat seat, Life life);
   void write(detail::CacheUser writer, Address line, detail::WordMask words, const Line& from);
+  // A write that a word server has committed. It is an error if that life's revocation is complete.
+  void land(Seat seat, Life life, Address address, std::span<const std::byte> bytes);
 
   // Returns the time at which the revocation will be complete.
   Time revoke(Seat seat, const detail::Revocation& revocation);
+  void complete_revocation(Seat seat, const detail::Revocation& revocation);
   const detail::Revocation& revocation(Seat seat) const { return revocations_.at(seat); }
   // Settles the unflushed stores of a process that has just died.
   void crash(std::uint32_t process, Fate fate);
@@ -49,7 +52,6 @@ class Device {
   void lose_power(std::uint32_t host);
 
  private:
-  void complete_revocation(Seat seat, const detail::Revocation& revocation);
   void empty_cache(const Attachment& attachment, Fate fate);
   detail::WordMask words_that_land(Fate fate);
 

@@ -46,7 +46,16 @@ void Memory::write(Address line, const Line& contents, detail::WordMask words) {
   copy_words(words, contents, page_for_writing(line).lines[line % kPageBytes / kLineBytes]);
 }
 
-void Memory::discard(Address address, std::uint64_t size) {
+void Memory::for_each_page(const std::function<void(Address, std::span<const Line>)>& visit) const {
+  for (std::uint64_t folder = 0; folder < folders_.size(); ++folder) {
+    for (std::uint64_t page = 0; folders_[folder] && page < kFolderPages; ++page) {
+      const std::unique_ptr<Page>& written = (*folders_[folder])[page];
+      if (written) visit(folder * kFolderBytes + page * kPageBytes, written->lines);
+    }
+  }
+}
+
+void Memory::forget(Address address, std::uint64_t size) {
   for (std::uint64_t page = (address + kPageBytes - 1) / kPageBytes; page < (address + size) / kPageBytes;
        ++page) {
     if (Folder* folder = folders_.at(page / kFolderPages).get()) (*folder)[page % kFolderPages].reset();

@@ -22,7 +22,9 @@ class Memory final : public detail::Fabric {
   // Has the real processor fetch the line, while other simulated threads run.
   void prefetch(Address line) const { __builtin_prefetch(find(line)); }
   // Turns the whole pages of the range back into garbage.
-  void discard(Address address, std::uint64_t size);
+  void forget(Address address, std::uint64_t size);
+  // Those that have been written, in order.
+  void for_each_page(const std::function<void(Address, std::span<const Line>)>& visit) const;
 
   void load(Address address, std::span<std::byte> into) override;
   void store(Address address, std::span<const std::byte> bytes) override;

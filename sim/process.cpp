@@ -2,6 +2,8 @@
 
 #include "platform/fail.hpp"
 #include "sim/device.hpp"
+#include "sim/net/client.hpp"
+#include "sim/net/servers.hpp"
 #include "sim/path.hpp"
 #include "sim/platform.hpp"
 #include "table/assemble.hpp"
@@ -18,7 +20,9 @@ void Process::state_latency(std::optional<detail::Latency> latency) {
   ever_remote_ |= latency && latency->over_network();
 }
 
-std::shared_ptr<detail::Pool> Process::pool() { return make_pool(core_, *this); }
+std::shared_ptr<detail::Pool> Process::pool() {
+  return core_.servers ? open_served_pool(core_, *this) : make_pool(core_, *this);
+}
 
 Result<Table> Process::open(const OpenOptions& options) {
   return detail::attempt([&] { return detail::open_table(*platform_, pool(), *core_.protocol, options); });
@@ -28,7 +32,8 @@ Thread& Process::spawn(std::string_view name, Action body) {
   return core_.scheduler.start(name, core_.scheduler.now(), [this, body = std::move(body)] {
     stay_while_paused();
     try {
-      if (alive_) body();
+      // A task may be what would tell others of the death.
+      if (alive_ || core_.scheduler.current().core != nullptr) body();
     } catch (...) {
       if (alive_) throw;
     }
@@ -54,7 +59,8 @@ void Process::kill(Fate fate) {
   for (const auto& [address, waiter] : waiting_) waiters.push_back(waiter);
   std::ranges::sort(waiters, {}, &Waiter::number);
   for (const Waiter& waiter : waiters) core_.scheduler.wake(*waiter.thread);
-  core_.exited[number_] = true;
+  if (core_.servers) core_.servers->wires().rouse(number_);
+  if (number_ < core_.exited.size()) core_.exited[number_] = true;
   for (const Core::ExitWatch* watch : std::vector(core_.exit_watches)) {
     if (watch->process == number_) watch->on_exit();
   }
@@ -81,13 +87,17 @@ void Process::resume() {
   core_.scheduler.wake_all(held_);
 }
 
-void Process::revoke() {
-  core_.device->revoke(identity_.seat, {.life = identity_.life, .cause = detail::Cause::by_operator});
-}
+void Process::revoke() { core_.revoke(identity_.seat, identity_.life); }
 
 void Process::cut_link() {
   core_.timeline.add(number_, "LINK CUT");
-  core_.device->cut_links(number_);
+  core_.servers ? core_.servers->wires().reset(number_) : core_.device->cut_links(number_);
+}
+
+void Process::cut_off_for(Duration duration) {
+  core_.timeline.add(number_, "CUT OFF");
+  core_.servers->wires().cut(number_, kAnyMachine, duration);
+  core_.servers->wires().cut(kAnyMachine, number_, duration);
 }
 
 void Process::at_step(std::uint64_t count, Action action, std::string_view thread) {

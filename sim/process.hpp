@@ -30,7 +30,7 @@ class Process {
   // What its pool says that reads cost from now on. It starts as in the World's options.
   void state_latency(std::optional<detail::Latency> latency);
   const std::optional<detail::Latency>& stated_latency() const { return stated_latency_; }
-  bool ever_remote() const { return ever_remote_; }
+  bool ever_remote() const { return ever_remote_ || core_.options.servers; }
   // Joins the World's table.
   Result<Table> open(const OpenOptions& options = {});
   // The life that it attached as last.
@@ -54,8 +54,10 @@ class Process {
   void resume();
   // Starts to revoke identity().
   void revoke();
-  // Its fabrics fail from now on, with any write in doubt, as when a connection drops.
+  // Its fabrics fail from now on, with any write in doubt. With servers, its connections are only reset.
   void cut_link();
+  // Only with servers.
+  void cut_off_for(Duration duration);
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
 

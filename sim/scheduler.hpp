@@ -69,7 +69,7 @@ class Scheduler {
 
   // Waits until wake() or the deadline.
   void park(Time deadline);
-  void wake(Thread& thread) { set_alarm(thread, now_); }
+  void wake(Thread& thread, Time time = {}) { set_alarm(thread, time); }
   void sleep_until(Time time) {
     // Most accesses end before anything else is due, and need no switch.
     if (time < next_due_ && time >= now_) {
@@ -84,6 +84,8 @@ class Scheduler {
   void wait(Waiters& waiters, Time deadline = kNever);
   void wake_all(const Waiters& waiters);
 
+  // What escapes `body` is kept for the director, as if it had escaped a thread.
+  void run(std::function<void()> body);
   // Throws what escaped a thread, once.
   void rethrow_failure();
 
@@ -102,7 +104,6 @@ class Scheduler {
   void set_alarm(Thread& thread, Time time);
   Alarms* earliest();
   Thread& advance();
-  void run(std::function<void()> body);
 
   Time now_ = kStart;
   Time next_due_ = kNever;  // No alarm is earlier.

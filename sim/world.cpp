@@ -1,6 +1,8 @@
 #include "sim/world.hpp"
 
 #include "fabric/shim/cost.hpp"
+#include "sim/net/servers.hpp"
+#include "sim/path.hpp"
 #include "table/assemble.hpp"
 
 namespace fablock::sim {
@@ -15,6 +17,7 @@ World::World(const WorldOptions& options) : core_(options) {}
 
 World::~World() {
   shut_down();
+  if (core_.servers) core_.servers->stop();
   core_.scheduler.join_all(true);
 }
 
@@ -22,11 +25,28 @@ void World::format(const FormatOptions& options, const detail::Protocol& protoco
   Process formatter(core_, Timeline::kNoProcess, Timeline::kNoProcess);
   core_.layout = detail::plan_layout(formatter.platform(), options, protocol);
   core_.protocol = &protocol;
-  make_pool(detail::pool_spec(layout(), options));
+  make_device(detail::pool_spec(layout(), options));
   detail::format_table(*formatter.pool(), layout(), protocol);
+  start_servers();
 }
 
 void World::make_pool(const detail::PoolSpec& spec) {
+  make_device(spec);
+  start_servers();
+}
+
+void World::start_servers() {
+  if (options().servers) core_.servers = std::make_unique<Servers>(core_);
+}
+
+Servers& World::servers() const {
+  if (!core_.servers) throw std::logic_error("this World has no servers");
+  return *core_.servers;
+}
+
+std::shared_ptr<detail::Pool> World::committed_pool() { return sim::make_pool(core_, start_process()); }
+
+void World::make_device(const detail::PoolSpec& spec) {
   if (core_.device) throw std::logic_error("this World has a pool already");
   core_.device = std::make_unique<Device>(core_, spec);
 }
@@ -50,6 +70,7 @@ void World::shut_down() {
   shutting_down_ = true;
   core_.scheduler.wake_all(timers_);
   for (const auto& process : processes_) process->kill(Fate::lost);
+  if (core_.servers) core_.servers->shut_down();
   core_.scheduler.join_all(false);  // The library's run until the last handle of their table is gone.
   shutting_down_ = false;
 }
@@ -80,15 +101,13 @@ void World::at(Time time, std::function<void()> action) {
   timers_.push_back(&timer);
 }
 
-void World::revoke(Seat seat, Life life) {
-  device().revoke(seat, {.life = life, .cause = detail::Cause::by_operator});
-}
+void World::revoke(Seat seat, Life life) { core_.revoke(seat, life); }
 
 Life World::revoked_through(Seat seat) const { return device().revocation(seat).life; }
 
 detail::Fabric& World::memory() { return device().memory(); }
 
-void World::discard(Address address, std::uint64_t size) { device().memory().discard(address, size); }
+void World::discard(Address address, std::uint64_t size) { device().memory().forget(address, size); }
 
 std::uint64_t World::fetch_and_add(Address address, std::uint64_t amount) {
   Scheduler& scheduler = core_.scheduler;

@@ -60,8 +60,13 @@ class World {
   // Past a thread's deadline, so many of its calls that wait for the pool time out, as over a network.
   void time_out_late_calls(std::uint32_t one_in) { core_.late_timeout_one_in = one_in; }
 
-  // The memory itself: no cache, no cost and no step. Any thread may use it at any time.
+  // The memory itself: no cache, no cost and no step. Any thread may use it at any time. With servers it is
+  // a copy of what they have committed, and only for reading.
   detail::Fabric& memory();
+  // For a tool that only looks, and must not wait for servers.
+  std::shared_ptr<detail::Pool> committed_pool();
+  // sim/net/servers.hpp has their faults, and those of the network.
+  Servers& servers() const;
   // Gives a range back to the garbage, to bound the simulator's own memory.
   void discard(Address address, std::uint64_t size);
   // What no real pool has, for comparing with a lock that needs it. It costs one access.
@@ -93,6 +98,8 @@ class World {
 
  private:
   Device& device() const;
+  void make_device(const detail::PoolSpec& spec);
+  void start_servers();
 
   Core core_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -1,0 +1,167 @@
+#include "sim/net/servers.hpp"
+
+#include "fabric/word/url.hpp"
+#include "server/core/commands.hpp"
+#include "server/core/lone.hpp"
+#include "sim/device.hpp"
+#include "sim/process.hpp"
+
+namespace fablock::sim {
+namespace {
+
+using namespace std::chrono_literals;
+namespace server = detail::server;
+namespace word = detail::word;
+
+constexpr Machine kFirstServer = 2'000'000;
+constexpr std::size_t kLogBytes = 16 << 20;
+
+std::string address_of(std::uint32_t stripe, std::uint32_t mirror) {
+  return detail::text("stripe", stripe, "mirror", mirror, ":1");
+}
+
+}  // namespace
+
+Server::Server(Servers& servers, std::uint32_t stripe, std::uint32_t mirror)
+    : servers_(servers),
+      stripe_(stripe),
+      mirror_(mirror),
+      machine_(kFirstServer + stripe * word::kMaxMirrors + mirror),
+      disk_(servers.core_.chance.next()) {}
+
+server::StoreOptions Server::store_options() {
+  server::StoreOptions options{servers_.label_, stripe_, servers_.core_.options.servers->memory, boot_};
+  options.note_apply = [this](const server::Entry& entry) { servers_.note_applied(*this, entry); };
+  return options;
+}
+
+void Server::start() {
+  if (running()) return;
+  Core& core = servers_.core_;
+  core.timeline.add(Timeline::kNoProcess, address_of(stripe_, mirror_) + " STARTS");
+  process_ = std::make_shared<ServerProcess>(core, servers_.wires_, machine_, address_of(stripe_, mirror_));
+  consensus_ = std::make_unique<server::Lone>(*process_, disk_, store_options());
+  front_end_.emplace(*process_, *process_, *consensus_,
+                     server::FrontEndOptions{servers_.label_.spec, stripe_});
+}
+
+void Server::kill() {
+  if (!running()) return;
+  servers_.core_.timeline.add(Timeline::kNoProcess, address_of(stripe_, mirror_) + " KILLED");
+  process_->end();
+  front_end_.reset();
+  consensus_.reset();
+  process_.reset();
+}
+
+void Server::cut_power() {
+  servers_.wires_.reset(machine_, /*quietly=*/true);
+  kill();
+  disk_.lose_power();
+  ++boot_;
+}
+
+void Server::pause_for(Duration duration) {
+  if (running()) process_->pause_for(duration);
+}
+
+void Server::stall_disk_for(Duration duration) {
+  if (running()) process_->stall_disk_for(duration);
+}
+
+void Server::cut_off_for(Duration duration) {
+  servers_.wires_.cut(machine_, kAnyMachine, duration);
+  servers_.wires_.cut(kAnyMachine, machine_, duration);
+}
+
+void Server::reset_connections() { servers_.wires_.reset(machine_); }
+
+Servers::Servers(Core& core)
+    : core_(core),
+      label_{core.device->spec(), core.chance.next() | 1, true},
+      wires_(core, core.options.servers->round_trip),
+      url_(word::kScheme),
+      stripes_(label_.spec.stripes) {
+  for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
+    for (std::uint32_t mirror = 0; mirror < core.options.servers->mirrors; ++mirror) {
+      url_ += detail::text(mirror > 0 ? "+" : stripe > 0 ? "," : "", address_of(stripe, mirror));
+      servers_.emplace_back(*this, stripe, mirror);
+    }
+  }
+  fill_disks();
+  for (Server& server : servers_) server.start();
+}
+
+Servers::~Servers() = default;
+
+void Servers::stop() {
+  servers_.clear();
+  wires_.stop();
+}
+
+Server& Servers::server(std::uint32_t stripe, std::uint32_t mirror) {
+  return servers_.at(stripe * core_.options.servers->mirrors + mirror);
+}
+
+void Servers::revoke(Seat seat, const detail::Revocation& revocation) {
+  if (operators_.empty() || !operators_.back()->alive()) {
+    operators_.push_back(std::make_unique<Process>(core_, Timeline::kNoProcess, Timeline::kNoProcess));
+  }
+  Process& process = *operators_.back();
+  process.spawn("operator", [&process, seat, revocation, &device = *core_.device] {
+    for (std::shared_ptr<detail::Pool> pool; device.revocation(seat).life < revocation.life;
+         process.sleep_for(1ms)) {
+      std::ignore = detail::attempt([&] {
+        if (!pool) pool = process.pool();
+        pool->revoke(seat, revocation);
+      });
+    }
+  });
+}
+
+void Servers::shut_down() {
+  if (!operators_.empty()) operators_.back()->kill();
+}
+
+void Servers::fill_disks() {
+  core_.device->memory().for_each_page([&](Address address, std::span<const Line> lines) {
+    std::vector<Line> stored(lines.begin(), lines.end());
+    for (std::size_t word = 0; word < stored.size() * 8; ++word) {
+      stored[word / 8][word % 8] ^= label_.garbage(address + word * word::kWordBytes);
+    }
+    for (Server& server : servers_) {
+      if (server.stripe_ != address / label_.spec.stripe_bytes) continue;
+      server.disk_.write(detail::kRegionOffset + address, std::as_bytes(std::span(stored)));
+    }
+  });
+  for (Server& server : servers_) {
+    server::Store::create(server.disk_, server.store_options(), kLogBytes);
+    server.disk_.sync();
+  }
+}
+
+// Only stripe 0's revocations are complete.
+void Servers::note_applied(const Server& server, const server::Entry& entry) {
+  Stripe& stripe = stripes_[server.stripe_];
+  if (entry.position.index <= stripe.applied) return;
+  stripe = {entry.position.index, server.mirror_};
+  if (entry.kind != server::Entry::kCommands) return;
+  for (server::CommandReader commands(entry); !commands.done();) {
+    const server::Command command = commands.take();
+    if (const auto* const revoke = std::get_if<server::RevokeCommand>(&command);
+        revoke != nullptr && server.stripe_ == 0) {
+      core_.device->complete_revocation(revoke->seat, revoke->ended.revocation());
+    }
+    const auto* const run = std::get_if<server::RunCommand>(&command);
+    for (word::AccessReader accesses(run != nullptr ? run->accesses : View{}); !accesses.done();) {
+      const word::Access access = accesses.take();
+      if (access.operation == word::Operation::discard)
+        core_.device->memory().discard(access.address, access.size);
+      if (access.operation != word::Operation::write) continue;
+      core_.device->land(run->life == 0 ? detail::kNoSeat : run->seat, run->life, access.address,
+                         {access.written, access.size});
+    }
+  }
+}
+
+}  // namespace fablock::sim

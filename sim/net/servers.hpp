@@ -1,0 +1,88 @@
+// The real word servers of a World, each on a machine with a disk of its own.
+//
+// What a stripe has committed is copied to the World's own memory and revocations, so that observers and
+// checkers see it as they would see shared memory.
+#pragma once
+
+#include "server/core/front_end.hpp"
+#include "server/core/store.hpp"
+#include "server/fake/memory_disk.hpp"
+#include "sim/net/server_process.hpp"
+
+namespace fablock::sim {
+
+class Servers;
+
+class Server {
+ public:
+  Server(Servers& servers, std::uint32_t stripe, std::uint32_t mirror);
+  ~Server() { kill(); }
+
+  Machine machine() const { return machine_; }
+  bool running() const { return process_ != nullptr; }
+  // Change it only while the server is not running.
+  detail::server::MemoryDisk& disk() { return disk_; }
+
+  // Each does nothing if it makes no sense at the time.
+  void start();
+  void kill();
+  // Its clients hear nothing, and what was not synced may be lost.
+  void cut_power();
+  void pause_for(Duration duration);
+  void stall_disk_for(Duration duration);
+  // From clients and mirrors alike, both ways.
+  void cut_off_for(Duration duration);
+  void reset_connections();
+
+ private:
+  friend Servers;
+  detail::server::StoreOptions store_options();
+
+  Servers& servers_;
+  const std::uint32_t stripe_, mirror_;
+  const Machine machine_;
+  detail::server::MemoryDisk disk_;
+  std::uint64_t boot_ = 1;
+  std::shared_ptr<ServerProcess> process_;
+  std::unique_ptr<detail::server::Consensus> consensus_;
+  std::optional<detail::server::FrontEnd> front_end_;
+};
+
+class Servers {
+ public:
+  // The disks start with what the World's memory holds.
+  explicit Servers(Core& core);
+  ~Servers();
+
+  const std::string& url() const { return url_; }
+  Wires& wires() { return wires_; }
+  Server& server(std::uint32_t stripe, std::uint32_t mirror = 0);
+  // The one that was first to apply the stripe's newest entry.
+  Server& leader(std::uint32_t stripe) { return server(stripe, stripes_.at(stripe).leader); }
+
+  // As an operator would, who keeps trying until shut_down().
+  void revoke(Seat seat, const detail::Revocation& revocation);
+  void shut_down();
+  // For good.
+  void stop();
+
+ private:
+  friend Server;
+  struct Stripe {
+    detail::server::Index applied = 0;
+    std::uint32_t leader = 0;
+  };
+
+  void fill_disks();
+  void note_applied(const Server& server, const detail::server::Entry& entry);
+
+  Core& core_;
+  const detail::Label label_;
+  Wires wires_;
+  std::string url_;
+  std::vector<Stripe> stripes_;
+  std::deque<Server> servers_;
+  std::deque<std::unique_ptr<Process>> operators_;
+};
+
+}  // namespace fablock::sim

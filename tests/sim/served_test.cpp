@@ -1,0 +1,150 @@
+// The real word client and servers in the simulator.
+#include <gmock/gmock.h>
+
+#include "fablock/column.hpp"
+#include "fabric/access.hpp"
+#include "sim/check/checker.hpp"
+#include "sim/net/servers.hpp"
+
+namespace fablock::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace detail;
+
+constexpr PoolSpec kSpec{.seats = 4, .stripes = 2, .stripe_bytes = 1 << 30, .table_bytes = 1 << 20};
+
+TEST(ServedWorld, AReadTakesARoundTripAndAWriteASyncMore) {
+  World world({.servers = {{.round_trip = 2ms, .sync_time = 5ms}}});
+  world.make_pool(kSpec);
+  const auto pool = world.start_process().pool();
+  const auto fabric = pool->attach(0, 1);
+  fabric->complete();
+  const Time start = world.now();
+  read_word(*fabric, 0);
+  EXPECT_THAT(world.now() - start, testing::AllOf(testing::Gt(1800us), testing::Lt(2300us)));
+  write_word(*fabric, 0, 7);
+  fabric->complete();
+  EXPECT_THAT(world.now() - start, testing::AllOf(testing::Gt(6ms), testing::Lt(13ms)));
+  EXPECT_EQ(read_word(world.memory(), 0), 7);
+}
+
+TEST(ServedWorld, AThousandTasksTakeAsLongAsOne) {
+  World world({.servers = {{.round_trip = 20ms}}});
+  world.make_pool(kSpec);
+  Process& process = world.start_process();
+  const auto pool = process.pool();
+  const auto fabric = pool->attach(0, 1);
+  for (const Address stripe : {Address{0}, kSpec.stripe_bytes}) read_word(*fabric, stripe);
+  const Time start = world.now();
+  std::vector<std::unique_ptr<Activity>> tasks;
+  for (Address number = 0; number < 1000; ++number) {
+    tasks.push_back(
+        process.platform().start_task([&, line = number % 2 * kSpec.stripe_bytes + number * kLineBytes] {
+          for (std::uint64_t word = 1; word <= 5; ++word) {
+            write_word(*fabric, line, word);
+            EXPECT_EQ(read_word(*fabric, line), word);
+          }
+        }));
+  }
+  tasks.clear();
+  EXPECT_LT(world.now() - start, 5 * 26ms);
+}
+
+// Peers append to shared columns while the servers and the network fail, and never they themselves.
+class Outages {
+ public:
+  Outages(std::uint64_t seed, std::uint32_t mirrors)
+      : world_({.seed = seed, .servers = {{.round_trip = Duration(50'000 << seed % 6), .mirrors = mirrors}}}),
+        mirrors_(mirrors) {
+    for (int peer = 0; peer < 3; ++peer) {
+      Process& process = world_.start_process();
+      const Table table = process.open().value();
+      for (const char* const name : {"a", "b"}) {
+        writers_.push_back(process.async([this, column = Column(table.domain(name).value())] {
+          for (; !stopping_; ++appended_) column.append(std::as_bytes(std::span("row"))).value();
+        }));
+      }
+    }
+  }
+
+  void strike() {
+    const auto stripe = static_cast<std::uint32_t>(world_.random(2));
+    Server& server = world_.random(2) == 0 ? world_.servers().leader(stripe)
+                                           : world_.servers().server(stripe, world_.random(mirrors_));
+    const Duration length = 1ms * (1 << world_.random(10));
+    switch (world_.random(7)) {
+      case 0:
+        server.kill();
+        break;
+      case 1:
+        server.cut_power();
+        break;
+      case 2:
+        server.pause_for(length);
+        break;
+      case 3:
+        server.cut_off_for(length);
+        break;
+      case 4:
+        server.stall_disk_for(length);
+        break;
+      case 5:
+        server.reset_connections();
+        break;
+      default:
+        world_.process(world_.random(3)).cut_link();
+    }
+    world_.run_for(length);
+    server.start();
+    const std::size_t before = appended_;
+    ASSERT_TRUE(world_.run_until([&] { return appended_ > before + 10; }));
+  }
+
+  void expect_no_loss() {
+    stopping_ = true;
+    for (Seat seat = 0; seat < 3; ++seat) EXPECT_EQ(world_.revoked_through(seat), 0);
+    const Table reader = world_.start_process().open().value();
+    for (Task<void>& writer : writers_) writer.get();
+    std::size_t rows = 0;
+    for (const char* const name : {"a", "b"}) rows += Column(reader.find(name).value()).read()->rows.size();
+    EXPECT_EQ(rows, appended_);
+    EXPECT_EQ(checker_.dirty_grants(), 0);
+    EXPECT_EQ(checker_.report(), "");
+  }
+
+ private:
+  World world_;
+  Checker checker_{world_, {.peers = 4, .domains = 4, .size = 64 << 20, .dead_after = 200ms, .stripes = 2}};
+  const std::uint32_t mirrors_;
+  bool stopping_ = false;
+  std::size_t appended_ = 0;
+  std::vector<Task<void>> writers_;
+};
+
+TEST(ServedWorld, OutagesOfLoneServersEndNoLifeAndLoseNoRow) {
+  for (std::uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Outages outages(seed, 1);
+    for (int fault = 0; fault < 10; ++fault) outages.strike();
+    outages.expect_no_loss();
+  }
+}
+
+TEST(ServedWorld, APeerThatIsKilledOrCutOffLosesItsLock) {
+  for (const bool killed : {true, false}) {
+    World world({.servers = {{}}});
+    Checker checker(world, {.peers = 2, .domains = 2, .size = 64 << 20});
+    Process& ann = world.start_process();
+    Guard held = ann.open()->domain("x")->lock().value();
+    const Domain domain = world.start_process().open()->find("x").value();
+    killed ? ann.kill() : ann.cut_off_for(1s);
+    EXPECT_TRUE(domain.lock()->dirty());
+    world.run_for(1s);
+    EXPECT_FALSE(held.unlock());
+    EXPECT_EQ(checker.report(), "");
+  }
+}
+
+}  // namespace
+}  // namespace fablock::sim
