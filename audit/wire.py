@@ -1,7 +1,6 @@
 """A client of the word server's own protocol, written from docs/wire-format.md."""
 
-import ctypes
-import hashlib
+import hmac
 import os
 import socket
 import struct
@@ -9,14 +8,16 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from enum import IntEnum
 from pathlib import Path
+from typing import NamedTuple
 
+from audit.tls import Tls
 from audit.workload import PATIENCE
 
-MAGIC, VERSION = b"fabword\n", 2
+MAGIC, VERSION = b"fabword\n", 3
 GREETING_BYTES = 48
-SEAL_BYTES = 16
-LARGEST_FRAME = 65_600
-LARGEST_READ = 65_536
+LARGEST_FRAME = 262_208
+LARGEST_READ = 262_144
+READ, WRITE, PINNED_READ, DISCARD = range(4)
 NO_SEAT, BY_OPERATOR = 65_535, 5
 ATTACH, RUN, REVOKE, READ_REVOCATIONS = b"\1", b"\2", b"\3", b"\4"
 
@@ -32,6 +33,8 @@ class Status(IntEnum):
     REVOKED = 1
     REFUSED = 2
     FULL = 3
+    REDIRECT = 4
+    WORKING = 5
 
 
 class Rejected(Exception):
@@ -40,12 +43,23 @@ class Rejected(Exception):
         self.status = status
 
 
-def reading(address: int, size: int) -> bytes:
-    return struct.pack("<BQI", 1, address, size)
+class Access(NamedTuple):
+    operation: int
+    address: int
+    size: int
+    data: bytes = b""
 
 
-def writing(address: int, data: bytes) -> bytes:
-    return struct.pack("<BQI", 2, address, len(data)) + data
+def reading(address: int, size: int) -> Access:
+    return Access(READ, address, size)
+
+
+def writing(address: int, data: bytes) -> Access:
+    return Access(WRITE, address, len(data), data)
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
 def addresses(region: str) -> list[tuple[str, int]]:
@@ -58,39 +72,7 @@ def shared_key(secret_file: Path | None) -> bytes:
     if not (path := secret_file or os.environ.get("FABLOCK_SECRET_FILE")):
         return b""
     secret = Path(path).read_bytes().removeprefix(b"\xef\xbb\xbf").strip()
-    return hashlib.blake2b(secret, digest_size=32).digest()
-
-
-class Seal:
-    """One direction of a connection that has a secret."""
-
-    def __init__(self, shared: bytes, direction: int, greetings: bytes) -> None:
-        self._key = hashlib.blake2b(bytes([direction]) + greetings, key=shared, digest_size=32).digest()
-        self._sodium = ctypes.CDLL("libsodium.so.23")
-        self._frames = 0
-
-    def close(self, message: bytes) -> bytes:
-        sealed = ctypes.create_string_buffer(len(message) + SEAL_BYTES)
-        self._sodium.crypto_aead_chacha20poly1305_ietf_encrypt(
-            sealed, None, *self._sized(message), *self._sized(b""), None, self._nonce(), self._key
-        )
-        return sealed.raw
-
-    def open(self, sealed: bytes) -> bytes:
-        message = ctypes.create_string_buffer(len(sealed) - SEAL_BYTES)
-        if self._sodium.crypto_aead_chacha20poly1305_ietf_decrypt(
-            message, None, None, *self._sized(sealed), *self._sized(b""), self._nonce(), self._key
-        ):
-            raise ConnectionError("the server's frame is not authentic")
-        return message.raw
-
-    @staticmethod
-    def _sized(data: bytes) -> tuple[bytes, ctypes.c_ulonglong]:
-        return data, ctypes.c_ulonglong(len(data))
-
-    def _nonce(self) -> bytes:
-        self._frames += 1
-        return struct.pack("<Q4x", self._frames - 1)
+    return hmac.digest(b"fablock word protocol 3", secret, "sha256")
 
 
 class Connection:
@@ -110,31 +92,45 @@ class Connection:
         # During a cut the server may drop a connection with no reset, and only a probe finds that out.
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
-        self._replies = self.socket.makefile("rb")
+        self._input = bytearray()
+        self._recorded = 0
+        self._tls: Tls | None = None
         key = shared_key(secret_file)
-        greeting = struct.pack("<8sII32s", MAGIC, VERSION, bool(key), os.urandom(32) if key else b"")
-        self.socket.sendall(greeting)
-        greetings = greeting + self._receive(GREETING_BYTES)
-        self._seals = [Seal(key, direction, greetings) for direction in (0, 1) if key]
-        answer = self.ask(ATTACH + struct.pack("<40xIIIIB7x", stripe, len(servers), *identity, role))
-        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", answer, 40))
+        self.socket.sendall(struct.pack("<8sII32x", MAGIC, VERSION, bool(key)))
+        self._receive(GREETING_BYTES)
+        self._tls = Tls(key) if key else None
+        while self._tls and not self._tls.is_ready():
+            self.socket.sendall(self._tls.seal())
+            self._read_more()
+        attach = struct.pack("<24x8sIIIIB7x", os.urandom(8), stripe, len(servers), *identity, role)
+        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", self.ask(ATTACH + attach), 24))
 
     def close(self) -> None:
-        self._replies.close()
         self.socket.close()
 
+    def run(self, *accesses: Access) -> bytes:
+        """The stream's next run. None is ever sent again."""
+        recorded = any(access.operation != READ for access in accesses)
+        self._recorded += recorded
+        parts, end = [RUN, varint(self._recorded), varint(recorded)], 0
+        for operation, address, size, data in accesses:
+            distance = (address - end + 2**63) % 2**64 - 2**63
+            parts += [varint(size << 2 | operation), varint(distance << 1 ^ distance >> 63), data]
+            end = address + size
+        return b"".join(parts)
+
     def frame(self, request: bytes) -> bytes:
-        content = self._seals[0].close(request) if self._seals else request
-        return struct.pack("<I", len(content)) + content
+        framed = struct.pack("<I", len(request)) + request
+        return self._tls.seal(framed) if self._tls else framed
 
     def send(self, request: bytes) -> None:
         self.socket.sendall(self.frame(request))
 
     def answer(self) -> bytes:
-        reply = self._receive(int.from_bytes(self._receive(4), "little"))
-        reply = self._seals[1].open(reply) if self._seals else reply
+        while (reply := self._receive(int.from_bytes(self._receive(4), "little")))[0] == Status.WORKING:
+            pass
         if reply[0] != Status.DONE:
-            raise Rejected(Status(reply[0]), reply[9:].decode())
+            raise Rejected(Status(reply[0]), reply[9:].decode(errors="replace"))
         return reply[9:]
 
     def ask(self, request: bytes) -> bytes:
@@ -148,9 +144,16 @@ class Connection:
         return int.from_bytes(self.ask(READ_REVOCATIONS + struct.pack("<II", seat, 1))[:4], "little")
 
     def _receive(self, size: int) -> bytes:
-        if len(data := self._replies.read(size)) < size:
-            raise ConnectionError("the server closed the connection")
+        while len(self._input) < size:
+            self._read_more()
+        data = bytes(self._input[:size])
+        del self._input[:size]
         return data
+
+    def _read_more(self) -> None:
+        if not (data := self.socket.recv(1 << 16)):
+            raise ConnectionError("the server closed the connection")
+        self._input += self._tls.open(data) if self._tls else data
 
 
 @contextmanager

@@ -9,7 +9,7 @@ import struct
 import time
 from dataclasses import dataclass
 
-from audit.wire import LARGEST_READ, RUN, Connection, reading
+from audit.wire import LARGEST_READ, Connection, reading
 
 LINE, PAGE = 64, 4096
 LINES_BEFORE_SLOTS = 6
@@ -46,7 +46,7 @@ class Lines:
             runs += [(stripe, own[at:][:LINES_IN_A_RUN]) for at in range(0, len(own), LINES_IN_A_RUN)]
         began = time.monotonic_ns()
         for stripe, run in runs:
-            stripe.send(RUN + b"".join(reading(line, LINE) for line in run))
+            stripe.send(stripe.run(*(reading(line, LINE) for line in run)))
         content = b"".join(stripe.answer() for stripe, _ in runs)
         ended = time.monotonic_ns()
         cells = (payload(cell) for cell, in struct.iter_unpack(f"{LINE}s", content))
@@ -54,7 +54,7 @@ class Lines:
 
     def records_held_by(self, seat: int, life: int) -> list[int]:
         first = self._stripes[0]
-        seats, domains, stripes = struct.unpack_from("<III", first.ask(RUN + reading(0, LINE)), 24)
+        seats, domains, stripes = struct.unpack_from("<III", first.ask(first.run(reading(0, LINE))), 24)
         size = (LINES_BEFORE_SLOTS + seats) * LINE
         in_a_stripe = domains // stripes + 1  # The catalogue's lock is one more.
         start = (first.table_bytes - in_a_stripe * size) // PAGE * PAGE

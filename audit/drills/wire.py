@@ -11,11 +11,12 @@ from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
 from audit.wire import (
     BY_OPERATOR,
+    DISCARD,
     LARGEST_FRAME,
     LARGEST_READ,
     NO_SEAT,
     READ_REVOCATIONS,
-    RUN,
+    Access,
     Connection,
     Rejected,
     Role,
@@ -53,31 +54,35 @@ def last_word(connection: Connection) -> int:
     return connection.stripe_bytes - len(BLANK)
 
 
+def read_word(connection: Connection, address: int) -> bytes:
+    return connection.ask(connection.run(reading(address, len(BLANK))))
+
+
 def bad_requests_are_refused(drill: Drill) -> None:
     """Each run begins with a good write, which must not land either."""
     with Server(drill.region("requests", NEVER_DEAD_MS)) as server:
         region = url([server.port])
         with closing(Connection(region, Role.OBSERVER)) as observer:
             word, end = last_word(observer), observer.stripe_bytes
-            good = RUN + writing(word, b"no trace")
-            for step, role, request in [
-                ("an observer's write", Role.OBSERVER, good),
-                ("a write by the control plane", Role.CONTROL, good),
-                ("a write across the stripe's end", Role.PEER, good + writing(end - 4, BLANK)),
-                ("an address that wraps", Role.PEER, good + reading(2**64 - 4, 8)),
-                ("an empty access", Role.PEER, good + reading(0, 0)),
-                ("too many bytes read", Role.PEER, good + reading(0, LARGEST_READ) + reading(0, 1)),
-                ("a write cut short", Role.PEER, good + writing(0, BLANK)[:-1]),
-                ("an unknown access", Role.PEER, good + struct.pack("<BQI", 3, 0, 8)),
-                ("an unknown request", Role.PEER, b"\xff"),
-                ("an oversized frame", Role.PEER, good + writing(word - LARGEST_FRAME, bytes(LARGEST_FRAME))),
+            for step, role, bad in [
+                ("an observer's write", Role.OBSERVER, []),
+                ("a write by the control plane", Role.CONTROL, []),
+                ("a write across the stripe's end", Role.PEER, [writing(end - 4, BLANK)]),
+                ("an address that wraps", Role.PEER, [reading(2**64 - 4, 8)]),
+                ("an empty access", Role.PEER, [reading(0, 0)]),
+                ("too many bytes read", Role.PEER, [reading(0, LARGEST_READ), reading(0, 1)]),
+                ("a write cut short", Role.PEER, [writing(0, BLANK)._replace(size=9)]),
+                ("a discard of the lock table", Role.PEER, [Access(DISCARD, 0, 64)]),
+                ("an unknown request", Role.PEER, None),
+                ("an oversized frame", Role.PEER, [writing(word - LARGEST_FRAME, bytes(LARGEST_FRAME))]),
             ]:
                 with closing(Connection(region, role, identity=OURS)) as client:
+                    request = b"\xff" if bad is None else client.run(writing(word, b"no trace"), *bad)
                     # A server that closes with bytes unread resets the connection, and its reply may be lost.
                     refusals = ["REFUSED"] + ["closed"] * (len(request) > LARGEST_FRAME)
                     drill.expect(step, answer_to(client, client.frame(request)), *refusals)
-                    drill.expect(f"{step}, afterwards", answer_to(client, client.frame(RUN)), "closed")
-            drill.expect("what they left", observer.ask(RUN + reading(word, 8)).hex(), BLANK.hex())
+                    drill.expect(f"{step}, afterwards", answer_to(client, client.frame(client.run())), "closed")
+            drill.expect("what they left", read_word(observer, word).hex(), BLANK.hex())
         with fablock.Table(region) as table:
             drill.expect("others are served", visit(table, timeout=PATIENCE)[1], False)
 
@@ -90,7 +95,7 @@ def revocations_are_listed(drill: Drill) -> None:
             control.revoke(OURS[0], 3)
             control.revoke(OURS[0], 2)
             drill.expect("after an earlier life is revoked", control.last_revoked_life(OURS[0]), 3)
-            found = status_of(lambda: Connection(region, Role.PEER, identity=OURS).ask(RUN))
+            found = status_of(lambda: read_word(Connection(region, Role.PEER, identity=OURS), 0))
             drill.expect("a life before the revoked one", found, "REVOKED")
             with fablock.Table(region) as table:
                 seat, life = table.identity
@@ -111,32 +116,32 @@ def queued_writes_never_land(drill: Drill) -> None:
                 word, found = last_word(heir), []
                 for life in range(1, 11):
                     with closing(Connection(region, Role.PEER, identity=(OURS[0], life))) as victim:
-                        write = victim.frame(RUN + writing(word, b"too late"))
-                        victim.socket.sendall(write * 2000)
+                        writes = [victim.frame(victim.run(writing(word, b"too late"))) for _ in range(2001)]
+                        victim.socket.sendall(b"".join(writes[:-1]))
                         control.revoke(OURS[0], life)
-                        heir.ask(RUN + writing(word, BLANK))
-                        ending = answer_to(victim, write)
+                        heir.ask(heir.run(writing(word, BLANK)))
+                        ending = answer_to(victim, writes[-1])
                         while ending == "DONE":
                             ending = answer_to(victim, b"")
-                        found.append(heir.ask(RUN + reading(word, 8)))
+                        found.append(read_word(heir, word))
                 drill.expect(f"{name}: late writes", sum(content != BLANK for content in found), 0)
 
 
 def greedy_clients_are_shut_out(drill: Drill) -> None:
     with Server(drill.region("greedy", NEVER_DEAD_MS), "--max-connections", 2) as server:
         region = url([server.port])
-        with closing(Connection(region, Role.OBSERVER)) as polite:
-            with closing(Connection(region, Role.OBSERVER)) as deaf:
+        with closing(Connection(region, Role.PEER, identity=OURS)) as polite:
+            with closing(Connection(region, Role.PEER, identity=THEIRS)) as deaf:
                 one_more = status_of(lambda: Connection(region, Role.OBSERVER).close())
-                drill.expect("one connection too many", one_more, "REFUSED")
+                drill.expect("one connection too many", one_more, "REDIRECT")
 
                 def is_dropped() -> bool:
-                    polite.ask(RUN + reading(0, 8))
-                    return status_of(lambda: deaf.send(RUN)) == "closed"
+                    read_word(polite, 0)
+                    return status_of(lambda: deaf.send(deaf.run())) == "closed"
 
-                deaf.socket.sendall(deaf.frame(RUN + reading(0, LARGEST_READ)) * 500)
+                deaf.socket.sendall(deaf.frame(deaf.run(reading(0, LARGEST_READ))) * 500)
                 await_condition(is_dropped, "a client that never reads to be dropped")
-            drill.expect("the other client", answer_to(polite, polite.frame(RUN)), "DONE")
+            drill.expect("the other client", answer_to(polite, polite.frame(polite.run())), "DONE")
 
 
 def forged_frames_end_the_connection(drill: Drill) -> None:
@@ -148,7 +153,7 @@ def forged_frames_end_the_connection(drill: Drill) -> None:
             return closing(Connection(url([server.port]), Role.PEER, identity=OURS, secret_file=secret))
 
         with connect() as other:
-            write = RUN + writing(last_word(other), b"no trace")
+            write = other.run(writing(last_word(other), b"no trace"))  # As the first of any stream.
             # Each is given the frame that was last accepted, and the one that is due.
             forgeries: dict[str, Callable[[Connection, bytes, bytes], bytes]] = {
                 "altered": lambda _, last, due: due[:-1] + bytes([due[-1] ^ 1]),
@@ -158,10 +163,11 @@ def forged_frames_end_the_connection(drill: Drill) -> None:
             }
             for step, forge in forgeries.items():
                 with connect() as client:
-                    drill.expect("a true frame", answer_to(client, last := client.frame(RUN)), "DONE")
+                    drill.expect("a true frame", answer_to(client, last := client.frame(client.run())), "DONE")
                     forged = forge(client, last, client.frame(write))
                     drill.expect(f"a frame that is {step}", answer_to(client, forged), "REFUSED", "closed")
             with connect() as client, connect() as stranger:
                 found = answer_to(client, stranger.frame(write))
                 drill.expect("another connection's frame", found, "REFUSED", "closed")
-            drill.expect("what they left", other.ask(RUN + reading(last_word(other), 8)).hex(), BLANK.hex())
+            with connect() as reader:
+                drill.expect("what they left", read_word(reader, last_word(other)).hex(), BLANK.hex())

@@ -13,10 +13,13 @@ using namespace std::chrono_literals;
 constexpr Duration kSuspectAfter = 100ms;
 constexpr unsigned kMostDoublings = 6;
 constexpr int kRunsInARoundTrip = 4;
-// A shorter pause is not worth a timer, and the run waits for the next answer instead.
+// A shorter pause is not worth a timer, so the run waits for the next answer, unless that is very late.
 constexpr Duration kShortestPause = 100us;
+constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kSearchEvery = 10ms;
 constexpr Duration kHeldBackPoll = 2ms;
+
+Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
 
 Attach with_stream(Attach attach, Platform& platform) {
   attach.stream = platform.random();
@@ -158,8 +161,7 @@ Time Link::next_departure() {
   const Request* const next = stream_.next_to_send();
   if (next == nullptr) return kNever;
   if (stream_.in_flight() == 0 || attach_.urgent != 0 || !stream_.is_open(*next)) return Time::min();
-  const Duration pause = remote_.round_trip() / kRunsInARoundTrip;
-  return pause < kShortestPause ? kNever : last_sent_ + pause;
+  return last_sent_ + (pause_for(remote_) < kShortestPause ? kLateAnswer : pause_for(remote_));
 }
 
 Time Link::overdue_at() const {
@@ -180,6 +182,7 @@ bool Link::transmit() {
     wanted_ = stream_.unsent() > 0;
   }
   const bool stuck = wanted_ && stream_.in_flight() == 0;
+  if (pause_for(remote_) < kShortestPause) departure = kNever;
   const bool wake_task = stuck || std::min(departure, overdue_at()) < task_due_;
   lock.unlock();
   if (connection_) connection_->flush();
