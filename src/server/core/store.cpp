@@ -134,6 +134,7 @@ void Store::Parts::start() {
   if (options.watch) keep_watching();
   if (fault) return;
   log->erase_below(ledger.erase_below);
+  loop.post([this] { consider_checkpoint(); });
   if (!unsummed) return;
   scrub_from(0, [this] {
     unsummed = false;

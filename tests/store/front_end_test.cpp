@@ -1,0 +1,185 @@
+// What the front end promises whatever commits its entries.
+#include "tests/store/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+namespace word = detail::word;
+using testing::ElementsAre;
+
+// It commits and confirms only when it is told to.
+class SlowConsensus : public Consensus, Store::Listener {
+ public:
+  SlowConsensus(EventLoop& loop, Disk& disk, const StoreOptions& options)
+      : store_(loop, disk, options, *this) {}
+
+  void start(Consensus::Listener& listener) override {
+    store_.start();
+    (listener_ = &listener)->on_leading(store_);
+  }
+  void stop(std::function<void(Result<>)> /*done*/) override {}
+  bool wants_entry() const override { return true; }
+  Index propose(Bytes payload) override {
+    proposed.push_back({{++last_, 1}, Entry::kCommands, std::make_shared<Bytes>(std::move(payload))});
+    return last_;
+  }
+  void confirm(Step confirmed) override { confirmations.push_back(std::move(confirmed)); }
+  Bytes turn_away() const override { return word::Redirect{2, "elsewhere:1", ""}.reply(); }
+
+  void commit_all() {
+    for (const Entry& entry : std::exchange(proposed, {})) store_.apply(entry), listener_->on_applied();
+  }
+  void confirm_all() {
+    for (const Step& confirmed : std::exchange(confirmations, {})) confirmed();
+  }
+  void depose() { listener_->on_deposed(); }
+  void lead() { listener_->on_leading(store_); }
+
+  std::vector<Entry> proposed;
+  std::vector<Step> confirmations;
+
+ private:
+  void on_durable(Position /*last*/) override {}
+  void on_checkpoint() override {}
+  void on_fault() override {}
+
+  Store store_;
+  Consensus::Listener* listener_ = nullptr;
+  Index last_ = kFirstPosition.index;
+};
+
+class Leader : public testing::Test {
+ protected:
+  ConnectionId attach(const word::Attach& client) {
+    const ConnectionId connection = network.dial();
+    say(connection, word::message(Verb::attach, client));
+    consensus.confirm_all();
+    EXPECT_THAT(heard(connection), ElementsAre(IsOk()));
+    return connection;
+  }
+  void say(ConnectionId connection, View request) {
+    network.say(connection, request);
+    loop.run_until_idle();
+  }
+  std::deque<Reply> heard(ConnectionId connection) {
+    return std::exchange(network.line(connection).replies, {});
+  }
+
+  const Bytes zeros = filled(8, 0), ones = filled(8, 1), twos = filled(8, 2);
+  const Access look{Operation::read, kData, 8}, pinned_look{Operation::pinned_read, kData, 8};
+  Rig rig;
+  ManualLoop loop;
+  FakeNetwork network;
+  SlowConsensus consensus{loop, rig.disk, rig.options};
+  FrontEnd front_end{loop, network, consensus, {kSpec, 1}};
+};
+
+TEST_F(Leader, LogsNoPlainReadAndAnswersItOnlyOnAConfirmationAskedForAfterIt) {
+  const ConnectionId first = attach(identity(Role::observer)), second = attach(identity(Role::observer));
+  say(first, run(0, {look}));
+  const Step earlier = std::exchange(consensus.confirmations, {}).at(0);
+  say(second, run(0, {look}));
+  EXPECT_THAT(heard(first), ElementsAre());
+  earlier();
+  EXPECT_THAT(heard(first), ElementsAre(Gives(zeros)));
+  EXPECT_THAT(heard(second), ElementsAre());
+  EXPECT_THAT(consensus.proposed, ElementsAre());
+}
+
+TEST_F(Leader, ShowsNoWriteBeforeItIsCommittedAndKeepsAConnectionInOrder) {
+  const ConnectionId writer = attach(identity(Role::peer)), reader = attach(identity(Role::observer));
+  say(writer, run(1, {writing(kData, ones)}));
+  say(writer, run(1, {look}));
+  say(reader, run(0, {look}));
+  consensus.confirm_all();
+  EXPECT_THAT(heard(reader), ElementsAre(Gives(zeros)));
+  EXPECT_THAT(heard(writer), ElementsAre());
+  consensus.commit_all();
+  EXPECT_THAT(heard(writer), ElementsAre(IsOk(), Gives(ones)));
+}
+
+TEST_F(Leader, PutsATurnsRunsInOneEntryWithLittleMoreThanTheirWrittenBytes) {
+  std::vector<ConnectionId> peers;
+  for (detail::Seat seat = 0; seat < kSpec.seats; ++seat) peers.push_back(attach(identity(Role::peer, seat)));
+  const Bytes row = filled(64, 1);
+  std::vector<Access> accesses;
+  for (Address at = kData; at < kData + 100 * kPageBytes; at += kPageBytes) {
+    accesses.insert(accesses.end(), {{Operation::read, at + 128, 64}, writing(at, row)});
+  }
+  for (const ConnectionId peer : peers) network.say(peer, run(1, accesses));
+  loop.run_until_idle();
+  ASSERT_EQ(consensus.proposed.size(), 1);
+  EXPECT_LE(consensus.proposed[0].payload->size(), peers.size() * (100 * (row.size() + 4) + 20));
+}
+
+TEST_F(Leader, LogsARunOnceThoughItIsSentAgainBeforeAndAfterItsCommit) {
+  const Bytes request = run(1, {pinned_look, writing(kData, ones)});
+  const ConnectionId first = attach(identity(Role::peer)), second = attach(identity(Role::peer));
+  say(first, request);
+  say(second, request);
+  consensus.confirm_all();
+  EXPECT_THAT(heard(second), ElementsAre());
+  EXPECT_EQ(consensus.proposed.size(), 1);
+  say(attach(identity(Role::peer, 1)), run(1, {writing(kData, twos)}));
+  consensus.commit_all();
+  for (const ConnectionId connection : {first, second})
+    EXPECT_THAT(heard(connection), ElementsAre(Gives(zeros)));
+
+  say(second, request);
+  say(second, run(1, {look}));
+  consensus.confirm_all();
+  EXPECT_THAT(heard(second), ElementsAre(Gives(zeros), Gives(twos)));
+}
+
+TEST_F(Leader, LogsNoWriteBehindItsRevocationAndTellsNobodyBeforeThatIsCommitted) {
+  const ConnectionId victim = attach(identity(Role::peer));
+  const ConnectionId first = attach(identity(Role::control)), second = attach(identity(Role::control));
+  const Bytes revocation = word::message(Verb::revoke, detail::Seat{0}, word::Ended{.life = 1});
+  say(first, revocation);
+  say(second, revocation);
+  say(victim, run(1, {writing(kData, ones)}));
+  consensus.confirm_all();
+  EXPECT_EQ(consensus.proposed.size(), 1);
+  for (const ConnectionId connection : {victim, first, second}) EXPECT_THAT(heard(connection), ElementsAre());
+  consensus.commit_all();
+  EXPECT_THAT(heard(victim), ElementsAre(Says(Status::revoked, "life 1")));
+  for (const ConnectionId connection : {first, second}) EXPECT_THAT(heard(connection), ElementsAre(IsOk()));
+}
+
+TEST_F(Leader, ThatIsDeposedRedirectsAndLaterForgetsWhatItHadProposed) {
+  const ConnectionId writer = attach(identity(Role::peer)), waiting = network.dial();
+  say(writer, run(1, {writing(kData, ones)}));
+  say(waiting, word::message(Verb::attach, identity(Role::peer)));
+  consensus.depose();
+  consensus.proposed.clear();
+  consensus.confirm_all();
+  for (const ConnectionId connection : {writer, waiting}) {
+    EXPECT_THAT(heard(connection), ElementsAre(Says(Status::redirect, "elsewhere")));
+  }
+  EXPECT_TRUE(network.line(writer).closed);
+
+  consensus.lead();
+  say(waiting, word::message(Verb::attach, identity(Role::peer)));
+  say(waiting, run(1, {writing(kData, ones), look}));
+  consensus.confirm_all();
+  consensus.commit_all();
+  EXPECT_THAT(heard(waiting), ElementsAre(IsOk(), Gives(ones)));
+}
+
+TEST(Streams, ForgetTheOldestAnswersAndAdministratorsPastTheirLimits) {
+  Streams streams;
+  const Bytes large = filled(word::kMaxRunBytes, 1);
+  for (std::uint64_t stream = 0; stream < 100; ++stream) streams.record({stream, 0, 1, {1, 0}, {}}, large);
+  EXPECT_FALSE(streams.answer(0, 1));
+  EXPECT_TRUE(streams.answer(99, 1));
+  for (std::uint64_t stream = 100; stream <= Streams::kMaxStreams; ++stream)
+    streams.record({stream, 0, 0, {1, 0}, {}}, {});
+  EXPECT_EQ(streams.newest(0), 1);
+  EXPECT_FALSE(streams.newest(100));
+  Bytes saved;
+  streams.save(saved);
+  EXPECT_LT(saved.size() + kMaxPeers * sizeof(word::Ended) + 64, kMaxStateBytes);
+}
+
+}  // namespace
+}  // namespace fablock::test

@@ -1,0 +1,135 @@
+// Full disks, discarded bytes and load past capacity.
+#include "tests/store/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+namespace word = detail::word;
+
+void wait(Rig& rig, detail::Duration time) {
+  rig.loop().advance(time);
+  rig.loop().run_until_idle();
+}
+
+bool holds(MemoryDisk& disk, const Area& area, View wanted) {
+  Bytes block(kBlockBytes);
+  for (std::uint64_t at = disk.next_data(0); at < area.file_bytes(); at = disk.next_data(at + kBlockBytes)) {
+    disk.read(at, block);
+    if (!std::ranges::search(block, wanted).empty()) return true;
+  }
+  return false;
+}
+
+TEST(DiscardedBytes, LeaveThePagesAndTheLogWithinASecondOrAtAStop) {
+  for (const std::string ending : {"wait", "stop", "kill"}) {
+    Rig rig;
+    rig.restart();
+    const Bytes secret = filled(128, 0x5E);
+    rig.write(kData, filled(64, 1));
+    rig.write(kData + 64, secret);
+    ASSERT_TRUE(rig.stop());
+    rig.restart();
+    rig.write(kData + kPageBytes, secret);
+    ASSERT_TRUE(holds(rig.disk, rig.area(), secret));
+    rig.discard(kData + 64, 2 * kPageBytes);
+    if (ending == "kill") rig.restart();
+    ending == "stop" ? rig.stop().value() : wait(rig, 1s);
+    EXPECT_FALSE(holds(rig.disk, rig.area(), filled(16, 0x5E))) << ending;
+    rig.restart();
+    EXPECT_THAT(rig.read(kData, 64), Gives(filled(64, 1)));
+  }
+}
+
+TEST(DiscardedBytes, GiveTheirSpaceBackEvenPieceByPiece) {
+  Rig rig;
+  rig.restart();
+  const std::uint64_t before = rig.disk.stored_bytes();
+  for (Address at = kData; at < kData + (40 << 20); at += 4 << 20) {
+    rig.write(at, filled(200'000, 1));
+    ASSERT_TRUE(rig.stop());
+    rig.restart();
+    for (unsigned piece = 0; piece < 20; ++piece) rig.discard(at + piece * 10'000, 10'000);
+    wait(rig, 1s);
+  }
+  EXPECT_LT(rig.disk.stored_bytes(), before + 10 * kPageBytes);
+  const detail::AddressRange all{kData, kData + (1 << 30)};
+  EXPECT_THAT(rig.converse(identity(Role::control), {word::message(Verb::next_written, all)}),
+              Gives(word::message(all.end, all.end)));
+}
+
+TEST(FullDisk, IsNamedRefusesOnlyNewPagesAndIsFreedByADiscard) {
+  Rig rig;
+  rig.restart();
+  rig.disk.set_capacity(rig.disk.stored_bytes() + (4 << 20));
+  Address end = kData;
+  while (rig.write(end, filled(1 << 16, 1)).ok()) end += 1 << 16, wait(rig, 10ms);
+  EXPECT_GT(end, kData + (1 << 20));
+  EXPECT_THAT(rig.write(end, filled(8, 1)), Says(Status::no_space, "disk is full"));
+  EXPECT_THAT(rig.write(kData, filled(8, 2)), IsOk());
+  EXPECT_THAT(rig.write(kTable, filled(8, 2)), IsOk());
+  EXPECT_THAT(rig.revoke(0, 1), IsOk());
+  EXPECT_THAT(rig.discard(kData, end - kData), IsOk());
+  wait(rig, 1s);
+  wait(rig, 10ms);
+  EXPECT_THAT(rig.write(end, filled(1 << 16, 1)), IsOk());
+}
+
+// As when a copy shares the file's blocks, so that even an overwrite needs space.
+TEST(FullDisk, ThatFailsAnyWriteStopsNothingForGood) {
+  for (std::uint64_t steps = 0; steps < 16; ++steps) {
+    Rig rig(steps);
+    rig.restart();
+    rig.write(kData, filled(64, 1));
+    rig.discard(kData + 64, 64);
+    rig.disk.fail_after(steps, Errc::no_space);
+    wait(rig, 1s);
+    while (rig.write(kData + 128, filled(64, 2)).ok()) continue;
+    EXPECT_THAT(rig.write(kData + 128, filled(64, 2)), Says(Status::no_space, "disk is full"));
+    EXPECT_THAT(rig.read(kData, 64), Gives(filled(64, 1)));
+
+    rig.disk.repair();
+    wait(rig, 1s);
+    EXPECT_THAT(rig.write(kData + 128, filled(64, 3)), IsOk());
+    rig.lose_power();
+    rig.restart();
+    EXPECT_THAT(rig.read(kData, 64), Gives(filled(64, 1)));
+    EXPECT_THAT(rig.read(kData + 128, 64), Gives(filled(64, 3)));
+  }
+}
+
+TEST(SlowCheckpoint, HoldsBackDataWhileHeartbeatsAndReadsGoOn) {
+  Rig rig;
+  rig.restart();
+  const auto run_all_but_checkpoints = [&] {
+    while (rig.loop().run_step() || rig.loop().run_job(Worker::log)) continue;
+  };
+  const ConnectionId writer = rig.attach(identity(Role::peer, 0));
+  FakeNetwork::Line& line = rig.network().line(writer);
+  std::uint64_t sent = 0;
+  while (!line.paused) {
+    ++sent;
+    ASSERT_LT(sent, 100);
+    rig.network().say(writer, run(sent, {writing(kData, filled(100'000, sent))}, sent - 1));
+    run_all_but_checkpoints();
+  }
+  EXPECT_LT(line.replies.size(), sent);
+
+  word::Attach urgent = identity(Role::peer, 1);
+  urgent.urgent = 1;
+  const ConnectionId heart = rig.attach(urgent), reader = rig.attach(identity(Role::observer));
+  for (std::uint64_t beat = 1; beat <= 50; ++beat) {
+    rig.network().say(heart, run(beat, {writing(kTable, filled(8, beat))}, beat - 1));
+    rig.network().say(reader, run(0, {{Operation::read, kData, 8}}));
+    rig.loop().advance(word::kWorkingEvery);
+    run_all_but_checkpoints();
+  }
+  for (const ConnectionId served : {heart, reader}) EXPECT_EQ(rig.network().line(served).replies.size(), 51);
+  EXPECT_EQ(line.working, 50);
+
+  rig.loop().run_until_idle();
+  EXPECT_FALSE(line.paused);
+  EXPECT_EQ(line.replies.size(), sent + 1);
+}
+
+}  // namespace
+}  // namespace fablock::test
