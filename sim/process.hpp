@@ -77,7 +77,10 @@ class Process {
   // The rest is for the simulator's own parts.
   void step(const Step& step);
   void mark(std::string_view branch, std::uint64_t subject);
-  void attached(Identity identity) { identity_ = identity; }
+  // A lower life of the same seat is only for repairs.
+  void attached(Identity identity) {
+    if (identity.seat != identity_.seat || identity.life > identity_.life) identity_ = identity;
+  }
   // Keeps the calling thread busy.
   void spend(Duration duration) {
     if (duration == Duration::zero() && !paused_) return;

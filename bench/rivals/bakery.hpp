@@ -49,6 +49,7 @@ class Bakery : public Exclusion {
 
   template <class Visit>
   bool scan(Visit&& visit) {
+    flags_.member().keep_roster_recent();
     std::vector<Seat> seats = flags_.member().roster.present_seats();
     std::erase(seats, flags_.member().seat);
     for (const Seat seat : seats) flags_.request(seat);

@@ -42,7 +42,7 @@ class Triangle : public Exclusion {
   std::uint64_t y() const { return flags_.read_raw(base_ + kY); }
 
   bool try_fast(Pace& pace) {
-    const Member& member = flags_.member();
+    Member& member = flags_.member();
     const std::uint64_t me = std::uint64_t{member.life} * kMaxPeers + member.seat;
     if (y() != 0) return false;
     flags_.write(intent(member.seat), 1);
@@ -55,6 +55,7 @@ class Triangle : public Exclusion {
     flags_.write(intent(member.seat), 0);
     if (!open) return false;
 
+    member.keep_roster_recent();
     const std::vector<Seat> seats = member.roster.present_seats();
     for (const Seat seat : seats) flags_.request(intent(seat));
     flags_.fence();

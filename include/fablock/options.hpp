@@ -23,13 +23,14 @@ enum class Profile : std::uint8_t {
 inline constexpr std::uint32_t kMaxPeers = 1024;
 inline constexpr std::uint32_t kMaxDomains = 1U << 20;
 inline constexpr std::size_t kMaxNameLength = 48;
+inline constexpr std::chrono::milliseconds kLongestLease = std::chrono::hours(1);
 
 // Stored in the region. Every opener follows it.
 struct FormatOptions {
   std::uint32_t peers = 64;                     // Seats: the most peers at one time.
   std::uint32_t domains = 4096;                 // The most domains at one time.
   std::uint64_t size = std::uint64_t{1} << 36;  // Bytes. A file is sparse.
-  std::chrono::milliseconds dead_after{50};     // A peer silent for this long is revoked.
+  std::chrono::milliseconds dead_after{50};     // The lease of a peer that asks for no other.
   Backend backend = Backend::shim;
   Profile profile = Profile::serial;
   std::uint32_t stripes = 1;  // Word servers that the region is spread over.
@@ -50,6 +51,9 @@ struct OpenOptions {
   std::string fence_command{};
   // Whether a revoked peer carries on as a new life. If not, its calls fail with Errc::revoked for ever.
   bool rejoin = true;
+  // How long this peer may be silent before it is revoked, up to an hour. Zero means the region's dead_after.
+  // A crash that is seen on its own host is acted on at once, whatever the lease.
+  std::chrono::milliseconds lease{0};
 };
 
 }  // namespace fablock

@@ -9,6 +9,7 @@
 #include "cli/output.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
+#include "migrate/migrate.hpp"
 #include "platform/fail.hpp"
 #include "region/header.hpp"
 #include "server/server.hpp"
@@ -121,6 +122,7 @@ int restore(const RestoreArguments& arguments) {
   Epoch epoch = 0;
   std::size_t domains = 0;
   const auto rewrite = [&](Pool& pool, std::chrono::seconds age) {
+    migrate_alone(pool);
     Restorer restorer(pool);
     epoch = restorer.run(arguments.above, age);
     domains = restorer.domains();

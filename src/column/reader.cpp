@@ -1,6 +1,7 @@
 // Reading a column with no seat.
 #include "column/scan.hpp"
 #include "fabric/locate.hpp"
+#include "migrate/preview.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "platform/system.hpp"
@@ -13,7 +14,9 @@ using namespace detail;
 class detail::SeatlessColumn {
  public:
   SeatlessColumn(std::shared_ptr<Pool> pool, std::string_view name)
-      : pool_(std::move(pool)), fabric_(pool_->observe()), layout_(read_layout(*fabric_, pool_->spec())) {
+      : pool_(std::move(pool)),
+        fabric_(observe_as_current(system_platform(), *pool_)),
+        layout_(read_layout(*fabric_, pool_->spec())) {
     const std::optional<DomainEntry> entry = find_domain(*fabric_, layout_, name);
     if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
     entry_ = *entry;

@@ -174,6 +174,9 @@ class Pool {
   // or a line on which a late write is harmless.
   virtual std::unique_ptr<Fabric> administer() = 0;
 
+  // Where a file stands in for the memory, waits until the disk has every write that has landed.
+  virtual void persist() {}
+
   // The first stretch of a range of one stripe's data that may hold anything but zeros. It may stop short of
   // more. If there is none, it is empty and at the range's end. Only a sparse file can tell.
   virtual AddressRange next_written(AddressRange within) { return within; }

@@ -6,7 +6,9 @@
 #include "inspect/columns.hpp"
 #include "inspect/report.hpp"
 #include "lock/census.hpp"
+#include "membership/check.hpp"
 #include "platform/fail.hpp"
+#include "reclaim/baton.hpp"
 
 namespace fablock::inspect {
 namespace {
@@ -19,7 +21,8 @@ class Checker {
       : region_(region), fabric_(*region.fabric), layout_(region.layout), scope_(scope) {}
 
   Verdict run() && {
-    for (const SeatView& seat : view_seats(region_)) check_seat(seat);
+    for (const std::string& fault : check_seats(fabric_, *region_.pool, layout_)) add("seat", {}, fault);
+    if (baton_is_damaged(fabric_, layout_)) add("seat", {}, "the line that says who sweeps is damaged");
     for (const std::string& fault : check_catalogue(fabric_, layout_)) add("catalogue", {}, fault);
     list();
     check_extents();
@@ -37,17 +40,6 @@ class Checker {
   void add(std::string part, std::string domain, const Parts&... message) {
     const std::scoped_lock lock(mutex_);
     verdict_.faults.push_back({std::move(part), std::move(domain), text(message...)});
-  }
-
-  void check_seat(const SeatView& seat) {
-    const std::uint64_t newest = std::uint64_t{seat.revocation.life} + 1;
-    if (seat.beat.life > newest) {
-      add("seat", {}, "the heartbeat of seat ", seat.seat, " shows life ", seat.beat.life,
-          ", which has not begun");
-    }
-    if (seat.beat.life == newest && !seat.who(seat.beat.life).occupant) {
-      add("seat", {}, "the line that says who sits in seat ", seat.seat, " is damaged");
-    }
   }
 
   // An index with no domain keeps its lock for the next one, so it gets an entry with no name.

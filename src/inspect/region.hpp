@@ -2,6 +2,8 @@
 #pragma once
 
 #include "fabric/locate.hpp"
+#include "migrate/preview.hpp"
+#include "platform/system.hpp"
 #include "region/header.hpp"
 
 namespace fablock::inspect {
@@ -11,7 +13,9 @@ using namespace detail;
 
 struct Region {
   explicit Region(const std::string& name, const OpenOptions& options = {})
-      : pool(open_pool(name, options)), fabric(pool->observe()), layout(read_layout(*fabric, pool->spec())) {}
+      : pool(open_pool(name, options)),
+        fabric(observe_as_current(system_platform(), *pool)),
+        layout(read_layout(*fabric, pool->spec())) {}
 
   const std::shared_ptr<Pool> pool;
   const std::unique_ptr<Fabric> fabric;

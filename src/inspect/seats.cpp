@@ -1,7 +1,5 @@
 #include "inspect/seats.hpp"
 
-#include <numeric>
-
 namespace fablock::inspect {
 namespace {
 
@@ -34,16 +32,10 @@ Wording wording(Cause cause) {
 
 }  // namespace
 
-std::vector<Seat> every_seat(const Layout& layout) {
-  std::vector<Seat> seats(layout.seats());
-  std::iota(seats.begin(), seats.end(), 0);
-  return seats;
-}
-
 std::vector<SeatView> view_seats(const Region& region) {
   const std::vector<Seat> seats = every_seat(region.layout);
   const std::vector<SeatState> states = read_seats(*region.fabric, *region.pool, region.layout);
-  const std::vector<Beat> beats = read_beats(*region.fabric, seats);
+  const std::vector<Beat> beats = read_beats(*region.fabric, region.layout, seats);
   const auto occupants = read_occupants(*region.fabric, region.layout, seats);
   std::vector<Revocation> revocations(seats.size());
   region.pool->read_revocations(0, revocations);

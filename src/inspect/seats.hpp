@@ -26,8 +26,6 @@ struct SeatView {
   }
 };
 
-std::vector<Seat> every_seat(const Layout& layout);
-
 // One for each seat. `revocation` is read last, so it covers every life before those that the rest shows.
 std::vector<SeatView> view_seats(const Region& region);
 

@@ -21,16 +21,24 @@ Watch::Watch(const Region& region)
 void Watch::listen(Duration length) {
   const Time end = now() + length;
   do {
-    std::this_thread::sleep_until(std::min(end, now() + beat_interval(region_.layout, *region_.pool)));
+    std::this_thread::sleep_until(std::min(end, now() + beat_interval(region_.layout.geometry().dead_after)));
     hear();
   } while (now() < end);
+}
+
+Duration Watch::time_to_hear_all() const {
+  Duration longest{};
+  for (const SeatView& seat : seats_) {
+    if (seat.state.live()) longest = std::max(longest, beat_interval(seat.beat.lease));
+  }
+  return 2 * longest;
 }
 
 // Silence runs between two reads, never up to "now", so a slow look makes nobody seem silent.
 void Watch::hear() {
   const bool first = heard_at_ == Time();
   heard_at_ = now();
-  const std::vector<Beat> beats = read_beats(*region_.fabric, every_seat(region_.layout));
+  const std::vector<Beat> beats = read_beats(*region_.fabric, region_.layout, every_seat(region_.layout));
   for (Seat seat = 0; seat < beats.size(); ++seat) {
     if (first || beats[seat] != pulses_[seat].beat) pulses_[seat] = {beats[seat], now(), !first};
   }
@@ -54,7 +62,7 @@ void Watch::add_seats(Report& report) const {
     const Pulse& pulse = pulses_[seat.seat];
     if (seat.state.live()) {
       report.peers.push_back({.who = seat.who(seat.state.life),
-                              .age = pulse.beat.count * beat_interval(region_.layout, *region_.pool),
+                              .age = pulse.beat.count * beat_interval(pulse.beat.lease),
                               .silence = std::max(heard_at_ - pulse.since, Duration::zero()),
                               .heard = pulse.heard,
                               .obstacle = region_.pool->revocation_obstacle(seat.seat)});
@@ -102,7 +110,7 @@ DomainReport Watch::describe(DomainEntry entry, const Census& census) const {
   for (const SeatedSlot& slot : census.holders) {
     // A successor that carries on the news of a death in its seat is not the holder.
     const bool inherited = !slot.slot.may_hold(slot.seat, census.record);
-    const Party holder = inherited ? Party{{slot.seat, slot.slot.life - 1}} : party(slot);
+    const Party holder = inherited ? Party{{slot.seat, last_ended(slot.slot.life - 1)}} : party(slot);
     if (!domain.holder || holder.age > domain.holder->age) domain.holder = holder;
     domain.epoch = census.record.holder_epoch();
   }
@@ -122,7 +130,7 @@ Party Watch::party(const SeatedSlot& slot) const {
   // The slot was read after the beat, so it may be the later of the two. Counts wrap.
   const auto beats = static_cast<std::int32_t>(pulse.beat.count - slot.slot.since_beat);
   const bool comparable = pulse.beat.life == slot.slot.life && beats >= 0;
-  party.age = comparable ? beats * beat_interval(region_.layout, *region_.pool) +
+  party.age = comparable ? beats * beat_interval(pulse.beat.lease) +
                                std::max(heard_at_ - pulse.since, Duration::zero())
                          : Duration::zero();
   return party;
@@ -140,7 +148,7 @@ double Watch::rate(const DomainReport& domain, Time now) {
 Report sample(const Region& region, Duration window) {
   const Time end = now() + window;
   Watch watch(region);
-  watch.listen(std::max(end - now(), 3 * beat_interval(region.layout, *region.pool)));
+  watch.listen(std::max(end - now(), watch.time_to_hear_all()));
   return watch.report();
 }
 

@@ -13,6 +13,8 @@ class Watch {
 
   // Samples heartbeats for this long.
   void listen(Duration length);
+  // Long enough for each live peer to beat.
+  Duration time_to_hear_all() const;
   // Rates are since the last report.
   Report report();
 

@@ -46,6 +46,7 @@ std::optional<Heir> DomainView::live_ringer(const Bell& bell) const {
 }
 
 std::optional<Seat> DomainView::turn_from(Seat cursor) const {
+  member_.keep_roster_recent();
   const std::optional<Seat> seat = member_.roster.next_live(cursor);
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;
 }

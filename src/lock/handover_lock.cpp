@@ -366,8 +366,10 @@ std::optional<Heir> HandoverLock::take_turns(bool new_round) {
   const std::uint32_t ticket = member_.roster.changed.ticket();
   const Seat end = view_.request_turns(record_.cursor, view_.tuning().cursor_stride());
   view_.fence();
-  if (new_round) view_.complete();
-  return new_round && member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);
+  if (!new_round) return move_cursor(end);
+  view_.complete();
+  member_.keep_roster_recent();
+  return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);
 }
 
 // Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.

@@ -48,6 +48,7 @@ Repair::Repair(DomainView& view, const Record& stuck, Company company)
       holder_died_(view.mine().reports_death(stuck)),
       writer_died_(holder_died_) {
   view_.mark("repair.began");
+  view_.member().keep_roster_recent();  // Or a joiner would make this start over.
   set_flag(true);
   view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/!stuck_.owned);
 
@@ -81,6 +82,7 @@ bool Repair::scan(Pace* pace) {
     }
   }
   view_.request_record();
+  view_.member().request_roster_bell();
   view_.fence();
   return true;
 }
@@ -136,6 +138,7 @@ bool Repair::finish() {
     return false;
   }
   // Anyone who joins after this look will see the flag, the door and the claim (I8).
+  view_.member().answer_roster_bell();
   if (!std::ranges::includes(seats_, roster_.present_seats())) {
     view_.mark("repair.missed_joiner");
     return false;

@@ -5,24 +5,29 @@
 #include "membership/patience.hpp"
 
 namespace fablock::detail {
+namespace {
 
-bool Heartbeat::beat() try {
+// Every peer reads every seat after a ring. So while a crowd joins or leaves, each waits this long for each
+// seat and peer between two readings, and together they take a few cores at most.
+constexpr Duration kPauseBetweenReadings{150};
+
+}  // namespace
+
+bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   member_.require_alive();
   Fabric& fabric = member_.fabric;
-  const ScopedDeadline bounded(fabric, member_.platform.now() + patience::kBeat);
-  const std::uint32_t count = member_.beats + 1;
-  write_beat(fabric, member_.seat, {member_.life, count});
+  const Time began = member_.platform.now();
+  const ScopedDeadline bounded(fabric, began + patience::kBeat);
+  member_.beat_unanswered_ = true;
+  post_beat(fabric, member_.layout, member_.seat, {member_.life, ++member_.beats, member_.lease, grace});
+  fabric.fence();
 
-  request_line(fabric, Layout::roster_bell());
+  member_.request_roster_bell();
   silence_watch_.look();
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
-  if (bell != bell_heard_) {
-    // A ring that is still in this host's cache could land later, over one that this peer has not heard (I8).
-    fabric.secure(Layout::roster_bell());
-    read_roster();
-  }
-  bell_heard_ = bell;
-  member_.beats = count;  // Only now: a higher count tells joiners that the bell has been answered (I8).
+  member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
+  answer(bell, began);
+  member_.beat_unanswered_ = false;
 
   exit_watch_.look();
   return true;
@@ -31,10 +36,20 @@ bool Heartbeat::beat() try {
   return false;
 }
 
-void Heartbeat::read_roster() {
-  const std::vector<SeatState> states = read_seats(member_.fabric, member_.pool, member_.layout);
-  for (Seat seat = 0; seat < states.size(); ++seat) member_.roster.update(seat, states[seat]);
-  member_.roster.changed.raise();
+Duration Heartbeat::interval() const {
+  return std::min({beat_interval(member_.lease), silence_watch_.next_look(), exit_watch_.next_look()});
+}
+
+void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
+  if (has_rung(bell, bell_answered_)) {
+    if (is_routine(bell) && asked_at < next_reading_) return;
+    secure_roster_bell(member_.fabric);
+    member_.read_roster();
+    member_.bell_heard_ = bell_answered_ = bell;
+    next_reading_ = asked_at + member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
+  }
+  member_.heard_at_ = asked_at;
+  if (bell == 0) ring_roster_bell(member_.platform, member_.fabric);
 }
 
 }  // namespace fablock::detail

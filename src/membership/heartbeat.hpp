@@ -8,20 +8,24 @@ namespace fablock::detail {
 class Heartbeat {
  public:
   // `wake` is raised when the next beat should come early.
-  Heartbeat(Member& member, Signal& wake)
-      : member_(member), silence_watch_(member), exit_watch_(member, wake) {}
+  Heartbeat(Member& member, const Occupant& me, Signal& wake)
+      : member_(member), silence_watch_(member), exit_watch_(member, me, wake) {}
 
+  // Until the next beat, the life may be silent for `grace` if that is longer than its lease.
   // False if the memory did not answer; then just call it again. Fails with Errc::revoked when the life is
   // over.
-  bool beat();
-  // Brings the roster up to date, whether or not the bell has rung.
-  void read_roster();
+  bool beat(std::chrono::milliseconds grace = {});
+  // From the start of one beat to the next.
+  Duration interval() const;
 
  private:
+  void answer(std::uint64_t bell, Time asked_at);
+
   Member& member_;
   SilenceWatch silence_watch_;
   ExitWatch exit_watch_;
-  std::optional<std::uint64_t> bell_heard_;
+  std::uint64_t bell_answered_ = 0;
+  Time next_reading_ = Time::min();
 };
 
 }  // namespace fablock::detail

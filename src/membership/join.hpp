@@ -1,4 +1,4 @@
-// Taking a seat, and giving it up.
+// Taking a seat.
 #pragma once
 
 #include "membership/member.hpp"
@@ -10,34 +10,20 @@ struct Applicant {
   Platform& platform;
   Pool& pool;
   const Layout& layout;
-  std::string host;
+  Occupant who;                       // But for the life.
+  std::chrono::milliseconds lease{};  // None means the region's.
 };
 
-// Wins the next life of some seat, trying `first` first, and makes it known. The life may lock only once an
-// Admission is complete. Fails with Errc::no_seat when all seats have live peers or `keep_trying` says no.
+// Wins the next life of some seat, trying `first` first, and rings for it. It waits for no other peer. Fails
+// with Errc::no_seat when all seats have live peers or `keep_trying` says no.
 std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
                                   const std::function<bool()>& keep_trying);
 
-// Waits for every peer that was live at its start to have this life in its roster (I8).
-class Admission {
- public:
-  // The member's roster must have been read since it took its seat.
-  explicit Admission(Member& member);
-  // Reads the beats of the peers still awaited.
-  bool complete();
+// The contest for one life, as which `fabric` is attached. The winner has made its first beat, and a loser
+// gets null.
+std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabric> fabric, Seat seat,
+                                Life life, const std::function<bool(const Door&)>& is_open);
 
- private:
-  struct Awaited {
-    Seat seat;
-    Life life;
-    std::optional<std::uint32_t> first_count;
-  };
-
-  Member& member_;
-  std::vector<Awaited> awaited_;
-};
-
-// Spares the others a sweep. The life must hold nothing, and must touch no domain afterwards.
-void announce_departure(Member& member);
+[[noreturn]] void fail_formatted();
 
 }  // namespace fablock::detail

@@ -10,17 +10,11 @@
 
 namespace fablock::detail {
 
-struct Member {
+class Member {
+ public:
+  // No lease means the region's.
   Member(Platform& platform, Pool& pool, const Layout& layout, std::unique_ptr<Fabric> attachment, Seat seat,
-         Life life)
-      : platform(platform),
-        pool(pool),
-        layout(layout),
-        attachment(std::move(attachment)),
-        fabric(*this->attachment),
-        seat(seat),
-        life(life),
-        roster(platform, pool) {}
+         Life life, std::chrono::milliseconds lease = {});
 
   void require_alive() const {
     if (over) fail(Errc::revoked, "life ", life, " of seat ", seat, " has ended");
@@ -40,6 +34,21 @@ struct Member {
     throw;
   }
 
+  // Nobody can have found this life silent before then. It may still be revoked for another cause.
+  Time unaccused_until() const { return last_beat_began_.load() + lease; }
+
+  // Afterwards the roster has every peer that could lock before the request, and any other will see what this
+  // thread had fenced by then (I8). It takes a fence between the two, and costs one read unless the bell has
+  // rung.
+  void request_roster_bell();
+  void answer_roster_bell();
+  // The same, if that has not been done within the notice. It gives up if the memory does not answer.
+  void keep_roster_recent();
+  // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
+  Duration notice() const;
+  // Reads every seat, whether or not the bell has rung.
+  void read_roster();
+
   Platform& platform;
   Pool& pool;
   const Layout layout;
@@ -47,10 +56,22 @@ struct Member {
   Fabric& fabric;
   const Seat seat;
   const Life life;
+  const std::chrono::milliseconds lease;
   Roster roster;
   Courtesy courtesy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<bool> over{false};
+
+ private:
+  friend class Heartbeat;
+
+  // A peer may have a lock while it does this, so it reads only the seats where it knows of nobody.
+  void meet_joiners(std::uint64_t bell);
+
+  std::atomic<std::uint64_t> bell_heard_{0};  // The roster has every peer that rang up to this.
+  std::atomic<Time> heard_at_{Time::min()};
+  std::atomic<Time> last_beat_began_{Time::min()};
+  std::atomic<bool> beat_unanswered_{false};
 };
 
 }  // namespace fablock::detail

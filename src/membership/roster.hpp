@@ -1,7 +1,6 @@
 // One life's view of who sits where, in its own memory. Any thread may use it.
 //
-// The view may lag, but never misses a peer that can lock: a joiner waits until every live peer's view has
-// it.
+// The view may lag. Whoever needs it to have every peer that can lock answers the roster bell first (I8).
 #pragma once
 
 #include <mutex>

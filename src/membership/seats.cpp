@@ -2,26 +2,65 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "fabric/access.hpp"
 #include "platform/hash.hpp"
+#include "region/checked_word.hpp"
 
 namespace fablock::detail {
 namespace {
 
-Beat load_beat(Fabric& fabric, Seat seat) {
-  const std::uint64_t word = load_word(fabric, Layout::seat(seat).beat());
-  return {static_cast<Life>(word >> 32), static_cast<std::uint32_t>(word)};
+using std::chrono::milliseconds;
+
+constexpr std::uint64_t kRoutine = 2;  // In the roster bell.
+
+// Each word carries its own check, so a write that is cut short never looks like damage.
+void put(Line& line, const Layout& layout, Address address, std::size_t word, std::uint64_t value) {
+  CheckedWord(address, word, 32, layout.salt()).put(line, value);
 }
 
-// The word checks itself, since garbage here would hide a live peer.
-std::uint64_t swept_word(const Layout& layout, Life life) {
-  return hash(std::span(&life, 1), layout.salt()) << 32 | life;
+std::optional<std::uint32_t> get(const Line& line, const Layout& layout, Address address, std::size_t word) {
+  return CheckedWord(address, word, 32, layout.salt()).get(line);
 }
 
-Life load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
-  const std::uint64_t word = load_word(fabric, Layout::seat(seat).swept());
-  return word == swept_word(layout, static_cast<Life>(word)) ? static_cast<Life>(word) : 0;
+// Reads one line of each seat in one batch.
+template <class Load>
+auto read_each(Fabric& fabric, const Layout& layout, std::span<const Seat> seats,
+               Address (SeatLines::*line)() const, Load load) {
+  for (const Seat seat : seats) request_line(fabric, (Layout::seat(seat).*line)());
+  fabric.fence();
+  std::vector<decltype(load(fabric, layout, 0))> found;
+  found.reserve(seats.size());
+  for (const Seat seat : seats) found.push_back(load(fabric, layout, seat));
+  return found;
+}
+
+enum DoorWord { kUncheckedDoor, kCheckedDoor };
+
+Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
+  const Address address = Layout::seat(seat).door();
+  const Line line = load_line(fabric, address);
+  return {static_cast<Life>(line[kUncheckedDoor]), get(line, layout, address, kCheckedDoor)};
+}
+
+// The pulse needs no check, since a watcher asks only whether it has changed.
+enum BeatWord { kPulse, kLife, kLease, kGrace };
+
+Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
+  const Address address = Layout::seat(seat).beat();
+  const Line line = load_line(fabric, address);
+  const auto count = static_cast<std::uint32_t>(line[kPulse]);
+  const auto life = get(line, layout, address, kLife);
+  const auto lease = get(line, layout, address, kLease);
+  const auto grace = get(line, layout, address, kGrace);
+  if (!life || !lease || !grace) return {.count = count, .damaged = true};
+  return {*life, count, milliseconds(*lease), milliseconds(*grace)};
+}
+
+std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
+  const Address address = Layout::seat(seat).swept();
+  return get(load_line(fabric, address), layout, address, 0);
 }
 
 enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndLifeline = 6, kChecksum };
@@ -40,24 +79,54 @@ std::optional<Occupant> load_occupant(Fabric& fabric, const Layout& layout, Seat
                   static_cast<std::uint32_t>(line[kHostAndLifeline] >> 32)};
 }
 
+// Where the beat is damaged the door is the other witness, and where both are, somebody may sit there.
+Life load_newest_life(Fabric& fabric, const Layout& layout, Seat seat) {
+  const Beat beat = load_beat(fabric, layout, seat);
+  if (!beat.damaged) return beat.life;
+  return read_doors(fabric, layout, std::span(&seat, 1)).front().life.value_or(kRetiredLife);
+}
+
 }  // namespace
 
-Duration beat_interval(const Layout& layout, const Pool& pool) {
-  const std::chrono::milliseconds longest(pool.latency().over_network() ? 200 : 50);
-  return std::min<Duration>(layout.geometry().dead_after, longest) / 16;
+void post_new_seats(Fabric& fabric, const Layout& layout) {
+  post_word(fabric, Layout::roster_bell(), 1);
+  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+    post_door(fabric, layout, seat, 0);
+    post_beat(fabric, layout, seat, {});
+    post_swept(fabric, layout, seat, 0);
+  }
 }
 
-void write_beat(Fabric& fabric, Seat seat, Beat beat) {
-  write_word(fabric, Layout::seat(seat).beat(), std::uint64_t{beat.life} << 32 | beat.count);
+void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
+  const Address address = Layout::seat(seat).door();
+  Line line{life};
+  put(line, layout, address, kCheckedDoor, life);
+  post_line(fabric, address, line);
 }
 
-std::vector<Beat> read_beats(Fabric& fabric, std::span<const Seat> seats) {
-  for (const Seat seat : seats) request_line(fabric, Layout::seat(seat).beat());
-  fabric.fence();
-  std::vector<Beat> beats;
-  beats.reserve(seats.size());
-  for (const Seat seat : seats) beats.push_back(load_beat(fabric, seat));
-  return beats;
+std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
+  return read_each(fabric, layout, seats, &SeatLines::door, load_door);
+}
+
+Duration beat_interval(Duration lease) { return std::min<Duration>(lease / 8, milliseconds(25)); }
+
+void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat) {
+  const Address address = Layout::seat(seat).beat();
+  Line line{std::uint64_t{beat.life} << 32 | beat.count};
+  put(line, layout, address, kLife, beat.life);
+  put(line, layout, address, kLease, beat.lease.count());
+  put(line, layout, address, kGrace, beat.grace.count());
+  post_line(fabric, address, line);
+}
+
+std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
+  return read_each(fabric, layout, seats, &SeatLines::beat, load_beat);
+}
+
+std::string host_label(const std::string& host) {
+  if (host.size() <= Occupant::kMaxHostLength) return host;
+  return text(host.substr(0, Occupant::kMaxHostLength - 9), '~', std::hex,
+              std::hash<std::string>{}(host) >> 32);
 }
 
 void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant) {
@@ -72,21 +141,37 @@ void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occup
 
 std::vector<std::optional<Occupant>> read_occupants(Fabric& fabric, const Layout& layout,
                                                     std::span<const Seat> seats) {
-  for (const Seat seat : seats) request_line(fabric, Layout::seat(seat).identity());
-  fabric.fence();
-  std::vector<std::optional<Occupant>> occupants;
-  occupants.reserve(seats.size());
-  for (const Seat seat : seats) occupants.push_back(load_occupant(fabric, layout, seat));
-  return occupants;
+  return read_each(fabric, layout, seats, &SeatLines::identity, load_occupant);
 }
 
-void write_swept(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
-  write_word(fabric, Layout::seat(seat).swept(), swept_word(layout, life));
+void post_swept(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
+  const Address address = Layout::seat(seat).swept();
+  Line line{};
+  put(line, layout, address, 0, life);
+  post_line(fabric, address, line);
 }
 
-void ring_roster_bell(Platform& platform, Fabric& fabric) {
-  post_word(fabric, Layout::roster_bell(), platform.random() | 1);
+std::vector<std::optional<Life>> read_swept(Fabric& fabric, const Layout& layout,
+                                            std::span<const Seat> seats) {
+  return read_each(fabric, layout, seats, &SeatLines::swept, load_swept);
+}
+
+void ring_roster_bell(Platform& platform, Fabric& fabric, News news) {
+  post_word(fabric, Layout::roster_bell(),
+            platform.random() << 2 | (news == News::routine ? kRoutine : 0) | 1);
   fabric.complete();
+}
+
+bool is_routine(std::uint64_t bell) { return (bell & kRoutine) != 0; }
+
+std::vector<Seat> every_seat(const Layout& layout) {
+  std::vector<Seat> seats(layout.seats());
+  std::iota(seats.begin(), seats.end(), 0);
+  return seats;
+}
+
+std::vector<Life> read_newest_lives(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
+  return read_each(fabric, layout, seats, &SeatLines::beat, load_newest_life);
 }
 
 std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout) {
@@ -97,15 +182,16 @@ std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layo
   fabric.fence();
   std::vector<SeatState> states(layout.seats());
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
-    states[seat] = {.life = load_beat(fabric, seat).life, .swept = load_swept(fabric, layout, seat)};
+    states[seat] = {.life = load_newest_life(fabric, layout, seat),
+                    .swept = load_swept(fabric, layout, seat).value_or(0)};
   }
   std::vector<Revocation> revocations(layout.seats());
   pool.read_revocations(0, revocations);
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
     SeatState& state = states[seat];
     state.revoked = std::max(revocations[seat].life, state.swept);
-    // A life begins only after the one before it is revoked, so anything higher is damage.
-    state.life = state.life > state.revoked ? state.revoked + 1 : state.revoked;
+    // A life begins only after the one before it is revoked.
+    state.life = std::clamp(state.life, state.revoked, next_life(state.revoked).value_or(state.revoked));
   }
   return states;
 }

@@ -1,24 +1,42 @@
 // What a seat's lines hold. Reading them needs no seat.
 #pragma once
 
+#include "membership/lives.hpp"
 #include "membership/roster.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
 
-// One word, written by the seat's life alone.
+// Starts the writes that make garbage into seats in which nobody has sat. A fence finishes them.
+void post_new_seats(Fabric& fabric, const Layout& layout);
+
+// The life that was last contended for. Every contender for one life writes the same line.
+struct Door {
+  Life unchecked = 0;        // All that a version 1 door has.
+  std::optional<Life> life;  // Empty if it is damaged.
+
+  bool open_for(Life next) const { return life && *life != next; }
+};
+
+void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life);
+std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
+
+// Written by the seat's life alone.
 struct Beat {
   Life life = 0;
-  std::uint32_t count = 0;  // Wraps.
+  std::uint32_t count = 0;            // Wraps.
+  std::chrono::milliseconds lease{};  // Nobody revokes the life for a shorter silence.
+  std::chrono::milliseconds grace{};  // The same, for a stall that the life sees coming.
+  bool damaged = false;               // Then only the count means anything.
 
   bool operator==(const Beat&) const = default;
 };
 
-// The time between a peer's beats. Joining takes two of them, so it stays short even if `dead_after` is long.
-// Over a network it may be longer, since there every beat is a packet for the same server.
-Duration beat_interval(const Layout& layout, const Pool& pool);
-void write_beat(Fabric& fabric, Seat seat, Beat beat);
-std::vector<Beat> read_beats(Fabric& fabric, std::span<const Seat> seats);
+// The time between the beats of a life with that lease. A peer also hears of deaths as it beats, so promise 4
+// keeps it short even if the lease is long.
+Duration beat_interval(Duration lease);
+void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat);
+std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 
 // Who a life is. Written once, before its first beat.
 struct Occupant {
@@ -28,20 +46,44 @@ struct Occupant {
   ProcessId process{};
   std::string host;
   std::uint32_t lifeline = 0;  // Of the thread that beats.
+
+  // Whether the kernel can tell this one of the other's exit.
+  bool neighbour_of(const Occupant& other) const {
+    return host == other.host && process.kernel == other.process.kernel && process != other.process;
+  }
 };
 
+// What an Occupant holds of a host's name. A long one ends in a hash of all of it.
+std::string host_label(const std::string& host);
 void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant);
 // An entry is empty if its line is unwritten or torn.
 std::vector<std::optional<Occupant>> read_occupants(Fabric& fabric, const Layout& layout,
                                                     std::span<const Seat> seats);
 
-// Says that the seat's lives up to `life` hold nothing and will never write a domain again. Anyone may write
-// it: a late write of a lower life only causes another sweep.
-void write_swept(Fabric& fabric, const Layout& layout, Seat seat, Life life);
+// The seat's lives up to this one hold nothing and will never write a domain again. Anyone may write it: a
+// late write of a lower life, like damage, only causes another sweep.
+void post_swept(Fabric& fabric, const Layout& layout, Seat seat, Life life);
+// An entry is empty if its line is damaged.
+std::vector<std::optional<Life>> read_swept(Fabric& fabric, const Layout& layout,
+                                            std::span<const Seat> seats);
+
+enum class News {
+  urgent,  // A death, or the end of its sweep.
+  routine  // A peer has joined or left.
+};
 
 // Tells every peer to read the seats again. No value is written twice, so no ring can hide another.
-void ring_roster_bell(Platform& platform, Fabric& fabric);
+void ring_roster_bell(Platform& platform, Fabric& fabric, News news = News::urgent);
+bool is_routine(std::uint64_t bell);
+// Zero is damage, and could hide a ring.
+inline bool has_rung(std::uint64_t bell, std::uint64_t last_heard) { return bell == 0 || bell != last_heard; }
+// Before a ring is answered. One that is still in this host's cache could land later, over one not yet heard
+// (I8).
+inline void secure_roster_bell(Fabric& fabric) { fabric.secure(Layout::roster_bell()); }
 
+std::vector<Seat> every_seat(const Layout& layout);
+// The last life to beat in each seat, or kRetiredLife where damage leaves that unknown.
+std::vector<Life> read_newest_lives(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout);
 
 }  // namespace fablock::detail

@@ -12,31 +12,38 @@ namespace fablock::detail {
 // paused memory, therefore accuses nobody.
 class Silence {
  public:
-  Silence(Life life, Duration dead_after) : life_(life), dead_after_(dead_after) {}
+  // `lease` is for a life whose beat does not say.
+  Silence(Life life, Duration lease) : life_(life), lease_(lease) {}
 
-  void observe(Beat beat, Time now) {
-    if (beat == last_beat_) {
-      length_ += std::min<Duration>(now - last_read_, dead_after_ / 8);
-    } else {
+  // `recovered_at` is the pool's.
+  void observe(const Beat& beat, Time now, Time recovered_at) {
+    if (beat.life == life_ && beat.lease > Duration::zero()) {
+      lease_ = beat.lease;
+      grace_ = beat.grace;
+    }
+    if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
       length_ = {};
+    } else if (now >= recovered_at + kRecoverySpread) {
+      length_ += std::min(now - last_read_, 2 * interval());
     }
     last_beat_ = beat;
     last_read_ = now;
   }
 
   Life life() const { return life_; }
-  bool late() const { return length_ >= std::min<Duration>(dead_after_ / 6, kLatest); }
+  Duration lease() const { return lease_; }
+  Duration length() const { return length_; }
+  // Between that life's beats. Once it is late, a slower observer must look this often.
+  Duration interval() const { return beat_interval(lease_); }
+  bool late() const { return length_ >= 2 * interval(); }
   bool beating() const { return heard_ && !late(); }
-  bool dead() const { return length_ >= dead_after_; }
+  bool dead() const { return length_ >= std::max(lease_, grace_); }
 
  private:
-  // A watcher asks about revocations only when a beat is late, so promise 4 cannot wait for a long
-  // `dead_after`. This is still over two of the slowest beats.
-  static constexpr std::chrono::milliseconds kLatest{30};
-
   Life life_;
-  Duration dead_after_;
+  Duration lease_;
+  Duration grace_{};
   std::optional<Beat> last_beat_;
   Time last_read_{};
   Duration length_{};

@@ -3,10 +3,8 @@
 namespace fablock::detail {
 namespace {
 
-struct SeatedLife {
-  Seat seat;
-  Life life;
-};
+// A revocation may take more than one call, and nobody hears of it until one finds it complete.
+constexpr Duration kWhileRevoking = std::chrono::milliseconds(3);
 
 // Asks one question about lives in order of seat, and tells every peer if any of them is revoked.
 void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
@@ -39,7 +37,7 @@ std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
 void SilenceWatch::look() {
   const std::vector<Seat> next = next_seats();
   const std::vector<Seat> seats = with_the_silent(next);
-  const std::vector<Beat> beats = read_beats(member_.fabric, seats);
+  const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
   const Time now = member_.platform.now();
 
   std::map<Seat, Silence> silences;
@@ -49,13 +47,22 @@ void SilenceWatch::look() {
     Silence silence = known != silences_.end() && known->second.life() == life
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
-    silence.observe(beats[i], now);
+    silence.observe(beats[i], now, member_.pool.recovered_at());
     silences.emplace(seats[i], silence);
   }
   silences_ = std::move(silences);
   adjust_width(next);
   revoke_the_dead();
   ask_about_the_late();
+}
+
+Duration SilenceWatch::next_look() const {
+  Duration soonest = Duration::max();
+  for (const auto& [seat, silence] : silences_) {
+    if (silence.late()) soonest = std::min(soonest, silence.interval());
+    if (silence.dead()) soonest = std::min(soonest, kWhileRevoking);
+  }
+  return soonest;
 }
 
 // Dozens may be dead at once, and this thread must go on beating. So it waits only for the last.
@@ -93,9 +100,15 @@ void SilenceWatch::adjust_width(std::span<const Seat> seats) {
   }
 }
 
+bool ExitWatch::revoking() const {
+  return target_ != kNoSeat && !member_.roster.known_revoked(target_, target_life_) &&
+         exited_.ticket() != exits_before_;
+}
+
+Duration ExitWatch::next_look() const { return revoking() ? kWhileRevoking : Duration::max(); }
+
 void ExitWatch::look() {
-  if (target_ != kNoSeat && !member_.roster.known_revoked(target_, target_life_) &&
-      exited_.ticket() != exits_before_) {
+  if (revoking()) {
     member_.platform.mark("watch.saw_exit", target_);
     member_.platform.mark("watch.revoking", target_);
     member_.pool.revoke(target_, {target_life_, member_.seat, Cause::exited});
@@ -103,24 +116,28 @@ void ExitWatch::look() {
   }
   const std::uint32_t ticket = member_.roster.changed.ticket();
   if (ticket == roster_ticket_) return;
-  meet_newcomers();
   choose_target();
   roster_ticket_ = ticket;
 }
 
-void ExitWatch::meet_newcomers() {
-  std::vector<Seat> seats{member_.seat};
-  for (const Seat seat : member_.roster.present_seats()) {
-    if (member_.roster.state(seat).life > neighbours_[seat].life) seats.push_back(seat);
+bool ExitWatch::is_stranger(Seat seat) const {
+  const SeatState state = member_.roster.state(seat);
+  return state.live() && state.life > neighbours_[seat].life;
+}
+
+// A batch at a time, since the next neighbour is seldom far.
+void ExitWatch::meet_strangers(Seat first) {
+  constexpr std::size_t kBatch = 32;
+  std::vector<Seat> seats;
+  for (Seat seat = first; seat < neighbours_.size() && seats.size() < kBatch; ++seat) {
+    if (is_stranger(seat)) seats.push_back(seat);
   }
   const auto occupants = read_occupants(member_.fabric, member_.layout, seats);
-  const std::optional<Occupant>& me = occupants.front();
-  for (std::size_t i = 1; i < seats.size(); ++i) {
+  for (std::size_t i = 0; i < seats.size(); ++i) {
     const std::optional<Occupant>& other = occupants[i];
-    if (!me || !other) continue;
-    const bool nearby = other->host == me->host && other->process.kernel == me->process.kernel &&
-                        other->process != me->process;
-    neighbours_[seats[i]] = {other->life, nearby ? std::optional(other->process) : std::nullopt,
+    if (!other) continue;
+    neighbours_[seats[i]] = {other->life,
+                             other->neighbour_of(me_) ? std::optional(other->process) : std::nullopt,
                              other->lifeline};
   }
 }
@@ -128,6 +145,7 @@ void ExitWatch::meet_newcomers() {
 void ExitWatch::choose_target() {
   for (std::size_t step = 1; step < neighbours_.size(); ++step) {
     const auto seat = static_cast<Seat>((member_.seat + step) % neighbours_.size());
+    if (is_stranger(seat)) meet_strangers(seat);
     const Neighbour& neighbour = neighbours_[seat];
     if (!neighbour.process || member_.roster.known_revoked(seat, neighbour.life)) continue;
     if (seat == target_ && neighbour.life == target_life_) return;

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "membership/evictor.hpp"
 #include "membership/member.hpp"
-#include "membership/silence.hpp"
 
 namespace fablock::detail {
 
@@ -16,6 +16,8 @@ class SilenceWatch {
 
   // Reads the watched beats in one batch, which ends any reads that the caller has requested too.
   void look();
+  // How soon a life that is late needs another look.
+  Duration next_look() const;
 
  private:
   static constexpr std::size_t kLeastWidth = 2;
@@ -35,11 +37,12 @@ class SilenceWatch {
 class ExitWatch {
  public:
   // `wake` is raised when there is an exit to act on.
-  ExitWatch(Member& member, Signal& wake)
-      : member_(member), wake_(wake), neighbours_(member.layout.seats()) {}
+  ExitWatch(Member& member, Occupant me, Signal& wake)
+      : member_(member), me_(std::move(me)), wake_(wake), neighbours_(member.layout.seats()) {}
 
   // Revokes the watched peer if it has exited, and follows changes of the roster.
   void look();
+  Duration next_look() const;
 
  private:
   struct Neighbour {
@@ -48,10 +51,13 @@ class ExitWatch {
     std::uint32_t lifeline = 0;
   };
 
-  void meet_newcomers();
+  bool revoking() const;
+  bool is_stranger(Seat seat) const;
+  void meet_strangers(Seat first);
   void choose_target();
 
   Member& member_;
+  const Occupant me_;
   Signal& wake_;
   std::vector<Neighbour> neighbours_;
   std::optional<std::uint32_t> roster_ticket_;

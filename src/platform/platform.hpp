@@ -67,6 +67,13 @@ class Platform {
   virtual std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
                                                std::function<void()> on_exit) = 0;
 
+  // Calls `before` and `after` on the thread that forks this process, around each fork. The child calls
+  // neither.
+  virtual std::unique_ptr<Activity> watch_forks(const std::function<void()>& /*before*/,
+                                                const std::function<void()>& /*after*/) {
+    return nullptr;
+  }
+
   // Cheap, and different in a forked child.
   virtual ProcessId process() = 0;
   virtual std::string host_name() = 0;

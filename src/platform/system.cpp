@@ -14,6 +14,7 @@
 
 #include "platform/exit_watch.hpp"
 #include "platform/fail.hpp"
+#include "platform/fork_watch.hpp"
 #include "platform/hash.hpp"
 #include "platform/interruption.hpp"
 #include "platform/lifeline.hpp"
@@ -139,6 +140,11 @@ std::unique_ptr<Activity> SystemPlatform::watch_exit(ProcessId process, std::uin
   auto watch = attempt([&] { return start_exit_watch(*this, process, lifeline, on_exit); });
   if (watch) return *std::move(watch);
   return std::make_unique<Activity>();
+}
+
+std::unique_ptr<Activity> SystemPlatform::watch_forks(const std::function<void()>& before,
+                                                      const std::function<void()>& after) {
+  return start_fork_watch(before, after);
 }
 
 ProcessId SystemPlatform::process() {

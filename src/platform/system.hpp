@@ -23,6 +23,8 @@ class SystemPlatform : public Platform {
   std::uint32_t lifeline() override;
   std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
                                        std::function<void()> on_exit) override;
+  std::unique_ptr<Activity> watch_forks(const std::function<void()>& before,
+                                        const std::function<void()>& after) override;
   ProcessId process() override;
   std::string host_name() override;
   std::uint64_t random() override;

@@ -22,7 +22,8 @@ std::uint32_t part_count(const Geometry& geometry) {
 
 }  // namespace
 
-Sweeper::Sweeper(LockTable& locks) : locks_(locks), member_(locks.member()) {
+Sweeper::Sweeper(LockTable& locks, Settled settled)
+    : locks_(locks), member_(locks.member()), settled_(std::move(settled)) {
   const std::uint32_t count = part_count(member_.layout.geometry());
   for (std::uint32_t number = 0; number < count; ++number)
     sweeps_.emplace_back(locks_, Part{number, count}, stopping_);
@@ -59,8 +60,7 @@ Time Sweeper::work(Sweep& sweep) {
   const Time due = member_.or_end(
       [&] {
         const Time next = sweep.advance();
-        record_swept();
-        return next;
+        return record_swept() ? next : std::min(next, member_.platform.now() + beat_interval(member_.lease));
       },
       {Errc::timeout, Errc::corrupt});
   if (!releases || !locks_.owes_releases()) return due;
@@ -73,18 +73,23 @@ Life Sweeper::cleared_everywhere(Seat seat) const {
   return cleared;
 }
 
-void Sweeper::record_swept() {
+bool Sweeper::record_swept() {
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   bool recorded = false;
+  bool all = true;
   for (const Seat seat : member_.roster.present_seats()) {
     const Life life = cleared_everywhere(seat);
     if (member_.roster.known_swept(seat, life)) continue;
+    if (!mark_swept(member_, seat, life, settled_)) {
+      all = false;
+      continue;
+    }
     recorded = true;
-    write_swept(member_.fabric, member_.layout, seat, life);
     member_.roster.update(seat, {life, life, life});
     member_.platform.mark("sweep.finished", seat);
   }
   if (recorded) ring_roster_bell(member_.platform, member_.fabric);
+  return all;
 }
 
 }  // namespace fablock::detail

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "membership/swept.hpp"
 #include "reclaim/sweep.hpp"
 
 namespace fablock::detail {
@@ -11,7 +12,7 @@ namespace fablock::detail {
 // takes no longer than a small one. A dead life is marked as swept once every part is clear of it.
 class Sweeper {
  public:
-  explicit Sweeper(LockTable& locks);
+  Sweeper(LockTable& locks, Settled settled);
   ~Sweeper();
 
  private:
@@ -19,11 +20,13 @@ class Sweeper {
   // Does what is due, and says when more will be.
   Time work(Sweep& sweep);
   Life cleared_everywhere(Seat seat) const;
-  void record_swept();
+  // False if a life is clear of every domain, and its mark must wait.
+  bool record_swept();
   void stop();
 
   LockTable& locks_;
   Member& member_;
+  const Settled settled_;
   std::atomic<std::uint32_t> stopping_{0};
   std::deque<Sweep> sweeps_;
   std::vector<std::unique_ptr<Activity>> threads_;

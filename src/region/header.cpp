@@ -18,15 +18,26 @@ std::uint32_t high(std::uint64_t word) { return static_cast<std::uint32_t>(word 
 
 // Keeps out a build whose layout differs although its version number does not.
 std::uint32_t fingerprint() {
-  const auto shape = std::to_array<std::uint64_t>({kLineBytes, Cell::kPayloadBits, SeatLines::kCount,
-                                                   DomainLines::kFixedLines, Layout::kCatalogueLines,
-                                                   Layout::kEntryLines, Layout::kPageBytes});
+  const auto shape = std::to_array<std::uint64_t>(
+      {kFormatVersion, kLineBytes, Cell::kPayloadBits, SeatLines::kCount, DomainLines::kFixedLines,
+       Layout::kCatalogueLines, Layout::kEntryLines, Layout::kPageBytes});
   return low(hash(std::span(shape)));
 }
 
-std::uint64_t checksum(const Line& line) { return hash(std::span(line).first(kChecksum)); }
+// No two are a few flipped bits apart.
+std::uint64_t version_word(Format format) {
+  constexpr std::uint32_t kFirstFingerprint = 0xfc81a02e;
+  if (format == Format::version_1) return pair(1, kFirstFingerprint);
+  return pair(kFormatVersion, format == Format::migrating ? ~fingerprint() : fingerprint());
+}
 
-Geometry decode(const Line& line) {
+// The version word is its own check, so that it can change alone.
+std::uint64_t checksum(Line line) {
+  line[kVersion] = version_word(Format::version_1);
+  return hash(std::span(line).first(kChecksum));
+}
+
+Format format_of(const Line& line) {
   if (line == Line{})
     fail(Errc::bad_region, "the region holds no table: it is half formatted, or was replaced");
   if (line[kMagicWord] != kMagic) fail(Errc::bad_region, "the region is foreign: it has no fablock header");
@@ -36,9 +47,13 @@ Geometry decode(const Line& line) {
   }
   if (line[kChecksum] != checksum(line))
     fail(Errc::bad_region, "the region's header is damaged or half written");
-  if (line[kVersion] != pair(kFormatVersion, fingerprint())) {
-    fail(Errc::bad_region, "the region's layout fingerprint is not this build's");
+  for (const Format format : {Format::version_1, Format::migrating, Format::current}) {
+    if (line[kVersion] == version_word(format)) return format;
   }
+  fail(Errc::bad_region, "the region's header is damaged, or its layout fingerprint is not this build's");
+}
+
+Geometry decode(const Line& line) {
   return {.table_id = line[kTableId],
           .seats = low(line[kCounts]),
           .domains = high(line[kCounts]),
@@ -50,15 +65,24 @@ Geometry decode(const Line& line) {
 
 }  // namespace
 
-Layout read_layout(Fabric& fabric, const PoolSpec& spec) {
-  const Geometry geometry = decode(read_line(fabric, Layout::header()));
+Header read_header(Fabric& fabric, const PoolSpec& spec) {
+  const Line line = read_line(fabric, Layout::header());
+  const Format format = format_of(line);
+  const Geometry geometry = decode(line);
   const auto layout = attempt([&] { return Layout(geometry); });
   if (!layout) fail(Errc::bad_region, "the region's header is out of range: ", layout.error().what());
   if (geometry.seats != spec.seats || geometry.stripes != spec.stripes ||
       layout->stripe_bytes() != spec.stripe_bytes || layout->table_bytes() != spec.table_bytes) {
     fail(Errc::bad_region, "the region's header does not match the pool that it is in");
   }
-  return *layout;
+  return {format, *layout};
+}
+
+Layout read_layout(Fabric& fabric, const PoolSpec& spec) {
+  const Header header = read_header(fabric, spec);
+  if (header.format != Format::current)
+    fail(Errc::bad_region, "the region has format version 1, and must be migrated: open it as a peer first");
+  return header.layout;
 }
 
 void erase_header(Fabric& fabric) {
@@ -66,10 +90,10 @@ void erase_header(Fabric& fabric) {
   fabric.complete();
 }
 
-void write_header(Fabric& fabric, const Geometry& geometry) {
+void write_header(Fabric& fabric, const Geometry& geometry, Format format) {
   Line line{};
   line[kMagicWord] = kMagic;
-  line[kVersion] = pair(kFormatVersion, fingerprint());
+  line[kVersion] = version_word(format);
   line[kTableId] = geometry.table_id;
   line[kCounts] = pair(geometry.seats, geometry.domains);
   line[kShape] = pair(geometry.stripes, geometry.spare_lines);

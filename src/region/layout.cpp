@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint64_t kMaxRegionBytes = std::uint64_t{1} << 44;
 constexpr std::uint32_t kMaxStripes = 64;
 constexpr std::uint32_t kMaxSpareLines = 8 * kMaxPeers;
-constexpr std::chrono::milliseconds kMaxDeadAfter = std::chrono::hours(1);
 
 std::uint64_t pages_up(std::uint64_t bytes) {
   return (bytes + Layout::kPageBytes - 1) / Layout::kPageBytes * Layout::kPageBytes;
@@ -33,7 +32,7 @@ const Geometry& checked(const Geometry& geometry) {
   require_within("the number of spare lines", geometry.spare_lines, 0, kMaxSpareLines);
   require_within("the size in bytes", geometry.size, 1, kMaxRegionBytes);
   require_within("dead_after in milliseconds", geometry.dead_after / std::chrono::milliseconds(1), 1,
-                 kMaxDeadAfter.count());
+                 kLongestLease.count());
   return geometry;
 }
 

@@ -1,6 +1,7 @@
 #include "table/assemble.hpp"
 
 #include "fabric/access.hpp"
+#include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
 
@@ -31,7 +32,8 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
   erase_header(*fabric);
   for (Address line = Layout::roster_bell(); line < layout.entry(0); line += kLineBytes)
     post_line(*fabric, line, {});
-  post_line(*fabric, layout.baton(), {});
+  post_new_seats(*fabric, layout);
+  post_new_baton(*fabric, layout);
   format_catalogue(*fabric, layout);
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
   fabric->complete();

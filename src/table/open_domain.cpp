@@ -93,6 +93,12 @@ std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure,
   return fresh;
 }
 
+void OpenDomain::unbind_unless(const Tenure& present) {
+  std::shared_ptr<Holding> old;  // Destroyed outside the mutex.
+  const std::lock_guard lock(mutex_);
+  if (holding_ && &holding_->tenure() != &present) holding_.swap(old);
+}
+
 std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
   const std::shared_ptr<Tenure> tenure = peer_->tenure(deadline);
   return peer_->during(*tenure, [&] {

@@ -71,6 +71,8 @@ class OpenDomain {
 
   // Does the reads that a first lock in that life would otherwise pay for.
   std::shared_ptr<Holding> bind(const std::shared_ptr<Tenure>& tenure, Time deadline);
+  // Lets go of any other life.
+  void unbind_unless(const Tenure& present);
   // Null if the deadline passes. Fails with Errc::deleted if the domain is gone. Allocates nothing once
   // bound.
   std::shared_ptr<Holding> acquire(Time deadline);

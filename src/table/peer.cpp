@@ -1,9 +1,9 @@
 #include "table/peer.hpp"
 
 #include "fabric/access.hpp"
-#include "membership/heartbeat.hpp"
 #include "membership/join.hpp"
 #include "membership/patience.hpp"
+#include "migrate/migrate.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
@@ -11,6 +11,7 @@
 namespace fablock::detail {
 namespace {
 
+constexpr std::chrono::milliseconds kLeastTimeToJoin{250};
 constexpr std::chrono::milliseconds kRetryAfter{10};
 constexpr std::chrono::milliseconds kRetryAfterRefusal{500};
 
@@ -18,33 +19,41 @@ bool may_pass(Errc code) {
   return code == Errc::no_seat || code == Errc::unavailable || code == Errc::timeout || code == Errc::revoked;
 }
 
-// The region has room for only so much of a name, so a long one ends in a hash of all of it.
-std::string host_label(const std::string& host) {
-  if (host.size() <= Occupant::kMaxHostLength) return host;
-  return text(host.substr(0, Occupant::kMaxHostLength - 9), '~', std::hex,
-              std::hash<std::string>{}(host) >> 32);
+std::chrono::milliseconds checked_lease(std::chrono::milliseconds lease) {
+  if (lease < lease.zero() || lease > kLongestLease) {
+    fail(Errc::invalid_argument, "the lease in milliseconds must be from 0 to ", kLongestLease.count(),
+         ", not ", lease.count());
+  }
+  return lease;
+}
+
+Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
+  return timeout.from(platform.now() + 2 * layout.geometry().dead_after + kLeastTimeToJoin);
 }
 
 }  // namespace
 
 Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-           const OpenOptions& options)
+           const OpenOptions& options, Settled settled)
     : platform_(platform),
       maker_(platform),
       pool_(std::move(pool)),
       protocol_(protocol),
-      layout_(read_layout(*pool_->observe(), pool_->spec())),
+      settled_(std::move(settled)),
+      lease_(checked_lease(options.lease)),
       host_(host_label(options.host.empty() ? platform.host_name() : options.host)),
+      layout_(current_layout(options.join_timeout)),
       rejoin_(options.rejoin),
-      join_by_(Deadline(options.join_timeout).from(platform.now() + 2 * layout_.geometry().dead_after)) {
+      join_by_(join_deadline(platform, layout_, options.join_timeout)) {
   if (layout_.geometry().spare_lines != protocol.spare_lines(layout_.seats())) {
     fail(Errc::bad_region, "the region was formatted for another lock protocol");
   }
 }
 
 std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-                                 const OpenOptions& options) {
-  std::shared_ptr<Peer> peer = Maker(platform).own(new Peer(platform, std::move(pool), protocol, options));
+                                 const OpenOptions& options, Settled settled) {
+  std::shared_ptr<Peer> peer =
+      Maker(platform).own(new Peer(platform, std::move(pool), protocol, options, std::move(settled)));
   peer->keeper_ = platform.start_thread("fablock-beat", [self = peer.get()] { self->keep(); });
   Result<std::shared_ptr<Tenure>> first = attempt([&] { return peer->tenure(peer->join_by_); });
   while (first.is(Errc::revoked) && options.rejoin)
@@ -53,7 +62,20 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   return peer;
 }
 
+Layout Peer::current_layout(Deadline timeout) {
+  const Header header = read_header(*pool_->observe(), pool_->spec());
+  if (header.format != Format::current) {
+    migrate(platform_, *pool_, {.process = platform_.process(), .host = host_},
+            join_deadline(platform_, header.layout, timeout));
+  }
+  return header.layout;
+}
+
 Peer::~Peer() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Tenure> last = tenure_;
+  lock.unlock();
+  if (last) last->finish_service();
   leaving_ = true;
   wake_keeper_.raise();
   keeper_.reset();
@@ -69,20 +91,35 @@ std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
   for (;;) {
     const std::uint32_t ticket = tenure_changed_.ticket();
     {
-      const std::lock_guard lock(mutex_);
+      std::unique_lock lock(mutex_);
       if (std::exchange(untold_, std::nullopt)) {
         fail(Errc::revoked, "this peer was revoked and has lost its locks",
              rejoin_ ? "; it carries on as a new life" : "");
       }
-      if (tenure_) return tenure_;
+      if (std::shared_ptr<Tenure> present = tenure_) {
+        const bool renewed = std::exchange(bound_to_ended_lives_, false);
+        lock.unlock();
+        if (renewed) unbind_ended_lives(*present);
+        return present;
+      }
       if (failure_) throw Error(*failure_);
     }
-    if (platform_.expired(deadline)) {
-      fail(Errc::timeout,
-           "the deadline passed while this peer was joining, which waits for every other peer to answer or "
-           "be revoked");
-    }
+    if (platform_.expired(deadline)) fail(Errc::timeout, "the deadline passed while this peer was joining");
     tenure_changed_.wait(ticket, deadline);
+  }
+}
+
+// Or each domain that is not used again would keep a whole life. It takes a caller's thread, since the last
+// owner of this peer may go with them.
+void Peer::unbind_ended_lives(const Tenure& present) {
+  std::vector<std::shared_ptr<OpenDomain>> domains;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(domains_, [](const auto& known) { return known.second.expired(); });
+    for (const auto& [index, known] : domains_) domains.push_back(known.lock());
+  }
+  for (const std::shared_ptr<OpenDomain>& domain : domains) {
+    if (domain) domain->unbind_unless(present);
   }
 }
 
@@ -130,51 +167,61 @@ bool Peer::wait_out(const Error& error) {
 void Peer::live_one_life() {
   const Identity last = identity();
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
+  const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
   const auto tenure = std::make_shared<Tenure>(
-      take_seat({platform_, *pool_, layout_, host_}, first, [&] { return !leaving_; }), protocol_);
-  const Result<> served = attempt([&] { serve(tenure); });
+      take_seat({platform_, *pool_, layout_, me, lease_}, first, [&] { return !leaving_; }), protocol_);
+  const Result<> served = attempt([&] { serve(tenure, me); });
   if (!served) platform_.mark("peer.life_ended", tenure->member->seat);
   {
     const std::lock_guard lock(mutex_);
     if (std::exchange(tenure_, nullptr)) untold_ = identity_;
   }
   tenure->locks.shut();
+  tenure->stop_service();
   retire(*tenure->member, served && leaving_ ? Cause::left : Cause::link_lost);
   served.value();
 }
 
 // Returns when the peer leaves, and throws when the life ends any other way.
-void Peer::serve(const std::shared_ptr<Tenure>& tenure) {
+void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
   Member& member = *tenure->member;
+  const Time noticed = platform_.now() + member.notice();
   member.fabric.expedite();
-  Heartbeat heartbeat(member, wake_keeper_);
-  std::optional<Admission> admission;
+  Heartbeat heartbeat(member, me, wake_keeper_);
   std::optional<Sweeper> sweeper;
-  for (;;) {
-    const std::uint32_t ticket = wake_keeper_.ticket();
-    if (leaving_) break;
-    const Duration interval = beat_interval(layout_, *pool_);
-    Time next_beat = platform_.now() + interval;
-    if (heartbeat.beat() && !sweeper) {
-      if (!admission) admission.emplace(member);
-      if (admission->complete()) {
-        sweeper.emplace(tenure->locks);
+  for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
+    const Time began = platform_.now();
+    const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
+    Time next_beat = began + heartbeat.interval();
+    if (answered && !sweeper) {
+      if (platform_.now() >= noticed || member.roster.live_count() == 1) {
+        sweeper.emplace(tenure->locks, settled_);
         offer_to_callers(tenure);
       } else {
-        // At the others' own pace it would just miss somebody's second beat, and wait for a third.
-        next_beat = platform_.now() + interval + interval / 8;
+        next_beat = std::min(next_beat, noticed);
       }
     }
     wake_keeper_.wait(ticket, next_beat);
   }
+  tenure->stop_service();
   sweeper.reset();
+  leave(*tenure);
+}
+
+// Marking itself spares the others a sweep. A life that may not leaves as if it had died.
+void Peer::leave(Tenure& tenure) {
+  Member& member = *tenure.member;
   member.require_alive();
   const ScopedDeadline bounded(member.fabric, platform_.now() + patience::kDeparture);
-  // A grant of this life's to one that has been swept already needs another sweep, so it leaves as if it
-  // died.
-  heartbeat.read_roster();
-  LockTable& locks = tenure->locks;
-  if (locks.handed_to_the_dead().empty() && !locks.owes_releases()) announce_departure(member);
+  member.read_roster();
+  // The mark speaks for the seat's earlier lives too, and a grant to a life that has been swept needs another
+  // sweep.
+  if (member.roster.state(member.seat).needs_sweep() || !tenure.locks.handed_to_the_dead().empty() ||
+      tenure.locks.owes_releases()) {
+    return;
+  }
+  if (mark_swept(member, member.seat, member.life, settled_))
+    ring_roster_bell(platform_, member.fabric, News::routine);
 }
 
 void Peer::offer_to_callers(const std::shared_ptr<Tenure>& tenure) {
@@ -182,6 +229,7 @@ void Peer::offer_to_callers(const std::shared_ptr<Tenure>& tenure) {
     const std::lock_guard lock(mutex_);
     tenure_ = tenure;
     failure_.reset();
+    bound_to_ended_lives_ = identity_.life != 0;
     identity_ = {tenure->member->seat, tenure->member->life};
   }
   tenure_changed_.raise();
@@ -196,7 +244,7 @@ void Peer::retire(const Member& member, Cause cause) {
   for (;;) {
     const Result<bool> done = attempt(revoked);
     if (leaving_ || (done ? *done : !wait_out(done.error()))) return;
-    if (done) pause(beat_interval(layout_, *pool_));
+    if (done) pause(beat_interval(member.lease));
   }
 }
 

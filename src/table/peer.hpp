@@ -3,26 +3,21 @@
 
 #include "catalogue/catalogue.hpp"
 #include "fablock/table.hpp"
-#include "lock/lock_table.hpp"
+#include "membership/fork_grace.hpp"
+#include "membership/heartbeat.hpp"
+#include "membership/swept.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
+#include "table/tenure.hpp"
 
 namespace fablock::detail {
 
-// What lasts for one life. Guards keep it, so that after a revocation they still reach only the dead fabric.
-struct Tenure {
-  Tenure(std::unique_ptr<Member> joined, const Protocol& protocol)
-      : member(std::move(joined)), locks(*member, protocol) {}
-
-  const std::unique_ptr<Member> member;
-  LockTable locks;
-};
-
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  // Joins, and starts the threads that beat, sweep and rejoin.
+  // Migrates the region if need be, joins, and starts the threads that beat, sweep and rejoin. No life is
+  // marked as swept by this peer until `settled` allows.
   static std::shared_ptr<Peer> join(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-                                    const OpenOptions& options);
+                                    const OpenOptions& options, Settled settled = {});
   ~Peer();
 
   const Layout& layout() const { return layout_; }
@@ -57,12 +52,17 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::shared_ptr<OpenDomain> open(const DomainEntry& entry);
 
  private:
-  Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol, const OpenOptions& options);
+  Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol, const OpenOptions& options,
+       Settled settled);
+
+  Layout current_layout(Deadline timeout);
+  void unbind_ended_lives(const Tenure& present);
 
   // The keeper thread.
   void keep();
   void live_one_life();
-  void serve(const std::shared_ptr<Tenure>& tenure);
+  void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me);
+  void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);
   bool wait_out(const Error& error);
@@ -73,21 +73,25 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const Maker maker_;
   const std::shared_ptr<Pool> pool_;
   const Protocol& protocol_;
-  const Layout layout_;
+  const Settled settled_;
+  const std::chrono::milliseconds lease_;
   const std::string host_;
+  const Layout layout_;
   const bool rejoin_;
   const Time join_by_;
 
   std::atomic<bool> leaving_{false};
   Signal wake_keeper_{platform_};
   Signal tenure_changed_{platform_};
+  ForkGrace fork_grace_{platform_, wake_keeper_};
 
-  std::mutex mutex_;                // Guards the next five.
+  std::mutex mutex_;                // Guards the next six.
   std::shared_ptr<Tenure> tenure_;  // Null between lives.
   Identity identity_{};
   std::optional<Identity> untold_;  // A life whose end no caller has heard of.
   std::optional<Error> failure_;    // Why there will be no next life.
   std::unordered_map<DomainIndex, std::weak_ptr<OpenDomain>> domains_;
+  bool bound_to_ended_lives_ = false;  // Some of those may be.
 
   std::unique_ptr<Activity> keeper_;
 };

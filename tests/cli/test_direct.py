@@ -56,14 +56,11 @@ def stopped_peer_of_beta(region):
     return peer
 
 
-def test_a_wait_is_bounded_while_an_unfenced_peer_keeps_joiners_out(regions):
+def test_an_unfenced_peer_keeps_no_joiner_out(regions):
     region = regions(dead_after_ms=1000, options=["--fabric", "direct", "--hosts", "alpha,beta"])
     stopped_peer_of_beta(region)
-    words = ["--host", "alpha", "-w", "0.1", region, "events"]
-    joiners = [region.start(*command) for command in
-               [["run", *words, "--", "true"], ["truncate", *words], ["rm", *words]]]
-    # A joiner with no limit of its own gives up after 30 s.
-    assert [joiner.wait(25) for joiner in joiners] == [EX_TEMPFAIL] * 3
+    fablock("run", "--host", "alpha", region, "other", "--", "true")
+    assert [peer["host"] for peer in region.status()["peers"]] == ["beta"]
 
 
 def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why(regions):

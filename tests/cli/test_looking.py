@@ -110,8 +110,8 @@ def test_status_says_when_nobody_is_left_to_revoke_the_dead(regions, served):
     peer = appender(region, "events")
     peer.kill()
     eventually(lambda: b"every peer is silent" in fablock("status", region).stdout)
-    region.grant("events")
-    assert region.status()["peers"] == []
+    appender(region, "events")
+    eventually(lambda: peer.pid not in [seated["pid"] for seated in region.status()["peers"]])
 
 
 def test_a_dead_holder_that_nobody_has_swept_up_after_is_shown(region):

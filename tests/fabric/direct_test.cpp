@@ -5,6 +5,7 @@
 #include "fabric/direct/host_board.hpp"
 #include "fabric/direct/self_test.hpp"
 #include "fabric/file/pool_file.hpp"
+#include "membership/lives.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 #include "tests/support/locale.hpp"
@@ -279,12 +280,13 @@ TEST_F(Direct, WithNoConfirmedFenceTheDomainStaysLockedAndTheReasonIsKnown) {
   ASSERT_TRUE(eventually([&] { return *seat != 0; }));
   const Domain domain = Table::open(path_, {.host = "east"})->domain("a").value();
   holder.kill();
-  open({.host = "east"})->revoke(*seat, kSilent);
+  const Revocation silent{kLifeStep, kNoSeat, Cause::silent};
+  open({.host = "east"})->revoke(*seat, silent);
 
   EXPECT_THAT(domain.lock(200ms), FailsWith(Errc::timeout));
   EXPECT_THAT(open({.host = "north"})->revocation_obstacle(*seat),
               HasSubstr(text("process ", holder.pid(), " on host west")));
-  revoke(*open({.host = "east", .fence_command = "true"}), *seat);
+  revoke_fully(system_platform(), *open({.host = "east", .fence_command = "true"}), *seat, silent);
   EXPECT_TRUE(domain.lock(60s)->dirty());
 }
 

@@ -208,7 +208,7 @@ TEST_P(TableContract, AFullTableRefusesAPeerUntilOneLeaves) {
   const Site site = rig_->new_site();
   const auto pool = site.pool();
   ASSERT_TRUE(await(site.platform, [&] { return pool->revoked_through(left.seat) == left.life; }));
-  EXPECT_THAT(open().identity(), testing::FieldsAre(left.seat, left.life + 1));
+  EXPECT_THAT(open().identity(), testing::FieldsAre(left.seat, testing::Gt(left.life)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Conformance, TableContract, testing::ValuesIn(rig_names()), rig_name);

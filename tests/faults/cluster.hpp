@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "lock/slot.hpp"
+#include "membership/seats.hpp"
 #include "sim/check/checker.hpp"
 #include "tests/support/every_step.hpp"
 

@@ -69,31 +69,17 @@ TEST(Counters, OfRequestsAreRefusedBeforeTheyWrap) {
 
 TEST(Counters, OfLivesRetireASeatBeforeTheyWrap) {
   Cluster cluster({.seats = 1, .dead_after = 2ms});
-  constexpr detail::Life kLimit = std::numeric_limits<detail::Life>::max();
-  cluster.world.revoke(0, kLimit - 3);
+  constexpr detail::Life kLast = detail::Life{0} - detail::kLifeStep;
+  cluster.world.revoke(0, kLast - 2 * detail::kLifeStep);
   cluster.world.run_for(1ms);
-  for (const detail::Life life : {kLimit - 2, kLimit - 1}) {
+  for (const detail::Life life : {kLast - detail::kLifeStep, kLast}) {
     const Peer& peer = cluster.join();
     EXPECT_EQ(peer.table.identity().life, life);
     const Guard guard = peer.lock();
-    EXPECT_EQ(guard.dirty(), life == kLimit - 1);
+    EXPECT_EQ(guard.dirty(), life == kLast);
     cluster.crash(peer);
   }
   EXPECT_THAT(cluster.world.start_process().open(), FailsWith(Errc::no_seat));
-}
-
-TEST(Counters, OfBeatsWrapWithoutAdmittingAJoinerEarly) {
-  Cluster cluster({.seats = 2});
-  sim::Process& process = cluster.world.start_process();
-  const auto pool = process.pool();
-  const auto member =
-      detail::take_seat({process.platform(), *pool, cluster.world.layout(), "host"}, 0, [] { return false; });
-  member->roster.update(1, {.life = 1});
-  detail::Admission admission(*member);
-  for (const std::uint32_t count : {~0U, 0U, 1U}) {
-    detail::write_beat(cluster.world.memory(), 1, {1, count});
-    EXPECT_EQ(admission.complete(), count == 1);
-  }
 }
 
 }  // namespace

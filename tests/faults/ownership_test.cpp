@@ -30,7 +30,7 @@ TEST(Ownership, OfAnEarlierLifeCanNeitherWriteNorReleaseAfterARejoin) {
   cluster.revoke(ann);
   EXPECT_THAT(old.check(), FailsWith(Errc::revoked));
   Guard fresh = ann.lock();
-  EXPECT_EQ(ann.table.identity().life, 2U);
+  EXPECT_EQ(ann.table.identity().life, 2 * detail::kLifeStep);
   EXPECT_TRUE(fresh.dirty());
 
   EXPECT_THAT(old.write(0, kOneByte), FailsWith(Errc::revoked));

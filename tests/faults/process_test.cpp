@@ -1,5 +1,6 @@
 // Real processes, for what a simulator cannot show: fork() and SIGSTOP.
 #include "fabric/locate.hpp"
+#include "membership/lives.hpp"
 #include "tests/faults/cluster.hpp"
 #include "tests/support/child.hpp"
 #include "tests/support/temporary.hpp"
@@ -79,8 +80,8 @@ TEST(StoppedHolder, LandsNothingOnceRevokedAndIsTold) {
   const auto seat = static_cast<Seat>(*writing_from_seat);
   const auto pool = detail::open_pool(region.path(), {});
   ASSERT_TRUE(eventually([&] {
-    pool->revoke(seat, {.life = 1, .cause = detail::Cause::by_operator});
-    return pool->revoked_through(seat) == 1;
+    pool->revoke(seat, {.life = detail::kLifeStep, .cause = detail::Cause::by_operator});
+    return pool->revoked_through(seat) == detail::kLifeStep;
   }));
   Guard next = domain.lock(60s).value();
   EXPECT_TRUE(next.dirty());

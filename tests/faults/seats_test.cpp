@@ -35,24 +35,45 @@ TEST(Seats, AreUntouchedByAJoinerThatStalledInAnEarlierLife) {
     slow.resume();
     cluster.world.run_for(10ms);
     EXPECT_TRUE(held.check());
-    EXPECT_EQ(winner.table.identity().life, cluster.world.revoked_through(0) + 1);
+    EXPECT_EQ(winner.table.identity().life, detail::next_life(cluster.world.revoked_through(0)));
     return true;
   });
 }
 
-// A cursor or a scan that did not know the seat would pass it by (I8).
-TEST(Seats, AdmitAJoinerOnlyOnceEveryLivePeerHasSeenIt) {
+TEST(Seats, AdmitAJoinerWithoutWaitingForASilentPeer) {
   Cluster cluster;
   const std::vector<Peer*> peers = cluster.join_many(3);
   peers[1]->process.pause();
-  auto joining = cluster.world.start_process().async([&] { return &cluster.join(); });
-  cluster.world.run_for(500ms);
-  EXPECT_FALSE(joining.done());
+  const detail::Time start = cluster.world.now();
+  const Guard held = cluster.join().lock();
+  EXPECT_LT(cluster.world.now() - start, 5ms);
 
   peers[1]->process.resume();
-  const Peer& joiner = *joining.get();
-  const Guard held = joiner.lock();
   EXPECT_THAT(peers[1]->domain.lock(1ms), FailsWith(Errc::timeout));
+}
+
+// A scan that did not know the seat would pass it by (I8).
+TEST(Seats, OfAJoinerAreReadByARepairerWhoseHeartbeatHasNotHeardOfIt) {
+  Cluster cluster;
+  const Peer& deaf = cluster.join();
+  cluster.stall_heartbeat(deaf);
+  std::optional<Guard> held;
+  // It has found nobody who accounts for the shut door, and then the joiner repairs the domain and enters.
+  detail::write_word(cluster.world.memory(), cluster.lines().door(), 0);
+  deaf.process.before_write(cluster.lines().slot(deaf.seat()), [&] { held.emplace(cluster.join().lock()); });
+  EXPECT_THAT(deaf.domain.lock(20ms), FailsWith(Errc::timeout));
+  EXPECT_TRUE(held && held->check());
+}
+
+TEST(Seats, OfAJoinerGetTheirTurnFromAReleaserWhoseHeartbeatHasNotHeardOfIt) {
+  Cluster cluster;
+  const Peer& deaf = cluster.join();
+  cluster.stall_heartbeat(deaf);
+  Guard held = deaf.lock();
+  const Peer& joiner = cluster.join();
+  const Asking waiting = cluster.queue(joiner);
+  held.unlock().value();
+  EXPECT_TRUE(cluster.record().owned && cluster.record().seat == joiner.seat());
 }
 
 TEST(Seats, AreWatchedByAFewPeersEachWhateverTheirNumber) {

@@ -7,6 +7,8 @@ namespace {
 
 using detail::Layout;
 
+const Duration kBeat = detail::beat_interval(ClusterOptions().dead_after);
+
 TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
   Trio trio;
   trio.crash(trio.eve);
@@ -17,7 +19,7 @@ TEST(ShortcutAmongPeers, OneSurvivorsSweepServesThemAll) {
 TEST(ShortcutAmongPeers, ANewTablesFirstSweepWaitsForNobodysTurn) {
   Trio trio;
   trio.crash(trio.eve);
-  trio.world.run_for(20ms);
+  trio.world.run_for(kBeat + 10ms);
   EXPECT_EQ(trio.marks("sweep.finished"), 1U);
 }
 
@@ -47,7 +49,7 @@ TEST(ShortcutAmongPeers, ASweptSeatIsLeftOutOfEveryonesRepairsWithinTwoBeats) {
   trio.ann.process.before_write(Layout::seat(trio.eve.seat()).swept(), [&] { trio.world.run_for(10ms); });
   trio.crash(trio.eve);
   trio.await_mark("sweep.finished");
-  trio.world.run_for(7ms);
+  trio.world.run_for(2 * kBeat);
   trio.spoil(trio.lines().door());
   const Meter meter(trio, trio.bob);
   trio.bob.lock();
@@ -58,7 +60,7 @@ TEST(ShortcutAmongPeers, OneThatLeavesIsNeitherSweptNorWatchedAnyMore) {
   Trio trio;
   sim::Process& leaver = trio.world.start_process();
   leaver.open().value();
-  trio.world.run_for(7ms);
+  trio.world.run_for(2 * kBeat);
   const Meter meter(trio, trio.ann), other(trio, trio.bob), third(trio, trio.eve);
   trio.world.run_for(200ms);
   const Address beat = Layout::seat(leaver.identity().seat).beat();
@@ -78,6 +80,7 @@ TEST(ShortcutAmongPeers, ANeighboursExitIsSeenWithoutWaitingForSilenceAndToldToA
     neighbour.process.kill();
     cluster.world.run_for(10ms);
     EXPECT_EQ(cluster.world.revoked_through(neighbour.seat()), neighbour.process.identity().life);
+    cluster.world.run_for(kBeat);
     EXPECT_GT(meter.reads(Layout::seat(neighbour.seat()).swept()), 0) << "it has not read the seats again";
   }
 }
@@ -90,7 +93,8 @@ TEST(ShortcutAmongPeers, PeersThatFellSilentTogetherAreRevokedInOneBeat) {
   trio.eve.process.kill();
   trio.await([&] { return trio.world.revoked_through(trio.eve.seat()) > 0; });
   trio.world.run_for(1ms);
-  for (const Peer* peer : {&trio.bob, &trio.eve}) EXPECT_EQ(trio.world.revoked_through(peer->seat()), 1U);
+  for (const Peer* peer : {&trio.bob, &trio.eve})
+    EXPECT_EQ(trio.world.revoked_through(peer->seat()), detail::kLifeStep);
 }
 
 TEST(ShortcutAmongPeers, ARevocationForSilenceReachesThoseThatDidNotWatchWithinTwoBeats) {
@@ -101,7 +105,7 @@ TEST(ShortcutAmongPeers, ARevocationForSilenceReachesThoseThatDidNotWatchWithinT
   const Meter meter(cluster, *peers[0]);
   peers[4]->process.kill();
   cluster.await([&] { return cluster.world.revoked_through(peers[4]->seat()) > 0; });
-  cluster.world.run_for(7ms);
+  cluster.world.run_for(2 * detail::beat_interval(50ms));
   EXPECT_GT(meter.reads(Layout::seat(peers[4]->seat()).swept()), 0) << "it has not read the seats again";
 }
 

@@ -68,7 +68,7 @@ TEST(ShortcutPastRepair, OfTwoCallersWithNoTimeThatRepairAtOnceOneSucceeds) {
   trio.stall_sweepers();
   const Guard dead = trio.hand_to(trio.eve, trio.bob);
   trio.crash(trio.eve);
-  trio.world.run_for(10ms);
+  trio.world.run_for(2 * detail::beat_interval(ClusterOptions().dead_after));
   Asking low = trio.ann.ask(0us), high = trio.bob.ask(0us);
   const Result<Guard> first = low.get(), second = high.get();
   ASSERT_EQ(trio.repairs(), 2U) << kSceneNotSet;

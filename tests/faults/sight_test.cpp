@@ -113,8 +113,8 @@ TEST_F(SightOfASweep, MakesAMoveThatSparesItARepairOutlastTheHost) {
 
 TEST_F(Sight, OfABeatIsNeverTheOneBefore) {
   for (std::uint32_t count = 1; count <= 2; ++count) {
-    detail::write_beat(memory, spare, {1, count});
-    EXPECT_EQ(detail::read_beats(*fabric, std::array{spare}).front().count, count);
+    detail::post_beat(memory, layout, spare, {1, count});
+    EXPECT_EQ(detail::read_beats(*fabric, layout, std::array{spare}).front().count, count);
   }
 }
 
@@ -295,7 +295,7 @@ TEST_F(Sight, OfAHoldsAgeLeavesOutTheWaitForIt) {
   world.run_for(200ms);
   held.unlock().value();
   const Guard guard = asking.get().value();
-  const detail::Beat beat = detail::read_beats(memory, std::array{waiter.seat()}).front();
+  const detail::Beat beat = detail::read_beats(memory, layout, std::array{waiter.seat()}).front();
   EXPECT_LE(beat.count - load_slot(memory, layout, kDomainIndex, waiter.seat(), 0).since_beat, 1U);
 }
 

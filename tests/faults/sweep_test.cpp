@@ -1,6 +1,7 @@
 // The sweep keeps promise 4 with nobody waiting, when many die and when its own sweepers fail.
 #include "fablock/column.hpp"
 #include "membership/seats.hpp"
+#include "reclaim/baton.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {
@@ -87,8 +88,7 @@ TEST(Sweep, IsTakenOverInTimeFromAPeerThatStopsWithTheBaton) {
     Crowd crowd({.seats = 8, .domains = 256, .profile = Profile::overlapped, .world = world});
     crowd.stall_sweeper(*crowd.peers[1]);
     // As if that peer had made the last bid, and then stopped.
-    detail::write_word(crowd.world.memory(), crowd.world.layout().baton(),
-                       1U << detail::kSeatBits | crowd.peers[1]->seat());
+    detail::post_bid(crowd.world.memory(), crowd.world.layout(), {detail::kLifeStep, crowd.peers[1]->seat()});
     crowd.crash(*crowd.peers.front());
     EXPECT_FALSE(crowd.reclaimed_within(kLimit / 5));
     EXPECT_TRUE(crowd.reclaimed_within(kLimit - kLimit / 5));
@@ -111,7 +111,8 @@ TEST(Sweep, ThatIsSlowDoesNotBringEverySurvivorIn) {
 
 // Over a network each question is a round trip, during which the whole batch is shut.
 TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
-  Crowd crowd({.seats = 3, .domains = 256, .profile = Profile::overlapped, .world = kSlowLinks});
+  Crowd crowd(
+      {.seats = 3, .domains = 256, .dead_after = 100ms, .profile = Profile::overlapped, .world = kSlowLinks});
   const auto questions = crowd.count(sim::Step::control, "fablock-sweep");
   int meetings = 0;
   crowd.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
@@ -264,6 +265,7 @@ TEST(Sweep, NeedNotFollowAGrantToADeadRingerWhoseSeatHasANewLife) {
     trio.crash(trio.bob);
     trio.join();
     trio.await_mark("sweep.finished");
+    trio.world.run_for(detail::beat_interval(ClusterOptions().dead_after));
   });
   EXPECT_EQ(turn.get(), 1);
   EXPECT_FALSE(trio.record().owned);
@@ -286,9 +288,9 @@ TEST(Sweep, IsPrecededByEveryRevocationInTimeThoughTheFirstVictimsRejoinAtOnce) 
 TEST(Sweep, IsPrecededByOneQuestionABeatHoweverManyPeersAreLate) {
   Crowd crowd({.seats = 32, .domains = 1, .dead_after = 480ms});
   for (const Peer* peer : std::span(crowd.peers).first(31)) peer->process.kill();
-  crowd.world.run_for(300ms);
+  crowd.world.run_for(200ms);
   const auto questions = crowd.count(sim::Step::control, "fablock-beat");
-  crowd.world.run_for(10 * beat_interval(crowd.world.layout(), *crowd.peers.back()->process.pool()));
+  crowd.world.run_for(10 * detail::beat_interval(crowd.world.layout().geometry().dead_after));
   EXPECT_THAT(*questions, testing::AllOf(testing::Ge(9), testing::Le(11)));
 }
 

@@ -1,0 +1,44 @@
+#include "membership/evictor.hpp"
+
+namespace fablock::detail {
+
+std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) {
+  std::vector<Seat> seats;
+  for (const SeatedLife& who : lives) seats.push_back(who.seat);
+  const std::vector<Beat> beats = read_beats(observer_, layout_, seats);
+  const Time now = platform_.now();
+
+  interval_ = beat_interval(layout_.geometry().dead_after);
+  std::vector<Sighting> beating;
+  for (std::size_t i = 0; i < lives.size(); ++i) {
+    const SeatedLife who = lives[i];
+    Suspect& watched = suspect(who);
+    Silence& silence = watched.silence;
+    silence.observe(beats[i], now, pool_.recovered_at());
+    interval_ = std::min(interval_, silence.interval());
+    if (silence.beating()) beating.push_back({who, beats[i]});
+    if (silence.late() && !watched.exit_watch) watch_exit(who, watched);
+    if (watched.exited || silence.dead()) {
+      platform_.mark("join.evicting", who.seat);
+      pool_.revoke(who.seat, {who.life, kNoSeat, watched.exited ? Cause::exited : Cause::silent});
+    }
+  }
+  return beating;
+}
+
+Evictor::Suspect& Evictor::suspect(SeatedLife who) {
+  std::unique_ptr<Suspect>& known = suspects_[who.seat];
+  if (!known || known->silence.life() != who.life)
+    known.reset(new Suspect{Silence(who.life, layout_.geometry().dead_after)});
+  return *known;
+}
+
+void Evictor::watch_exit(SeatedLife who, Suspect& suspect) {
+  const std::optional<Occupant> occupant =
+      read_occupants(observer_, layout_, std::span(&who.seat, 1)).front();
+  if (!occupant || occupant->life != who.life || !occupant->neighbour_of(me_)) return;
+  suspect.exit_watch =
+      platform_.watch_exit(occupant->process, occupant->lifeline, [&suspect] { suspect.exited = true; });
+}
+
+}  // namespace fablock::detail

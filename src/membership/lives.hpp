@@ -1,0 +1,24 @@
+// How a seat's lives are numbered.
+//
+// A peer's life is a multiple of kLifeStep. The numbers just below it are its repair lives: revoking a life
+// ends every lower one, so one of those can be revoked while the peer itself goes on.
+#pragma once
+
+#include <optional>
+
+#include "fabric/fabric.hpp"
+
+namespace fablock::detail {
+
+inline constexpr Life kLifeStep = 16;
+
+// The life of the first peer that `revoked` has not ended. Empty once the seat has run out of numbers.
+inline std::optional<Life> next_life(Life revoked) {
+  const Life next = (revoked / kLifeStep + 1) * kLifeStep;
+  return next == 0 ? std::nullopt : std::optional(next);
+}
+
+// The life of the last peer that `revoked` has ended.
+inline Life last_ended(Life revoked) { return revoked / kLifeStep * kLifeStep; }
+
+}  // namespace fablock::detail

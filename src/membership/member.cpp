@@ -1,0 +1,71 @@
+#include "membership/member.hpp"
+
+#include "fabric/access.hpp"
+#include "membership/seats.hpp"
+
+namespace fablock::detail {
+
+using std::chrono::milliseconds;
+
+Member::Member(Platform& platform, Pool& pool, const Layout& layout, std::unique_ptr<Fabric> attachment,
+               Seat seat, Life life, milliseconds lease)
+    : platform(platform),
+      pool(pool),
+      layout(layout),
+      attachment(std::move(attachment)),
+      fabric(*this->attachment),
+      seat(seat),
+      life(life),
+      lease(lease > Duration::zero() ? lease : std::chrono::ceil<milliseconds>(layout.geometry().dead_after)),
+      roster(platform, pool) {}
+
+void Member::request_roster_bell() { request_line(fabric, Layout::roster_bell()); }
+
+void Member::answer_roster_bell() { meet_joiners(load_word(fabric, Layout::roster_bell())); }
+
+void Member::keep_roster_recent() {
+  const Time now = platform.now();
+  if (now < heard_at_.load() + notice()) return;
+  // The seats' stripe may be out, and that must not hold up a release on another.
+  if (beat_unanswered_ && pool.costs().network) return;
+  const Result<> heard = attempt([&] { meet_joiners(read_word(fabric, Layout::roster_bell())); });
+  if (heard.is(Errc::timeout) || heard.is(Errc::unavailable)) return;
+  heard.value();
+  heard_at_ = now;
+}
+
+// Over a network it is long enough that a peer's beats keep its roster recent, and no release pays a round
+// trip.
+Duration Member::notice() const {
+  const Duration beats = beat_interval(layout.geometry().dead_after) * 5 / 2;
+  return pool.costs().network ? beats : std::min<Duration>(beats, milliseconds(2));
+}
+
+void Member::read_roster() {
+  const std::vector<SeatState> states = read_seats(fabric, pool, layout);
+  for (Seat other = 0; other < states.size(); ++other) roster.update(other, states[other]);
+  roster.changed.raise();
+}
+
+void Member::meet_joiners(std::uint64_t bell) {
+  if (!has_rung(bell, bell_heard_)) return;
+  secure_roster_bell(fabric);
+  std::vector<Seat> empty = every_seat(layout);
+  std::erase_if(empty, [&](Seat other) { return roster.state(other).live(); });
+  const std::vector<Life> lives = read_newest_lives(fabric, layout, empty);
+  bool met = false;
+  for (std::size_t i = 0; i < empty.size(); ++i) {
+    const Life revoked = roster.state(empty[i]).revoked;
+    if (lives[i] <= revoked) continue;
+    met = true;
+    if (lives[i] != next_life(revoked)) {  // A whole life has gone by, or the seat is damaged.
+      read_roster();
+      break;
+    }
+    roster.update(empty[i], {.life = lives[i]});
+  }
+  bell_heard_ = bell;
+  if (met) roster.changed.raise();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,202 @@
+// A migrator writes as a life, so that one which stalls can be fenced like any peer.
+//
+//   1. Choose a seat's next life, and then see that no seat is taken.
+//   2. Win that life, which takes the seat.
+//   3. Write the header that version 1 refuses.
+//   4. Revoke the next life of every other seat.
+//   5. Run the steps, and write the current header.
+//
+// Whoever else can write chose its life before step 4: an old program because it read the old header
+// afterwards, and a migrator because it then found this seat free. So step 4 has fenced it. Clocks only keep
+// migrators from fencing each other without need.
+#include "migrate/migrate.hpp"
+
+#include "fabric/access.hpp"
+#include "membership/join.hpp"
+#include "migrate/steps.hpp"
+#include "migrate/users.hpp"
+#include "region/header.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// For migrators that began together to come into each other's sight.
+constexpr std::chrono::milliseconds kSettling{50};
+
+// Keeps a life beating, and no more, while the thread that has it is busy.
+class Pulse {
+ public:
+  explicit Pulse(Member& member)
+      : member_(member), thread_(member.platform.start_thread("fablock-beat", [this] { run(); })) {}
+  ~Pulse() {
+    stopping_ = true;
+    wake_.raise();
+  }
+
+ private:
+  void run() {
+    member_.fabric.expedite();
+    for (std::uint32_t ticket = wake_.ticket(); !stopping_; ticket = wake_.ticket()) {
+      const Time next = member_.platform.now() + beat_interval(member_.lease);
+      std::ignore = attempt([&] {  // The other thread meets the same failure.
+        const ScopedDeadline bounded(member_.fabric, next);
+        post_beat(member_.fabric, member_.layout, member_.seat,
+                  {member_.life, ++member_.beats, member_.lease});
+        member_.fabric.complete();
+      });
+      wake_.wait(ticket, next);
+    }
+  }
+
+  Member& member_;
+  std::atomic<bool> stopping_{false};
+  Signal wake_{member_.platform};
+  const std::unique_ptr<Activity> thread_;
+};
+
+// A disk may keep any of the pages that it was never told to, so each header is written between two syncs.
+void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format format) {
+  pool.persist();
+  write_header(fabric, layout.geometry(), format);
+  pool.persist();
+}
+
+class Migration {
+ public:
+  Migration(Platform& platform, Pool& pool, const Occupant& me, Time deadline)
+      : platform_(platform),
+        pool_(pool),
+        deadline_(deadline),
+        observer_(pool.observe()),
+        layout_(read_header(*observer_, pool.spec()).layout),
+        applicant_{platform, pool, layout_, me},
+        evictor_(platform, pool, layout_, *observer_, me) {}
+
+  void run() {
+    for (;;) {
+      const SeatsInUse seats = read_seats_in_use(*observer_, pool_, layout_);
+      if (done(*observer_)) return;
+      if (!seats.taken.empty()) {
+        wait_for(seats.taken);
+        continue;
+      }
+      const Result<> tried = attempt([&] { try_once(seats.revocations); });
+      if (!tried.is(Errc::revoked)) tried.value();
+    }
+  }
+
+ private:
+  bool done(Fabric& fabric) const {
+    const Header header = read_header(fabric, pool_.spec());
+    if (header.layout.geometry() != layout_.geometry()) fail_formatted();
+    return header.format == Format::current;
+  }
+
+  void wait_for(std::span<const SeatedLife> others) {
+    for (const auto& [who, beat] : evictor_.look(others)) refuse_if_old(*observer_, layout_, who.seat, beat);
+    pause(others.front().seat, evictor_.interval());
+  }
+
+  void pause(Seat awaited, Duration length) {
+    if (platform_.expired(deadline_)) {
+      const std::string obstacle = pool_.revocation_obstacle(awaited);
+      fail(Errc::timeout, "the region has format version 1, and its migration is waiting for seat ", awaited,
+           obstacle.empty() ? "" : ": ", obstacle);
+    }
+    platform_.sleep_until(platform_.now() + length);
+  }
+
+  void try_once(std::span<const Revocation> revocations) {
+    const std::unique_ptr<Member> member = take_a_seat(revocations);
+    if (!member) return;
+    const Result<> led = attempt([&] {
+      const Pulse pulse(*member);
+      if (outlast_rivals(*member)) lead(*member);
+    });
+    pool_.revoke(member->seat, {member->life, member->seat, Cause::left});
+    led.value();
+  }
+
+  // Null if another was quicker.
+  std::unique_ptr<Member> take_a_seat(std::span<const Revocation> revocations) {
+    const auto first = static_cast<Seat>(platform_.random() % layout_.seats());
+    for (Seat step = 0; step < layout_.seats(); ++step) {
+      const Seat seat = (first + step) % layout_.seats();
+      const std::optional<Life> life = next_life(revocations[seat].life);
+      std::unique_ptr<Fabric> fabric = life ? pool_.attach(seat, *life) : nullptr;
+      if (!fabric) continue;
+      revoke({{seat, *life - 1}});  // Or an old joiner's late write could open the door again.
+      return contend(applicant_, std::move(fabric), seat, *life,
+                     [&](const Door& door) { return door.unchecked != life; });
+    }
+    if (platform_.expired(deadline_))
+      fail(Errc::no_seat, "none of the region's ", layout_.seats(), " seats is free for this process");
+    platform_.sleep_until(platform_.now() + kSettling);
+    return nullptr;
+  }
+
+  // The lowest seat stays. False if that is another's, or the work has been done.
+  bool outlast_rivals(Member& member) {
+    platform_.sleep_until(platform_.now() + kSettling);
+    for (;;) {
+      std::vector<SeatedLife> others = read_seats_in_use(member.fabric, pool_, layout_).taken;
+      if (done(member.fabric)) return false;
+      std::erase(others, SeatedLife{member.seat, member.life});
+      if (others.empty()) return true;
+      if (others.front().seat < member.seat) return false;
+      wait_for(others);
+    }
+  }
+
+  void lead(Member& member) {
+    platform_.mark("migrate.leading", member.seat);
+    change_header(pool_, member.fabric, layout_, Format::migrating);
+    const std::vector<Revocation> revocations = read_seats_in_use(member.fabric, pool_, layout_).revocations;
+    std::vector<SeatedLife> others;
+    for (Seat seat = 0; seat < layout_.seats(); ++seat) {
+      const Life next = next_life(revocations[seat].life).value_or(kRetiredLife - 1);
+      if (seat != member.seat) others.push_back({seat, next});
+    }
+    member.fabric.complete();  // Had this life been fenced before that reading, those could be peers' lives.
+    revoke(others);
+    run_steps(member.fabric, layout_);
+    change_header(pool_, member.fabric, layout_, Format::current);
+  }
+
+  // Returns once every revocation is complete.
+  void revoke(std::vector<SeatedLife> lives) {
+    std::vector<Revocation> revocations(layout_.seats());
+    for (bool first = true; !lives.empty(); first = false) {
+      if (!first) pause(lives.front().seat, std::chrono::milliseconds(1));
+      for (const auto& [seat, life] : lives) pool_.post_revocation(seat, {life, kNoSeat, Cause::left});
+      pool_.revoke(lives.back().seat, {lives.back().life, kNoSeat, Cause::left});
+      pool_.read_revocations(0, revocations);
+      std::erase_if(lives, [&](const SeatedLife& who) { return revocations[who.seat].life >= who.life; });
+    }
+  }
+
+  Platform& platform_;
+  Pool& pool_;
+  const Time deadline_;
+  const std::unique_ptr<Fabric> observer_;
+  const Layout layout_;
+  const Applicant applicant_;
+  Evictor evictor_;
+};
+
+}  // namespace
+
+void migrate(Platform& platform, Pool& pool, const Occupant& me, Time deadline) {
+  Migration(platform, pool, me, deadline).run();
+}
+
+void migrate_alone(Pool& pool) {
+  const std::unique_ptr<Fabric> fabric = pool.administer();
+  const Header header = read_header(*fabric, pool.spec());
+  if (header.format == Format::current) return;
+  change_header(pool, *fabric, header.layout, Format::migrating);
+  run_steps(*fabric, header.layout);
+  change_header(pool, *fabric, header.layout, Format::current);
+}
+
+}  // namespace fablock::detail

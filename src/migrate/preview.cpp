@@ -1,0 +1,99 @@
+#include "migrate/preview.hpp"
+
+#include <cstring>
+#include <map>
+
+#include "fabric/access.hpp"
+#include "fabric/lines.hpp"
+#include "migrate/steps.hpp"
+#include "migrate/users.hpp"
+#include "region/header.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// The migration's steps have run on it, and it has kept what they stored. It shows that over the region,
+// until the region itself has been migrated.
+class Preview final : public Fabric {
+ public:
+  Preview(std::unique_ptr<Fabric> region, const PoolSpec& spec, const Layout& layout)
+      : region_(std::move(region)), spec_(spec), bell_(read_word(*region_, Layout::roster_bell())) {
+    run_steps(*this, layout);
+    write_header(*this, layout.geometry());
+    ready_ = true;
+  }
+
+  void load(Address address, std::span<std::byte> into) override {
+    region_->load(address, into);
+    if (outdated_) return;
+    const Address end = address + into.size();
+    for (auto kept = kept_.lower_bound(LineRange(address, 0).first); kept != kept_.end() && kept->first < end;
+         ++kept) {
+      const Address from = std::max(address, kept->first);
+      const Address to = std::min(end, kept->first + kLineBytes);
+      std::memcpy(&into[from - address], &std::as_bytes(std::span(kept->second))[from - kept->first],
+                  to - from);
+    }
+  }
+
+  void store(Address address, std::span<const std::byte> bytes) override {
+    if (ready_) return region_->store(address, bytes);  // An observer refuses.
+    for_each_part<kLineBytes>(address, bytes, [&](Address line, std::size_t offset, auto part) {
+      const auto [kept, fresh] = kept_.try_emplace(line);
+      if (fresh && part.size() < kLineBytes) kept->second = read_line(*region_, line);
+      std::memcpy(&std::as_writable_bytes(std::span(kept->second))[offset], part.data(), part.size());
+    });
+  }
+
+  void flush(Address /*address*/, std::size_t /*size*/) override {}
+  void invalidate(Address address, std::size_t size) override { region_->invalidate(address, size); }
+  void complete() override { fence(); }
+  void set_deadline(Time deadline) override { region_->set_deadline(deadline); }
+
+  void fence() override {
+    if (!ready_ || outdated_) return region_->fence();
+    const bool rung = read_word(*region_, Layout::roster_bell()) != bell_;
+    if (read_header(*region_, spec_).format == Format::current) {
+      outdated_ = true;
+    } else if (rung) {
+      fail(Errc::bad_region,
+           "the region has format version 1, and its peers changed while it was being read");
+    }
+  }
+
+ private:
+  const std::unique_ptr<Fabric> region_;
+  const PoolSpec spec_;
+  const std::uint64_t bell_;  // Old peers ring as they join, and migrators do not.
+  std::map<Address, Line> kept_;
+  bool ready_ = false;
+  std::atomic<bool> outdated_{false};
+};
+
+// Fails if an old peer is beating. True if a migrator is.
+bool is_being_migrated(Platform& platform, Pool& pool, Fabric& observer, const Layout& layout) {
+  std::vector<Seat> seats;
+  for (const SeatedLife& who : read_seats_in_use(observer, pool, layout).taken) seats.push_back(who.seat);
+  if (seats.empty()) return false;
+  const std::vector<Beat> before = read_beats(observer, layout, seats);
+  platform.sleep_until(platform.now() + 4 * beat_interval(layout.geometry().dead_after));
+  const std::vector<Beat> after = read_beats(observer, layout, seats);
+  if (read_header(observer, pool.spec()).format == Format::current) return false;
+  for (std::size_t i = 0; i < seats.size(); ++i) {
+    if (after[i] != before[i]) refuse_if_old(observer, layout, seats[i], after[i]);
+  }
+  return after != before;
+}
+
+}  // namespace
+
+std::unique_ptr<Fabric> observe_as_current(Platform& platform, Pool& pool) {
+  std::unique_ptr<Fabric> observer = pool.observe();
+  const Header header = read_header(*observer, pool.spec());
+  if (header.format == Format::current) return observer;
+  if (is_being_migrated(platform, pool, *observer, header.layout))
+    fail(Errc::unavailable, "the region is being migrated from format version 1; try again shortly");
+  return std::make_unique<Preview>(std::move(observer), pool.spec(), header.layout);
+}
+
+}  // namespace fablock::detail
