@@ -13,9 +13,11 @@
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
+#include "fabric/word/url.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
-#include "server/server.hpp"
+#include "server/mirror/blank_file.hpp"
+#include "server/mirror/servers.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -23,12 +25,14 @@ namespace {
 using detail::fail;
 using detail::fail_errno;
 using namespace std::chrono_literals;
+namespace mirror = detail::server::mirror;
 
 constexpr unsigned kDemoColumns = 8;
 
 struct ClusterArguments {
   std::string region;
   std::uint32_t servers = 2;
+  std::optional<std::uint32_t> mirrors;
   std::uint32_t peers = 4;
   unsigned seconds = 0;
   bool memory = false;
@@ -88,24 +92,73 @@ class Processes {
   bool failed_ = false;
 };
 
-// Gives the server's HOST:PORT.
-std::string start_server(Processes& servers, const ClusterArguments& arguments, std::uint32_t stripe) {
+// Runs the server that `make` gives in a process of its own, once that has started. Gives its URL too.
+template <class Make>
+std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t stripe, Make make) {
   std::array<int, 2> ends{};
   if (pipe(ends.data()) != 0) fail_errno("pipe");
   const detail::Descriptor reading(ends[0]);
   detail::Descriptor writing(ends[1]);
   const pid_t process = servers.start([&] {
-    const detail::word::Server server(
-        {.region = arguments.region, .memory = arguments.memory, .stripe = stripe});
-    dprintf(writing.get(), "%s", server.address().c_str());
+    const auto server = make();
+    dprintf(writing.get(), "%s", server.url().c_str());
     while (await_signal({SIGTERM}, 1h) == 0) continue;
   });
   writing = detail::Descriptor();
-  std::string address(64, '\0');
-  address.resize(std::max<ssize_t>(0, read(reading.get(), address.data(), address.size())));
-  if (address.empty()) fail(Errc::unavailable, "the server of stripe ", stripe, " did not start");
-  fmt::print("server {} is process {}, at {}\n", stripe, process, address);
-  return address;
+  std::string url(PIPE_BUF, '\0');
+  url.resize(std::max<ssize_t>(0, read(reading.get(), url.data(), url.size())));
+  if (url.empty()) fail(Errc::unavailable, "a server of stripe ", stripe, " did not start");
+  return {process, url};
+}
+
+std::string start_lone_servers(Processes& servers, const ClusterArguments& arguments, std::uint32_t stripes) {
+  std::string addresses;
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
+    const auto [process, url] = start_server(servers, stripe, [&] {
+      return detail::word::Server({.region = arguments.region, .memory = arguments.memory, .stripe = stripe});
+    });
+    const std::string address = url.substr(detail::word::kScheme.size());
+    fmt::print("server {} is process {}, at {}\n", stripe, process, address);
+    addresses += (stripe > 0 ? "," : "") + address;
+  }
+  return std::string(detail::word::kScheme) + addresses;
+}
+
+void start_mirrors(Processes& servers, const ClusterArguments& arguments, const detail::Label& label,
+                   const std::string& url) {
+  for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
+    const detail::word::ServerOptions options{
+        .region = mirror::local_file(arguments.region, number), .listen = "", .memory = arguments.memory};
+    if (mirror::needs_filling(options.region)) mirror::create_blank_file(options, label);
+    if (detail::read_label(detail::Medium(options.region)).id != label.id) {
+      fail(Errc::bad_region, options.region, " is a mirror of another region: move it away");
+    }
+    for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
+      const pid_t process = start_server(servers, stripe, [&] {
+                              return mirror::Servers(options, {url, number, stripe});
+                            }).first;
+      fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
+                 detail::word::parse_url(url)[stripe][number], number);
+    }
+  }
+}
+
+// That of the first mirror that has a file. If none has, it formats one.
+detail::Label find_region(const ClusterArguments& arguments) {
+  for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
+    const std::string file = mirror::local_file(arguments.region, number);
+    if (std::filesystem::exists(file)) return detail::read_ready_label(detail::Medium(file));
+  }
+  // Processes that outnumber the cores can stand still for longer than the default.
+  const FormatOptions options{.peers = std::max(FormatOptions{}.peers, arguments.peers),
+                              .dead_after = 250ms,
+                              .stripes = arguments.servers};
+  Table::format(arguments.region, options).value();
+  const detail::Medium file(arguments.region);
+  detail::Label label = detail::read_label(file);
+  label.mirrored = arguments.mirrors != 1U;
+  detail::write_label(file, label);
+  return label;
 }
 
 // Appends to a few shared columns, and says at the end how that went.
@@ -143,21 +196,18 @@ void await_end(Processes& peers, const ClusterArguments& arguments) {
 }
 
 int run_cluster(const ClusterArguments& arguments) {
-  if (!std::filesystem::exists(arguments.region)) {
-    // Processes that outnumber the cores can stand still for longer than the default.
-    const FormatOptions options{.peers = std::max(FormatOptions{}.peers, arguments.peers),
-                                .dead_after = 250ms,
-                                .stripes = arguments.servers};
-    Table::format(arguments.region, options).value();
-  }
+  detail::Label label = find_region(arguments);
+  label.mirrored |= std::filesystem::exists(mirror::local_file(arguments.region, 1));
   const sigset_t held = signal_set({SIGINT, SIGTERM, SIGCHLD});
   sigprocmask(SIG_BLOCK, &held, nullptr);
 
   Processes servers;
-  std::string url = "tcp://";
-  for (std::uint32_t stripe = 0; stripe < detail::word::count_stripes(arguments.region); ++stripe) {
-    url += (stripe > 0 ? "," : "") + start_server(servers, arguments, stripe);
+  std::optional<mirror::LocalPorts> ports;
+  if (arguments.mirrors ? arguments.mirrors != 1U : label.mirrored) {
+    label.mirrored = true;
+    start_mirrors(servers, arguments, label, ports.emplace(label.spec.stripes).url());
   }
+  const std::string url = ports ? ports->url() : start_lone_servers(servers, arguments, label.spec.stripes);
   fmt::print("region {}\n", url);
   Processes peers;
   for (std::uint32_t number = 0; number < arguments.peers; ++number) {
@@ -185,6 +235,9 @@ Action declare_cluster(CLI::App& command, std::span<char* const> words) {
   command.add_option("--servers", arguments->servers, "The stripes of a new region")
       ->transform(whole_number())
       ->capture_default_str();
+  command
+      .add_option("--mirrors", arguments->mirrors, "Servers for each stripe (default: 3, or as the file has)")
+      ->check(CLI::IsMember({1, 3}));
   command.add_option("--peers", arguments->peers, "Peer processes")
       ->transform(whole_number(kMaxPeers))
       ->capture_default_str();

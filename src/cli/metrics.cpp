@@ -6,7 +6,7 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
-#include "inspect/watch.hpp"
+#include "cli/viewer.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -149,12 +149,36 @@ void add_domains(Metrics& metrics, const Report& report) {
   }
 }
 
+void add_mirrors(Metrics& metrics, const MirrorReports& mirrors) {
+  Family& served = metrics.gauge("stripe_up", "1 if a mirror serves the stripe.");
+  std::size_t stripe = 0;
+  for (const bool up : stripes_in_service(mirrors)) served.add({{"stripe", std::to_string(stripe++)}}, up);
+  Family& info = metrics.gauge("mirror_info", "The mirror's address and role.");
+  Family& up = metrics.gauge("mirror_up", "1 if the mirror answers.");
+  Family& term = metrics.gauge("mirror_term", "The mirror's term, which each election raises.");
+  Family& lag = metrics.gauge("mirror_lag_entries", "Entries that the mirror has yet to store.");
+  Family& copied =
+      metrics.gauge("mirror_copied_bytes", "How much of a copy has arrived, while one is under way.");
+  for (const MirrorReport& mirror : mirrors) {
+    Labels labels{{"stripe", std::to_string(mirror.stripe)}, {"mirror", std::to_string(mirror.mirror)}};
+    up.add(labels, mirror.reachable());
+    if (mirror.reachable()) term.add(labels, mirror.term);
+    if (mirror.lag) lag.add(labels, *mirror.lag);
+    copied.add(labels, mirror.copied_bytes);
+    labels.insert({{"address", printable(mirror.address)}, {"role", mirror.role}});
+    info.add(labels, 1);
+  }
+}
+
 int print_metrics(const MetricsArguments& arguments) {
-  const Report report = sample(Region(arguments.region.path, arguments.region.options), kUsualWindow);
+  const Sight sight = look_once(arguments.region, kUsualWindow);
   Metrics metrics;
-  add_totals(metrics, report);
-  add_peers(metrics, report);
-  if (!arguments.no_domains) add_domains(metrics, report);
+  if (sight.table) {
+    add_totals(metrics, *sight.table);
+    add_peers(metrics, *sight.table);
+    if (!arguments.no_domains) add_domains(metrics, *sight.table);
+  }
+  if (!sight.mirrors.empty()) add_mirrors(metrics, sight.mirrors);
   if (arguments.json) {
     print_json(metrics.to_json());
   } else {

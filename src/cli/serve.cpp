@@ -9,16 +9,20 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
-#include "server/server.hpp"
+#include "server/mirror/servers.hpp"
 
 namespace fablock::cli {
 namespace {
 
+namespace mirror = detail::server::mirror;
 namespace word = detail::word;
 
 struct ServeArguments {
   word::ServerOptions options{.listen = "127.0.0.1:7411"};
   std::optional<std::uint32_t> stripe;
+  std::optional<std::uint32_t> mirror;
+  std::string cluster;
+  bool listen_given = false;
 };
 
 void allow_many_connections() {
@@ -43,9 +47,9 @@ void warn_of_open_secret(std::string path) {
   complain(fmt::format("warning: every user of this machine can read the secret: run `chmod o-rw {}`", path));
 }
 
-void announce(const word::ServerOptions& options, const std::string& url) {
+void announce(const word::ServerOptions& options, const std::string& url, bool mirrored) {
   fmt::print("serving {} at {}\n", options.region, url);
-  if (options.memory) {
+  if (options.memory && !mirrored) {
     fmt::print(
         "--memory: writes are acknowledged before they reach the disk. A power loss can lose any of them, "
         "and the region is then refused until `fablock restore` has marked every domain dirty.\n");
@@ -60,12 +64,21 @@ int serve(ServeArguments& arguments) {
   const sigset_t stops = hold_stop_signals();
   warn_of_open_secret(options.secret_file);
   const auto run = [&](auto&& servers) {
-    announce(options, servers.url());
+    announce(options, servers.url(), arguments.mirror.has_value());
     int signal = 0;
     sigwait(&stops, &signal);
     servers.stop().value();
     return EX_OK;
   };
+  if (arguments.mirror) {
+    if (!arguments.listen_given) options.listen.clear();
+    const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};
+    const auto stopped = [&stops] {
+      constexpr timespec kPause{0, 100'000'000};
+      return sigtimedwait(&stops, nullptr, &kPause) > 0;
+    };
+    return mirror::await_file(options, place, stopped) ? run(mirror::Servers(options, place)) : EX_OK;
+  }
   if (!arguments.stripe) return run(word::LocalServers(options));
   options.stripe = *arguments.stripe;
   return run(word::Server(options));
@@ -77,9 +90,11 @@ Action declare_serve(CLI::App& command) {
   const auto arguments = std::make_shared<ServeArguments>();
   word::ServerOptions& options = arguments->options;
   command.add_option("REGION", options.region, "A file that `fablock init` made")->required();
-  command.add_option("--listen", options.listen, "Port 0 picks a free one. Only loopback needs no secret")
-      ->type_name("HOST:PORT")
-      ->capture_default_str();
+  const CLI::Option* listen =
+      command
+          .add_option("--listen", options.listen, "Port 0 picks a free one. Only loopback needs no secret")
+          ->type_name("HOST:PORT")
+          ->capture_default_str();
   command
       .add_option("--secret-file", options.secret_file,
                   "The secret shared with peers (default: $FABLOCK_SECRET_FILE)")
@@ -90,6 +105,14 @@ Action declare_serve(CLI::App& command) {
                    "Listen beyond loopback with no mirrors, though an old disk may then go unnoticed");
   command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)")
       ->transform(whole_number());
+  CLI::Option* mirror = command
+                            .add_option("--mirror", arguments->mirror,
+                                        "Be this mirror. A missing file is filled from the others")
+                            ->transform(whole_number(mirror::kMirrors - 1));
+  command.add_option("--cluster", arguments->cluster, "The mirrors of every stripe: tcp://A+B+C[,D+E+F...]")
+      ->type_name("URL")
+      ->needs(mirror);
+  mirror->needs("--cluster");
   command.add_option("--threads", "Ignored: a stripe has three")->group("");
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 3")
       ->transform(whole_number())
@@ -97,8 +120,12 @@ Action declare_serve(CLI::App& command) {
       ->capture_default_str();
   add_examples(command,
                {"fablock serve pool", "fablock serve /dev/shm/pool --memory",
+                "fablock serve pool --mirror 1 --cluster tcp://a:7411+b:7411+c:7411 --secret-file secret",
                 "fablock serve pool --stripe 1 --listen 0.0.0.0:7411 --secret-file secret --unmirrored"});
-  return [arguments] { return serve(*arguments); };
+  return [arguments, listen] {
+    arguments->listen_given = listen->count() > 0;
+    return serve(*arguments);
+  };
 }
 
 }  // namespace fablock::cli

@@ -2,9 +2,7 @@
 #include <sysexits.h>
 
 #include "cli/command.hpp"
-#include "cli/report_json.hpp"
-#include "cli/screen.hpp"
-#include "inspect/watch.hpp"
+#include "cli/viewer.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -19,14 +17,12 @@ struct StatusArguments {
 };
 
 int status(const StatusArguments& arguments) {
-  const std::string& path = arguments.region.path;
-  const inspect::Report report =
-      inspect::sample(inspect::Region(path, arguments.region.options), arguments.window);
+  const Sight sight = look_once(arguments.region, arguments.window);
   if (arguments.json) {
-    print_json(to_json(path, report, arguments.all));
+    print_json(sight.to_json(arguments.all));
   } else {
     const RowLimits limits{.domains = arguments.all ? SIZE_MAX : kUsualDomains};
-    print(fmt::format("{}\n", fmt::join(draw(path, report, arguments.all, limits), "\n")));
+    print(fmt::format("{}\n", fmt::join(sight.draw(arguments.all, limits), "\n")));
   }
   return EX_OK;
 }

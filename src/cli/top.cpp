@@ -2,10 +2,8 @@
 #include <sysexits.h>
 
 #include "cli/command.hpp"
-#include "cli/report_json.hpp"
-#include "cli/screen.hpp"
 #include "cli/terminal.hpp"
-#include "inspect/watch.hpp"
+#include "cli/viewer.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -22,10 +20,8 @@ struct TopArguments {
 };
 
 // Lets every table grow by the same number of rows until the screen is full.
-std::vector<std::string> fit(const std::string& region, const inspect::Report& report, std::size_t height) {
-  const auto with_rows = [&](std::size_t rows) {
-    return draw(region, report, false, {rows, rows, rows, rows});
-  };
+std::vector<std::string> fit(const Sight& sight, std::size_t height) {
+  const auto with_rows = [&](std::size_t rows) { return sight.draw(false, {rows, rows, rows, rows}); };
   std::size_t fitting = 1;
   for (std::size_t step = std::bit_floor(height); step != 0; step /= 2) {
     if (with_rows(fitting + step).size() <= height) fitting += step;
@@ -40,31 +36,28 @@ std::chrono::nanoseconds interval_before(std::uint64_t frame, const TopArguments
 
 int on_screen(const TopArguments& arguments) {
   FullScreen screen;
-  const inspect::Region region(arguments.region.path, arguments.region.options);
-  inspect::Watch watch(region);
+  Viewer viewer(arguments.region);
   for (std::uint64_t frame = 0;; ++frame) {
     const auto due = Clock::now() + interval_before(frame, arguments);
     do {
-      watch.listen(std::min<Clock::duration>(kKeyDelay, due - Clock::now()));
+      viewer.listen(std::min<Clock::duration>(kKeyDelay, due - Clock::now()));
       const FullScreen::Event event = screen.next_event();
       if (event == FullScreen::Event::quit) return EX_OK;
       if (event == FullScreen::Event::redraw) break;
     } while (Clock::now() < due);
-    FullScreen::show(fit(arguments.region.path, watch.report(), FullScreen::rows()));
+    FullScreen::show(fit(viewer.look(), FullScreen::rows()));
   }
 }
 
 int as_stream(const TopArguments& arguments) {
-  const std::string& path = arguments.region.path;
-  const inspect::Region region(path, arguments.region.options);
-  inspect::Watch watch(region);
+  Viewer viewer(arguments.region);
   for (std::uint64_t frame = 0; frame < arguments.count; ++frame) {
-    watch.listen(interval_before(frame, arguments));
-    const inspect::Report report = watch.report();
+    viewer.listen(interval_before(frame, arguments));
+    const Sight sight = viewer.look();
     if (arguments.json) {
-      print_json(to_json(path, report, false));
+      print_json(sight.to_json(false));
     } else {
-      print(fmt::format("{}\n\n", fmt::join(draw(path, report, false, {}), "\n")));
+      print(fmt::format("{}\n\n", fmt::join(sight.draw(false, {}), "\n")));
     }
   }
   return EX_OK;

@@ -1,3 +1,7 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp core/*.cpp io/*.cpp fake/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp core/*.cpp io/*.cpp fake/*.cpp mirror/*.cpp)
 add_library(fablock_server STATIC ${sources})
 target_link_libraries(fablock_server PUBLIC fablock_internal)
+
+# Statically, since plain Debian 12 has only a version that can lose data.
+find_library(RAFT_LIBRARY libraft.a REQUIRED)
+target_link_libraries(fablock_server PRIVATE ${RAFT_LIBRARY})

@@ -79,6 +79,10 @@ class Server::Parts {
 
  private:
   std::unique_ptr<server::Consensus> make_lone(server::StoreOptions store) {
+    if (store.label.mirrored) {
+      fail(Errc::invalid_argument, options_.region,
+           " was made for mirrors: serve it with --mirror and --cluster");
+    }
     server::LoneOptions lone{.report = options_.report};
     mark_.emplace(file_->medium(), file_->label(), options_.stripe).connect(store, lone);
     return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);

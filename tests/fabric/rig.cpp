@@ -5,13 +5,15 @@
 
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
-#include "server/server.hpp"
+#include "server/mirror/servers.hpp"
 #include "sim/world.hpp"
 #include "tests/server/interleaver.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::test {
 namespace {
+
+namespace mirror = server::mirror;
 
 class FileRig : public Rig {
  public:
@@ -61,6 +63,27 @@ class ServedRig : public FileRig {
   std::optional<Interleaver> interleaver_;
 };
 
+class MirroredRig : public FileRig {
+ public:
+  MirroredRig() : FileRig(Backend::shim) {}
+
+ private:
+  std::string region() override {
+    if (ports_) return ports_->url();
+    const std::string& url = ports_.emplace(word::count_stripes(FileRig::region())).url();
+    for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
+      const word::ServerOptions options{
+          .region = mirror::local_file(FileRig::region(), number), .listen = "", .memory = true};
+      mirror::await_file(options, {url, number}, [] { return false; });
+      mirrors_.emplace_back(options, mirror::Place{url, number});
+    }
+    return url;
+  }
+
+  std::optional<mirror::LocalPorts> ports_;
+  std::deque<mirror::Servers> mirrors_;
+};
+
 class SimulatedRig : public Rig {
  public:
   void make_pool(const PoolSpec& spec) override { world_.make_pool(timed(spec)); }
@@ -85,11 +108,12 @@ class SimulatedRig : public Rig {
 }  // namespace
 
 std::vector<std::string> rig_names() {
-  return {"mapped", "direct", "simulated", "served", "served_interleaved"};
+  return {"mapped", "direct", "simulated", "served", "served_interleaved", "served_mirrored"};
 }
 
 std::unique_ptr<Rig> make_rig(const std::string& name) {
   if (name == "simulated") return std::make_unique<SimulatedRig>();
+  if (name == "served_mirrored") return std::make_unique<MirroredRig>();
   if (name.starts_with("served")) return std::make_unique<ServedRig>(name == "served_interleaved");
   return std::make_unique<FileRig>(name == "direct" ? Backend::direct : Backend::shim);
 }

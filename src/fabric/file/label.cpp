@@ -53,6 +53,12 @@ void check_spec(const PoolSpec& spec, Errc code, const std::string& path) {
   if (const auto fault = fault_in(spec); !fault.empty()) fail(code, path, " has ", fault);
 }
 
+bool has_damaged_label(const Medium& medium) {
+  StoredLabel stored{};
+  medium.read_start(std::as_writable_bytes(std::span(&stored, 1)));
+  return stored.magic == kMagic && stored.version <= kLabelVersion && stored.checksum != stored.sum();
+}
+
 Label read_label(const Medium& medium) {
   const std::string& path = medium.path();
   StoredLabel stored{};

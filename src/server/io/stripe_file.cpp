@@ -17,14 +17,14 @@ std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes
 // While the areas are being made. No copy that was cut short is likely to end here.
 std::uint64_t unfinished_length(const Label& label) { return full_length(label) - 999; }
 
+}  // namespace
+
 // A longer log makes checkpoints rarer, and each writes every page that was touched.
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
   const std::uint64_t bytes =
       std::min({label.spec.stripe_bytes / 8, free_bytes / 8 / label.spec.stripes, 64UL << 20});
   return std::max(bytes, kMinLogBytes);
 }
-
-}  // namespace
 
 StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)
     : medium_(path),
@@ -69,7 +69,7 @@ StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
 // Being longer keeps mapped peers out from then on.
 void StripeFile::adopt() {
   disk_.resize(label_.medium_bytes());
-  const Takeover alone(medium_, label_, moved_);
+  const Takeover alone(medium_, label_, moved_ || label_.mirrored);
   Origin origin{blank_state(label_)};
   std::ranges::transform(alone.revocations(), origin.state.access.ended.begin(), word::Ended::from);
   origin.state.first_served = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);

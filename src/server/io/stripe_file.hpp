@@ -11,6 +11,8 @@
 
 namespace fablock::detail::server {
 
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
+
 class StripeFile {
  public:
   // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.

@@ -1,0 +1,39 @@
+// What the mirrors of a served region say about themselves. It needs no stripe to be in service.
+#pragma once
+
+#include <optional>
+
+#include "cli/command.hpp"
+#include "cli/output.hpp"
+
+namespace fablock::cli {
+
+struct MirrorReport {
+  std::uint32_t stripe = 0;
+  std::uint32_t mirror = 0;
+  std::string address;
+  // "leader", "follower", "candidate", "copying", "starting", "stopped" or "unreachable".
+  std::string role = "unreachable";
+  bool serving = false;
+  std::uint64_t term = 0;
+  std::optional<std::uint64_t> applied{};
+  std::optional<std::uint64_t> lag{};  // Entries that it has yet to store.
+  std::uint64_t copied_bytes = 0;
+  std::string note{};
+
+  bool reachable() const { return applied.has_value(); }
+};
+
+using MirrorReports = std::vector<MirrorReport>;
+
+// Asks them all at once. Empty if the region's name lists no mirrors.
+MirrorReports ask_mirrors(const RegionArguments& region);
+
+// For each stripe, whether one of its mirrors serves it.
+std::vector<bool> stripes_in_service(const MirrorReports& mirrors);
+
+// A table. If it would have more than `limit` rows, the mirrors that need attention come first.
+std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit);
+Json to_json(const MirrorReports& mirrors);
+
+}  // namespace fablock::cli

@@ -1,0 +1,93 @@
+#include "cli/viewer.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/report_json.hpp"
+
+namespace fablock::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kLongestFailover = 1s;
+
+std::string stripes_down(const MirrorReports& mirrors) {
+  const std::vector<bool> served = stripes_in_service(mirrors);
+  std::string list;
+  for (std::size_t stripe = 0; stripe < served.size(); ++stripe) {
+    if (!served[stripe]) list += fmt::format("{}{}", list.empty() ? "" : ", ", stripe);
+  }
+  return list;
+}
+
+bool any_reachable(const MirrorReports& mirrors) {
+  return std::ranges::any_of(mirrors, &MirrorReport::reachable);
+}
+
+}  // namespace
+
+std::vector<std::string> Sight::draw(bool all, const RowLimits& limits) const {
+  std::vector<std::string> lines = table ? cli::draw(region, *table, all, limits)
+                                         : std::vector{printable(region), "! " + printable(trouble)};
+  if (mirrors.empty()) return lines;
+  lines.emplace_back();
+  std::ranges::move(cli::draw(mirrors, limits.peers), std::back_inserter(lines));
+  return lines;
+}
+
+Json Sight::to_json(bool all) const {
+  Json json = table ? cli::to_json(region, *table, all) : Json{{"region", region}, {"unavailable", trouble}};
+  if (!mirrors.empty()) json["mirrors"] = cli::to_json(mirrors);
+  return json;
+}
+
+Viewer::Viewer(RegionArguments region) : arguments_(std::move(region)), mirrors_(ask_mirrors(arguments_)) {
+  const auto until = std::chrono::steady_clock::now() + kLongestFailover;
+  while (!stripes_down(mirrors_).empty() && std::chrono::steady_clock::now() < until) {
+    std::this_thread::sleep_for(50ms);
+    mirrors_ = ask_mirrors(arguments_);
+  }
+  open();
+}
+
+void Viewer::open() {
+  if (const std::string down = stripes_down(mirrors_); !down.empty() && any_reachable(mirrors_)) {
+    watch_.reset();
+    trouble_ = "the table cannot be read, since no mirror serves stripe " + down;
+  } else if (!watch_) {
+    watch([this] { watch_.emplace(region_.emplace(arguments_.path, arguments_.options)); });
+  }
+}
+
+void Viewer::watch(const std::function<void()>& step) {
+  const Result<> done = detail::attempt(step);
+  if (done) return;
+  watch_.reset();
+  trouble_ = done.error().what();
+  mirrors_ = ask_mirrors(arguments_);
+  if (!any_reachable(mirrors_)) done.value();
+}
+
+void Viewer::listen(std::chrono::nanoseconds length) {
+  watch_ ? watch([&] { watch_->listen(length); }) : std::this_thread::sleep_for(length);
+}
+
+Sight Viewer::look() {
+  Sight sight{arguments_.path};
+  if (watch_) watch([&] { sight.table = watch_->report(); });
+  mirrors_ = ask_mirrors(arguments_);
+  sight.trouble = trouble_;
+  sight.mirrors = mirrors_;
+  if (!watch_) open();
+  return sight;
+}
+
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window) {
+  Viewer viewer(region);
+  viewer.listen(window);
+  return viewer.look();
+}
+
+}  // namespace fablock::cli

@@ -1,0 +1,43 @@
+// What `status`, `top` and `metrics` show: the table, and the mirrors, which can be seen even when it cannot.
+#pragma once
+
+#include "cli/mirrors.hpp"
+#include "cli/screen.hpp"
+#include "inspect/watch.hpp"
+
+namespace fablock::cli {
+
+struct Sight {
+  std::string region;
+  std::optional<inspect::Report> table{};
+  std::string trouble{};  // Why there is no table.
+  MirrorReports mirrors{};
+
+  std::vector<std::string> draw(bool all, const RowLimits& limits) const;
+  Json to_json(bool all) const;
+};
+
+// Its calls fail if the table cannot be read, unless a mirror is there to say why.
+class Viewer {
+ public:
+  explicit Viewer(RegionArguments region);
+
+  void listen(std::chrono::nanoseconds length);
+  // Rates are since the last look.
+  Sight look();
+
+ private:
+  void open();
+  void watch(const std::function<void()>& step);
+
+  const RegionArguments arguments_;
+  std::optional<inspect::Region> region_;
+  std::optional<inspect::Watch> watch_;
+  std::string trouble_;
+  MirrorReports mirrors_;
+};
+
+// One look, with rates and silences measured over `window`.
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window);
+
+}  // namespace fablock::cli

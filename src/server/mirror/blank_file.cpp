@@ -1,0 +1,45 @@
+#include "server/mirror/blank_file.hpp"
+
+#include <fcntl.h>
+
+#include <filesystem>
+
+#include "server/core/recovery.hpp"
+#include "server/io/stripe_file.hpp"
+
+namespace fablock::detail::server::mirror {
+
+bool needs_filling(const std::string& path) {
+  if (!std::filesystem::exists(path)) return true;
+  const Medium file(path);
+  return file.size() == 0 || has_damaged_label(file) || file.size() < read_label(file).medium_bytes();
+}
+
+// It is made under another name, so that a crash leaves nothing that could pass for an unused region.
+void create_blank_file(const word::ServerOptions& options, const Label& label) {
+  const Medium old(options.region, O_CREAT);
+  const ByteLock alone(old, kFormatLockByte);
+  if (!old.still_named() || !needs_filling(old.path())) return;
+
+  const std::string path = std::filesystem::canonical(old.path());
+  const Medium blank(path + ".blank", O_CREAT | O_TRUNC);
+  copy_access(old.status(), blank.descriptor());
+  FileDisk disk(blank);
+  disk.resize(Area(label, 0).file_bytes());
+  write_label(blank, label);
+  const std::size_t log_bytes =
+      options.log_bytes != 0 ? options.log_bytes : usual_log_bytes(label, disk.free_bytes());
+  for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
+    Store::create(disk, {.label = label, .stripe = stripe, .home = blank.identity()}, log_bytes,
+                  blank_state(label), Fault::Kind::empty);
+  }
+  disk.sync();
+  if (old.size() != 0) {
+    options.report(text(old.path(), " is damaged. It is kept as ", path, ".damaged, and filled afresh"));
+    std::filesystem::rename(path, path + ".damaged");
+  }
+  std::filesystem::rename(blank.path(), path);
+  sync_folder_of(path);
+}
+
+}  // namespace fablock::detail::server::mirror

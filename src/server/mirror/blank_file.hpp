@@ -1,0 +1,16 @@
+// A file that has a region's shape and none of its contents, for the other mirrors to fill.
+#pragma once
+
+#include "fabric/file/label.hpp"
+#include "server/server.hpp"
+
+namespace fablock::detail::server::mirror {
+
+// True if it is missing or empty, or is a region whose label is damaged or whose end is cut off. Fails if it
+// is some other file.
+bool needs_filling(const std::string& path);
+
+// A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once.
+void create_blank_file(const word::ServerOptions& options, const Label& label);
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,43 @@
+// When a mirror campaigns, and when it lets another.
+#pragma once
+
+#include <algorithm>
+
+#include "server/mirror/tuning.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class ElectionTimer {
+ public:
+  // The mirror of rank 0 goes first.
+  ElectionTimer(const Tuning& tuning, unsigned rank) : tuning_(tuning), stagger_(rank * tuning.stagger) {
+    lose_leader();
+  }
+
+  // Whether it is time to campaign.
+  bool tick() { return ++now_ >= due_; }
+  bool leader_silent() const { return now_ >= silent_at_; }
+
+  void hear_leader() {
+    silent_at_ = now_ + tuning_.leader_silent;
+    due_ = now_ + tuning_.election + stagger_;
+    elections_ = 0;
+  }
+  // A closed connection says so long before the silence would.
+  void lose_leader() {
+    silent_at_ = now_;
+    due_ = now_ + 1 + stagger_;
+  }
+  void await_trial() { due_ = now_ + 3 * tuning_.stagger; }
+  // Both ends write to their disks, which may be slow. So each election that comes to nothing doubles the
+  // wait.
+  void await_election() { due_ = now_ + ((tuning_.election + stagger_) << std::min(elections_++, 4U)); }
+
+ private:
+  const Tuning& tuning_;
+  const Ticks stagger_;
+  Ticks now_ = 0, due_ = 0, silent_at_ = 0;
+  unsigned elections_ = 0;
+};
+
+}  // namespace fablock::detail::server::mirror

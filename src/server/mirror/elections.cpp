@@ -1,0 +1,129 @@
+// How a mirror changes its term and its role.
+#include "server/mirror/mirror.hpp"
+
+#include "server/core/state_machine.hpp"
+
+namespace fablock::detail::server::mirror {
+
+// Enters the term if it is new, and says whether it is the current one. The library must never see a message
+// of an older term: it would answer as if it had taken the entries. The sender learns the term from a report.
+bool Mirror::in_term(Term term) {
+  if (term > raft_->term()) {
+    raft_->enter(term);
+    check_role();
+  }
+  return term == raft_->term();  // rule: ignoring older terms
+}
+
+bool Mirror::follow(Number leader, Term term) {
+  if (!in_term(term)) return false;
+  if (leader_) throw std::logic_error("two mirrors lead in one term");
+  if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
+  timer_.hear_leader();
+  return true;
+}
+
+bool Mirror::may_campaign() const {
+  if (!raft_ || leader_ || replica_.state() != Replica::State::intact) return false;
+  if (!restoring_ && (lost() || others_lost())) return false;
+  return !startup_.below_floor(replica_.tail().last());  // rule: the floor for campaigns
+}
+
+void Mirror::campaign(bool invited) {
+  // Its own last vote must be on disk, or a slow disk would make it start one election after another.
+  if (!may_campaign() || replica_.saved().ballot != raft_->ballot()) return;
+  invited_ = invited;
+  if (const std::optional<VoteRequest> request = raft_->campaign()) request_votes(*request);
+}
+
+void Mirror::request_votes(VoteRequest request) {
+  request.invited = invited_;
+  request.trial ? timer_.await_trial() : timer_.await_election();
+  check_role();
+  for (const Number voter : others(self_)) {
+    save([this, request, connection = links_.route(voter)] { links_.send_on(connection, request); });
+  }
+}
+
+void Mirror::hear(Number candidate, const VoteRequest& request) {
+  if (request.term < raft_->term()) return;
+  if (request.trial && !request.invited && (leader_ || !timer_.leader_silent())) return;
+  if (startup_.below_floor(request.last)) return;  // rule: the floor for votes
+  const Vote vote = raft_->vote(candidate, request);
+  check_role();
+  if (vote.granted) vote.trial ? timer_.await_trial() : timer_.await_election();
+  save([this, vote, connection = links_.route(candidate)] { links_.send_on(connection, vote); });
+}
+
+void Mirror::hear(Number voter, const Vote& vote) {
+  if (const std::optional<VoteRequest> request = raft_->count(voter, vote)) return request_votes(*request);
+  check_role();
+}
+
+// Follows whatever the library has just done.
+void Mirror::check_role() {
+  if (!raft_->leading()) stop_leading();
+  if (raft_->term() != ballot_.term) {
+    follower_.reset();
+    save([this] { work_soon(); });
+  }
+  if (!raft_->leading() || leader_) return;
+  leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning);
+  work_soon();
+}
+
+void Mirror::stop_leading() {
+  if (!leader_) return;
+  leader_.reset();
+  timer_.lose_leader();
+  timer_.await_election();
+  // A mirror that keeps losing the lead asks for it ever less often.
+  bid_at_ = ticks_ + bid_wait_;
+  bid_wait_ = std::min(2 * bid_wait_, 128 * options_.tuning.bid);
+  restorers_.clear();
+  if (std::exchange(serving_, false)) listener_->on_deposed();
+}
+
+// More than one disk has gone back. Beginning a restore shuts everybody out, on every mirror and for good,
+// until an operator's restore takes over.
+void Mirror::disk_is_old(Index seen) {
+  loop_.post([this, seen] {
+    if (!std::exchange(serving_, false)) return;
+    listener_->on_deposed();
+    options_.report(text("a client has seen entry ", seen, ", so the mirrors have old disks. ",
+                         "The stripe serves nobody until `fablock restore` has run"));
+    Bytes payload;
+    put_command(payload, BeginRestoreCommand{replica_.store().machine().state().access.restore + 1});
+    leader_->interpose(std::move(payload), loop_.now());
+    work_soon();
+  });
+}
+
+const Store* Mirror::restorable() const {
+  return restorer() == self_ || salvaging_ || restoring_ ? &replica_.store() : nullptr;
+}
+
+// The mirror with the most left goes on from that, above anything that the others have, and is elected.
+void Mirror::prepare_restore(Step ready) {
+  if (serving_) return ready();
+  restorers_.push_back(std::move(ready));
+  if (restoring_ || restorer() != self_) return;
+  Index highest = replica_.remains().index;
+  for (const Number other : others(self_)) highest = std::max(highest, startup_.report(other)->remains.index);
+  salvaging_ = true;
+  follower_.reset();
+  raft_.reset();
+  mark_ = Mark::salvaged;
+  save([this, highest] { salvage(highest); });
+}
+
+void Mirror::salvage(Index above) {
+  replica_.salvage(above, [this](const std::vector<std::string>& losses) {
+    for (const std::string& loss : losses) options_.report("restoring although " + loss);
+    salvaging_ = false;
+    restoring_ = true;
+    work_soon();
+  });
+}
+
+}  // namespace fablock::detail::server::mirror

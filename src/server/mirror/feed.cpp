@@ -1,0 +1,116 @@
+#include "server/mirror/feed.hpp"
+
+namespace fablock::detail::server::mirror {
+
+Feed::Feed(Number follower, Replica& replica, Links& links, const Tuning& tuning)
+    : follower_(follower), replica_(replica), links_(links), tuning_(tuning) {
+  restart();
+}
+
+void Feed::restart() {
+  matched_ = 0;
+  go_to(replica_.tail().last().index + 1);
+}
+
+void Feed::go_to(Index next) {
+  ++attempt_;
+  next_ = next;
+  taken_bytes_ = replica_.tail().bytes_to(next - 1);
+  round_sent_ = 0;
+  copy_.reset();
+}
+
+void Feed::hear(const Ack& ack) {
+  using enum Ack::Verdict;
+  const Tail& tail = replica_.tail();
+  if (ack.attempt != attempt_ || ack.verdict == wiping) return;
+  if (copy_ && ack.verdict == copying) {
+    if (!std::exchange(copy_->under_way, true)) next_ = replica_.applied() + 1;
+    copy_->taken_bytes = std::max(copy_->taken_bytes, ack.taken);
+  } else if (copy_) {
+    restart();
+  } else if (ack.verdict == matched) {
+    matched_ = std::max(matched_, ack.index);
+    if (ack.taken < tail.base().index) return;
+    taken_bytes_ = std::max(taken_bytes_, tail.bytes_to(std::min(ack.taken, next_ - 1)));
+  } else if (ack.verdict == mismatch && ack.index > tail.base().index) {
+    go_to(std::clamp(ack.taken, tail.base().index, tail.last().index) + 1);  // rule: going back
+  } else {
+    restart();
+    copy_.emplace();
+  }
+}
+
+bool Feed::send(Append news, bool may_wipe) {
+  if (!links_.reaches(follower_)) return false;
+  const Tail& tail = replica_.tail();
+  if (emptied() && next_ <= tail.base().index) restart();
+  next_ = std::max(next_, tail.base().index + 1);
+  if (copy_ && !copy_->announced && !may_wipe) copy_.reset();
+  const bool more = copy_ && send_copy(news.term);
+  news.attempt = attempt_;
+  if (!copy_) send_entries(news);
+  if (std::exchange(round_sent_, news.round) != news.round) {
+    news.previous = tail.position(next_ - 1);
+    links_.send(follower_, news);
+  }
+  return more;
+}
+
+void Feed::send_entries(Append news) {
+  const Tail& tail = replica_.tail();
+  while (next_ <= tail.last().index && tail.bytes_to(next_ - 1) < taken_bytes_ + tuning_.window_bytes &&
+         links_.has_room(follower_)) {
+    const Entry& entry = tail.at(next_);
+    news.previous = tail.position(next_++ - 1);
+    news.entry_term = entry.position.term;
+    news.entry_kind = entry.kind;
+    links_.send(follower_, news, *entry.payload);
+    round_sent_ = news.round;
+  }
+}
+
+bool Feed::send_copy(Term term) {
+  using enum CopyPart::Content;
+  if (!std::exchange(copy_->announced, true)) {
+    links_.send(follower_, CopyBegin{term, replica_.tail().base(), attempt_});
+  }
+  if (!copy_->under_way) return false;
+  const auto has_room = [this](std::size_t window_bytes) {
+    return copy_->sent_bytes < copy_->taken_bytes + window_bytes && links_.has_room(follower_);
+  };
+  for (; next_ <= replica_.applied() && has_room(tuning_.window_bytes); ++next_) {
+    const Entry& applied = replica_.tail().at(next_);
+    send_part({term, applied.position, 0, attempt_, entry, applied.kind}, *applied.payload);
+  }
+  if (next_ <= replica_.applied()) return false;  // rule: pages only after their entries
+  if (!has_room(tuning_.copy_window_bytes)) return false;
+
+  const StoredPages stored = replica_.store().read_stored(copy_->cursor, tuning_.copy_part_bytes);
+  if (replica_.store().fault()) return false;
+  if (stored.bytes.empty()) {
+    finish_copy({term, replica_.store().applied(), 0, attempt_, state});
+    return true;
+  }
+  send_part({term, {}, stored.address, attempt_, pages}, stored.bytes);
+  copy_->cursor = stored.address + stored.bytes.size();
+  return true;
+}
+
+void Feed::send_part(CopyPart part, View body) {
+  links_.send(follower_, part, body);
+  copy_->sent_bytes += body.size();
+}
+
+void Feed::finish_copy(CopyPart part) {
+  const Bytes state = replica_.store().save_state();
+  for (std::size_t done = 0; done < state.size(); done += tuning_.copy_part_bytes) {
+    send_part(part, View(state).subspan(done, std::min(tuning_.copy_part_bytes, state.size() - done)));
+  }
+  part.content = CopyPart::Content::end;
+  send_part(part, {});
+  ever_filled_ = true;
+  go_to(part.position.index + 1);
+}
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,61 @@
+// What a leader sends to one follower: entries, or a copy of the stripe if the tail does not reach back far
+// enough.
+//
+// A copy freezes nothing. The leader sends each entry that it applies meanwhile, and pages only as they are
+// after the last entry sent. So once a page has arrived it stays current, and no memory grows with the
+// stripe.
+#pragma once
+
+#include "server/mirror/links.hpp"
+#include "server/mirror/replica.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class Feed {
+ public:
+  Feed(Number follower, Replica& replica, Links& links, const Tuning& tuning);
+
+  Number follower() const { return follower_; }
+  // The last entry that it is known to have stored.
+  Index matched() const { return matched_; }
+  // It needs no entry up to this one.
+  Index passed() const { return emptied() ? next_ - 1 : matched_; }
+
+  // It has given up its log in this term, and has yet to get another.
+  bool emptied() const { return copy_ && copy_->under_way; }
+  bool ever_filled() const { return ever_filled_; }
+
+  // Assumes nothing more about the follower: it may be another process now, with an older disk.
+  void restart();
+  void hear(const Ack& ack);
+  // Sends what there is room for, and at least `news` if the round is new. True if it would send more at
+  // once.
+  bool send(Append news, bool may_wipe);
+
+ private:
+  struct Copy {
+    bool announced = false;
+    bool under_way = false;
+    Address cursor = 0;
+    std::uint64_t sent_bytes = 0, taken_bytes = 0;
+  };
+
+  void go_to(Index next);
+  void send_entries(Append news);
+  bool send_copy(Term term);
+  void send_part(CopyPart part, View body);
+  void finish_copy(CopyPart part);
+
+  Number follower_;
+  Replica& replica_;
+  Links& links_;
+  const Tuning& tuning_;
+  std::uint32_t attempt_ = 0;
+  Index next_ = 0, matched_ = 0;
+  std::uint64_t taken_bytes_ = 0;  // As Tail::bytes_to() counts.
+  std::uint64_t round_sent_ = 0;
+  std::optional<Copy> copy_;
+  bool ever_filled_ = false;
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,74 @@
+#include "server/mirror/follower.hpp"
+
+namespace fablock::detail::server::mirror {
+
+bool Follower::can_take_entries() const {
+  const bool shares_history =
+      replica_.tail().last().term >= kFirstMirroredTerm && replica_.saved().mark != Mark::salvaged;
+  return replica_.has_log() && (copied_ || shares_history);
+}
+
+void Follower::hear(Raft& raft, const Append& append, View payload) {
+  round_ = std::max(round_, append.round);
+  attempt_ = std::max(attempt_, append.attempt);
+  shared_ = append.shared;
+  if (!can_take_entries()) return;
+
+  const Tail& tail = replica_.tail();
+  const Index last = append.previous.index + (append.has_entry() ? 1 : 0);
+  // What is no longer kept was committed, so the leader has the same. The library would not know it.
+  const bool forgotten = append.previous.index < tail.base().index;  // rule: clipping
+  const Raft::Match match = forgotten ? Raft::Match::held : raft.append(leader_, append);
+  if (match == Raft::Match::none) {
+    const Index hint = append.previous.index > tail.last().index ? tail.last().index : replica_.applied();
+    return links_.send(leader_,
+                       Ack{term_, 0, append.previous.index, hint, append.attempt, Ack::Verdict::mismatch});
+  }
+  if (match == Raft::Match::taken) {
+    replica_.append({{last, append.entry_term},
+                     static_cast<std::uint8_t>(append.entry_kind),
+                     std::make_shared<const Bytes>(payload.begin(), payload.end())});
+  }
+  matched_ = std::max(matched_, last);
+}
+
+bool Follower::hear(const CopyBegin& begin) {
+  if (begin.attempt < attempt_ || replica_.state() == Replica::State::settling) return false;
+  const Tail& tail = replica_.tail();
+  if (can_take_entries() && (tail.has(begin.lacking) || begin.lacking.index < tail.base().index))
+    return false;
+  copy_attempt_ = attempt_ = begin.attempt;
+  matched_ = taken_copy_bytes_ = 0;
+  return true;
+}
+
+bool Follower::hear(const CopyPart& part, View body) {
+  if (part.attempt != copy_attempt_ || replica_.state() != Replica::State::copying) return false;
+  replica_.put(part, body);
+  if (part.content != CopyPart::Content::end) return false;
+  copy_attempt_.reset();
+  return copied_ = true;
+}
+
+Ack Follower::ack() const {
+  using enum Replica::State;
+  Ack ack{.term = term_, .round = round_, .attempt = attempt_, .verdict = Ack::Verdict::no_log};
+  if (can_take_entries()) {
+    ack.verdict = Ack::Verdict::matched;
+    ack.index = std::min(matched_, replica_.stored().index);  // rule: acknowledging only what is stored
+    const bool has_room = replica_.state() == settling && replica_.tail().bytes_after(0) < tuning_.tail_bytes;
+    ack.taken = has_room ? matched_ : ack.index;
+  } else if (copy_attempt_ == attempt_ && replica_.state() != faulty) {
+    ack.verdict = replica_.state() == wiping ? Ack::Verdict::wiping : Ack::Verdict::copying;
+    ack.taken = taken_copy_bytes_;
+  }
+  return ack;
+}
+
+void Follower::answer() {
+  if (!replica_.store().congested()) taken_copy_bytes_ = replica_.copied_bytes();
+  const Ack news = ack();
+  if (news != std::exchange(sent_, news)) links_.send(leader_, news);
+}
+
+}  // namespace fablock::detail::server::mirror

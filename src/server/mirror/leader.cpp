@@ -1,0 +1,116 @@
+#include "server/mirror/leader.hpp"
+
+namespace fablock::detail::server::mirror {
+namespace {
+
+constexpr std::uint8_t kFirstOfTerm = 1;
+
+}  // namespace
+
+Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard,
+               const Tuning& tuning)
+    : raft_(raft),
+      replica_(replica),
+      links_(links),
+      heard_(heard),
+      tuning_(tuning),
+      term_(raft.term()),
+      first_(replica.tail().last().index + 1),
+      feeds_{Feed(others(self)[0], replica, links, tuning), Feed(others(self)[1], replica, links, tuning)} {
+  append(kFirstOfTerm, {});
+}
+
+Index Leader::append(std::uint8_t kind, Bytes payload) {
+  const Index index = replica_.tail().last().index + 1;
+  if (payload.capacity() > 2 * payload.size()) payload.shrink_to_fit();
+  replica_.append({{index, term_}, kind, std::make_shared<const Bytes>(std::move(payload))});
+  return index;
+}
+
+std::optional<Time> Leader::next_entry() const {
+  const Index out = replica_.tail().last().index - replica_.applied();
+  if (hand_over_ || out >= tuning_.depth || replica_.store().congested()) return std::nullopt;
+  return out == 0 ? Time{} : proposed_at_ + tuning_.gap;
+}
+
+Index Leader::propose(Bytes payload, Time now) {
+  proposed_at_ = now;
+  raft_.submit();
+  return append(Entry::kCommands, std::move(payload));
+}
+
+std::optional<Time> Leader::next_round() const {
+  if (reads_.empty() || reads_.back().round <= round_ || round_ - answered_ >= tuning_.depth) {
+    return std::nullopt;
+  }
+  return answered_ == round_ ? Time{} : round_at_ + tuning_.gap;
+}
+
+void Leader::hear(Number follower, const Ack& ack) {
+  if (ack.index > replica_.tail().last().index || ack.round > round_) {
+    word::Reader::malformed("a mirror has acknowledged what was never sent");
+  }
+  feed(follower).hear(ack);
+  raft_.acknowledged(follower, feed(follower).matched());
+  answered_ = std::max(answered_, ack.round);
+  while (!reads_.empty() && reads_.front().round <= answered_) {  // rule: confirming reads
+    const Step confirmed = std::move(reads_.front().confirmed);
+    reads_.pop_front();
+    confirmed();
+  }
+}
+
+void Leader::tick() {
+  if (++ticks_ % tuning_.heartbeat == 0) ++round_;
+  raft_.tick();
+  consider_handing_over();
+}
+
+// To the preferred mirror once it keeps up, or to either if this one's disk holds everybody up.
+void Leader::consider_handing_over() {
+  const bool blocked = replica_.store().crowded() || replica_.applied() < raft_.committed();
+  held_up_ = blocked ? held_up_ + 1 : 0;
+  if (hand_over_ && ticks_ > hand_over_->since + tuning_.election) hand_over_.reset();
+  if (hand_over_ || ticks_ < next_hand_over_ || !established()) return;
+  for (const Feed& candidate : feeds_) {
+    const std::optional<Report>& report = heard_.report(candidate.follower());
+    if (!report || !report->fit || candidate.matched() < raft_.committed()) continue;
+    if (!report->bids && held_up_ <= tuning_.election) continue;
+    hand_over_ = {candidate.follower(), ticks_};
+    next_hand_over_ = ticks_ + tuning_.bid;
+  }
+}
+
+bool Leader::has_the_only_log() {
+  both_emptied_ |= feeds_[0].emptied() && feeds_[1].emptied();
+  return both_emptied_ && !feeds_[0].ever_filled() && !feeds_[1].ever_filled();
+}
+
+// A stripe's first leader must fill both others. It takes them in turn, so that its file is never the only
+// one.
+bool Leader::may_wipe(const Feed& feed) const {
+  const bool first = &feed == feeds_.data();
+  const Number other = feeds_[first ? 1 : 0].follower();
+  const auto has_log = [this](Number mirror) {
+    return heard_.report(mirror) && heard_.report(mirror)->last.index != 0;
+  };
+  return established() || !has_log(feed.follower()) || !links_.reaches(other) || (first && has_log(other));
+}
+
+bool Leader::send(Time now) {
+  if (const std::optional<Time> due = next_round(); due && *due <= now) {
+    ++round_;
+    round_at_ = now;
+  }
+  const Append news{
+      .term = term_, .previous = {}, .committed = raft_.committed(), .shared = shared(), .round = round_};
+  bool more = false;
+  for (Feed& feed : feeds_) more |= feed.send(news, may_wipe(feed));
+  if (hand_over_ && !hand_over_->invited && feed(hand_over_->to).matched() == replica_.tail().last().index) {
+    hand_over_->invited = true;
+    links_.send(hand_over_->to, TakeOver{term_});
+  }
+  return more;
+}
+
+}  // namespace fablock::detail::server::mirror

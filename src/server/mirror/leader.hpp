@@ -1,0 +1,75 @@
+// One term of leading: proposes entries, feeds the followers, confirms reads and hands over.
+//
+// A read is confirmed by a round. The leader numbers a message after the read has arrived, and a follower
+// that is still in this term echoes the number. No later leader can have been elected before that, whatever
+// the clocks say.
+#pragma once
+
+#include "server/mirror/feed.hpp"
+#include "server/mirror/raft.hpp"
+#include "server/mirror/startup.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class Leader {
+ public:
+  // The library has just counted the term's first entry, which this adds to the log.
+  Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard, const Tuning& tuning);
+
+  // Its first entry is applied, and so is all that earlier leaders committed.
+  bool established() const { return replica_.applied() >= first_; }
+  Feed& feed(Number follower) { return feeds_[feeds_[0].follower() == follower ? 0 : 1]; }
+  const std::array<Feed, 2>& feeds() const { return feeds_; }
+  Index shared() const { return std::min(feeds_[0].passed(), feeds_[1].passed()); }
+
+  // Whether nobody else has a log, or can get one before this leader has sent the end of a copy.
+  bool has_the_only_log();
+  // Some follower has stored an entry of this term.
+  bool seconded() const { return std::max(feeds_[0].matched(), feeds_[1].matched()) >= first_; }
+
+  // The earliest time at which it wants another entry, if the pipeline has room.
+  std::optional<Time> next_entry() const;
+  Index propose(Bytes payload, Time now);
+  // The leader is not established again until this entry is applied.
+  void interpose(Bytes payload, Time now) { first_ = propose(std::move(payload), now); }
+  void confirm(Step confirmed) { reads_.push_back({round_ + 1, std::move(confirmed)}); }
+  // The same for the round that reads are waiting for.
+  std::optional<Time> next_round() const;
+
+  void hear(Number follower, const Ack& ack);
+  void tick();
+  // True if it would send more at once.
+  bool send(Time now);
+
+ private:
+  struct Read {
+    std::uint64_t round;
+    Step confirmed;
+  };
+  struct HandOver {
+    Number to;
+    Ticks since;
+    bool invited = false;
+  };
+
+  Index append(std::uint8_t kind, Bytes payload);
+  void consider_handing_over();
+  bool may_wipe(const Feed& feed) const;
+
+  Raft& raft_;
+  Replica& replica_;
+  Links& links_;
+  const Startup& heard_;
+  const Tuning& tuning_;
+  const Term term_;
+  Index first_;
+  std::array<Feed, 2> feeds_;
+  Time proposed_at_{}, round_at_{};
+  std::uint64_t round_ = 1, answered_ = 0;
+  std::deque<Read> reads_;
+  Ticks ticks_ = 0, held_up_ = 0, next_hand_over_ = 0;
+  std::optional<HandOver> hand_over_;
+  bool both_emptied_ = false;
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,107 @@
+#include "server/mirror/links.hpp"
+
+namespace fablock::detail::server::mirror {
+
+Links::Links(Network& network, Number self, Addresses addresses, const Tuning& tuning, Listener& listener)
+    : network_(network),
+      self_(self),
+      addresses_(std::move(addresses)),
+      tuning_(tuning),
+      listener_(listener) {}
+
+void Links::accept(ConnectionId connection) {
+  network_.hand_over(connection, *this);
+  links_[connection] = {};
+}
+
+bool Links::tick() {
+  std::vector<ConnectionId> dead;
+  for (auto& [connection, link] : links_) {
+    if (++link.silent > tuning_.dead_connection) dead.push_back(connection);
+  }
+  for (const ConnectionId connection : dead) close(connection, Error(Errc::unavailable, "it is silent"));
+
+  bool dialled = false;
+  for (const Number mirror : others(self_)) {
+    Other& other = others_[mirror];
+    if (other.route != 0 || other.dialled != 0 || other.until_dial-- > 0) continue;
+    other.until_dial = tuning_.redial;
+    other.dialled = network_.connect(addresses_[mirror], *this);
+    links_[other.dialled] = {};
+    network_.send(other.dialled, word::message(word::Verb::mirror));
+    dialled = true;
+  }
+  return dialled;
+}
+
+void Links::close_all() {
+  while (!links_.empty()) close(links_.begin()->first, Error(Errc::unavailable, ""));
+}
+
+void Links::close(ConnectionId connection, const Error& why) {
+  network_.close(connection);
+  on_closed(connection, why);
+}
+
+void Links::on_closed(ConnectionId connection, const Error& why) {
+  links_.erase(connection);
+  for (Other& other : others_) {
+    if (other.dialled != connection) continue;
+    other.dialled = 0;
+    other.trouble = why.what();
+  }
+  choose_routes();
+}
+
+void Links::identify(ConnectionId connection, Number mirror, std::uint64_t nonce) {
+  links_.at(connection) = {mirror, nonce};
+  choose_routes();
+}
+
+void Links::admit(Number mirror, std::uint64_t nonce) {
+  others_[mirror].nonce = nonce;
+  choose_routes();
+}
+
+bool Links::current(const Link& link) const {
+  return link.nonce != 0 && link.nonce == others_[link.mirror].nonce;  // rule: hearing only the newest start
+}
+
+// A route stays while it works, so that messages keep their order.
+void Links::choose_routes() {
+  for (const Number mirror : others(self_)) {
+    ConnectionId chosen = 0;
+    for (const auto& [connection, link] : links_) {
+      if (link.mirror == mirror && current(link) && (chosen == 0 || connection == route(mirror))) {
+        chosen = connection;
+      }
+    }
+    if (std::exchange(others_[mirror].route, chosen) != chosen) listener_.on_route(mirror);
+  }
+}
+
+void Links::broadcast(const Report& report, View address) {
+  for (const auto& [connection, link] : links_) send_on(connection, report, address);
+}
+
+void Links::on_message(ConnectionId connection, View message) {
+  Link& link = links_.at(connection);
+  link.silent = 0;
+  const Result<> understood = attempt([&] {
+    // A server that is no mirror refuses the first message as it would a client's.
+    if (link.nonce == 0 && !message.empty() && message[0] != static_cast<std::byte>(Kind::report)) {
+      fail(Errc::refused, "it is not served as a mirror");
+    }
+    word::Reader reader(message);
+    const auto kind = reader.take<Kind>();
+    if (kind == Kind::report) {
+      const auto report = reader.take<Report>();
+      listener_.on_report(connection, report, reader.rest());
+    } else if (current(link)) {
+      listener_.on_message(link.mirror, kind, reader);
+    }
+  });
+  if (!understood) close(connection, understood.error());
+}
+
+}  // namespace fablock::detail::server::mirror

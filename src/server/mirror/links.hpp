@@ -1,0 +1,95 @@
+// A mirror's connections to the other two. Either end may dial, so a mirror that has moved is found as soon
+// as it calls. A connection lasts no longer than a start at either end, so nothing that is said on it reaches
+// a later one.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "server/mirror/messages.hpp"
+#include "server/mirror/tuning.hpp"
+
+namespace fablock::detail::server::mirror {
+
+using Addresses = std::array<std::string, kMirrors>;
+
+class Links : private Network::Handler {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // From a connection of any kind. It may call identify().
+    virtual void on_report(ConnectionId connection, const Report& report, View address) = 0;
+    // From a mirror's current start. It may throw if the message is malformed.
+    virtual void on_message(Number from, Kind kind, word::Reader rest) = 0;
+    // What was sent to that mirror may have been lost, and it may be out of reach.
+    virtual void on_route(Number mirror) = 0;
+    virtual void on_drained() = 0;
+  };
+
+  Links(Network& network, Number self, Addresses addresses, const Tuning& tuning, Listener& listener);
+
+  // The first message each way must be a report, so broadcast() one after accept(), and if tick() has
+  // dialled.
+  void accept(ConnectionId connection);
+  bool tick();
+  void close_all();
+
+  void identify(ConnectionId connection, Number mirror, std::uint64_t nonce);
+  // Only this start of that mirror is heard from now on.
+  void admit(Number mirror, std::uint64_t nonce);
+
+  bool reaches(Number mirror) const { return route(mirror) != 0; }
+  // Zero if there is none.
+  ConnectionId route(Number mirror) const { return others_[mirror].route; }
+  // Why the last attempt to connect came to nothing.
+  const std::string& trouble(Number mirror) const { return others_[mirror].trouble; }
+  bool has_room(Number mirror) { return network_.unsent_bytes(route(mirror)) < tuning_.unsent_bytes; }
+
+  template <class Message>
+  void send(Number to, const Message& message, View body = {}) {
+    send_on(route(to), message, body);
+  }
+  template <class Message>
+  void send_on(ConnectionId connection, const Message& message, View body = {}) {
+    if (connection == 0) return;
+    head_.clear();
+    word::put(head_, Message::kKind, message);
+    network_.send(connection, head_, body);
+  }
+  void broadcast(const Report& report, View address);
+
+ private:
+  struct Link {
+    Number mirror = kNobody;
+    std::uint64_t nonce = 0;  // Zero until it has reported.
+    Ticks silent = 0;
+  };
+  struct Other {
+    std::uint64_t nonce = 0;
+    ConnectionId route = 0;
+    ConnectionId dialled = 0;
+    Ticks until_dial = 0;
+    std::string trouble;
+  };
+
+  void on_message(ConnectionId connection, View message) override;
+  void on_drained(ConnectionId /*connection*/) override { listener_.on_drained(); }
+  void on_closed(ConnectionId connection, const Error& why) override;
+
+  bool current(const Link& link) const;
+  void choose_routes();
+  void close(ConnectionId connection, const Error& why);
+
+  Network& network_;
+  Number self_;
+  Addresses addresses_;
+  const Tuning& tuning_;
+  Listener& listener_;
+  std::map<ConnectionId, Link> links_;
+  std::array<Other, kMirrors> others_;
+  Bytes head_;
+};
+
+}  // namespace fablock::detail::server::mirror

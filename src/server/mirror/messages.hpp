@@ -1,0 +1,148 @@
+// What the mirrors of a stripe say to each other. A message is its Kind, then its struct as it lies in
+// memory, and then its body, if it has one.
+#pragma once
+
+#include <array>
+#include <compare>
+
+#include "server/core/entry.hpp"
+
+namespace fablock::detail::server::mirror {
+
+using Number = std::uint32_t;  // Of a mirror, within its stripe.
+inline constexpr Number kMirrors = 3;
+inline constexpr Number kNobody = kMirrors;
+
+inline std::array<Number, 2> others(Number self) { return {(self + 1) % kMirrors, (self + 2) % kMirrors}; }
+
+// Lower terms are from before the file was mirrored. Copies of a file may differ at the same such position,
+// so those never match.
+inline constexpr Term kFirstMirroredTerm = Term{1} << 32;
+
+// Raft's order of logs.
+inline bool behind(Position one, Position other) {
+  return std::tie(one.term, one.index) < std::tie(other.term, other.index);
+}
+inline Position newer(Position one, Position other) { return behind(one, other) ? other : one; }
+
+struct Ballot {
+  Term term = 0;
+  std::uint64_t vote = kNobody;
+
+  bool operator==(const Ballot&) const = default;
+};
+
+// One run of one mirror. Of those that claim a number, only the greatest is heard.
+struct Start {
+  std::uint32_t moves = 0;  // To another address.
+  std::uint32_t count = 0;
+  std::uint64_t nonce = 0;
+  std::uint64_t place = 0;  // A hash of its address.
+
+  auto operator<=>(const Start&) const = default;
+};
+using Starts = std::array<Start, kMirrors>;
+
+enum class Standing : std::uint8_t { starting, copying, follower, candidate, leader, stopped };
+
+enum class Kind : std::uint8_t {
+  report = 1,
+  vote_request,
+  vote,
+  take_over,
+  append,
+  ack,
+  copy_begin,
+  copy_part,
+};
+
+// Sent on every connection, all the time and in every state. The body is the sender's address.
+struct Report {
+  static constexpr Kind kKind = Kind::report;
+  std::uint64_t region = 0;
+  std::uint32_t stripe = 0;
+  Number mirror = 0;
+  Starts starts{};  // The sender's own, and the others' that it has written down.
+  Term term = 0;
+  Position last;     // Zero if it has no log that it can trust.
+  Position remains;  // What a restore could salvage from it.
+  Standing standing = Standing::starting;
+  std::uint8_t lost = 0;  // It has no log, and may have acknowledged entries.
+  std::uint8_t fit = 0;   // It is whole, and its disk keeps up.
+  std::uint8_t bids = 0;  // It would like to lead.
+  std::array<std::uint8_t, 4> reserved{};
+};
+
+struct VoteRequest {
+  static constexpr Kind kKind = Kind::vote_request;
+  Term term = 0;
+  Position last;
+  std::uint32_t trial = 0;    // Raft's pre-vote, which changes nothing.
+  std::uint32_t invited = 0;  // The leader has asked to be replaced.
+};
+
+struct Vote {
+  static constexpr Kind kKind = Kind::vote;
+  Term term = 0;
+  std::uint32_t granted = 0;
+  std::uint32_t trial = 0;
+};
+
+struct TakeOver {
+  static constexpr Kind kKind = Kind::take_over;
+  Term term = 0;
+};
+
+// The body is the entry's payload.
+struct Append {
+  static constexpr Kind kKind = Kind::append;
+  Term term = 0;
+  Position previous;
+  Term entry_term = 0;  // Zero if there is no entry.
+  Index committed = 0;
+  Index shared = 0;           // All three have the log up to here.
+  std::uint64_t round = 0;    // A new one is answered at once.
+  std::uint32_t attempt = 0;  // Grows whenever the leader goes back, so that it can ignore older answers.
+  std::uint32_t entry_kind = 0;
+
+  bool has_entry() const { return entry_term != 0; }
+};
+
+struct Ack {
+  static constexpr Kind kKind = Kind::ack;
+  enum class Verdict : std::uint32_t {
+    matched,   // `index` is the last entry that it has stored, and `taken` the last that it has room for.
+    mismatch,  // It lacks entry `index`. The logs may still match at `taken`.
+    no_log,
+    wiping,
+    copying,  // `taken` counts the copy's bytes.
+  };
+  Term term = 0;
+  std::uint64_t round = 0;
+  Index index = 0;
+  std::uint64_t taken = 0;
+  std::uint32_t attempt = 0;
+  Verdict verdict = Verdict::matched;
+
+  bool operator==(const Ack&) const = default;
+};
+
+struct CopyBegin {
+  static constexpr Kind kKind = Kind::copy_begin;
+  Term term = 0;
+  Position lacking;  // A committed entry that the follower lacks and the leader no longer keeps.
+  std::uint64_t attempt = 0;
+};
+
+struct CopyPart {
+  static constexpr Kind kKind = Kind::copy_part;
+  enum class Content : std::uint16_t { pages, entry, state, end };
+  Term term = 0;
+  Position position;  // The entry's, or the whole copy's at the end.
+  Address address = 0;
+  std::uint32_t attempt = 0;
+  Content content = Content::pages;
+  std::uint16_t entry_kind = 0;
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,297 @@
+#include "server/mirror/mirror.hpp"
+
+#include "platform/hash.hpp"
+
+namespace fablock::detail::server::mirror {
+
+Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store,
+               MirrorOptions options)
+    : loop_(loop),
+      network_(network),
+      options_(std::move(options)),
+      self_(options_.self),
+      rank_((self_ + kMirrors - store.stripe % kMirrors) % kMirrors),
+      chance_(options_.seed),
+      replica_(loop, disk, store, *this),
+      links_(network, self_, options_.addresses, options_.tuning, *this),
+      roster_(self_, hash(std::as_bytes(std::span(options_.addresses[self_]))), replica_.saved().starts),
+      addresses_(options_.addresses),
+      startup_(self_),
+      timer_(options_.tuning, rank_),
+      mark_(replica_.saved().mark),
+      ballot_(replica_.saved().ballot),
+      bid_wait_(options_.tuning.bid) {
+  for (const Number other : others(self_)) links_.admit(other, roster_.starts()[other].nonce);
+}
+
+void Mirror::start(Consensus::Listener& listener) {
+  listener_ = &listener;
+  const std::optional<Fault> fault = replica_.store().fault();
+  fault && fault->kind != Fault::Kind::empty ? on_fault(*fault) : ask(roster_.own());
+  tick();
+}
+
+void Mirror::stop(std::function<void(Result<>)> done) {
+  retire("it is stopping");
+  replica_.store().close(std::move(done));
+}
+
+// Begins a start. The rules are in startup.hpp.
+void Mirror::ask(const Start& earlier) {
+  stand_aside();
+  roster_.start_after(earlier, chance_() | 1);
+  startup_ = Startup(self_);
+  save([] {});
+}
+
+void Mirror::stand_aside() {
+  stop_leading();
+  follower_.reset();
+  raft_.reset();
+  links_.close_all();
+}
+
+void Mirror::retire(std::string why) {
+  stopped_ = std::move(why);
+  stand_aside();
+}
+
+void Mirror::on_fault(const Fault& fault) {
+  if (!stopped_.empty()) return;
+  if (fault.kind == Fault::Kind::disk_failed) return retire(fault.cause());
+  options_.report(text(name(self_), " needs a copy from the others: ", fault.cause()));
+  if (mark_ != Mark::salvaged) mark_ = Mark::none;
+  salvaging_ = restoring_ = false;
+  ask(roster_.own());
+}
+
+// The others know of a start that this disk does not.
+void Mirror::outranked(const Start& by) {
+  const bool in_use = raft_ || replica_.remains().term >= kFirstMirroredTerm;
+  if (in_use && by.place != roster_.own().place) {
+    return retire("a server at another address has replaced it. To take the number back, remove its file");
+  }
+  ask(by);
+}
+
+void Mirror::on_report(ConnectionId connection, const Report& report, View address) {
+  const StoreOptions& store = replica_.store().options();
+  if (report.region != store.label.id || report.stripe != store.stripe || report.mirror >= kMirrors ||
+      report.mirror == self_) {
+    refused_ = text("the server at ", word::printable(address), " is mirror ", report.mirror, " of stripe ",
+                    report.stripe, report.region != store.label.id ? " of another region" : "");
+    links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
+    fail(Errc::refused, refused_);
+  }
+  const Start& sender = report.starts[report.mirror];
+  bool news = false;
+  for (const Number other : others(self_)) {
+    if (!roster_.hear(other, report.starts[other])) continue;
+    news = true;
+    startup_.forget(other);
+    links_.admit(other, report.starts[other].nonce);
+  }
+  if (news) save([this] { send_report(); });
+  if (roster_.own() < report.starts[self_]) return outranked(report.starts[self_]);
+
+  links_.identify(connection, report.mirror, sender.nonce);
+  if (sender != roster_.starts()[report.mirror]) return;
+  if (report.starts[self_] != roster_.own()) return;  // rule: fresh reports
+  addresses_[report.mirror] = word::printable(address);
+  startup_.hear(report);
+  heard_at_[report.mirror] = ticks_;
+  if (raft_) in_term(report.term);
+  work_soon();
+}
+
+void Mirror::begin_if_answered() {
+  const bool on_disk = replica_.stored() == replica_.tail().last();
+  if (raft_ || !stopped_.empty() || salvaging_ || !startup_.answered() || !on_disk) return;
+  refused_.clear();
+  rebuild_raft(startup_.adopt(std::max(ballot_.term, replica_.remains().term)));
+  // Give a leader the time to be heard.
+  timer_.hear_leader();
+  bid_at_ = ticks_ + options_.tuning.bid / 4;
+  save([this] { send_report(); });
+}
+
+void Mirror::rebuild_raft(Ballot ballot) {
+  raft_.emplace(self_, ballot, replica_.tail(), options_.tuning.patience);
+  told_stored_ = replica_.tail().last().index;
+}
+
+void Mirror::take_copy() {
+  if (mark_ == Mark::salvaged) {
+    set_mark(Mark::none);
+  } else if (replica_.has_log()) {
+    set_mark(Mark::spare);
+  }
+  restoring_ = false;
+  replica_.wipe();
+  rebuild_raft(raft_->ballot());
+}
+
+void Mirror::save(Step then) {
+  if (raft_) ballot_ = raft_->ballot();
+  replica_.save({.ballot = ballot_, .starts = roster_.starts(), .mark = mark_}, std::move(then));
+}
+
+void Mirror::set_mark(Mark mark) {
+  mark_ = mark;
+  save([] {});
+}
+
+void Mirror::send_report() { links_.broadcast(report(), std::as_bytes(std::span(addresses_[self_]))); }
+
+void Mirror::on_route(Number mirror) {
+  if (leader_) leader_->feed(mirror).restart();
+  if (follower_ && follower_->leader() == mirror && !links_.reaches(mirror)) timer_.lose_leader();
+  work_soon();
+}
+
+void Mirror::on_message(Number from, Kind kind, word::Reader rest) {
+  if (!raft_) return;
+  work_soon();
+  switch (kind) {
+    case Kind::vote_request:
+      return hear(from, rest.take<VoteRequest>());
+    case Kind::vote:
+      return hear(from, rest.take<Vote>());
+    case Kind::take_over:
+      if (follow(from, rest.take<TakeOver>().term)) campaign(true);
+      return;
+    case Kind::append:
+      if (const auto append = rest.take<Append>(); follow(from, append.term)) {
+        follower_->hear(*raft_, append, rest.rest());
+        told_stored_ =
+            std::min(told_stored_, std::max(replica_.stored().index, replica_.tail().base().index));
+      }
+      return;
+    case Kind::ack:
+      if (const auto ack = rest.take<Ack>(); in_term(ack.term) && leader_) leader_->hear(from, ack);
+      return;
+    case Kind::copy_begin:
+      if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {
+        take_copy();
+      }
+      return;
+    case Kind::copy_part:
+      if (const auto part = rest.take<CopyPart>();
+          follow(from, part.term) && follower_->hear(part, rest.rest())) {
+        rebuild_raft(raft_->ballot());
+      }
+      return;
+    case Kind::report:
+      break;
+  }
+  word::Reader::malformed("a mirror's message is of no known kind");
+}
+
+void Mirror::tick() {
+  announce();
+  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
+  if (!stopped_.empty()) return;
+  ++ticks_;
+  const Ticks between_reports = startup_.whole() ? options_.tuning.report : options_.tuning.heartbeat;
+  if (links_.tick() || ticks_ % between_reports == 0) send_report();
+  if (leader_) {
+    leader_->tick();
+    check_role();
+  }
+  hopeless_ = best_remains() == kNobody ? 0 : hopeless_ + 1;
+  if (!leader_) replica_.scrub(options_.tuning.copy_part_bytes);
+  if (timer_.tick()) campaign(false);
+  work();
+}
+
+// Whatever else has arrived is handled first, so that one message answers it all.
+void Mirror::work_soon() {
+  if (std::exchange(work_posted_, true)) return;
+  loop_.post([this] {
+    work_posted_ = false;
+    work();
+  });
+}
+
+void Mirror::work() {
+  begin_if_answered();
+  if (!raft_) return;
+  if (replica_.stored().index > told_stored_) raft_->stored(told_stored_ = replica_.stored().index);
+  if (mark_ == Mark::spare && replica_.state() == Replica::State::intact) set_mark(Mark::none);
+  if (!startup_.whole()) {
+    startup_.check_whole(raft_->term(), leader_ ? std::optional(replica_.tail().last()) : std::nullopt,
+                         replica_.stored());
+  }
+  if (leader_) found();
+  // The leader hears first, since it may be waiting.
+  if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
+  apply();
+  const Index shared = leader_ ? leader_->shared() : follower_ ? follower_->shared() : 0;
+  if (replica_.trim(shared, options_.tuning.tail_bytes)) raft_->forget(replica_.tail().base());
+  if (leader_) lead();
+}
+
+// A lone server that takes on mirrors goes on serving while it fills them. It stops committing alone when the
+// first copy ends, and that copy has all that it committed so.
+void Mirror::found() {
+  if (mark_ == Mark::founder && leader_->seconded()) set_mark(Mark::none);
+  const bool was_lone =
+      mark_ == Mark::founder || (!replica_.store().options().label.mirrored && replica_.never_mirrored());
+  if (!was_lone || !leader_->has_the_only_log()) return;
+  if (mark_ != Mark::founder) set_mark(Mark::founder);
+  raft_->acknowledged(others(self_)[0], replica_.stored().index);
+}
+
+void Mirror::apply() {
+  while (replica_.apply_next(raft_->committed())) {
+    if (serving_) listener_->on_applied();
+    if (serving_ || !leader_ || !leader_->established()) continue;
+    serving_ = true;
+    if (std::exchange(restoring_, false)) set_mark(Mark::none);
+    listener_->on_leading(replica_.store());
+    for (const Step& ready : std::exchange(restorers_, {})) ready();
+  }
+}
+
+void Mirror::lead() {
+  const Time now = loop_.now();
+  if (serving_ && wants_entry()) listener_->on_room();
+  if (leader_->send(now)) return work_soon();
+
+  constexpr Time kNever = Time::max();
+  Time next = leader_->next_round().value_or(kNever);
+  if (const std::optional<Time> entry = leader_->next_entry(); entry > now) next = std::min(next, *entry);
+  if (next == kNever || (wake_at_ > now && wake_at_ <= next)) return;
+  loop_.post_at(wake_at_ = next, [this] { work(); });
+}
+
+bool Mirror::wants_entry() const {
+  const std::optional<Time> next = leader_->next_entry();
+  return next && *next <= loop_.now();
+}
+
+Index Mirror::propose(Bytes payload) {
+  work_soon();
+  return leader_->propose(std::move(payload), loop_.now());
+}
+
+void Mirror::confirm(Step confirmed) {
+  work_soon();
+  leader_->confirm(std::move(confirmed));
+}
+
+bool Mirror::take_connection(ConnectionId connection, View first_message) {
+  if (first_message.size() != 1) return false;
+  const auto verb = static_cast<word::Verb>(first_message[0]);
+  if (verb == word::Verb::mirror && stopped_.empty()) {
+    links_.accept(connection);
+    send_report();
+    return true;
+  }
+  if (verb == word::Verb::status) network_.send(connection, status().reply());
+  if (verb != word::Verb::status && verb != word::Verb::mirror) return false;
+  network_.close(connection);
+  return true;
+}
+
+}  // namespace fablock::detail::server::mirror

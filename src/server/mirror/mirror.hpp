@@ -1,0 +1,135 @@
+// One of a stripe's three mirrors, as a core with no I/O. It keeps these, whatever is killed, paused or cut
+// off, and while at most one disk at a time has gone back, been lost or been damaged:
+//
+//   M1. An entry is applied only once two mirrors have stored it, and no other is ever applied in its place.
+//   M2. A read is confirmed only if no later leader existed when it arrived.
+//   M3. If two mirrors are known to have lost their logs, nobody is elected until a restore.
+//
+// mirror.cpp has its life and its talk with the others, elections.cpp its changes of role, and outlook.cpp
+// what it tells clients and operators.
+#pragma once
+
+#include <random>
+
+#include "server/core/consensus.hpp"
+#include "server/mirror/election_timer.hpp"
+#include "server/mirror/follower.hpp"
+#include "server/mirror/leader.hpp"
+#include "server/mirror/roster.hpp"
+#include "server/mirror/status.hpp"
+
+namespace fablock::detail::server::mirror {
+
+struct MirrorOptions {
+  Number self = 0;
+  Addresses addresses;
+  std::uint64_t seed = 0;  // Different at each start.
+  Tuning tuning{};
+  std::function<void(const std::string&)> report = [](const std::string&) {};
+};
+
+class Mirror : public Consensus, private Links::Listener, private Replica::Listener {
+ public:
+  // It blocks while it opens the store.
+  Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store, MirrorOptions options);
+
+  void start(Consensus::Listener& listener) override;
+  void stop(std::function<void(Result<>)> done) override;
+  bool wants_entry() const override;
+  Index propose(Bytes payload) override;
+  void confirm(Step confirmed) override;
+  Bytes turn_away() const override;
+  bool take_connection(ConnectionId connection, View first_message) override;
+  void disk_is_old(Index seen) override;
+  const Store* restorable() const override;
+  void prepare_restore(Step ready) override;
+
+  Status status() const;
+  Replica& replica() { return replica_; }
+
+ private:
+  // mirror.cpp
+  void on_report(ConnectionId connection, const Report& report, View address) override;
+  void on_message(Number from, Kind kind, word::Reader rest) override;
+  void on_route(Number mirror) override;
+  void on_drained() override { work_soon(); }
+  void on_progress() override { work_soon(); }
+  void on_fault(const Fault& fault) override;
+
+  void ask(const Start& earlier);
+  void stand_aside();
+  void retire(std::string why);
+  void outranked(const Start& by);
+  void begin_if_answered();
+  void rebuild_raft(Ballot ballot);
+  void take_copy();
+  void save(Step then);
+  void set_mark(Mark mark);
+  void send_report();
+  void tick();
+  void work_soon();
+  void work();
+  void found();
+  void apply();
+  void lead();
+
+  // elections.cpp
+  bool in_term(Term term);
+  bool follow(Number leader, Term term);
+  bool may_campaign() const;
+  void campaign(bool invited);
+  void request_votes(VoteRequest request);
+  void hear(Number candidate, const VoteRequest& request);
+  void hear(Number voter, const Vote& vote);
+  void check_role();
+  void stop_leading();
+  void salvage(Index above);
+
+  // outlook.cpp
+  Report report() const;
+  bool lost() const;
+  bool others_lost() const;
+  Number best_remains() const;
+  Number restorer() const;
+  std::string name(Number mirror) const;
+  std::string waiting_for() const;
+  void announce();
+
+  EventLoop& loop_;
+  Network& network_;
+  const MirrorOptions options_;
+  const Number self_;
+  const unsigned rank_;  // Stripes prefer different mirrors, so that the leaders spread over the machines.
+  std::mt19937_64 chance_;
+  Consensus::Listener* listener_ = nullptr;
+  Replica replica_;
+  Links links_;
+  Roster roster_;
+  Addresses addresses_;  // As each last gave its own.
+  Startup startup_;
+  ElectionTimer timer_;
+
+  std::optional<Raft> raft_;  // From when both others have answered.
+  std::optional<Leader> leader_;
+  std::optional<Follower> follower_;
+  bool serving_ = false;
+  bool invited_ = false;
+  Mark mark_;
+  Ballot ballot_;
+  Index told_stored_ = 0;
+  std::string stopped_;  // Why it takes no further part.
+
+  bool salvaging_ = false;
+  bool restoring_ = false;  // It has salvaged its store in this start, and may lead from there.
+  std::vector<Step> restorers_;
+
+  std::array<Ticks, kMirrors> heard_at_{};
+  Ticks hopeless_ = 0;  // For how long fresh reports have shown two logs lost.
+  Ticks ticks_ = 0, bid_at_ = 0, bid_wait_;
+  bool work_posted_ = false;
+  Time wake_at_{};
+  std::string announced_, refused_;
+  Ticks announced_at_ = 0;
+};
+
+}  // namespace fablock::detail::server::mirror

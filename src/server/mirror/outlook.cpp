@@ -1,0 +1,132 @@
+// How the stripe looks from one mirror, for the others, for clients and for operators.
+#include "server/mirror/mirror.hpp"
+
+namespace fablock::detail::server::mirror {
+namespace {
+
+constexpr Ticks kTicksBetweenNews = 100;
+
+}  // namespace
+
+Report Mirror::report() const {
+  const StoreOptions& store = replica_.store().options();
+  Report report{.region = store.label.id,
+                .stripe = store.stripe,
+                .mirror = self_,
+                .starts = replica_.saved().starts,
+                .term = raft_ ? raft_->term() : std::max(ballot_.term, replica_.remains().term),
+                .last = replica_.tail().last(),
+                .remains = replica_.remains()};
+  report.starts[self_] = roster_.own();
+  report.standing = !stopped_.empty()                            ? Standing::stopped
+                    : !raft_                                     ? Standing::starting
+                    : leader_                                    ? Standing::leader
+                    : replica_.state() != Replica::State::intact ? Standing::copying
+                    : raft_->campaigning()                       ? Standing::candidate
+                                                                 : Standing::follower;
+  report.lost = lost();
+  report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded();
+  report.bids = rank_ == 0 && ticks_ >= bid_at_;
+  return report;
+}
+
+bool Mirror::lost() const { return mark_ == Mark::salvaged || (!replica_.has_log() && mark_ != Mark::spare); }
+
+// Two lost logs may have held the only copies of an acknowledged entry, unless nothing was ever acknowledged
+// under mirrors.
+bool Mirror::others_lost() const {
+  const bool founding = mark_ == Mark::founder || replica_.never_mirrored();
+  return !founding && std::ranges::all_of(others(self_), [this](Number other) {
+    return startup_.report(other) && startup_.report(other)->lost;  // rule: two lost logs
+  });
+}
+
+// The mirror from which a restore must go on, or kNobody if the stripe needs none or nothing is left. Clients
+// are then refused for good, so it must not rest on a report that is out of date.
+Number Mirror::restorer() const { return hopeless_ > 4 * options_.tuning.report ? best_remains() : kNobody; }
+
+Number Mirror::best_remains() const {
+  if (!raft_ || leader_ || !startup_.answered() || (!lost() && !others_lost())) return kNobody;
+  Number best = kNobody, lost = 0;
+  Position most;
+  for (Number mirror = 0; mirror < kMirrors; ++mirror) {
+    const Report its = mirror == self_ ? report() : *startup_.report(mirror);
+    const bool stale = mirror != self_ && ticks_ > heard_at_[mirror] + 3 * options_.tuning.report;
+    if (stale || its.standing == Standing::leader) return kNobody;
+    lost += its.lost;
+    if (!behind(most, its.remains)) continue;
+    best = mirror;
+    most = its.remains;
+  }
+  return lost >= (most.term >= kFirstMirroredTerm ? 2 : 3) ? best : kNobody;
+}
+
+std::string Mirror::name(Number mirror) const {
+  return text("mirror ", mirror, " (", addresses_[mirror], ")");
+}
+
+// Empty if this mirror leads, or follows with a log.
+std::string Mirror::waiting_for() const {
+  if (!stopped_.empty()) return text(name(self_), " has stopped: ", stopped_);
+  if (serving_) return {};
+  const bool has_leader = follower_ && !timer_.leader_silent();
+  if (has_leader && replica_.state() == Replica::State::intact) return {};
+  if (has_leader) {
+    return text(name(self_), " is copying the stripe from ", name(follower_->leader()), ": ",
+                replica_.copied_bytes() >> 20, " MiB so far");
+  }
+  if (restorer() != kNobody) {
+    return "two of the stripe's mirrors have lost their data, so acknowledged writes may be gone. "
+           "`fablock restore` goes on from what is left, and marks every domain dirty";
+  }
+  std::string absent;
+  for (const Number other : others(self_)) {
+    if (links_.reaches(other) && startup_.report(other)) continue;
+    absent += text(absent.empty() ? "" : " and ", name(other));
+    if (!links_.trouble(other).empty()) absent += text(" [", links_.trouble(other), "]");
+  }
+  if (!absent.empty()) {
+    return text(name(self_), raft_ ? " has no leader, and" : " has just started, and", " waits for ", absent,
+                refused_.empty() ? "" : "; ", refused_);
+  }
+  if (leader_) return text(name(self_), " is elected, and waits for another to catch up");
+  const auto is_empty = [this](Number other) { return startup_.report(other)->remains.index == 0; };
+  if (replica_.remains().index == 0 && std::ranges::all_of(others(self_), is_empty)) {
+    return "all three mirrors are empty: one must be given the file that `fablock init` made, or a backup";
+  }
+  return "the mirrors are electing a leader";
+}
+
+Bytes Mirror::turn_away() const {
+  const Number chosen = restorer();
+  if (chosen == self_) return word::refusal(Error(Errc::refused, waiting_for()));
+  const Number leader = follower_ && !timer_.leader_silent() ? follower_->leader() : chosen;
+  return word::Redirect{report().term, leader == kNobody ? "" : addresses_[leader], waiting_for()}.reply();
+}
+
+Status Mirror::status() const {
+  Status status{{report(), replica_.applied(), replica_.copied_bytes(), startup_.whole(), serving_},
+                replica_.store().options().label,
+                waiting_for()};
+  if (leader_) {
+    const Index committed = raft_->committed();
+    const auto lag = [committed](Index stored) { return committed - std::min(committed, stored); };
+    for (const Feed& feed : leader_->feeds()) status.numbers.lag[feed.follower()] = lag(feed.matched());
+    status.numbers.lag[self_] = lag(replica_.stored().index);
+  }
+  return status;
+}
+
+// Tells the operator of each change of leader, and of a wait or a copy once a second at most.
+void Mirror::announce() {
+  const bool settled = serving_ || (follower_ && !timer_.leader_silent() && startup_.whole());
+  if (!settled && stopped_.empty() && ticks_ < announced_at_ + kTicksBetweenNews) return;
+  std::string news = waiting_for();
+  if (news.empty()) news = name(self_) + (serving_ ? " leads" : " follows " + name(follower_->leader()));
+  if (news == announced_) return;
+  announced_at_ = ticks_;
+  options_.report(news);
+  announced_ = std::move(news);
+}
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,170 @@
+#include "server/mirror/replica.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace fablock::detail::server::mirror {
+namespace {
+
+// A lone server's is no use to a mirror.
+HardState hard_state_in(View bytes) {
+  if (bytes.size() != sizeof(HardState)) return {};
+  const auto state = word::Reader(bytes).take<HardState>();
+  return state.magic == HardState{}.magic ? state : HardState{};
+}
+
+}  // namespace
+
+Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
+    : store_(loop, disk, options, *this),
+      listener_(listener),
+      tail_(store_.applied()),
+      saved_(hard_state_in(store_.hard_state())),
+      saving_(saved_) {
+  for (Entry& entry : store_.take_unapplied()) tail_.put(std::move(entry));
+  stored_ = tail_.last();
+  if (store_.fault()) drop_log(State::faulty);
+  store_.start();
+}
+
+bool Replica::never_mirrored() const {
+  if (!has_log() || tail_.base().term >= kFirstMirroredTerm) return false;
+  for (Index index = tail_.last().index; tail_.position(index).term >= kFirstMirroredTerm; --index) {
+    if (tail_.at(index).kind == Entry::kCommands) return false;
+  }
+  return true;
+}
+
+void Replica::drop_log(State state) {
+  const bool emptied = store_.fault() && store_.fault()->kind == Fault::Kind::empty;
+  const bool keeps = state == State::faulty && state_ == State::intact && !emptied;
+  remains_ = keeps ? tail_.last() : Position{};
+  stranded_.clear();
+  for (Index index = applied() + 1; index <= remains_.index; ++index) stranded_.push_back(tail_.at(index));
+  state_ = state;
+  tail_ = Tail();
+  stored_ = {};
+  pending_.clear();
+}
+
+void Replica::on_fault() {
+  const std::optional<Fault> fault = store_.fault();
+  if (!fault || fault->kind == Fault::Kind::empty) return;
+  if (state_ != State::faulty) drop_log(State::faulty);
+  listener_.on_fault(*fault);
+}
+
+void Replica::save(const HardState& state, Step then) {
+  if (state != saving_) {
+    saving_ = state;
+    const auto waiters = std::make_shared<std::vector<Step>>();
+    last_waiters_ = waiters.get();
+    store_.save_hard_state(word::message(state), [this, state, waiters] {
+      saved_ = state;
+      if (last_waiters_ == waiters.get()) last_waiters_ = nullptr;
+      for (const Step& waiter : *waiters) waiter();
+    });
+  }
+  last_waiters_ != nullptr ? last_waiters_->push_back(std::move(then)) : then();
+}
+
+void Replica::append(Entry entry) {
+  const Index index = entry.position.index;
+  if (index <= applied()) throw std::logic_error("a leader has overwritten a committed entry");
+  if (index <= tail_.last().index) {
+    if (stored_.index >= index) stored_ = tail_.position(index - 1);
+    for (Pending& pending : pending_) pending.overwritten |= pending.position.index >= index;
+  }
+  tail_.put(std::move(entry));
+  if (state_ == State::intact) write(tail_.at(index));
+}
+
+void Replica::write(const Entry& entry) {
+  pending_.push_back({entry.position});
+  store_.append(entry);
+}
+
+void Replica::on_durable(Position last) {
+  const auto found = std::ranges::find(pending_, last, &Pending::position);
+  if (found == pending_.end()) return;
+  std::for_each(pending_.begin(), found + 1, [this](const Pending& pending) {
+    if (!pending.overwritten) stored_ = pending.position;
+  });
+  pending_.erase(pending_.begin(), found + 1);
+  listener_.on_progress();
+}
+
+bool Replica::apply_next(Index committed) {
+  const Index next = applied() + 1;
+  if (state_ != State::intact || store_.fault() || next > committed || !store_.may_apply(next)) return false;
+  store_.apply(tail_.at(next));
+  return !store_.fault();
+}
+
+bool Replica::trim(Index shared, std::size_t limit_bytes) {
+  const Index before = tail_.base().index;
+  for (Index first = before + 1; first <= std::min(applied(), stored_.index); ++first) {
+    if (first > shared && tail_.bytes_after(first - 1) <= limit_bytes) break;
+    tail_.drop_first();
+  }
+  return tail_.base().index != before;
+}
+
+void Replica::scrub(std::size_t bytes) {
+  if (!scrubbed_ || state_ != State::intact || store_.fault()) return;
+  const StoredPages read = store_.read_stored(*scrubbed_, bytes);
+  scrubbed_ = read.bytes.empty() ? std::nullopt : std::optional(read.address + read.bytes.size());
+}
+
+void Replica::wipe() {
+  scrubbed_.reset();
+  if (state_ == State::wiping) return;
+  drop_log(State::wiping);
+  copied_state_.clear();
+  copied_bytes_ = 0;
+  store_.wipe([this] {
+    if (state_ == State::wiping) state_ = State::copying;
+    listener_.on_progress();
+  });
+}
+
+void Replica::put(const CopyPart& part, View body) {
+  copied_bytes_ += body.size();
+  switch (part.content) {
+    case CopyPart::Content::pages:
+      return store_.put_pages(part.address, body);
+    case CopyPart::Content::entry:
+      return store_.apply({part.position, static_cast<std::uint8_t>(part.entry_kind),
+                           std::make_shared<const Bytes>(body.begin(), body.end())});
+    case CopyPart::Content::state:
+      return word::put_bytes(copied_state_, body);
+    case CopyPart::Content::end:
+      return finish_copy(part.position);
+  }
+  word::Reader::malformed("a part of a copy is of no known kind");
+}
+
+void Replica::finish_copy(Position position) {
+  store_.finish_copy(position, std::exchange(copied_state_, {}), [this, position] {
+    if (state_ != State::settling) return;
+    state_ = State::intact;
+    stored_ = position;
+    for (Index index = position.index + 1; index <= tail_.last().index; ++index) write(tail_.at(index));
+    listener_.on_progress();
+  });
+  state_ = State::settling;
+  tail_ = Tail(position);
+}
+
+void Replica::salvage(Index index, std::function<void(const std::vector<std::string>&)> done) {
+  if (state_ != State::faulty) drop_log(State::faulty);
+  for (const Entry& entry : std::exchange(stranded_, {})) store_.apply(entry);
+  store_.salvage(index, [this, done = std::move(done)](const std::vector<std::string>& losses) {
+    state_ = State::intact;
+    stored_ = store_.applied();
+    tail_ = Tail(stored_);
+    done(losses);
+  });
+}
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,110 @@
+// A mirror's copy of the stripe: its store, the tail of its log, and whether they can be trusted.
+#pragma once
+
+#include "server/core/store.hpp"
+#include "server/mirror/messages.hpp"
+#include "server/mirror/tail.hpp"
+
+namespace fablock::detail::server::mirror {
+
+// Why a mirror's log may not be what it acknowledged, beyond what the store knows.
+enum class Mark : std::uint64_t {
+  none,
+  spare,     // It gave the log up for a copy. The other two had all that it had ever helped to commit.
+  founder,   // It was a lone server, and still commits alone until another mirror has a copy.
+  salvaged,  // A restore has rewritten it, and no other mirror has agreed to that yet.
+};
+
+// What a mirror writes down beside its log.
+struct HardState {
+  std::array<char, 8> magic{'m', 'i', 'r', 'r', 'o', 'r', '\n', 1};
+  Ballot ballot;
+  Starts starts{};
+  Mark mark = Mark::none;
+
+  bool operator==(const HardState&) const = default;
+};
+
+class Replica : private Store::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // More may be stored, or may be applied, or a step of a copy has finished.
+    virtual void on_progress() = 0;
+    virtual void on_fault(const Fault& fault) = 0;
+  };
+
+  enum class State : std::uint8_t {
+    intact,
+    faulty,  // It is kept until a copy begins, since a restore may have to make do with it.
+    wiping,
+    copying,
+    settling,  // The copy is complete, and on its way to the disk. Entries wait in the tail.
+  };
+
+  Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener);
+
+  Store& store() { return store_; }
+  const Store& store() const { return store_; }
+  State state() const { return state_; }
+  bool has_log() const { return state_ == State::intact || state_ == State::settling; }
+  // With no log it is empty, at position zero.
+  const Tail& tail() const { return tail_; }
+  Position stored() const { return stored_; }
+  Index applied() const { return state_ == State::intact ? store_.applied().index : tail_.base().index; }
+  // It has a log, and no write in it was made under mirrors.
+  bool never_mirrored() const;
+  Position remains() const { return has_log() ? tail_.last() : remains_; }
+
+  const HardState& saved() const { return saved_; }
+  // Calls `then` once this state is on disk, which may be at once.
+  void save(const HardState& state, Step then);
+
+  void append(Entry entry);
+  // False if it can apply nothing now.
+  bool apply_next(Index committed);
+  // Drops the entries that all three have, and more if they weigh too much. False if it dropped none.
+  bool trim(Index shared, std::size_t limit_bytes);
+
+  void wipe();
+  void put(const CopyPart& part, View body);
+  std::uint64_t copied_bytes() const { return copied_bytes_; }
+
+  // Reads a little more of the file, until it has read it all, so that damage is found while the others are
+  // sound.
+  void scrub(std::size_t bytes);
+
+  // For a restore: goes on from what remains, above `index`.
+  void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);
+
+ private:
+  struct Pending {
+    Position position;
+    bool overwritten = false;
+  };
+
+  void on_durable(Position last) override;
+  void on_checkpoint() override { listener_.on_progress(); }
+  void on_fault() override;
+
+  void write(const Entry& entry);
+  void drop_log(State state);
+  void finish_copy(Position position);
+
+  Store store_;
+  Listener& listener_;
+  State state_ = State::intact;
+  Tail tail_;
+  Position stored_, remains_;
+  std::deque<Pending> pending_;
+  HardState saved_, saving_;
+  std::vector<Step>* last_waiters_ = nullptr;  // Those of the newest save, while it is under way.
+  std::vector<Entry> stranded_;                // What a faulty one had yet to apply.
+  std::optional<Address> scrubbed_ = 0;
+  Bytes copied_state_;
+  std::uint64_t copied_bytes_ = 0;
+};
+
+}  // namespace fablock::detail::server::mirror

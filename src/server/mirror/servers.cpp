@@ -1,0 +1,128 @@
+#include "server/mirror/servers.hpp"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "fabric/word/url.hpp"
+#include "server/mirror/blank_file.hpp"
+#include "server/mirror/mirror.hpp"
+
+namespace fablock::detail::server::mirror {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::vector<Addresses> addresses_in(const Place& place) {
+  if (!word::is_remote(place.cluster))
+    fail(Errc::invalid_argument, "--cluster takes tcp://A+B+C, not ", place.cluster);
+  std::vector<Addresses> stripes;
+  std::set<std::string> seen;
+  for (const std::vector<std::string>& mirrors : word::parse_url(place.cluster)) {
+    if (mirrors.size() != kMirrors) {
+      fail(Errc::invalid_argument, "--cluster must join three mirrors with + for each stripe, and has ",
+           mirrors.size(), " for stripe ", stripes.size());
+    }
+    for (const std::string& address : mirrors) {
+      if (!seen.insert(address).second) fail(Errc::invalid_argument, "--cluster names ", address, " twice");
+    }
+    std::ranges::copy(mirrors, stripes.emplace_back().begin());
+  }
+  if (place.stripe >= stripes.size()) fail(Errc::invalid_argument, "--cluster has no stripe ", *place.stripe);
+  return stripes;
+}
+
+void require_stripes(std::size_t in_url, std::uint32_t in_region) {
+  if (in_url != in_region) {
+    fail(Errc::invalid_argument, "the region has ", in_region, " stripes, and --cluster names ", in_url);
+  }
+}
+
+std::string port_after(const std::string& address, std::uint32_t steps) {
+  return text(address.substr(0, address.rfind(':') + 1),
+              std::stoul(word::split_address(address).port) + steps);
+}
+
+}  // namespace
+
+bool await_file(const word::ServerOptions& options, const Place& place,
+                const std::function<bool()>& give_up) {
+  const std::vector<Addresses> stripes = addresses_in(place);
+  const word::Secret secret = word::read_secret(options.secret_file);
+  for (std::string said; needs_filling(options.region);) {
+    std::string news = options.region + " holds no region, so it waits to be filled from another mirror";
+    for (const Number other : others(place.mirror)) {
+      const Result<Status> status =
+          attempt([&] { return Status::ask(stripes[place.stripe.value_or(0)][other], secret, 1s); });
+      if (status) {
+        require_stripes(stripes.size(), status->label.spec.stripes);
+        create_blank_file(options, status->label);
+        return true;
+      }
+      news += text("; ", status.error().what());
+    }
+    if (news != std::exchange(said, news)) options.report(news);
+    if (give_up()) return false;
+  }
+  return true;
+}
+
+Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(place.cluster) {
+  const std::vector<Addresses> stripes = addresses_in(place);
+  require_stripes(stripes.size(), word::count_stripes(options.region));
+  for (std::uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
+    if (place.stripe.value_or(stripe) != stripe) continue;
+    word::ServerOptions its = options;
+    its.stripe = stripe;
+    its.listen =
+        options.listen.empty() ? stripes[stripe][place.mirror] : port_after(options.listen, servers_.size());
+    its.report = [report = options.report, stripe](const std::string& news) {
+      report(text("stripe ", stripe, ": ", news));
+    };
+    std::random_device entropy;
+    const MirrorOptions mirror{.self = place.mirror,
+                               .addresses = stripes[stripe],
+                               .seed = std::uint64_t{entropy()} << 32 | entropy(),
+                               .report = its.report};
+    its.make_consensus = [mirror](EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store) {
+      return std::make_unique<Mirror>(loop, network, disk, store, mirror);
+    };
+    servers_.push_back(std::make_unique<word::Server>(its));
+  }
+}
+
+Result<> Servers::stop() {
+  Result<> outcome;
+  for (const std::unique_ptr<word::Server>& server : servers_) {
+    if (Result<> stopped = server->stop(); outcome) outcome = std::move(stopped);
+  }
+  return outcome;
+}
+
+// A socket that is bound and does not listen keeps a port from being handed out, and lets a server share it.
+LocalPorts::LocalPorts(std::uint32_t stripes) : url_(word::kScheme) {
+  for (std::uint32_t number = 0; number < stripes * kMirrors; ++number) {
+    const int held = held_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get();
+    sockaddr_in address{
+        .sin_family = AF_INET, .sin_port = 0, .sin_addr = {htonl(INADDR_LOOPBACK)}, .sin_zero = {}};
+    socklen_t size = sizeof address;
+    const int yes = 1;
+    if (bind(held, reinterpret_cast<sockaddr*>(&address), size) != 0 ||
+        setsockopt(held, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) != 0 ||
+        getsockname(held, reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+      fail_errno("reserving a port");
+    }
+    url_ += text(number == 0              ? ""
+                 : number % kMirrors == 0 ? ","
+                                          : "+",
+                 "127.0.0.1:", ntohs(address.sin_port));
+  }
+}
+
+std::string local_file(const std::string& region, Number mirror) {
+  return mirror == 0 ? region : text(region, ".mirror", mirror);
+}
+
+}  // namespace fablock::detail::server::mirror

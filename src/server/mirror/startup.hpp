@@ -1,0 +1,45 @@
+// The rules that let Raft survive a disk that has gone back in time, with the votes and entries that it held.
+// No mirror can tell whether its own disk has, so every start follows them. spec/mirror.pml models them.
+//
+//   1. Ask.    Take no part until both others have reported to this very start.
+//   2. Adopt.  Take the highest of the three terms, as if you had voted in it.
+//   3. Floor.  Vote for no log that is behind the latest report of either, and do not campaign with one.
+//   4. Whole.  Drop the floor once your disk has reached a position reported by a leader of your term or
+//   later.
+//
+// A leader's log has every entry that this mirror can ever have helped to commit.
+#pragma once
+
+#include <optional>
+
+#include "server/mirror/messages.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class Startup {
+ public:
+  explicit Startup(Number self) : self_(self) {}
+
+  // The report must name this start.
+  void hear(const Report& report);
+  // For when that mirror has started again. Its floor stands until the next report.
+  void forget(Number mirror) { reports_[mirror].reset(); }
+  const std::optional<Report>& report(Number mirror) const { return reports_[mirror]; }
+
+  bool answered() const;
+  Ballot adopt(Term own) const;
+  bool below_floor(Position log) const;
+
+  // `leading` is the end of its own log, if it leads.
+  void check_whole(Term term, std::optional<Position> leading, Position stored);
+  bool whole() const { return whole_; }
+
+ private:
+  Number self_;
+  std::array<std::optional<Report>, kMirrors> reports_;
+  std::array<Position, kMirrors> floors_{};
+  std::optional<Position> target_;
+  bool whole_ = false;
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,31 @@
+// What a mirror answers to Verb::status, in every state.
+#pragma once
+
+#include "fabric/file/label.hpp"
+#include "fabric/word/secret.hpp"
+#include "server/mirror/messages.hpp"
+
+namespace fablock::detail::server::mirror {
+
+struct Status {
+  struct Numbers {
+    Report report;
+    Index applied = 0;
+    std::uint64_t copied_bytes = 0;  // While it is copying.
+    std::uint32_t whole = 0;
+    std::uint32_t serving = 0;
+    // From a leader: the committed entries that each mirror has yet to store.
+    std::array<std::uint64_t, kMirrors> lag{};
+  };
+
+  Numbers numbers;
+  Label label;
+  std::string note;  // What it waits for, or empty.
+
+  Bytes reply() const;
+  static Status ask(const std::string& address, const word::Secret& secret, Duration timeout);
+};
+
+std::string_view name_of(Standing standing);
+
+}  // namespace fablock::detail::server::mirror

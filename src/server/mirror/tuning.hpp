@@ -1,0 +1,37 @@
+// The mirrors' times and sizes. No promise rests on any of them.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail::server::mirror {
+
+// Waits are counted in ticks, so a mirror that was itself paused blames nobody for the silence.
+using Ticks = std::uint64_t;
+
+struct Tuning {
+  Duration tick = std::chrono::milliseconds(10);
+  Ticks heartbeat = 3;
+  Ticks report = 10;
+  Ticks redial = 5;
+  Ticks dead_connection = 200;
+
+  Ticks leader_silent = 12;  // After this, a follower may vote for another.
+  Ticks election = 14;       // And after this it campaigns.
+  Ticks stagger = 2;         // Between one candidate and the next, so that votes are seldom split.
+  Ticks patience = 20;       // A leader that hears from nobody steps down.
+  Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each loss doubles it.
+
+  Duration gap = std::chrono::microseconds(200);  // Between entries, and between rounds, while any is out.
+  std::size_t depth = 64;                         // Of each.
+
+  std::size_t window_bytes = 32 << 20;  // Sent to a follower, and not yet stored.
+  std::size_t unsent_bytes = 1 << 20;   // In a connection, ahead of the next heartbeat.
+  std::size_t tail_bytes = 256 << 20;   // Kept for a follower that lags. Beyond that it needs a copy.
+  std::size_t copy_part_bytes = 256 << 10;
+  std::size_t copy_window_bytes = 4 << 20;
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Removes each of the mirrors' rules from a copy of the source, and requires a scenario or the search to notice.
+
+A rule is a line that ends in `// rule: NAME`. Build `mirror_tests` and `fablock-mirror-search` first.
+"""
+
+import argparse
+import json
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parents[2] / "src/server/mirror"
+MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
+
+# What to put in place of what, in the rule's line.
+REMOVALS = {
+    "hearing both": ("&&", "||"),
+    "fresh reports": ("report.starts[self_] != roster_.own()", "false"),
+    "hearing only the newest start": (" && link.nonce == others_[link.mirror].nonce", ""),
+    "adopting the term": ("if (report)", "if (false)"),
+    "spending the vote": ("self_", "kNobody"),
+    "the floor for votes": ("startup_.below_floor(request.last)", "false"),
+    "the floor for campaigns": ("!startup_.below_floor(replica_.tail().last())", "true"),
+    "becoming whole": ("target_ && !behind(stored, *target_)", "true"),
+    "going back": ("std::clamp(ack.taken, tail.base().index, tail.last().index)", "tail.last().index"),
+    "ignoring older terms": ("term == raft_->term()", "true"),
+    "clipping": ("append.previous.index < tail.base().index", "false"),
+    "acknowledging only what is stored": ("std::min(matched_, replica_.stored().index)", "matched_"),
+    "confirming reads": (" && reads_.front().round <= answered_", ""),
+    "pages only after their entries": ("next_ <= replica_.applied()", "false"),
+    "two lost logs": ("startup_.report(other)->lost", "false"),
+}
+
+
+def find_rules() -> dict[str, Path]:
+    return {name: file for file in sorted(SOURCE.glob("*.cpp")) for name in MARKER.findall(file.read_text())}
+
+
+def without(name: str, file: Path) -> str:
+    old, new = REMOVALS[name]
+    lines = file.read_text().splitlines(keepends=True)
+    marked = next(number for number, line in enumerate(lines) if line.rstrip().endswith(f"// rule: {name}"))
+    if old not in lines[marked]:
+        sys.exit(f"the line of '{name}' no longer has `{old}`")
+    lines[marked] = lines[marked].replace(old, new, 1)
+    return "".join(lines)
+
+
+def build_without(name: str, file: Path, build: Path, scratch: Path) -> None:
+    """Leaves both programs in `scratch`, with the changed file linked ahead of the library."""
+    commands = json.loads((build / "compile_commands.json").read_text())
+    words = shlex.split(next(entry["command"] for entry in commands if Path(entry["file"]).resolve() == file))
+    (scratch / file.name).write_text(without(name, file))
+    changed = scratch / "changed.o"
+    subprocess.run([*words[:words.index("-o")], "-O1", "-w", "-o", changed, "-c", scratch / file.name],
+                   cwd=build, check=True)
+    for target in ("mirror_tests", "fablock-mirror-search"):
+        steps = subprocess.check_output(["ninja", "-t", "commands", target], cwd=build, text=True)
+        link = shlex.split(steps.splitlines()[-1].split("&&")[1])
+        output = link.index("-o")
+        subprocess.run([link[0], changed, *link[1:output + 1], scratch / target, *link[output + 2:]],
+                       cwd=build, check=True)
+
+
+def catch(name: str, file: Path, build: Path, seeds: int) -> str | None:
+    with tempfile.TemporaryDirectory() as folder:
+        scratch = Path(folder)
+        build_without(name, file, build, scratch)
+        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Scenario.*", "--gtest_fail_fast"],
+                                   capture_output=True, text=True)
+        if scenarios.returncode != 0:
+            return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
+        search = subprocess.run([scratch / "fablock-mirror-search", "--seeds", str(seeds)],
+                                capture_output=True, text=True)
+        return None if search.returncode == 0 else search.stdout.partition("\n")[0] or "the search crashes"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the rules to remove (default: all)")
+    parser.add_argument("--build", type=Path, default=SOURCE.parents[2] / "build")
+    parser.add_argument("--seeds", type=int, default=300, help="the most to search for each")
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--list", action="store_true", help="only check that every rule has a removal")
+    arguments = parser.parse_args()
+
+    rules = find_rules()
+    if rules.keys() != REMOVALS.keys():
+        sys.exit(f"the markers and the removals differ in {sorted(rules.keys() ^ REMOVALS.keys())}")
+    if arguments.list:
+        print("\n".join(name for name, file in rules.items() if without(name, file)))
+        return 0
+    names = arguments.names or list(rules)
+    survivors = 0
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        catches = pool.map(lambda name: catch(name, rules[name], arguments.build.resolve(), arguments.seeds), names)
+        for name, caught in zip(names, catches):
+            print(f"{name}: {caught or 'SURVIVED'}", flush=True)
+            survivors += caught is None
+    return 1 if survivors else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,252 @@
+// Faults in a chosen order, on the simulated stripe of the search. Its clients are judged all the while, and
+// its times are simulated.
+#include <gmock/gmock.h>
+
+#include "server/core/state_machine.hpp"
+#include "tests/mirror/search/stripe.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using namespace std::chrono_literals;
+using mirror::Standing;
+using testing::HasSubstr;
+
+class Scenario : public testing::Test {
+ protected:
+  void begin(const search::Setup& setup = {}) {
+    stripe_.emplace(world_, setup).start_all();
+    stripe_->await_progress("at first");
+    world_.run_for(1s);
+  }
+
+  Host& host(Number number) { return stripe_->host(number); }
+  Term term() { return host(stripe_->leader().value()).report().term; }
+
+  void cut(Number one, Number other, Duration duration = 1h) {
+    world_.cut(host(one).machine, host(other).machine, duration);
+    world_.cut(host(other).machine, host(one).machine, duration);
+  }
+
+  void restart_empty(Number number) {
+    stripe_->kill(number);
+    stripe_->empty_disk(number);
+    stripe_->start(number);
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    for (const Time deadline = world_.now() + 20s; !condition(); world_.run_for(100us)) {
+      ASSERT_LT(world_.now(), deadline);
+    }
+  }
+
+  // Until some mirror other than that one serves.
+  Duration time_to_replace(Number lost) {
+    const Time began = world_.now();
+    run_until([&] {
+      return std::ranges::any_of(mirror::others(lost), [&](Number other) {
+        return host(other).mirror->status().numbers.serving != 0;
+      });
+    });
+    return world_.now() - began;
+  }
+
+  bool writes_within(Duration duration) {
+    world_.run_for(duration / 2);
+    const std::uint64_t writes = stripe_->judge().writes();
+    world_.run_for(duration / 2);
+    return stripe_->judge().writes() > writes;
+  }
+
+  void expect_recovery() {
+    world_.heal();
+    stripe_->start_all();
+    stripe_->await_progress("at the end");
+    EXPECT_EQ(stripe_->refusal(), "");
+  }
+
+  World world_{1};
+  std::optional<Stripe> stripe_;
+};
+
+TEST_F(Scenario, ALeaderThatIsKilledIsReplacedSoonerThanOneThatFallsSilent) {
+  begin();
+  stripe_->kill(0);
+  EXPECT_LT(time_to_replace(0), 60ms);
+  expect_recovery();
+  run_until([&] { return stripe_->leader() == 0U; });
+  stripe_->cut_power(0);
+  EXPECT_LT(time_to_replace(0), 220ms);
+  expect_recovery();
+}
+
+TEST_F(Scenario, NoTroubleOfOneFollowerCostsAnElection) {
+  begin();
+  const Term before = term();
+  cut(0, 1, 3s);
+  world_.run_for(4s);
+  host(2).process->pause(3s);
+  world_.run_for(4s);
+  restart_empty(1);
+  expect_recovery();
+  EXPECT_EQ(term(), before);
+}
+
+TEST_F(Scenario, FollowersWithStalledDisksKeepTheirLeader) {
+  begin();
+  const Term before = term();
+  for (const Number follower : {1, 2}) host(follower).process->stall_disk(2s);
+  EXPECT_FALSE(writes_within(1s));
+  expect_recovery();
+  EXPECT_EQ(term(), before);
+}
+
+TEST_F(Scenario, ALeaderWithAStalledDiskHoldsNobodyUp) {
+  begin({.cache_bytes = 128 << 10});
+  host(0).process->stall_disk(60s);
+  for (int second = 0; second < 10; ++second) EXPECT_TRUE(writes_within(2s)) << second;
+}
+
+TEST_F(Scenario, ALeaderThatIsCutOffAnswersNoRead) {
+  begin();
+  cut(0, 1);
+  cut(0, 2);
+  world_.run_for(10ms);
+  bool confirmed = false;
+  host(0).mirror->confirm([&] { confirmed = true; });
+  time_to_replace(0);
+  expect_recovery();
+  EXPECT_FALSE(confirmed);
+}
+
+// Only mirror 0 and the lost disk had the last entries.
+TEST_F(Scenario, AnEmptyMirrorElectsNobodyWhoLacksWhatItAcknowledged) {
+  begin();
+  cut(0, 2);
+  world_.run_for(500ms);
+  stripe_->kill(0);
+  restart_empty(1);
+  EXPECT_FALSE(writes_within(2s));
+  EXPECT_THAT(host(1).mirror->status().note, HasSubstr("waits for mirror 0"));
+
+  stripe_->start(0);
+  world_.heal();
+  run_until([&] { return host(1).report().standing != Standing::starting; });
+  cut(0, 1);
+  cut(0, 2);
+  EXPECT_FALSE(writes_within(2s));
+  expect_recovery();
+}
+
+TEST_F(Scenario, AMirrorWithAnOldDiskDoesNotCampaign) {
+  begin();
+  cut(0, 2);
+  world_.run_for(100ms);
+  const MemoryDisk old = host(1).disk;
+  world_.run_for(500ms);
+  stripe_->kill(0);
+  stripe_->kill(1);
+  host(1).disk = old;
+  world_.heal();
+  stripe_->start_all();
+  run_until([&] { return host(1).report().standing != Standing::starting; });
+  cut(0, 1);
+  cut(0, 2);
+  EXPECT_FALSE(writes_within(2s));
+  expect_recovery();
+}
+
+TEST_F(Scenario, PowerLostOnAllThreeLosesNothing) {
+  world_.disk_time = 20ms;
+  begin();
+  for (int round = 0; round < 5; ++round) {
+    for (Number number = 0; number < kMirrors; ++number) stripe_->cut_power(number);
+    expect_recovery();
+  }
+}
+
+TEST_F(Scenario, UnderMemoryOnePowerLossIsMendedAndTwoNeedARestore) {
+  begin({.memory = true});
+  stripe_->cut_power(0);
+  expect_recovery();
+  for (const Number number : {0, 1}) stripe_->cut_power(number);
+  stripe_->start_all();
+  EXPECT_FALSE(writes_within(4s));
+  EXPECT_THAT(stripe_->refusal(), HasSubstr("fablock restore"));
+}
+
+TEST_F(Scenario, UnderMemoryARestoreAfterThreePowerLossesKeepsEveryRevocation) {
+  begin({.memory = true});
+  world_.run_for(2s);
+  for (Number number = 0; number < kMirrors; ++number) stripe_->cut_power(number);
+  stripe_->start_all();
+  EXPECT_FALSE(writes_within(4s));
+  EXPECT_THAT(stripe_->refusal(), HasSubstr("fablock restore"));
+
+  Number chosen = 0;
+  while (chosen < kMirrors && host(chosen).mirror->restorable() == nullptr) ++chosen;
+  ASSERT_LT(chosen, kMirrors);
+  bool ready = false;
+  host(chosen).mirror->prepare_restore([&] { ready = true; });
+  run_until([&] { return ready && host(0).whole() && host(1).whole() && host(2).whole(); });
+  const auto& revoked = stripe_->judge().past().revoked;
+  ASSERT_GT(std::ranges::max(revoked), 0);
+  for (Number number = 0; number < kMirrors; ++number) {
+    const AccessControl& access = host(number).mirror->replica().store().machine().state().access;
+    EXPECT_TRUE(access.restoring);
+    for (Seat seat = 0; seat < kWriters; ++seat) EXPECT_GE(access.ended[seat].life, revoked[seat]);
+  }
+}
+
+TEST_F(Scenario, AClientThatHasSeenMoreThanTheLeaderClosesTheStripeOnEveryMirror) {
+  begin();
+  host(0).mirror->disk_is_old(1 << 30);
+  EXPECT_FALSE(writes_within(1s));
+  stripe_->kill(0);
+  time_to_replace(0);
+  EXPECT_FALSE(writes_within(1s));
+  EXPECT_THAT(stripe_->refusal(), HasSubstr("restore"));
+}
+
+TEST_F(Scenario, ThreeEmptyMirrorsServeNobody) {
+  begin();
+  for (Number number = 0; number < kMirrors; ++number) restart_empty(number);
+  EXPECT_FALSE(writes_within(4s));
+  EXPECT_THAT(host(0).mirror->status().note, HasSubstr("all three mirrors are empty"));
+}
+
+TEST_F(Scenario, ACopyCarriesOnlyStoredPagesWhileTheOthersServe) {
+  search::Setup setup;
+  setup.tuning.copy_part_bytes = setup.tuning.copy_window_bytes = 4096;
+  begin(setup);
+  world_.latency = 20ms;
+  restart_empty(2);
+  run_until([&] { return host(2).mirror->status().numbers.copied_bytes > 0; });
+  EXPECT_THAT(host(2).mirror->status().note, HasSubstr("is copying the stripe from mirror 0"));
+  const std::uint64_t writes = stripe_->judge().writes();
+  run_until([&] { return host(2).whole(); });
+  EXPECT_GT(stripe_->judge().writes(), writes);
+  EXPECT_LT(host(2).mirror->status().numbers.copied_bytes, kStripeBytes / 32);
+  world_.latency = 500us;
+  run_until([&] { return stripe_->compare_pages(); });
+}
+
+TEST_F(Scenario, ALoneServerServesWhileItFillsItsFirstMirrors) {
+  search::Setup setup{.one_file = true, .was_lone = true};
+  stripe_.emplace(world_, setup).start_all();
+  run_until([&] { return host(0).mirror->status().numbers.serving != 0; });
+  EXPECT_FALSE(host(1).mirror->replica().has_log() && host(1).whole());
+  EXPECT_FALSE(host(2).mirror->replica().has_log() && host(2).whole());
+  expect_recovery();
+}
+
+TEST_F(Scenario, AFirstLeaderNeverHasTheOnlyFile) {
+  stripe_.emplace(world_, search::Setup{}).start_all();
+  run_until([&] {
+    EXPECT_TRUE(host(1).mirror->replica().has_log() || host(2).mirror->replica().has_log());
+    return host(1).whole() && host(2).whole();
+  });
+}
+
+}  // namespace
+}  // namespace fablock::detail::server::search

@@ -1,0 +1,238 @@
+#include "tests/mirror/search/search.hpp"
+
+#include "tests/mirror/search/stripe.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Small limits, so that a few kilobytes reach the paths that gigabytes would.
+Setup draw_setup(World& world, bool trace) {
+  Setup setup{.memory = world.percent(15),
+              .one_file = world.percent(30),
+              .trace = trace,
+              .cache_bytes = world.one_of<std::size_t>({128 << 10, 16 << 20})};
+  setup.was_lone = setup.one_file && world.percent(50);
+  setup.tuning.tail_bytes = world.one_of<std::size_t>({16 << 10, 64 << 10, 16 << 20});
+  setup.tuning.window_bytes = world.one_of<std::size_t>({4 << 10, 1 << 20});
+  setup.tuning.unsent_bytes = world.one_of<std::size_t>({2 << 10, 1 << 20});
+  setup.tuning.copy_part_bytes = world.one_of<std::size_t>({4 << 10, 64 << 10});
+  setup.tuning.copy_window_bytes = world.one_of<std::size_t>({8 << 10, 1 << 20});
+  setup.tuning.bid = world.one_of<mirror::Ticks>({20, 200});
+  return setup;
+}
+
+class Search {
+ public:
+  Search(std::uint64_t seed, Tally& tally, bool trace)
+      : world_(seed), setup_(draw_setup(world_, trace)), stripe_(world_, setup_), tally_(tally) {}
+
+  void run() {
+    stripe_.start_all();
+    if (setup_.one_file) fill_the_others();
+    for (int round = 0; round < 3; ++round) {
+      storm(500ms + world_.up_to(4s), true);
+      stripe_.start_all();
+      calm("with all three");
+      compare();
+    }
+    tally_["writes"] += stripe_.judge().writes();
+    storm(world_.up_to(1s), false);
+    stripe_.cut_power(any());
+    storm(world_.up_to(1s), false);
+    calm("with one gone");
+  }
+
+ private:
+  Number any() { return static_cast<Number>(world_.below(kMirrors)); }
+  Number victim() { return world_.percent(40) ? stripe_.leader().value_or(any()) : any(); }
+  void count(const std::string& what) { ++tally_[what]; }
+
+  // While there is one file, none may be spoilt.
+  void fill_the_others() {
+    founding_ = true;
+    storm(world_.up_to(2s), true);
+    stripe_.start_all();
+    calm("at first");
+    founding_ = false;
+  }
+
+  // Whether that mirror's disk may be the one that is not what it should be.
+  bool may_spoil(Number number) {
+    if (spoilt_ && !damaged_ && stripe_.host(*spoilt_).whole()) spoilt_.reset();
+    return !founding_ && spoilt_.value_or(number) == number;
+  }
+
+  void storm(Duration duration, bool restarts) {
+    world_.latency = world_.one_of<Duration>({200us, 2ms, 10ms});
+    world_.disk_time = world_.one_of<Duration>({200us, 5ms, 40ms});
+    world_.late_per_mille = world_.one_of({0, 0, 2, 20});
+    const Duration gap = world_.one_of<Duration>({60ms, 200ms, 800ms});
+    length_ = world_.one_of<Duration>({100ms, 400ms, 1500ms, 3s});
+    spoil_percent_ = world_.one_of({30, 60, 100});
+    const std::uint64_t kinds = world_.below(~0ULL) | world_.below(~0ULL);
+    for (const Time end = world_.now() + duration; world_.now() < end;) {
+      world_.run_for(world_.up_to(gap));
+      check_refusals();
+      const std::uint64_t kind = world_.below(kDisturbances + (restarts ? kCrashes : 0));
+      if (kinds >> kind & 1) kind < kDisturbances ? disturb(kind) : crash(kind - kDisturbances);
+      for (Number number = 0; restarts && number < kMirrors; ++number) {
+        keep_copy(number);
+        if (!stripe_.host(number).up() && world_.now() >= down_until_[number]) bring_back(number);
+      }
+    }
+  }
+
+  static constexpr std::uint64_t kDisturbances = 7;
+  void disturb(std::uint64_t kind) {
+    const Number number = victim();
+    Host& host = stripe_.host(number);
+    if (!host.up()) return;
+    const Machine other = stripe_.host(mirror::others(number)[world_.below(2)]).machine;
+    const Duration duration = world_.up_to(length_);
+    constexpr std::array<const char*, kDisturbances> kNames{
+        "cut one way", "cut both ways", "cut from both others", "cut from all", "paused",
+        "slow disk",   "reset"};
+    count(kNames[kind]);
+    stripe_.note(
+        text("mirror ", number, ": ", kNames[kind], ", machine ", other, ", ", duration / 1ms, " ms"));
+    const std::vector<Machine> machines = stripe_.machines();
+    const auto cut_from = [&](std::span<const Machine> others) {
+      for (const Machine machine : others) {
+        world_.cut(host.machine, machine, duration);
+        world_.cut(machine, host.machine, duration);
+      }
+    };
+    switch (kind) {
+      case 0:
+        return world_.percent(50) ? world_.cut(host.machine, other, duration)
+                                  : world_.cut(other, host.machine, duration);
+      case 1:
+        return cut_from({&other, 1});
+      case 2:
+        return cut_from(std::span(machines).first(kMirrors));
+      case 3:
+        return cut_from(machines);
+      case 4:
+        return host.process->pause(duration);
+      case 5:
+        return host.process->stall_disk(duration);
+      default:
+        return host.process->reset_connection();
+    }
+  }
+
+  static constexpr std::uint64_t kCrashes = 7;
+  void crash(std::uint64_t kind) {
+    const Number number = victim();
+    if (kind == 0 && world_.percent(40)) {
+      count("all three down");
+      for (Number each = 0; each < kMirrors; ++each) take_down(each);
+    } else if (kind == 1 && stripe_.host(number).whole() && may_spoil(number) && world_.percent(40)) {
+      count("replaced while running");
+      spoilt_ = number;
+      copies_[number].clear();
+      stripe_.replace(number);
+    } else {
+      take_down(number);
+      if (world_.percent(50)) bring_back(number);
+    }
+  }
+
+  // Under --memory a power loss spoils the disk.
+  void take_down(Number number) {
+    if (!stripe_.host(number).up()) return;
+    const bool power = (may_spoil(number) || !setup_.memory) && world_.percent(50);
+    count(power ? "power cut" : "killed");
+    power ? stripe_.cut_power(number) : stripe_.kill(number);
+    if (power && setup_.memory) spoilt_ = number;
+    down_until_[number] = world_.now() + world_.up_to(length_);
+  }
+
+  void keep_copy(Number number) {
+    if (world_.percent(15)) copies_[number].push_back(stripe_.host(number).disk);
+  }
+
+  void bring_back(Number number) {
+    Host& host = stripe_.host(number);
+    if (may_spoil(number) && world_.percent(spoil_percent_)) {
+      spoilt_ = number;
+      if (const auto& copies = copies_[number]; !copies.empty() && world_.percent(70)) {
+        count("old disk");
+        stripe_.note(text("mirror ", number, " gets an old disk"));
+        host.disk = copies[world_.percent(60) ? copies.size() - 1 : world_.below(copies.size())];
+      } else if (world_.percent(70)) {
+        count("empty disk");
+        stripe_.empty_disk(number);
+      } else {
+        count("damaged disk");
+        stripe_.damage_disk(number);
+        damaged_ = true;
+      }
+    }
+    stripe_.start(number);
+  }
+
+  void calm(const std::string& phase) {
+    stripe_.note("calm");
+    world_.heal();
+    world_.latency = world_.disk_time = 500us;
+    world_.late_per_mille = 0;
+    for (Number number = 0; number < kMirrors; ++number) {
+      if (!stripe_.host(number).up()) continue;
+      stripe_.host(number).process->pause(0s);
+      stripe_.host(number).process->stall_disk(0s);
+    }
+    stripe_.await_progress(phase);
+    check_refusals();
+  }
+
+  // Reading every page also brings hidden damage to light, which the mirror must then mend.
+  void compare() {
+    for (int tries = 0; tries < 20; ++tries) {
+      const bool same_entry = stripe_.compare_pages();
+      stripe_.await_progress("after a comparison");
+      if (!same_entry) continue;
+      count("comparisons");
+      break;
+    }
+    // Damage to what is only read at a start stays hidden, so that disk is changed.
+    if (std::exchange(damaged_, false)) {
+      stripe_.kill(*spoilt_);
+      stripe_.empty_disk(*spoilt_);
+      copies_[*spoilt_].clear();
+      stripe_.start(*spoilt_);
+      calm("with a new disk");
+    }
+  }
+
+  void check_refusals() {
+    if (const std::string refusal = stripe_.refusal(); !refusal.empty())
+      throw Violation("refused: " + refusal);
+  }
+
+  World world_;
+  Setup setup_;
+  Stripe stripe_;
+  Tally& tally_;
+  Duration length_{};
+  std::uint64_t spoil_percent_ = 0;
+  std::optional<Number> spoilt_;
+  bool damaged_ = false, founding_ = false;
+  std::array<Time, kMirrors> down_until_{};
+  std::array<std::vector<MemoryDisk>, kMirrors> copies_;
+};
+
+}  // namespace
+
+std::string search_seed(std::uint64_t seed, Tally& tally, bool trace) {
+  try {
+    Search(seed, tally, trace).run();
+    return {};
+  } catch (const std::exception& failure) {
+    return failure.what();
+  }
+}
+
+}  // namespace fablock::detail::server::search

@@ -1,0 +1,189 @@
+#include "tests/mirror/search/stripe.hpp"
+
+#include <algorithm>
+#include <iostream>
+
+#include "server/core/area.hpp"
+#include "server/core/recovery.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Label kLabel{{Backend::shim, Profile::free, 8, 1, kStripeBytes, 4096}, 77, true};
+constexpr Duration kLongestRecovery = 20s;
+
+// Pages of zeros are left out, since a store may keep them or not.
+std::optional<std::map<Address, Bytes>> pages_of(Store& store) {
+  std::map<Address, Bytes> pages;
+  for (Address cursor = 0;;) {
+    StoredPages stored = store.read_stored(cursor, kPageBytes);
+    if (store.fault()) return std::nullopt;
+    if (stored.bytes.empty()) return pages;
+    cursor = stored.address + stored.bytes.size();
+    if (stored.bytes != Bytes(stored.bytes.size())) pages[stored.address] = std::move(stored.bytes);
+  }
+}
+
+}  // namespace
+
+Stripe::Stripe(World& world, const Setup& setup) : world_(world), setup_(setup) {
+  for (Number number = 0; number < kMirrors; ++number)
+    hosts_[number] = new_host(setup.one_file && number > 0);
+  for (Seat seat = 0; seat < kWriters; ++seat) {
+    writers_.emplace_back(world, judge_, clients_.emplace_back(next_machine_++), servers_, seat);
+  }
+  revoker_.emplace(world, judge_, clients_.emplace_back(next_machine_++), servers_, writers_);
+}
+
+StoreOptions Stripe::store_options(const Host& host) const {
+  Label label = kLabel;
+  label.mirrored = !setup_.was_lone;
+  return {.label = label, .memory = setup_.memory, .boot = host.boot, .cache_bytes = setup_.cache_bytes};
+}
+
+std::unique_ptr<Host> Stripe::new_host(bool blank) {
+  auto host = std::make_unique<Host>();
+  host->machine = servers_.emplace_back(next_machine_++);
+  format(*host, blank);
+  return host;
+}
+
+void Stripe::format(Host& host, bool blank) {
+  host.disk = MemoryDisk(world_.below(~0ULL));
+  Store::create(host.disk, store_options(host), kMinLogBytes, blank_state(kLabel),
+                blank ? std::optional(Fault::Kind::empty) : std::nullopt);
+}
+
+std::vector<Machine> Stripe::machines() const {
+  std::vector<Machine> machines;
+  for (const auto& host : hosts_) machines.push_back(host->machine);
+  machines.insert(machines.end(), clients_.begin(), clients_.end());
+  return machines;
+}
+
+std::optional<Number> Stripe::leader() {
+  for (Number number = 0; number < kMirrors; ++number) {
+    if (host(number).up() && host(number).report().standing == mirror::Standing::leader) return number;
+  }
+  return std::nullopt;
+}
+
+std::string Stripe::refusal() const {
+  for (const Writer& writer : writers_) {
+    if (!writer.refusal().empty()) return writer.refusal();
+  }
+  return revoker_->refusal();
+}
+
+void Stripe::note(const std::string& news) const {
+  if (setup_.trace) std::cout << (world_.now().time_since_epoch() - 1h) / 1ms << " ms: " << news << std::endl;
+}
+
+void Stripe::start(Number number) {
+  Host& it = host(number);
+  note(text("mirror ", number, " starts"));
+  mirror::MirrorOptions options{.self = number,
+                                .addresses = {},
+                                .seed = world_.below(~0ULL),
+                                .tuning = setup_.tuning,
+                                .report = [this](const std::string& news) { note(news); }};
+  for (Number other = 0; other < kMirrors; ++other)
+    options.addresses[other] = World::address_of(host(other).machine);
+  it.process = world_.spawn(it.machine);
+  it.mirror.emplace(*it.process, *it.process, it.disk, store_options(it), std::move(options));
+  it.front_end.emplace(*it.process, *it.process, *it.mirror, FrontEndOptions{kLabel.spec});
+}
+
+void Stripe::start_all() {
+  for (Number number = 0; number < kMirrors; ++number) {
+    if (!host(number).up()) start(number);
+  }
+}
+
+void Stripe::kill(Number number) {
+  Host& it = host(number);
+  note(text("mirror ", number, " is killed"));
+  it.process->end(true);
+  it.front_end.reset();
+  it.mirror.reset();
+}
+
+void Stripe::cut_power(Number number) {
+  Host& it = host(number);
+  note(text("mirror ", number, " loses power"));
+  it.disk.fail_after(world_.below(4));
+  it.process->run_current_jobs();
+  it.process->end(false);
+  it.front_end.reset();
+  it.mirror.reset();
+  it.disk.lose_power();
+  ++it.boot;
+}
+
+void Stripe::empty_disk(Number number) {
+  note(text("mirror ", number, " gets an empty disk"));
+  format(host(number), true);
+}
+
+void Stripe::damage_disk(Number number) {
+  MemoryDisk& disk = host(number).disk;
+  const Area area(kLabel, 0);
+  const std::uint64_t near = world_.one_of(
+      {area.page_at(0) + world_.below(kStripeBytes), area.ledger_at(), area.hard_state_at(), area.state_at(0),
+       area.state_at(1), area.log_at() + world_.below(1 << 18), area.directory_at(1, 0, 0)});
+  const std::uint64_t offset = disk.next_data(near) + world_.below(MemoryDisk::kSectorBytes);
+  if (offset >= area.end()) return;
+  note(text("mirror ", number, " is damaged at ", offset));
+  std::byte byte{};
+  disk.read(offset, {&byte, 1});
+  byte ^= std::byte{0x10};
+  disk.write_through(offset, {&byte, 1});
+}
+
+void Stripe::replace(Number number) {
+  note(text("mirror ", number, " is replaced"));
+  replaced_.push_back(std::exchange(hosts_[number], new_host(true)));
+  start(number);
+}
+
+void Stripe::await_progress(const std::string& phase) {
+  Index goal = 0;
+  for (const auto& host : hosts_) goal = std::max(goal, host->up() ? host->report().last.index : 0);
+  const std::uint64_t writes = judge_.writes();
+  std::vector<std::uint64_t> answers;
+  for (const Writer& writer : writers_) answers.push_back(writer.answers());
+  const auto moved_on = [goal](const auto& host) {
+    return !host->up() || (host->whole() && host->mirror->status().numbers.applied > goal);
+  };
+  for (const Time deadline = world_.now() + kLongestRecovery; world_.now() < deadline; world_.run_for(10ms)) {
+    if (judge_.writes() > writes && std::ranges::all_of(hosts_, moved_on) &&
+        std::ranges::equal(writers_, answers, std::greater(), &Writer::answers)) {
+      return;
+    }
+  }
+  for (const auto& host : hosts_) {
+    if (!host->up()) continue;
+    const mirror::Status status = host->mirror->status();
+    note(text(name_of(status.numbers.report.standing), " at ", status.numbers.report.last.index, ", applied ",
+              status.numbers.applied, ", whole ", status.numbers.whole, ": ", status.note));
+  }
+  throw Violation("no progress " + phase);
+}
+
+bool Stripe::compare_pages() {
+  std::map<Index, std::map<Address, Bytes>> by_index;
+  for (const auto& host : hosts_) {
+    mirror::Replica& replica = host->mirror->replica();
+    if (replica.state() != mirror::Replica::State::intact) return false;
+    const auto pages = pages_of(replica.store());
+    if (!pages) return false;
+    if (by_index.try_emplace(replica.applied(), *pages).first->second != *pages) {
+      throw Violation("two mirrors have different pages after the same entry");
+    }
+  }
+  return by_index.size() == 1;
+}
+
+}  // namespace fablock::detail::server::search

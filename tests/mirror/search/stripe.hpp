@@ -1,0 +1,84 @@
+// Three real mirrors, each with the real front end and store, and the clients that use them.
+#pragma once
+
+#include "server/core/front_end.hpp"
+#include "server/fake/memory_disk.hpp"
+#include "server/mirror/mirror.hpp"
+#include "tests/mirror/search/client.hpp"
+
+namespace fablock::detail::server::search {
+
+using mirror::kMirrors;
+using mirror::Number;
+
+struct Setup {
+  bool memory = false;
+  bool one_file = false;  // Only mirror 0 starts with a file.
+  bool was_lone = false;  // And that file was not made for mirrors.
+  bool trace = false;
+  std::size_t cache_bytes = 1 << 20;
+  mirror::Tuning tuning{};
+};
+
+// One mirror's machine.
+struct Host {
+  Machine machine = 0;
+  MemoryDisk disk;
+  std::uint64_t boot = 1;
+  std::shared_ptr<Process> process;
+  std::optional<mirror::Mirror> mirror;
+  std::optional<FrontEnd> front_end;
+
+  bool up() const { return mirror.has_value(); }
+  bool whole() const { return up() && mirror->status().numbers.whole != 0; }
+  mirror::Report report() const { return mirror->status().numbers.report; }
+};
+
+class Stripe {
+ public:
+  Stripe(World& world, const Setup& setup);
+
+  Host& host(Number number) { return *hosts_[number]; }
+  Judge& judge() { return judge_; }
+  Writer& writer(Seat seat) { return writers_[seat]; }
+  // Of the mirrors, and then of the clients.
+  std::vector<Machine> machines() const;
+  std::optional<Number> leader();
+  // The first refusal that any client got.
+  std::string refusal() const;
+
+  void start(Number number);
+  void start_all();
+  void kill(Number number);
+  void cut_power(Number number);
+  // These two are for a mirror that is down.
+  void empty_disk(Number number);
+  void damage_disk(Number number);
+  // Starts an empty one on a new machine, and leaves the old one running.
+  void replace(Number number);
+  Host& last_replaced() { return *replaced_.back(); }
+
+  // Runs until every mirror that is up is whole and has applied a new write, and every client has an answer.
+  void await_progress(const std::string& phase);
+  // Compares the pages of all three. False if that found damage, or they were at different entries.
+  bool compare_pages();
+
+  void note(const std::string& news) const;
+
+ private:
+  StoreOptions store_options(const Host& host) const;
+  std::unique_ptr<Host> new_host(bool blank);
+  void format(Host& host, bool blank);
+
+  World& world_;
+  Setup setup_;
+  Machine next_machine_ = 0;
+  std::array<std::unique_ptr<Host>, kMirrors> hosts_;
+  std::vector<std::unique_ptr<Host>> replaced_;
+  std::vector<Machine> servers_, clients_;
+  Judge judge_;
+  std::deque<Writer> writers_;
+  std::optional<Revoker> revoker_;
+};
+
+}  // namespace fablock::detail::server::search

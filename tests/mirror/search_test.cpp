@@ -1,0 +1,28 @@
+#include "tests/mirror/search/search.hpp"
+
+#include <gtest/gtest.h>
+
+namespace fablock::detail::server::search {
+namespace {
+
+#ifdef FABLOCK_SANITIZED
+constexpr std::uint64_t kSeedsInEach = 1;
+#else
+constexpr std::uint64_t kSeedsInEach = 10;
+#endif
+
+class MirrorSearch : public testing::TestWithParam<int> {};
+
+TEST_P(MirrorSearch, FindsNoViolation) {
+  Tally tally;
+  for (std::uint64_t seed = 1; seed <= kSeedsInEach; ++seed) {
+    EXPECT_EQ(search_seed(GetParam() * kSeedsInEach + seed, tally), "")
+        << "fablock-mirror-search --trace --seeds 1 --first " << GetParam() * kSeedsInEach + seed;
+  }
+  EXPECT_GT(tally["writes"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorSearch, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace fablock::detail::server::search
