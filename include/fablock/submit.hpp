@@ -28,7 +28,7 @@ class ReceiptQueue;
 class Submitter;
 }  // namespace detail
 
-// What a peer queues before submit() waits for room. Each submission counts as its rows and 256 bytes more.
+// What a peer queues before submit() waits for room. Each submission counts as its rows and 512 bytes more.
 // A larger one is taken once nothing else is queued.
 inline constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 inline constexpr std::size_t kMaxQueuedBytesPerColumn = std::size_t{4} << 20;

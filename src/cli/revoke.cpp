@@ -8,6 +8,7 @@
 #include "cli/report_json.hpp"
 #include "cli/run/eviction.hpp"
 #include "inspect/seats.hpp"
+#include "offer/drain.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
 
@@ -15,6 +16,8 @@ namespace fablock::cli {
 namespace {
 
 using namespace inspect;
+
+constexpr std::chrono::milliseconds kPollPause{5};
 
 struct RevokeArguments {
   RegionArguments region;
@@ -78,13 +81,25 @@ void revoke_all(const Region& region, std::span<const Who> victims, Duration gra
       return is_revoked(pool, victim);
     };
     if (std::ranges::count_if(victims, done) == std::ssize(victims) || now >= grace_ends + patience) return;
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    std::this_thread::sleep_for(kPollPause);
   }
 }
 
 // This only starts the sweep sooner. Without it the victims' watchers find out, within a few beats.
 void tell_the_survivors(const Region& region) {
   std::ignore = attempt([&] { ring_roster_bell(system_platform(), *region.pool->administer()); });
+}
+
+// Waits until no holder can commit a row that the revoked victim offered. Empty, or else why one still can.
+std::string drain_offers(const Region& region, const Who& victim, Time deadline) {
+  const std::unique_ptr<Fabric> fabric = region.pool->observe();
+  for (;; std::this_thread::sleep_for(kPollPause)) {
+    const auto holder =
+        holder_of_offers(*region.pool, *fabric, region.layout, victim.seat, victim.life - 1, victim.life);
+    if (!holder) return {};
+    if (Time::clock::now() >= deadline)
+      return text("the peer in seat ", *holder, " may still commit rows that it offered");
+  }
 }
 
 int revoke(const RevokeArguments& arguments) {
@@ -95,11 +110,14 @@ int revoke(const RevokeArguments& arguments) {
   revoke_all(region, victims, arguments.grace, arguments.patience);
   tell_the_survivors(region);
 
+  const Time deadline = Time::clock::now() + arguments.patience;
   int status = EX_OK;
   Json report = Json::array();
   for (const Who& victim : victims) {
-    const bool complete = is_revoked(*region.pool, victim);
-    const std::string obstacle = complete ? "" : region.pool->revocation_obstacle(victim.seat);
+    const bool revoked = is_revoked(*region.pool, victim);
+    const std::string obstacle =
+        revoked ? drain_offers(region, victim, deadline) : region.pool->revocation_obstacle(victim.seat);
+    const bool complete = revoked && obstacle.empty();
     if (!complete) status = EX_TEMPFAIL;
     report.push_back(to_json(victim));
     report.back().update({{"complete", complete}, {"held_up", complete ? Json() : Json(obstacle)}});
@@ -107,7 +125,9 @@ int revoke(const RevokeArguments& arguments) {
     const Occupant occupant = victim.occupant.value_or(Occupant{});
     print(fmt::format("seat {} life {} ({} pid {}): {}\n", victim.seat, victim.life, printable(occupant.host),
                       occupant.process.number,
-                      complete ? "revoked" : "held up, so its domains stay locked: " + printable(obstacle)));
+                      complete ? "revoked"
+                               : (revoked ? "revoked, but " : "held up, so its domains stay locked: ") +
+                                     printable(obstacle)));
   }
   if (status != EX_OK) complain("a revocation is not complete; run this again once nothing holds it up");
   if (arguments.json) print_json({{"revocations", report}});

@@ -1,5 +1,5 @@
 // The calls that take their own locks, or none.
-#include "column/append_queue.hpp"
+#include "column/owner.hpp"
 #include "column/scan.hpp"
 
 namespace fablock {
@@ -52,14 +52,6 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
 
 std::uint64_t Column::footprint(std::size_t row_bytes) noexcept {
   return frame_lines(row_bytes) * kLineBytes;
-}
-
-Receipt Column::append(Bytes row, Deadline deadline) const {
-  if (row.size() > AppendQueue::kMaxBatchBytes) return lock_and_append({this, 1}, row, deadline);
-  OpenDomain& open = *Access::open(domain_);
-  Result<Receipt> receipt = open.peer().call(
-      [&] { return open.attachment.get<AppendQueue>().append(*this, row, resolve(domain_, deadline)); });
-  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
 }
 
 Result<Bounds> Column::bounds(Deadline deadline) const {

@@ -48,25 +48,25 @@ FrameHeader header_at(Owner& owner, Position position) {
 }
 
 // An offer can only have been committed by the hold that it named, at the token's position or later.
-Outcome find_offer(Owner& owner, const Token& token) {
+std::optional<Position> find_offer(Owner& owner, const Token& token) {
   for (Position position = token.position; position < owner.tail();) {
     const FrameHeader header = header_at(owner, position);
     if (header.epoch > token.epoch) break;
-    if (header.epoch == token.epoch && header.offer == offer_in(token)) return Outcome::committed;
+    if (header.epoch == token.epoch && header.offer == offer_in(token)) return position;
     position += frame_lines(header.size);
   }
-  return Outcome::not_committed;
+  return std::nullopt;
 }
 
 // The token's position was the tail when its epoch wrote there. So once the tail has passed it, the row that
 // starts there is either the token's or a later epoch's. A dropped row still tells, until it is overwritten.
-Outcome judge(Owner& owner, const Token& token) {
-  if (token.epoch >= owner.grant().epoch || token.position > owner.tail()) {
+std::optional<Position> judge(Owner& owner, const Token& token) {
+  if (token.epoch >= owner.grant().epoch) {
     fail(Errc::invalid_argument, "the token ", token.to_string(), " names an append that never started");
   }
   if (offer_in(token) != 0) return find_offer(owner, token);
-  if (token.position == owner.tail()) return Outcome::not_committed;
-  return header_at(owner, token.position).epoch == token.epoch ? Outcome::committed : Outcome::not_committed;
+  if (token.position >= owner.tail()) return std::nullopt;
+  return header_at(owner, token.position).epoch == token.epoch ? std::optional(token.position) : std::nullopt;
 }
 
 }  // namespace
@@ -102,10 +102,10 @@ Token detail::token_of_offer(Token hold, OfferName name) {
   return hold;
 }
 
-Result<Outcome> detail::settle_in(const Domain& column, const Token& token, Time deadline) {
+Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
   return attempt([&] {
     Guard guard = column.lock(deadline).value();
-    const Result<Outcome> outcome = as_owner(
+    const auto outcome = as_owner(
         guard, [&](Owner& owner) { return judge(owner, token); }, deadline);
     // The unlock proves that this life still owned the column when it looked.
     guard.unlock().value();
@@ -117,7 +117,8 @@ Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline
   Peer& peer = Access::peer(table);
   return peer.call([&] {
     const Time until = deadline.from(peer.platform().now());
-    return settle_in(domain_of(peer, token, until), token, until).value();
+    const bool there = locate_in(domain_of(peer, token, until), token, until).value().has_value();
+    return there ? Outcome::committed : Outcome::not_committed;
   });
 }
 

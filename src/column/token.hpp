@@ -8,7 +8,9 @@ namespace fablock::detail {
 // Names an offer to the hold that `hold` names. Its position is a tail from before the offer was made.
 Token token_of_offer(Token hold, OfferName name);
 
-// settle(), for a token of this column.
-Result<Outcome> settle_in(const Domain& column, const Token& token, Time deadline);
+inline OfferName offer_name(std::uint64_t checksum) { return (checksum & low_bits(kOfferNameBits)) | 1; }
+
+// settle(), for a token of this column. It gives where the commit's first row lies, if it was committed.
+Result<std::optional<Position>> locate_in(const Domain& column, const Token& token, Time deadline);
 
 }  // namespace fablock::detail

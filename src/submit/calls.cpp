@@ -1,52 +1,167 @@
-// The public calls. Each submission is committed before submit() returns.
-#include <mutex>
-#include <utility>
+// The public calls. They check their arguments, and make a job of them.
+#include <set>
 
-#include "fablock/submit.hpp"
+#include "submit/submitter.hpp"
 
 namespace fablock {
-namespace detail {
 
-struct Job {
-  Receipt receipt;
-};
+using namespace detail;
 
-class ReceiptQueue {
- public:
-  std::mutex mutex;
-  std::vector<TaggedReceipt> ready;
-};
+namespace {
 
-class Submitter {
- public:
-  static Submission finish(const Receipt& receipt, const SubmitOptions& options) {
-    if (options.receipts != nullptr) {
-      const std::lock_guard lock(options.receipts->queue_->mutex);
-      options.receipts->queue_->ready.push_back({options.tag, receipt});
-    }
-    return Submission(std::make_shared<Job>(Job{receipt}));
+// A caller that waits lends a larger row than this, which saves a copy.
+constexpr std::size_t kMaxCopiedBytes = std::size_t{64} * 1024;
+
+Error forked_error() {
+  return {Errc::forked, "these Receipts were made from a handle of the parent process"};
+}
+
+Peer& peer_of(const Column& column) { return Access::open(column.domain())->peer(); }
+
+Job::Part part_for(Submitter& submitter, const Column& column) {
+  return {&submitter.queue_of(column.domain()), column.on_dirty()};
+}
+
+void require_size(Bytes row) {
+  if (row.size() > kMaxRowBytes)
+    fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", row.size());
+}
+
+std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column) {
+  auto job = std::make_shared<Job>();
+  job->part = part_for(submitter, column);
+  // Offered or retried, the row could land after the guard's domain has gone to another owner.
+  if (const Member* life = nullptr) {
+    job->tied_to = life_id(*life);
+    job->may_offer = false;
   }
-};
-
-}  // namespace detail
-
-bool Submission::done() const { return job_ != nullptr; }
-Result<Receipt> Submission::wait(Deadline /*deadline*/) const { return job_->receipt; }
-
-Receipts::Receipts(const Table& /*table*/) : queue_(std::make_shared<detail::ReceiptQueue>()) {}
-
-Result<std::size_t> Receipts::take(std::vector<TaggedReceipt>& into, Deadline /*deadline*/) const {
-  const std::lock_guard lock(queue_->mutex);
-  into.insert(into.end(), queue_->ready.begin(), queue_->ready.end());
-  return std::exchange(queue_->ready, {}).size();
+  return job;
 }
 
-Result<Submission> Column::submit(Bytes row) const { return submit(row, {}); }
+void add_rows(Job& job, std::span<const Bytes> rows) {
+  std::size_t bytes = 0;
+  for (const Bytes row : rows) {
+    require_size(row);
+    bytes += sizeof(RowSize) + row.size();
+  }
+  job.rows.reserve(bytes);
+  for (const Bytes row : rows) job.add_row(row);
+}
+
+}  // namespace
+
+Receipt Column::append(Bytes row, Deadline deadline) const {
+  Result<Receipt> receipt = peer_of(*this).call([&] {
+    Submitter& submitter = Submitter::of(peer_of(*this));
+    const std::shared_ptr<Job> job = job_for(submitter, *this);
+    if (row.size() <= kMaxCopiedBytes) {
+      add_rows(*job, {&row, 1});
+    } else {
+      require_size(row);
+      job->lend_row(row);
+    }
+    return submitter.append(job, submitter.resolve(deadline));
+  });
+  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
+}
+
+Result<Submission> Column::submit(Bytes row) const { return submit({&row, 1}, {}); }
+
 Result<Submission> Column::submit(Bytes row, const SubmitOptions& options) const {
-  return detail::Submitter::finish(append(row), options);
+  return submit({&row, 1}, options);
 }
 
-Result<> flush(const Table& /*table*/, Deadline /*deadline*/) { return {}; }
-AppendCounts append_counts(const Table& /*table*/) { return {}; }
+Result<Submission> Column::submit(std::span<const Bytes> rows) const { return submit(rows, {}); }
+
+Result<Submission> Column::submit(std::span<const Bytes> rows, const SubmitOptions& options) const {
+  return peer_of(*this).call([&] {
+    if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
+    Submitter& submitter = Submitter::of(peer_of(*this));
+    std::shared_ptr<Job> job = job_for(submitter, *this);
+    add_rows(*job, rows);
+    return submitter.submit(std::move(job), options);
+  });
+}
+
+Result<Submission> submit_all(std::span<const Column> columns, std::span<const Bytes> rows,
+                              const SubmitOptions& options) {
+  if (columns.empty() || columns.size() > kMaxColumnsPerRow) {
+    return Error(Errc::invalid_argument,
+                 text("a row goes to 1 to ", kMaxColumnsPerRow, " columns, not ", columns.size()));
+  }
+  Peer& peer = peer_of(columns.front());
+  return peer.call([&] {
+    if (rows.size() != columns.size()) {
+      fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", columns.size(), " columns");
+    }
+    Submitter& submitter = Submitter::of(peer);
+    std::shared_ptr<Job> job = job_for(submitter, columns.front());
+    std::set<const ColumnQueue*> named{job->part.column};
+    for (const Column& column : columns.subspan(1)) {
+      if (&peer_of(column) != &peer)
+        fail(Errc::invalid_argument, "the columns of one row must come from one Table::open call");
+      job->other_parts.push_back(part_for(submitter, column));
+      if (!named.insert(job->other_parts.back().column).second) {
+        fail(Errc::invalid_argument, "domain '", column.domain().name(), "' is named twice");
+      }
+    }
+    if (job->joint()) job->may_offer = false;
+    add_rows(*job, rows);
+    return submitter.submit(std::move(job), options);
+  });
+}
+
+bool Submission::done() const {
+  Submitter& submitter = *job_->submitter;
+  if (job_->state != Job::kDone && !submitter.maker.forked()) submitter.help();
+  return job_->state == Job::kDone;
+}
+
+Result<Receipt> Submission::wait(Deadline deadline) const {
+  Submitter& submitter = *job_->submitter;
+  return submitter.maker.call([&] {
+    if (!submitter.wait(*job_, submitter.resolve(deadline)))
+      fail(Errc::timeout, "the submission is still on its way");
+    return job_->receipt;
+  });
+}
+
+// In a forked child it belongs to no table, and every call says so.
+Receipts::Receipts(const Table& table) : queue_(std::make_shared<ReceiptQueue>()) {
+  Peer& peer = Access::peer(table);
+  if (!peer.forked()) queue_->submitter = Submitter::of(peer).shared_from_this();
+}
+
+Result<std::size_t> Receipts::take(std::vector<TaggedReceipt>& into, Deadline deadline) const {
+  if (!queue_->submitter) return forked_error();
+  Submitter& submitter = *queue_->submitter;
+  return submitter.maker.call([&] { return submitter.take(*queue_, into, submitter.resolve(deadline)); });
+}
+
+Result<int> Receipts::descriptor() const {
+  if (!queue_->submitter) return forked_error();
+  return queue_->submitter->maker.call([&] {
+    const Lock lock(queue_->submitter->backlog);
+    if (!queue_->beacon) queue_->beacon = std::make_unique<Beacon>();
+    if (!queue_->ready.empty()) queue_->beacon->light();
+    return queue_->beacon->descriptor();
+  });
+}
+
+Result<> flush(const Table& table, Deadline deadline) {
+  Peer& peer = Access::peer(table);
+  return peer.call([&] {
+    Submitter& submitter = Submitter::of(peer);
+    submitter.flush(submitter.resolve(deadline));
+  });
+}
+
+AppendCounts append_counts(const Table& table) {
+  Peer& peer = Access::peer(table);
+  if (peer.forked()) return {};
+  Backlog& backlog = Submitter::of(peer).backlog;
+  const Lock lock(backlog);
+  return backlog.counts;
+}
 
 }  // namespace fablock

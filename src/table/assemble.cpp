@@ -1,6 +1,7 @@
 #include "table/assemble.hpp"
 
 #include "fabric/access.hpp"
+#include "offer/drain.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
@@ -42,7 +43,11 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
 
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                  const OpenOptions& options) {
-  return Access::table(Peer::join(platform, std::move(pool), protocol, options));
+  const auto drained = [](Member& member, Seat seat, Life life) {
+    return !holder_of_offers(member.pool, member.fabric, member.layout, seat, member.roster.state(seat).swept,
+                             life);
+  };
+  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drained));
 }
 
 }  // namespace fablock::detail

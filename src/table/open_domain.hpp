@@ -61,7 +61,7 @@ class Holding {
 };
 
 // One for each domain that a peer has open, whatever the number of handles.
-class OpenDomain {
+class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
  public:
   OpenDomain(std::shared_ptr<Peer> peer, const DomainEntry& entry)
       : peer_(std::move(peer)), entry_(std::make_shared<DomainEntry>(entry)) {}

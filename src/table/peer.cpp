@@ -59,7 +59,12 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   while (first.is(Errc::revoked) && options.rejoin)
     first = attempt([&] { return peer->tenure(peer->join_by_); });
   first.value();
-  return peer;
+  const std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
+    if (!peer->forked() && peer->on_close) peer->on_close();
+    peer.reset();
+  });
+  peer->handle_ = handle;
+  return handle;
 }
 
 Layout Peer::current_layout(Deadline timeout) {
@@ -138,10 +143,16 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
   std::shared_ptr<OpenDomain> known;  // Outlives the mutex, since a life's fabric may go with it.
   const std::lock_guard lock(mutex_);
   known = domains_[entry.index].lock();
-  if (known && known->entry().generation == entry.generation) return known;
-  auto fresh = maker_.own(new OpenDomain(shared_from_this(), entry));
-  domains_[entry.index] = fresh;
-  return fresh;
+  struct Handle {
+    std::shared_ptr<Peer> table;
+    std::shared_ptr<OpenDomain> domain;
+  };
+  const auto handle = std::make_shared<Handle>(handle_.lock(), known);
+  if (!known || known->entry().generation != entry.generation) {
+    handle->domain = maker_.own(new OpenDomain(shared_from_this(), entry));
+    domains_[entry.index] = handle->domain;
+  }
+  return {handle, handle->domain.get()};
 }
 
 void Peer::keep() {

@@ -8,6 +8,7 @@
 #include "membership/swept.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
+#include "table/attachment.hpp"
 #include "table/tenure.hpp"
 
 namespace fablock::detail {
@@ -51,6 +52,11 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // The one OpenDomain of this peer for that domain.
   std::shared_ptr<OpenDomain> open(const DomainEntry& entry);
 
+  Attachment attachment;
+  // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
+  // a higher layer can keep some until then.
+  std::function<void()> on_close;
+
  private:
   Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol, const OpenOptions& options,
        Settled settled);
@@ -93,6 +99,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::unordered_map<DomainIndex, std::weak_ptr<OpenDomain>> domains_;
   bool bound_to_ended_lives_ = false;  // Some of those may be.
 
+  std::weak_ptr<Peer> handle_;
   std::unique_ptr<Activity> keeper_;
 };
 

@@ -5,7 +5,8 @@ from pathlib import Path
 
 CHECKOUT = Path(__file__).parents[2]
 
-LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "migrate", "table", "column", "offer", "submit"]
+LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer",
+           "table", "column", "submit"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],

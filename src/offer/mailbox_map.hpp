@@ -1,0 +1,84 @@
+// Where one stripe's mailboxes lie. There is one from each seat to each other, and it serves every column of
+// the stripe that the receiver holds. docs/submit.md has the protocol.
+//
+// Invariants:
+//   O1  A parcel dies with the hold that it names. No other hold commits it.
+//   O2  A holder takes a sender's parcels in order, and none twice. If it cannot take one for a hold that
+//       stands, it ends that hold.
+//   O3  A parcel's intent lands before its commit, and its seal after. So once the hold has ended, a verdict
+//       that nobody has touched means no.
+//   O4  A life is swept only when each holder to which it had an open mailbox has bid it farewell, has
+//       stopped serving or is revoked.
+//
+// Nothing here is formatted. Every word carries a check, and garbage says nothing.
+#pragma once
+
+#include "region/layout.hpp"
+
+namespace fablock::detail {
+
+inline constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+class MailboxMap {
+ public:
+  // Two words: the intent and the seal.
+  static constexpr std::size_t kVerdictWords = 2;
+  static constexpr unsigned kRingOffsetBits = 14;
+
+  MailboxMap(const Layout& layout, Extent space, const Costs& costs);
+
+  std::uint32_t seats() const { return seats_; }
+  std::uint64_t salt() const { return salt_; }
+  // Writers never share one, and each parcel fills whole ones.
+  std::uint32_t granule() const { return granule_; }
+  // How many parcels one mailbox can have undecided. It is a power of two.
+  std::uint32_t window() const { return window_; }
+  std::uint32_t ring_bytes() const { return ring_bytes_; }
+
+  // The sender writes these. An opening is the life that may have parcels undecided, or 0.
+  Address openings(Seat sender) const { return block(sender); }
+  Address head(Seat holder, Seat sender) const {
+    return block(holder) + heads_at_ + Address{sender} * granule_;
+  }
+  Address ring(Seat holder, Seat sender) const {
+    return rings_ + (Address{sender} * seats_ + holder) * ring_bytes_;
+  }
+
+  // The holder writes these. A farewell is the newest life of that sender that it will never serve again. In
+  // the holder's own place stands the life that is serving, or 0.
+  Address farewells(Seat holder) const { return block(holder) + farewells_at_; }
+  Address verdicts(Seat holder) const { return block(holder) + verdicts_at_; }
+  std::size_t verdict_words() const { return std::size_t{seats_} * window_ * kVerdictWords; }
+  std::size_t verdict_index(Seat sender, std::uint32_t parcel) const {
+    return (std::size_t{sender} * window_ + parcel % window_) * kVerdictWords;
+  }
+
+  // An opening or a farewell. Garbage reads as 0.
+  std::uint64_t encode_life(Address at, Life life) const;
+  Life decode_life(Address at, std::uint64_t word) const;
+
+  // Calls `visit(address, offset, size)` for `size` bytes of a ring from `from` on: twice if they wrap.
+  template <class Visit>
+  void for_each_piece(Address ring, std::uint32_t from, std::size_t size, Visit&& visit) const {
+    const std::size_t before_the_end = std::min<std::size_t>(size, ring_bytes_ - from);
+    visit(ring + from, 0, before_the_end);
+    if (before_the_end < size) visit(ring, before_the_end, size - before_the_end);
+  }
+
+ private:
+  Address block(Seat seat) const { return start_ + seat * block_bytes_; }
+
+  std::uint32_t seats_;
+  std::uint64_t salt_;
+  std::uint32_t granule_;
+  std::uint32_t window_;
+  Address start_;
+  std::uint64_t farewells_at_;
+  std::uint64_t heads_at_;
+  std::uint64_t verdicts_at_;
+  std::uint64_t block_bytes_;
+  Address rings_;
+  std::uint32_t ring_bytes_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,79 @@
+// The sender's side of one mailbox. It belongs to one life, and a later life may read its verdicts.
+#pragma once
+
+#include <vector>
+
+#include "offer/parcel.hpp"
+
+namespace fablock::detail {
+
+// What the sender keeps of a parcel.
+struct Stub {
+  std::uint64_t checksum = 0;
+  std::uint64_t floor = 0;
+  std::uint32_t number = 0;
+  std::uint32_t offset = 0;  // In the ring.
+};
+
+struct Verdict {
+  enum Kind : std::uint8_t {
+    untouched,  // Once the hold has ended, this is no.
+    intended,   // The holder set out to commit it at `position`. Only the column can tell whether it did.
+    sealed,     // Committed at `position`.
+    unreadable  // Damaged, or overwritten for the seat's next occupant.
+  };
+
+  Kind kind = untouched;
+  std::uint64_t position = 0;
+};
+
+class Outbox {
+ public:
+  Outbox(const MailboxMap& map, Seat holder, Seat sender, Life life);
+
+  Seat holder() const { return holder_; }
+  bool belongs_to(Seat sender, Life life) const { return sender == sender_ && life == life_; }
+
+  // The most that one parcel may carry, in any mailbox. It leaves room for other columns.
+  static std::size_t max_row_bytes(const MailboxMap& map);
+  // What one more parcel could carry now.
+  std::size_t room() const;
+
+  // Adds a parcel. `floor` is a tail that the column has reached.
+  Stub put(const Addressee& to, std::uint64_t floor, PackedRows rows);
+  // These start the writes of the parcels that were put. The head must land after them.
+  void post_parcels(Fabric& fabric);
+  void post_head(Fabric& fabric) const;
+
+  // Starts a read of the undecided parcels' verdicts, which load_verdicts() ends after a fence.
+  void request_verdicts(Fabric& fabric) const;
+  void load_verdicts(Fabric& fabric, bool own_life);
+  Verdict verdict(const Stub& stub) const;
+  // The oldest parcel is decided. `next` is the one after it, if there is one.
+  void retire_oldest(const Stub* next);
+
+  // Wipes the rows out of the ring. All must be decided.
+  void scrub(Fabric& fabric);
+
+ private:
+  using Words = std::array<std::uint64_t, MailboxMap::kVerdictWords>;
+
+  // Calls `visit(address, slots)` for the verdicts that are to be read.
+  template <class Visit>
+  void for_each_unread(Visit&& visit) const;
+
+  MailboxMap map_;
+  Seat holder_;
+  Seat sender_;
+  Life life_;
+  std::uint32_t base_number_;
+  std::uint32_t next_number_ = base_number_;
+  std::uint32_t base_ = 0;
+  std::uint32_t end_ = 0;
+  std::uint32_t used_up_to_ = 0;
+  std::vector<std::byte> unposted_;  // The bytes before `end_`.
+  std::vector<Words> now_;
+  std::vector<Words> before_;  // What each verdict's words held before its parcel. Empty until they are read.
+};
+
+}  // namespace fablock::detail

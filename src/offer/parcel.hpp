@@ -1,0 +1,82 @@
+// What travels through a mailbox: parcels of rows one way, and verdicts the other.
+#pragma once
+
+#include <cstring>
+#include <optional>
+
+#include "lock/record.hpp"
+#include "offer/mailbox_map.hpp"
+
+namespace fablock::detail {
+
+// Rows end to end, each behind its size in four bytes.
+using PackedRows = std::span<const std::byte>;
+using RowSize = std::uint32_t;
+
+template <class Visit>
+void for_each_row(PackedRows rows, Visit&& visit) {
+  while (rows.size() >= sizeof(RowSize)) {
+    RowSize size = 0;
+    std::memcpy(&size, rows.data(), sizeof size);
+    rows = rows.subspan(sizeof size);
+    const auto row = rows.first(std::min<std::size_t>(size, rows.size()));
+    visit(row);
+    rows = rows.subspan(row.size());
+  }
+}
+
+// One hold of one column.
+struct Addressee {
+  DomainIndex index = 0;
+  std::uint64_t generation = 0;
+  Epoch epoch = 0;
+
+  bool operator==(const Addressee&) const = default;
+};
+
+// It stands before the rows, which are committed side by side or not at all.
+struct ParcelHeader {
+  // A verdict has the low 32 bits of a position. With a floor less than 2^32 below it, that is enough.
+  static constexpr unsigned kFloorShift = 31;
+
+  std::uint64_t checksum = 0;  // Of the rest, the rows and the ring's address. It also names the parcel.
+  std::uint64_t epoch = 0;
+  std::uint64_t generation = 0;
+  std::uint32_t index = 0;
+  Life life = 0;
+  std::uint32_t number = 0;  // Counts the life's parcels in this mailbox, and wraps.
+  std::uint16_t row_bytes = 0;
+  std::uint16_t floor = 0;  // The high bits of a tail that the sender has seen.
+
+  Addressee addressee() const { return {index, generation, epoch}; }
+  // Whether the sender could tell this position from its low bits.
+  bool reaches(std::uint64_t position) const {
+    return static_cast<std::uint16_t>((position >> kFloorShift) - floor) <= 1;
+  }
+};
+
+inline std::size_t parcel_bytes(const MailboxMap& map, std::size_t row_bytes) {
+  return (sizeof(ParcelHeader) + row_bytes + map.granule() - 1) / map.granule() * map.granule();
+}
+
+// `parcel` has the header and the rows, with no padding.
+std::uint64_t parcel_checksum(const MailboxMap& map, Address ring, std::span<const std::byte> parcel);
+
+// Which bytes of a ring hold undecided parcels. It only says where to look.
+struct Head {
+  std::uint32_t base = 0;
+  std::uint32_t end = 0;
+  std::uint16_t base_number = 0;  // The low bits of the number of the parcel at `base`.
+
+  std::uint64_t encode(const MailboxMap& map, Address at) const;
+  static std::optional<Head> decode(const MailboxMap& map, Address at, std::uint64_t word);
+};
+
+// The two words of a verdict. Each has the position of the parcel's first row.
+enum class VerdictWord : std::uint8_t { intent, seal };
+
+std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position);
+std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t floor,
+                                            std::uint64_t word);
+
+}  // namespace fablock::detail

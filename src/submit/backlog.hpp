@@ -1,0 +1,127 @@
+// A peer's jobs from when they are queued until they have their receipts: the limits, the flushes and the
+// counts. One mutex guards all this and every ColumnQueue. A method that takes a Lock needs it held.
+#pragma once
+
+#include "platform/beacon.hpp"
+#include "submit/job.hpp"
+
+namespace fablock::detail {
+
+// What stands behind Receipts. The backlog's lock guards it.
+class ReceiptQueue {
+ public:
+  std::shared_ptr<Submitter> submitter;
+  std::vector<TaggedReceipt> ready;
+  std::unique_ptr<Beacon> beacon;  // Lit while some are ready.
+};
+
+class Backlog {
+ public:
+  // The platform must not be called under the mutex, so this keeps such calls until it has let go.
+  class Lock {
+   public:
+    explicit Lock(Backlog& backlog) : backlog_(backlog), lock_(backlog.mutex_) {}
+    Lock(const Lock&) = delete;
+    ~Lock();
+
+    void wake(const std::atomic<std::uint32_t>& word) { words_.push_back(&word); }
+    void later(std::function<void()> action) { actions_.push_back(std::move(action)); }
+
+   private:
+    friend class Backlog;
+
+    Backlog& backlog_;
+    std::unique_lock<std::mutex> lock_;
+    std::vector<const std::atomic<std::uint32_t>*> words_;
+    std::vector<std::function<void()>> actions_;
+    Jobs finished_;
+    bool progressed_ = false;
+  };
+
+  // The submissions that were queued when it began.
+  struct Flush {
+    std::uint64_t last_serial = 0;
+    std::uint64_t remaining = 0;
+  };
+
+  struct Losses {
+    std::uint64_t count = 0;
+    std::optional<Error> first{};
+
+    std::string describe() const;
+  };
+
+  explicit Backlog(Platform& platform) : platform_(platform) {}
+
+  bool empty(const Lock& /*lock*/) const { return pending_ == 0; }
+  bool has_room(const Lock& lock, const Job& job) const;
+  void add(Lock& lock, const std::shared_ptr<Job>& job);
+  // The first jobs of the column that `accept` takes, up to `max_bytes`. A first that is larger is written
+  // alone, and never offered.
+  template <class Accept>
+  Jobs take(Lock& lock, ColumnQueue& column, Job::Place place, std::size_t max_bytes, Accept&& accept);
+  // Puts jobs that were not committed back at the front of their column.
+  void give_back(Lock& lock, ColumnQueue& column, Jobs jobs);
+
+  // These end the jobs. The first keeps the error of a job that has one.
+  void commit(Lock& lock, Jobs& jobs);
+  void refuse(Lock& lock, Jobs& jobs, const Error& error);
+  void doubt(Lock& lock, Jobs& jobs, const Token& token, const Error& error);
+  // Ends those of the column's waiting jobs that `chosen` picks. A joint job is left to its own task.
+  template <class Chosen>
+  void refuse_if(Lock& lock, ColumnQueue& column, const Error& error, Chosen&& chosen);
+
+  void begin(const Lock& lock, Flush& flush);
+  void end(const Lock& /*lock*/, Flush& flush) { std::erase(flushes_, &flush); }
+  // Submissions that were not committed since the last such call: all, or those whose receipts nobody can
+  // see.
+  Losses take_losses(const Lock& /*lock*/) { return unseen_ = {}, std::exchange(losses_, {}); }
+  const Losses& unseen_losses(const Lock& /*lock*/) const { return unseen_; }
+
+  // Changes whenever a job ends, while `sleepers` is not 0.
+  std::atomic<std::uint32_t> progress{0};
+  std::uint32_t sleepers = 0;
+  AppendCounts counts;
+
+ private:
+  void finish(Lock& lock, Jobs& jobs);
+  void account_for(const std::shared_ptr<Job>& job);
+
+  Platform& platform_;
+  std::mutex mutex_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t pending_ = 0;  // Submissions. A blocking job's caller answers for it.
+  std::size_t charged_ = 0;
+  std::vector<Flush*> flushes_;
+  Losses losses_;
+  Losses unseen_;
+};
+
+using Lock = Backlog::Lock;
+
+template <class Accept>
+Jobs Backlog::take(Lock& /*lock*/, ColumnQueue& column, Job::Place place, std::size_t max_bytes,
+                   Accept&& accept) {
+  Jobs taken;
+  std::size_t bytes = 0;
+  while (!column.waiting.empty() && !column.waiting.front()->joint() && accept(*column.waiting.front())) {
+    Job& job = *column.waiting.front();
+    bytes += job.bytes();
+    if (bytes > max_bytes && (!taken.empty() || place == Job::Place::offered)) break;
+    job.place = place;
+    taken.splice(taken.end(), column.waiting, column.waiting.begin());
+  }
+  return taken;
+}
+
+template <class Chosen>
+void Backlog::refuse_if(Lock& lock, ColumnQueue& column, const Error& error, Chosen&& chosen) {
+  Jobs refused;
+  for (auto next = column.waiting.begin(); next != column.waiting.end();) {
+    const auto job = next++;
+    if (!(*job)->joint() && chosen(**job)) refused.splice(refused.end(), column.waiting, job);
+  }
+  refuse(lock, refused, error);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,247 @@
+#include "submit/exchange.hpp"
+
+#include "catalogue/offer_space.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::seconds kLookForRoomAgain{1};
+constexpr std::chrono::milliseconds kWaitForAServerAtClose{500};
+
+}  // namespace
+
+bool Exchange::find_mailboxes(Member& member) {
+  if (max_offer_bytes_ != 0) return true;
+  const Time now = member.platform.now();
+  if (const Lock lock(submitter_.backlog); now < looked_for_map_ + kLookForRoomAgain) return false;
+  const Extent space = offer_space(member.fabric, member.layout, stripe_);
+  const Costs costs = member.pool.costs();
+  const Lock lock(submitter_.backlog);
+  if (space.size == 0) looked_for_map_ = now;
+  if (space.size != 0 && !map_)
+    max_offer_bytes_ = Outbox::max_row_bytes(map_.emplace(member.layout, space, costs));
+  return map_.has_value();
+}
+
+void Exchange::offer(Lock& lock, ColumnQueue& column) {
+  column.stage = ColumnQueue::Stage::offering;
+  if (std::exchange(column.listed, true)) return;
+  to_offer_.push_back(&column);
+  due_ = next_pass_ = Time::min();
+  if (submitter_.over_network()) mind(lock);
+}
+
+void Exchange::serve(Lock& lock, Adoption adoption) {
+  adoption.column->stage = ColumnQueue::Stage::served;
+  to_serve_.push_back(std::move(adoption));
+  due_ = next_pass_ = Time::min();
+  if (submitter_.over_network()) mind(lock);
+}
+
+void Exchange::visit_at(Lock& lock, ColumnQueue& column, Time time) {
+  column.stage = ColumnQueue::Stage::due;
+  to_visit_.emplace(time, &column);
+  due_ = next_due(lock);
+}
+
+Time Exchange::next_due(const Lock& /*lock*/) const {
+  return std::min(next_pass_, to_visit_.empty() ? kNever : to_visit_.top().first);
+}
+
+void Exchange::stop() {
+  ++nudges_;
+  submitter_.platform().wake(&nudges_);
+}
+
+void Exchange::mind(Lock& lock) {
+  const bool work = next_due(lock) != kNever;
+  if (work) left_behind_ = true;
+  if (!has_task_ && (work || open_) && !submitter_.stopping()) {
+    has_task_ = task_is_alert_ = true;
+    submitter_.start_task(
+        lock, [this] { run(); }, [this](Lock&, const Error&) { has_task_ = false; });
+  } else if (has_task_ && work && !std::exchange(task_is_alert_, true)) {
+    ++nudges_;
+    lock.wake(nudges_);
+  }
+}
+
+// The task. It ends once the mailboxes are closed and nothing is due, so an idle peer has none.
+void Exchange::run() {
+  Platform& platform = submitter_.platform();
+  const bool network = submitter_.over_network();
+  Time alert_until{};
+  for (;;) {
+    const std::uint32_t ticket = nudges_;
+    if (submitter_.stopping()) return;
+    drive();
+    Time now = platform.now();
+    if (now - tidied_ >= pacing::kSlowTick) run_passes(now, true);
+    now = platform.now();
+    Time wake_at = now + pacing::kSlowTick;
+    {
+      const Lock lock(submitter_.backlog);
+      if (std::exchange(left_behind_, false)) alert_until = now + pacing::kTicksFor;
+      const Time due = next_due(lock);
+      if (due == kNever && !open_ && !driving_ && now >= alert_until) {
+        has_task_ = false;
+        return;
+      }
+      task_is_alert_ = network ? due <= now : due != kNever || now < alert_until;
+      if (task_is_alert_) wake_at = now + pacing::kTick;
+      wake_at = std::min(wake_at, driving_ ? now + pacing::kTick : due);
+    }
+    if (wake_at > now) platform.wait(nudges_, ticket, wake_at);
+    if (wake_at <= now && !network) platform.sleep_until(now);  // The other tasks get their turns.
+  }
+}
+
+Time Exchange::drive() {
+  if (due_.load() == kNever) return kNever;
+  const Time now = submitter_.platform().now();
+  if (due_.load() > now) return due_;
+  while (ColumnQueue* column = claim_due(now)) submitter_.visit_briefly(*column);
+  if (due_.load() != kNever && !run_passes(now, false))
+    return submitter_.platform().now() + pacing::backoff({});
+  return due_;
+}
+
+ColumnQueue* Exchange::claim_due(Time now) {
+  const Lock lock(submitter_.backlog);
+  // A lock that has just been taken for serving must not wait for other columns.
+  if (to_visit_.empty() || to_visit_.top().first > now || (!to_serve_.empty() && !driving_)) return nullptr;
+  ColumnQueue* const column = to_visit_.top().second;
+  to_visit_.pop();
+  due_ = next_due(lock);
+  column->stage = ColumnQueue::Stage::claimed;
+  return column;
+}
+
+bool Exchange::run_passes(Time now, bool tidying) {
+  Platform& platform = submitter_.platform();
+  for (bool first = true;; first = false) {
+    {
+      Lock lock(submitter_.backlog);
+      if (first && (driving_ || submitter_.stopping())) return false;
+      const bool holds = server_ && server_->has_holds();
+      if (!first) {
+        open_ = sender_.is_open() || (server_ && server_->is_open());
+        if (to_offer_.empty() && to_serve_.empty()) next_pass_ = pause_after_pass(now);
+      }
+      // On memory a hold ends before its thread leaves, and nobody polls for a waiter that has left.
+      const bool urgent = !submitter_.over_network() && (holds || !to_serve_.empty());
+      driving_ = first ? (tidying && open_) || next_pass_ <= now : urgent;
+      due_ = next_due(lock);
+      if (open_ && !has_task_) mind(lock);
+      if (!driving_) return true;
+      offering_.swap(to_offer_);
+      adopting_.swap(to_serve_);
+    }
+    for (ColumnQueue* column : offering_) sender_.add(*column);
+    offering_.clear();
+    const Result<> passed = attempt([&] {
+      if (!find_life(now)) return;
+      pass(now);
+      if (tidying && first) tidy(now - pacing::kCloseAfter);
+    });
+    now = platform.now();
+    if (tidying) tidied_ = now;
+    if (passed) continue;
+    end_life(passed.error(), now);
+    leave(adopting_);
+  }
+}
+
+Time Exchange::pause_after_pass(Time now) const {
+  const bool work = sender_.has_work() || (server_ && server_->has_holds());
+  if (!work) return kNever;
+  if (!tenure_) return now + pacing::kRetryLife;
+  const Duration age = now - sender_.last_sent();
+  return submitter_.over_network() || age < pacing::kEagerFor ? now : now + pacing::backoff(age);
+}
+
+// False while the peer has no life, or none that the exchange needs.
+bool Exchange::find_life(Time now) {
+  if (tenure_ && tenure_->member->over) end_life(revoked_error(), now);
+  for (Adoption& adoption : adopting_) {
+    if (!tenure_ && !adoption.tenure->member->over) tenure_ = adoption.tenure;
+  }
+  if (!tenure_ && sender_.has_work()) {
+    const auto found = submitter_.life(now);
+    if (found) tenure_ = *found;
+    if (!found && !found.is(Errc::timeout)) sender_.give_up(found.error(), now);
+  }
+  while (!adopting_.empty()) {
+    const Adoption& adoption = adopting_.back();
+    if (adoption.tenure == tenure_) {
+      if (!server_) server_.emplace(submitter_, *tenure_->member, *map_);
+      server_->adopt(adoption, now);
+    } else {
+      submitter_.leave(*adoption.column, adoption.holding);
+    }
+    adopting_.pop_back();
+  }
+  return tenure_ != nullptr;
+}
+
+void Exchange::pass(Time now) {
+  Member& member = *tenure_->member;
+  const bool network = submitter_.over_network();
+  const pacing::Stay stay = pacing::stay_for(member.pool.costs());
+  const bool serving = server_ && (server_->has_holds() || server_->owes_farewells());
+  if (serving && !network) server_->fetch();
+  if (serving) server_->commit(now);
+  // On memory no answer comes as soon as that.
+  const bool polling = (!sender_.send(member, *map_, stay, now) || network) && sender_.has_parcels();
+  if (!serving && !polling) return;
+  if (polling) sender_.request(member, stay);
+  if (serving) server_->request(stay);
+  member.fabric.complete();
+  if (polling) sender_.load(member, member.platform.now());
+  // By the time at which the pass began, so that a holder which has lost its core serves once more.
+  if (serving) server_->load(stay, now);
+}
+
+void Exchange::tidy(Time since) {
+  Member& member = *tenure_->member;
+  if (server_) server_->close_idle(since);
+  sender_.close_idle(member, *map_, since);
+  member.fabric.fence();
+}
+
+// Whatever went wrong, writes may be in doubt, and so the life ends.
+void Exchange::end_life(const Error& error, Time now) {
+  if (tenure_) tenure_->member->over = true;
+  if (error.code() != Errc::revoked) submitter_.pause_offers(now);
+  if (server_) server_->drop(error, now);
+  server_.reset();
+  sender_.end_life();
+  tenure_.reset();
+}
+
+void Exchange::leave(std::vector<Adoption>& adoptions) {
+  for (const Adoption& adoption : std::exchange(adoptions, {}))
+    submitter_.leave(*adoption.column, adoption.holding);
+}
+
+void Exchange::close(const Error& error) {
+  const Time now = submitter_.platform().now();
+  for (ColumnQueue* column : std::exchange(to_offer_, {})) sender_.add(*column);
+  leave(to_serve_);
+  if (tenure_ && !tenure_->member->over) {
+    const ScopedDeadline bounded(tenure_->member->fabric, now + kWaitForAServerAtClose);
+    const Result<> closed = attempt([&] {
+      if (server_) server_->leave_all();
+      tidy(kNever);
+      tenure_->member->fabric.complete();
+    });
+    if (!closed) tenure_->member->over = true;
+  }
+  if (server_) server_->drop(error, now);
+  sender_.give_up(error, now);
+  server_.reset();
+  tenure_.reset();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,82 @@
+// All of a peer's offering and serving on one stripe, in passes. One thread or task drives it at a time.
+//
+// Over a network the exchange's own task drives it, and each pass is one round trip for every column. On
+// memory whoever calls the library drives it, and the task only picks up what callers have left.
+#pragma once
+
+#include <queue>
+
+#include "platform/signal.hpp"
+#include "submit/sender.hpp"
+#include "submit/server.hpp"
+
+namespace fablock::detail {
+
+class Exchange {
+ public:
+  Exchange(Submitter& submitter, std::uint32_t stripe) : submitter_(submitter), stripe_(stripe) {}
+
+  // Looks for the stripe's mailboxes, unless it knows. False if the region has no room for them.
+  bool find_mailboxes(Member& member);
+  // The most that a parcel carries. 0 until the mailboxes are found.
+  std::size_t max_offer_bytes() const { return max_offer_bytes_; }
+
+  // These take over the column. The last is for memory.
+  void offer(Lock& lock, ColumnQueue& column);
+  void serve(Lock& lock, Adoption adoption);
+  void visit_at(Lock& lock, ColumnQueue& column, Time time);
+
+  // On memory: does the work that is due, and says when there will be more.
+  Time drive();
+  bool has_work() const { return due_.load() != kNever; }
+  // A caller is leaving work behind.
+  void mind(Lock& lock);
+  // Once nothing else drives it: ends its holds and its undecided jobs, and closes its mailboxes.
+  void close(const Error& error);
+  // Wakes the task, to see that the submitter is stopping.
+  void stop();
+
+ private:
+  using Due = std::pair<Time, ColumnQueue*>;
+
+  void run();
+  ColumnQueue* claim_due(Time now);
+  // Runs passes for as long as they cannot wait. False if another thread is the driver.
+  bool run_passes(Time now, bool tidying);
+  Time pause_after_pass(Time now) const;
+  void pass(Time now);
+  bool find_life(Time now);
+  void end_life(const Error& error, Time now);
+  void leave(std::vector<Adoption>& adoptions);
+  void tidy(Time since);
+  Time next_due(const Lock& lock) const;
+
+  Submitter& submitter_;
+  const std::uint32_t stripe_;
+  std::atomic<std::size_t> max_offer_bytes_{0};
+  std::atomic<std::uint32_t> nudges_{0};
+  std::atomic<Time> due_{kNever};  // A copy of next_due().
+
+  // The backlog's lock guards these.
+  std::optional<MailboxMap> map_;  // It is set once.
+  Time looked_for_map_ = Time::min();
+  std::vector<ColumnQueue*> to_offer_;
+  std::vector<Adoption> to_serve_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> to_visit_;
+  Time next_pass_ = kNever;
+  bool driving_ = false;
+  bool open_ = false;  // Some mailbox is.
+  bool has_task_ = false;
+  bool task_is_alert_ = false;  // It will look again within a tick.
+  bool left_behind_ = false;    // Since the task last looked.
+
+  // These belong to the driver.
+  std::shared_ptr<Tenure> tenure_;
+  Sender sender_{submitter_};
+  std::optional<Server> server_;
+  std::vector<ColumnQueue*> offering_;
+  std::vector<Adoption> adopting_;
+  Time tidied_{};
+};
+
+}  // namespace fablock::detail

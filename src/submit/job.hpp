@@ -1,0 +1,133 @@
+// One call of submit() or append(), and the queue of a column's calls.
+#pragma once
+
+#include <list>
+
+#include "column/owner.hpp"
+#include "fablock/submit.hpp"
+#include "offer/parcel.hpp"
+
+namespace fablock::detail {
+
+struct ColumnQueue;
+
+// Tells one life of a peer from its others. 0 is none.
+using LifeId = std::uint64_t;
+inline LifeId life_id(const Member& member) { return std::uint64_t{member.seat} << 32 | member.life; }
+
+struct Job {
+  enum State : std::uint32_t { kWaiting, kLeading, kDone };
+  enum class Place : std::uint8_t { queued, written, offered };
+  struct Part {
+    ColumnQueue* column;
+    OnDirty on_dirty;
+  };
+
+  void add_row(Bytes row);
+  void lend_row(Bytes row);
+  template <class Visit>
+  void for_each_row(Visit&& visit) const {
+    if (lent) return visit(*lent);
+    detail::for_each_row(rows, visit);
+  }
+  std::size_t bytes() const { return lent ? lent->size() : rows.size(); }
+  bool may_land_in(LifeId life) const { return tied_to == 0 || tied_to == life; }
+  bool joint() const { return !other_parts.empty(); }
+
+  // These are fixed once it is queued.
+  std::vector<std::byte> rows;  // Packed. A joint job has one for each column.
+  std::optional<Bytes> lent;  // In place of them: the large row of a caller that waits, and writes it itself.
+  std::uint64_t lines = 0;    // That the rows take in a column.
+  std::uint32_t row_count = 0;
+  Part part{};
+  std::vector<Part> other_parts;
+  bool blocking = false;  // Its caller waits in append().
+  bool may_offer = true;
+  LifeId tied_to = 0;  // It is committed in that life or never.
+  std::shared_ptr<Submitter> submitter;
+  std::shared_ptr<ReceiptQueue> receipts;
+  std::uint64_t tag = 0;
+
+  // The backlog's lock guards these.
+  std::uint64_t serial = 0;
+  std::size_t charge = 0;  // What it counts for in the queue's limits.
+  Place place = Place::queued;
+  Token offer_token{};
+  bool abandoned = false;      // Its caller has left with that token, so it is never tried again.
+  std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
+
+  Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.
+  std::atomic<std::uint32_t> state{kWaiting};
+};
+
+using Jobs = std::list<std::shared_ptr<Job>>;
+
+// Jobs that share one fate, and are on their way back from a hold that has ended.
+struct Returned {
+  Jobs jobs;
+  std::optional<Token> doubt{};  // If they may have been committed.
+  bool offered = false;
+};
+
+// A hold that was seen serving.
+struct Route {
+  Seat holder = 0;
+  Epoch epoch = 0;
+  Position floor = 0;  // A tail that it has reached.
+  bool dirty = false;
+  Time confirmed{};  // When it last showed that it stood.
+
+  // Only the exchange uses these.
+  bool ended = false;
+  bool forced = false;  // This peer has asked for the lock, to make it end.
+  std::uint64_t checked_in_pass = 0;
+};
+
+// The backlog's lock guards it. Whoever has it in its stage moves it on with Submitter::dispatch().
+struct ColumnQueue {
+  enum class Stage : std::uint8_t {
+    idle,      // It has no jobs.
+    due,       // It waits for its next try, by whichever thread comes first.
+    claimed,   // A thread or a task is working on it.
+    parked,    // A joint job is first, and waits to be first in its other columns.
+    offering,  // The exchange offers its jobs to `route`.
+    served     // The exchange holds its lock.
+  };
+
+  explicit ColumnQueue(std::shared_ptr<OpenDomain> open) : open(std::move(open)) {}
+  const DomainEntry& entry() const { return open->entry(); }
+
+  const std::shared_ptr<OpenDomain> open;
+  Stage stage = Stage::idle;
+  Jobs waiting;
+  std::size_t charged = 0;
+
+  // Since a job was last decided.
+  struct Tries {
+    std::uint32_t count = 0;
+    Time first{};
+    Epoch last_seen = 0;
+    Epoch grants_missed = 0;
+    bool stalled = false;    // The last try was turned away.
+    bool in_task = false;    // It waits for something that a brief try cannot outlast.
+    bool must_wait = false;  // Only a place in the lock's queue will do.
+  } tries;
+
+  std::optional<Route> route;
+  std::uint32_t undecided = 0;  // Parcels.
+  bool listed = false;          // The exchange knows that it has jobs to offer.
+  std::vector<Returned> returned;
+};
+
+inline Error revoked_error() { return {Errc::revoked, "this peer was revoked and has lost its locks"}; }
+inline Error closed_error() { return {Errc::timeout, "the table was closed before the row was committed"}; }
+
+// Stores the jobs' rows from `at` on, without flushing them, and returns their end. Each job's receipt then
+// says what a commit would give, or has the error for which the job was left out.
+Position store_jobs(Owner& owner, Position at, const Jobs& jobs);
+// Fills in the receipts of jobs whose rows lie side by side from the token's position on.
+void place_jobs(const Jobs& jobs, const Token& token, Position position, bool dirty);
+// Fails unless that many lines fit at `at`.
+void require_lines(Owner& owner, Position at, std::uint64_t lines);
+
+}  // namespace fablock::detail

@@ -1,0 +1,244 @@
+#include "submit/sender.hpp"
+
+#include "column/token.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A holder that is silent is revoked long before this many times `dead_after`. So it has missed the parcel.
+constexpr int kDeadAftersForAnAnswer = 4;
+constexpr int kAccessesForAnAnswer = 256;
+
+Cell record_of(const Member& member, const ColumnQueue& column) {
+  return {member.layout.domain(column.entry().index).record(), member.layout.salt()};
+}
+
+}  // namespace
+
+bool Sender::send(Member& member, const MailboxMap& map, const pacing::Stay& stay, Time now) {
+  if (listed_.empty()) return false;
+  {
+    Lock lock(submitter_.backlog);
+    std::erase_if(listed_, [&](ColumnQueue* column) {
+      if (!pack(lock, *column, member, map, now - stay.idle / 2, now)) return false;
+      column->listed = false;
+      let_go(lock, *column, now);
+      return true;
+    });
+  }
+  if (std::ranges::none_of(busy_, &Mailbox::unposted)) return false;
+  for (Mailbox* mailbox : busy_) {
+    if (!mailbox->unposted) continue;
+    if (!mailbox->open) set_open(member, map, *mailbox, true);
+    mailbox->outbox.post_parcels(member.fabric);
+  }
+  openings_->post();
+  member.fabric.fence();
+  for (Mailbox* mailbox : busy_) {
+    if (std::exchange(mailbox->unposted, false)) mailbox->outbox.post_head(member.fabric);
+  }
+  member.fabric.fence();
+  member.platform.mark("offer.sent", member.seat);
+  last_sent_ = now;
+  return true;
+}
+
+Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map, Seat holder) {
+  mailboxes_.resize(map.seats());
+  std::unique_ptr<Mailbox>& mailbox = mailboxes_[holder];
+  if (mailbox && mailbox->outbox.belongs_to(member.seat, member.life)) return mailbox.get();
+  if (mailbox && !mailbox->offers.empty()) return nullptr;
+  mailbox = std::make_unique<Mailbox>(Mailbox{Outbox(map, holder, member.seat, member.life)});
+  return mailbox.get();
+}
+
+bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
+                  Time now) {
+  const Route& route = *column.route;
+  const auto offerable = [&](const Job& job) {
+    return submitter_.may_offer(column, job) && job.may_land_in(life_id(member));
+  };
+  const auto more = [&] { return !column.waiting.empty() && offerable(*column.waiting.front()); };
+  if (route.ended || route.holder == member.seat || !more()) {
+    if (column.undecided == 0) column.route.reset();
+    return true;
+  }
+  Mailbox* const mailbox = mailbox_for(member, map, route.holder);
+  while (mailbox != nullptr && more()) {
+    Jobs jobs = submitter_.backlog.take(lock, column, Job::Place::offered, mailbox->outbox.room(), offerable);
+    if (jobs.empty()) break;
+    packed_.clear();
+    for (const auto& job : jobs) packed_.insert(packed_.end(), job->rows.begin(), job->rows.end());
+    const DomainEntry& entry = column.entry();
+    const Stub stub = mailbox->outbox.put({entry.index, entry.generation, route.epoch}, route.floor, packed_);
+    const Token token = token_of_offer(token_for(column, route.floor), offer_name(stub.checksum));
+    for (const auto& job : jobs) job->offer_token = token;
+    if (mailbox->offers.empty()) busy_.push_back(mailbox);
+    mailbox->offers.push_back({&column, std::move(jobs), stub, now, route.confirmed > fresh_since});
+    mailbox->unposted = true;
+    mailbox->last_used = now;
+    ++column.undecided;
+  }
+  return !more();
+}
+
+Token Sender::token_for(const ColumnQueue& column, Position position) const {
+  return {submitter_.layout().salt(), column.entry().index, column.entry().generation, column.route->epoch,
+          position};
+}
+
+void Sender::set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open) {
+  if (!openings_) openings_.emplace(member.fabric, map.openings(member.seat), map.seats(), map.granule());
+  const Seat holder = mailbox.outbox.holder();
+  openings_->set(holder, map.encode_life(openings_->address_of(holder), open ? member.life : 0));
+  mailbox.open = open;
+  open_mailboxes_ += open ? 1 : -1;
+}
+
+void Sender::request(Member& member, const pacing::Stay& stay) {
+  ++pass_;
+  checking_.clear();
+  for (Mailbox* mailbox : busy_) {
+    mailbox->outbox.request_verdicts(member.fabric);
+    for (Offer& offer : mailbox->offers) {
+      const std::uint32_t passes = offer.passes++;
+      const bool doubtful = passes == 0 && !offer.route_was_fresh;
+      const bool overdue = passes > stay.passes_for_an_answer && pass_ % stay.passes_for_each_look == 0;
+      if (offer.column == nullptr || !(doubtful || overdue)) continue;
+      Route& route = *offer.column->route;
+      if (route.ended || std::exchange(route.checked_in_pass, pass_) == pass_) continue;
+      record_of(member, *offer.column).request(member.fabric);
+      checking_.push_back(offer.column);
+    }
+  }
+}
+
+// A verdict counts as final only if it was asked for after the hold was seen to have ended (O3). So the
+// records that were read along with these verdicts are looked at last.
+void Sender::load(Member& member, Time now) {
+  for (Mailbox* mailbox : busy_) {
+    mailbox->outbox.load_verdicts(member.fabric, mailbox->outbox.belongs_to(member.seat, member.life));
+  }
+  // On memory, a load that a revocation overtook may have seen the verdicts of the seat's next life.
+  if (!submitter_.over_network()) member.fabric.complete();
+  {
+    Lock lock(submitter_.backlog);
+    std::erase_if(busy_, [&](Mailbox* mailbox) {
+      std::list<Offer>& offers = mailbox->offers;
+      for (Offer& offer : offers) {
+        if (offer.column != nullptr) decide(lock, member, *mailbox, offer, now);
+      }
+      while (!offers.empty() && offers.front().column == nullptr) {
+        offers.pop_front();
+        mailbox->outbox.retire_oldest(offers.empty() ? nullptr : &offers.front().stub);
+      }
+      return offers.empty();
+    });
+    // The rest have left the exchange's hands.
+    std::erase_if(checking_, [](const ColumnQueue* column) { return column->undecided == 0; });
+  }
+  for (ColumnQueue* column : checking_) check_route(member, *column, now);
+}
+
+void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now) {
+  ColumnQueue& column = *offer.column;
+  Route& route = *column.route;
+  const Verdict verdict = mailbox.outbox.verdict(offer.stub);
+  if (verdict.kind == Verdict::sealed) {
+    place_jobs(offer.jobs, token_for(column, verdict.position), verdict.position, route.dirty);
+    route.floor = std::max(route.floor, verdict.position);
+    route.confirmed = now;
+    submitter_.backlog.commit(lock, offer.jobs);
+  } else if (route.ended) {
+    std::optional<Token> doubt;
+    if (verdict.kind == Verdict::intended) doubt = token_for(column, verdict.position);
+    if (verdict.kind == Verdict::unreadable) doubt = offer.jobs.front()->offer_token;
+    place_jobs(offer.jobs, offer.jobs.front()->offer_token, 0, route.dirty);
+    column.returned.push_back({std::move(offer.jobs), doubt, true});
+  } else {
+    // An ended life's parcel may never have reached the holder.
+    const bool orphan = !mailbox.outbox.belongs_to(member.seat, member.life);
+    const Duration patience = std::max(kDeadAftersForAnAnswer * member.layout.geometry().dead_after,
+                                       kAccessesForAnAnswer * member.pool.costs().access);
+    if ((orphan || now - offer.sent > patience) && !std::exchange(route.forced, true)) {
+      submitter_.start_interruption(lock, column);
+    }
+    return;
+  }
+  offer.column = nullptr;
+  --column.undecided;
+  let_go(lock, column, now);
+}
+
+void Sender::check_route(Member& member, ColumnQueue& column, Time now) {
+  Route& route = *column.route;
+  const auto bits = attempt([&] { return record_of(member, column).try_load(member.fabric); });
+  if (bits.is(Errc::corrupt)) {
+    Lock lock(submitter_.backlog);
+    give_up_on(lock, column, bits.error(), now);
+    return;
+  }
+  // A record that stays torn is mended by whoever waits for the lock.
+  if (!*bits) return;
+  const auto record = unpack<Record>(**bits);
+  route.ended = record.holder_epoch() > route.epoch;
+  if (route.ended) member.platform.mark("offer.hold_ended", column.entry().index);
+}
+
+void Sender::let_go(Lock& lock, ColumnQueue& column, Time now) {
+  if (column.undecided != 0 || column.listed) return;
+  if (column.route && column.route->ended) column.route.reset();
+  submitter_.recover(lock, column, now);
+}
+
+void Sender::close_idle(Member& member, const MailboxMap& map, Time since) {
+  // An opening may also stand for an earlier life of the seat (O4).
+  if (member.roster.state(member.seat).needs_sweep()) return;
+  for (const auto& mailbox : mailboxes_) {
+    if (!mailbox || !mailbox->open || !mailbox->offers.empty() || mailbox->last_used > since) continue;
+    mailbox->outbox.scrub(member.fabric);
+    set_open(member, map, *mailbox, false);
+  }
+  if (openings_) openings_->post();
+}
+
+void Sender::end_life() {
+  for (const auto& mailbox : mailboxes_) {
+    if (mailbox) mailbox->open = mailbox->unposted = false;
+  }
+  open_mailboxes_ = 0;
+  openings_.reset();
+}
+
+// The parcels stay in their mailbox as if they were decided, and the route is never used again.
+void Sender::give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Time now) {
+  for (Offer& offer : mailboxes_[column.route->holder]->offers) {
+    if (offer.column != &column) continue;
+    offer.column = nullptr;
+    const Token token = offer.jobs.front()->offer_token;
+    place_jobs(offer.jobs, token, 0, column.route->dirty);
+    submitter_.backlog.doubt(lock, offer.jobs, token, error);
+  }
+  column.undecided = 0;
+  column.route->ended = true;
+  let_go(lock, column, now);
+}
+
+void Sender::give_up(const Error& error, Time now) {
+  Lock lock(submitter_.backlog);
+  for (Mailbox* mailbox : std::exchange(busy_, {})) {
+    for (const Offer& offer : mailbox->offers) {
+      if (offer.column != nullptr) give_up_on(lock, *offer.column, error, now);
+    }
+  }
+  for (ColumnQueue* column : std::exchange(listed_, {})) {
+    column->listed = false;
+    column->route.reset();
+    let_go(lock, *column, now);
+  }
+  mailboxes_.clear();
+  end_life();
+}
+
+}  // namespace fablock::detail

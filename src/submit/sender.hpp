@@ -1,0 +1,77 @@
+// The sending half of a stripe's exchange: it offers columns' jobs to their holders, and learns what became
+// of them. Only the exchange's present driver uses it. Its undecided parcels outlast the life that sent them.
+#pragma once
+
+#include "offer/outbox.hpp"
+#include "offer/word_table.hpp"
+#include "submit/backlog.hpp"
+#include "submit/pacing.hpp"
+
+namespace fablock::detail {
+
+class Sender {
+ public:
+  explicit Sender(Submitter& submitter) : submitter_(submitter) {}
+
+  // The column has a route, and jobs for it.
+  void add(ColumnQueue& column) { listed_.push_back(&column); }
+  bool has_parcels() const { return !busy_.empty(); }
+  bool has_work() const { return has_parcels() || !listed_.empty(); }
+  bool is_open() const { return open_mailboxes_ != 0; }
+  // When the newest undecided parcel was sent.
+  Time last_sent() const { return last_sent_; }
+
+  // One pass, in this order, with a fence after the request. False if there was nothing to send.
+  bool send(Member& member, const MailboxMap& map, const pacing::Stay& stay, Time now);
+  void request(Member& member, const pacing::Stay& stay);
+  void load(Member& member, Time now);
+
+  // Closes the mailboxes that have been empty since then.
+  void close_idle(Member& member, const MailboxMap& map, Time since);
+  void end_life();
+  // There will be no next life. Undecided jobs end with their tokens.
+  void give_up(const Error& error, Time now);
+
+ private:
+  struct Offer {
+    ColumnQueue* column;  // Null once it is decided.
+    Jobs jobs;
+    Stub stub;
+    Time sent;
+    bool route_was_fresh;
+    std::uint32_t passes = 0;
+  };
+
+  struct Mailbox {
+    Outbox outbox;
+    std::list<Offer> offers{};  // From the oldest that is undecided.
+    bool open = false;
+    bool unposted = false;
+    Time last_used{};
+  };
+
+  // Null while an earlier life's parcels are undecided.
+  Mailbox* mailbox_for(const Member& member, const MailboxMap& map, Seat holder);
+  // False if jobs are left that could be offered later.
+  bool pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
+            Time now);
+  void set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open);
+  void decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now);
+  void check_route(Member& member, ColumnQueue& column, Time now);
+  void give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Time now);
+  Token token_for(const ColumnQueue& column, Position position) const;
+  void let_go(Lock& lock, ColumnQueue& column, Time now);
+
+  Submitter& submitter_;
+  std::vector<ColumnQueue*> listed_;
+  std::vector<std::unique_ptr<Mailbox>> mailboxes_;  // By holder.
+  std::vector<Mailbox*> busy_;                       // Those with offers.
+  std::vector<ColumnQueue*> checking_;               // Those whose records this pass reads.
+  std::optional<WordTable> openings_;
+  std::vector<std::byte> packed_;
+  std::uint32_t open_mailboxes_ = 0;
+  std::uint64_t pass_ = 0;
+  Time last_sent_{};
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,165 @@
+#include "submit/server.hpp"
+
+#include "column/token.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+
+void Server::adopt(Adoption adoption, Time now) {
+  const DomainIndex index = adoption.column->entry().index;
+  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), adoption.queued, now, now});
+}
+
+// A hold that has not said that it serves has no parcels yet.
+void Server::fetch() {
+  if (std::ranges::none_of(served_, [](const auto& served) { return served.second.declared; })) return;
+  inbox_.request_heads();
+  member_.fabric.fence();
+  if (!inbox_.load_heads()) return;
+  inbox_.request_parcels();
+  member_.fabric.fence();
+  const auto parcels = inbox_.load_parcels();
+  parcels_.assign(parcels.begin(), parcels.end());
+}
+
+// A large one would hold up the other columns, and a dirty notice is cleared only by a release.
+bool Server::takes(const Job& job, Holding& holding) {
+  const bool cleans = holding.hold().grant().dirty && job.part.on_dirty == OnDirty::mark_clean;
+  return !job.joint() && !job.lent && job.bytes() <= pacing::kBatchBytes && !cleans &&
+         job.may_land_in(life_id(*holding.tenure().member));
+}
+
+void Server::take_own_jobs() {
+  Lock lock(submitter_.backlog);
+  for (auto& [index, served] : served_) {
+    if (served.column->waiting.empty()) continue;
+    served.own =
+        submitter_.backlog.take(lock, *served.column, Job::Place::written, pacing::kBatchBytes,
+                                [&holding = *served.holding](const Job& job) { return takes(job, holding); });
+    if (served.own.empty()) served.closing = true;
+  }
+}
+
+void Server::commit(Time now) {
+  Fabric& fabric = member_.fabric;
+  if (has_holds() && !is_open()) inbox_.post_open(true);
+  take_own_jobs();
+  std::ranges::stable_sort(parcels_, {}, [](const Parcel& parcel) { return parcel.header.index; });
+  auto parcel = parcels_.begin();
+  for (auto& [index, served] : served_) {
+    while (parcel != parcels_.end() && parcel->header.index < index) ++parcel;
+    const auto addressed = [&, index = index] {
+      return parcel != parcels_.end() && parcel->header.index == index;
+    };
+    if (served.declared && served.own.empty() && !addressed()) continue;
+    Owner owner(*served.holding);
+    served.token = owner.token();
+    served.end = store_jobs(owner, owner.tail(), served.own);
+    for (; addressed(); ++parcel) store_parcel(served, owner, *parcel);
+    owner.ring.flush(owner.tail(), *served.end);
+    if (*served.end != owner.tail()) served.last_row = now;
+    if (*served.end == owner.tail() && served.declared) served.end.reset();
+  }
+  parcels_.clear();
+  inbox_.post_intents();
+  fabric.fence();
+
+  bool declares = false;
+  for (auto& [index, served] : served_) {
+    if (!served.end) continue;
+    declares |= !served.declared;
+    Hold& hold = served.holding->hold();
+    if (!std::exchange(served.declared, true)) hold.serve();
+    served.posted = true;
+    hold.post_commit(Owner(*served.holding).cargo_with(*std::exchange(served.end, std::nullopt)));
+  }
+  inbox_.post_seals();
+  if (owes_farewells()) {
+    fabric.fence();
+    inbox_.post_farewells();
+  }
+  fabric.fence();
+  if (declares) member_.platform.mark("offer.serving", member_.seat);
+}
+
+void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel) {
+  if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
+  std::uint64_t lines = 0;
+  for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
+  const Result<> room = attempt([&] { require_lines(owner, *served.end, lines); });
+  if (room.is(Errc::revoked)) room.value();
+  if (!room || parcel.header.generation != owner.ring.entry.generation ||
+      !parcel.header.reaches(*served.end)) {
+    member_.platform.mark("offer.refused", parcel.header.index);
+    served.closing = true;
+    return;
+  }
+  inbox_.intend(parcel, *served.end);
+  OfferName name = offer_name(parcel.header.checksum);
+  for_each_row(parcel.rows, [&](Bytes row) {
+    served.end = owner.store(*served.end, {.offer = std::exchange(name, 0)}, row);
+    ++rows_served_;
+  });
+}
+
+void Server::request(const pacing::Stay& stay) {
+  ++pass_;
+  if (submitter_.over_network()) {
+    inbox_.request_parcels();
+    if (has_holds()) inbox_.request_heads();
+  }
+  for (auto& [index, served] : served_) {
+    served.looks_at_bell = (pass_ + index) % stay.passes_for_each_look == 0;
+    if (served.looks_at_bell) served.holding->hold().request_bell();
+  }
+}
+
+void Server::load(const pacing::Stay& stay, Time now) {
+  {
+    Lock lock(submitter_.backlog);
+    submitter_.backlog.counts.served += std::exchange(rows_served_, 0);
+    for (auto& [index, served] : served_) {
+      submitter_.backlog.commit(lock, served.own);
+      served.posted = false;
+    }
+  }
+  if (submitter_.over_network()) {
+    const auto parcels = inbox_.load_parcels();
+    parcels_.assign(parcels.begin(), parcels.end());
+    if (has_holds()) inbox_.load_heads();
+  }
+  if (has_holds()) last_held_ = now;
+  for (auto next = served_.begin(); next != served_.end();) {
+    const auto served = next++;
+    if (!should_leave(served->second, stay, now)) continue;
+    const auto left = served_.extract(served);
+    submitter_.leave(*left.mapped().column, left.mapped().holding);
+  }
+}
+
+bool Server::should_leave(Served& served, const pacing::Stay& stay, Time now) {
+  Hold& hold = served.holding->hold();
+  if (served.closing || submitter_.stopping() || hold.wanted_locally()) return true;
+  if (now - served.last_row > stay.idle || now - served.since > stay.longest) return true;
+  if (!served.looks_at_bell || (served.queued && now - served.since < stay.shortest)) return false;
+  return hold.wanted();
+}
+
+void Server::close_idle(Time since) {
+  if (is_open() && !has_holds() && last_held_ <= since) inbox_.post_open(false);
+}
+
+void Server::leave_all() {
+  for (auto& [index, served] : std::exchange(served_, {})) submitter_.leave(*served.column, served.holding);
+}
+
+void Server::drop(const Error& error, Time now) {
+  for (auto& [index, served] : std::exchange(served_, {})) {
+    served.holding->take_hold();
+    Lock lock(submitter_.backlog);
+    submitter_.take_back(lock, *served.column, std::move(served.own),
+                         served.posted ? std::optional(served.token) : std::nullopt, error, now);
+  }
+}
+
+}  // namespace fablock::detail

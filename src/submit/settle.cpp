@@ -1,0 +1,165 @@
+// The work that waits for locks in the ordinary way, in tasks of its own: settling commits that are in doubt,
+// and committing rows to several columns.
+#include "column/token.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using Stage = ColumnQueue::Stage;
+
+template <class Visit>
+void for_each_part(const Job& job, Visit&& visit) {
+  visit(job.part);
+  std::ranges::for_each(job.other_parts, visit);
+}
+
+}  // namespace
+
+template <class Body>
+auto Submitter::through_lives(Body&& body)
+    -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>> {
+  while (!stopping_) {
+    const auto found = life(platform_.now() + pacing::kSlowTick);
+    if (found.is(Errc::timeout)) continue;
+    if (!found) return found.error();
+    auto result = attempt([&] { return peer_.during(**found, [&] { return body(*found); }); });
+    if (!result.is(Errc::revoked)) return result;
+  }
+  return closed_error();
+}
+
+void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std::optional<Token>& token,
+                          const Error& error, Time now) {
+  const bool revoked = error.code() == Errc::revoked;
+  Jobs ended;
+  for (auto next = jobs.begin(); next != jobs.end();) {
+    const auto job = next++;
+    const bool goes_on = token ? !(*job)->blocking : revoked && (*job)->tied_to == 0;
+    if ((*job)->receipt.error || !goes_on) ended.splice(ended.end(), jobs, job);
+  }
+  if (token) backlog.doubt(lock, ended, *token, error);
+  if (!token) backlog.refuse(lock, ended, error);
+  if (!jobs.empty()) column.returned.push_back({std::move(jobs), token});
+  recover(lock, column, now);
+}
+
+void Submitter::recover(Lock& lock, ColumnQueue& column, Time now) {
+  if (std::ranges::any_of(column.returned,
+                          [](const Returned& returned) { return returned.doubt.has_value(); })) {
+    return start_work(lock, column, [this, &column] { settle_returned(column); });
+  }
+  if (!column.returned.empty()) {
+    ++column.tries.grants_missed;
+    column.tries.last_seen = 0;
+    column.tries.stalled = false;
+  }
+  for (; !column.returned.empty(); column.returned.pop_back()) {
+    backlog.give_back(lock, column, std::move(column.returned.back().jobs));
+  }
+  dispatch(lock, column, now);
+}
+
+void Submitter::settle_returned(ColumnQueue& column) {
+  for (Returned& returned : column.returned) {
+    if (!returned.doubt) continue;
+    platform_.mark("submit.settles", column.entry().index);
+    const Token token = *returned.doubt;
+    const auto position = through_lives(
+        [&](const auto&) { return locate_in(Access::domain(column.open), token, kNever).value(); });
+    Lock lock(backlog);
+    returned.doubt.reset();
+    if (!position) {
+      backlog.doubt(lock, returned.jobs, token, position.error());
+    } else if (*position) {
+      if (returned.offered)
+        place_jobs(returned.jobs, token, **position, returned.jobs.front()->receipt.dirty);
+      backlog.commit(lock, returned.jobs);
+    }
+  }
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  recover(lock, column, now);
+}
+
+void Submitter::give_up_returned(Lock& lock, ColumnQueue& column, const Error& error) {
+  for (Returned& returned : std::exchange(column.returned, {})) {
+    if (returned.doubt) backlog.doubt(lock, returned.jobs, *returned.doubt, error);
+    if (!returned.doubt) backlog.refuse(lock, returned.jobs, error);
+  }
+}
+
+void Submitter::start_interruption(Lock& lock, ColumnQueue& column) {
+  const auto interrupt = [this, open = column.open] {
+    platform_.mark("offer.interrupts", open->entry().index);
+    std::ignore = through_lives([&](const std::shared_ptr<Tenure>& tenure) {
+      const std::shared_ptr<Holding> holding = open->bind(tenure, kNever);
+      if (holding->visit({Manner::wait, kNever, &stopping_}).grant) holding->give_back(kNever);
+    });
+  };
+  start_task(lock, interrupt, [](Lock&, const Error&) {});
+}
+
+// Joint jobs enter all their columns' queues at once, so no two of them wait for each other.
+void Submitter::park(Lock& lock, ColumnQueue& column) {
+  column.stage = Stage::parked;
+  const std::shared_ptr<Job> job = column.waiting.front();
+  bool first_everywhere = true;
+  for_each_part(*job, [&](const Job::Part& part) {
+    if (part.column->stage != Stage::parked || part.column->waiting.front() != job) first_everywhere = false;
+  });
+  if (!first_everywhere) return;
+  for_each_part(*job, [](const Job::Part& part) { part.column->stage = Stage::claimed; });
+  start_task(
+      lock, [this, job] { commit_joint(job); },
+      [this, job](Lock& lock, const Error& error) { end_joint(lock, job, {.error = error}, {}); });
+}
+
+void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
+  std::vector<Domain> domains;
+  std::vector<Bytes> rows;
+  for_each_part(*job, [&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
+  job->for_each_row([&](Bytes row) { rows.push_back(row); });
+
+  Receipt receipt{.error = closed_error()};
+  // It throws Errc::revoked to go on in the next life.
+  const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>&) {
+    if (receipt.outcome == Outcome::unknown) {
+      const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
+        return Access::open(domain)->entry().index;
+      });
+      receipt.outcome =
+          locate_in(*column, receipt.token, kNever).value() ? Outcome::committed : Outcome::not_committed;
+      if (receipt) return receipt.error.reset();
+    }
+    std::vector<Guard> guards = lock_all(domains).value();
+    if (!job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
+      receipt = {.error = revoked_error()};
+      return;
+    }
+    Draft draft(guards, rows);
+    auto guard = guards.begin();
+    for_each_part(*job, [&](const Job::Part& part) {
+      if (part.on_dirty == OnDirty::mark_clean && !draft.error()) guard->mark_clean();
+      ++guard;
+    });
+    receipt = draft.commit_and_unlock();
+    if (receipt.outcome == Outcome::unknown || receipt.is(Errc::revoked)) throw revoked_error();
+  });
+  if (!ended) receipt.error = ended.error();
+  if (receipt.outcome == Outcome::not_committed) receipt.token = {};
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  end_joint(lock, job, std::move(receipt), now);
+}
+
+void Submitter::end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt receipt, Time now) {
+  if (receipt) backlog.counts.grants += job->row_count;
+  job->receipt = std::move(receipt);
+  Jobs jobs{job};
+  for_each_part(*job, [](const Job::Part& part) { part.column->waiting.pop_front(); });
+  backlog.commit(lock, jobs);
+  for_each_part(*job, [&](const Job::Part& part) { dispatch(lock, *part.column, now); });
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,360 @@
+#include "submit/submitter.hpp"
+
+#include <iostream>
+
+namespace fablock::detail {
+namespace {
+
+using Stage = ColumnQueue::Stage;
+
+// How long a closing peer's tasks have to return, before its life is ended under them.
+constexpr std::chrono::seconds kGrace{1};
+constexpr std::chrono::microseconds kWaitForAHelper{100};
+
+}  // namespace
+
+Submitter& Submitter::of(Peer& peer) {
+  struct Slot {
+    std::once_flag made;
+    std::shared_ptr<Submitter> submitter;
+  };
+  Slot& slot = peer.attachment.get<Slot>();
+  std::call_once(slot.made, [&] {
+    slot.submitter = Maker(peer.platform()).own(new Submitter(peer));
+    peer.on_close = [submitter = slot.submitter.get()] { submitter->close(); };
+  });
+  return *slot.submitter;
+}
+
+Submitter::Submitter(Peer& peer)
+    : maker(peer.platform()),
+      backlog(peer.platform()),
+      peer_(peer),
+      platform_(peer.platform()),
+      layout_(peer.layout()),
+      over_network_(peer.pool().costs().network) {
+  for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe)
+    exchanges_.emplace_back(*this, stripe);
+}
+
+ColumnQueue& Submitter::queue_of(const Domain& domain) {
+  OpenDomain& open = *Access::open(domain);
+  std::atomic<ColumnQueue*>& known = open.attachment.get<std::atomic<ColumnQueue*>>();
+  if (ColumnQueue* queue = known) return *queue;
+  // The queue's own reference must not keep the table open, as the handle's does.
+  auto fresh = std::make_unique<ColumnQueue>(open.shared_from_this());
+  std::vector<std::unique_ptr<ColumnQueue>> forgotten;
+  const Lock lock(backlog);
+  if (ColumnQueue* queue = known) return *queue;
+  const auto [first, last] = columns_.equal_range(open.entry().index);
+  for (auto other = first; other != last;) {
+    const bool unused = other->second->stage == Stage::idle && other->second->open.use_count() == 1 &&
+                        other->second->entry().generation < open.entry().generation;
+    if (unused) forgotten.push_back(std::move(other->second));
+    other = unused ? columns_.erase(other) : std::next(other);
+  }
+  known = fresh.get();
+  return *columns_.emplace(open.entry().index, std::move(fresh))->second;
+}
+
+Result<std::shared_ptr<Tenure>> Submitter::life(Time deadline) {
+  const auto ask = [&] { return attempt([&] { return peer_.tenure(deadline); }); };
+  Result<std::shared_ptr<Tenure>> found = ask();
+  if (found && (*found)->member->over) {
+    peer_.report(**found, {Errc::revoked, {}});
+    found = ask();
+  }
+  return found.is(Errc::revoked) ? ask() : found;
+}
+
+bool Submitter::may_offer(const ColumnQueue& column, const Job& job) const {
+  const bool cleans = column.route->dirty && job.part.on_dirty == OnDirty::mark_clean;
+  return job.may_offer && !cleans &&
+         job.bytes() <= exchanges_[layout_.stripe_of(column.entry().index)].max_offer_bytes();
+}
+
+void Submitter::pause_offers(Time now) { offers_paused_until_ = now + pacing::kCloseAfter; }
+
+void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
+  column.stage = Stage::idle;
+  if (column.waiting.empty()) column.tries = {};
+  if (column.waiting.empty() || stopping_) return;
+  Job& first = *column.waiting.front();
+  if (first.joint()) return park(lock, column);
+
+  // On memory a holder stays so briefly that looking is cheaper than guessing.
+  if (column.route && !over_network_ && now - column.route->confirmed > pacing::kRouteLasts)
+    column.route.reset();
+  if (column.route && may_offer(column, first)) return exchange_of(column).offer(lock, column);
+  column.route.reset();
+
+  const ColumnQueue::Tries& tries = column.tries;
+  const Duration age = tries.count == 0 ? Duration::zero() : now - tries.first;
+  if (first.blocking) {
+    column.stage = Stage::claimed;
+    first.state = Job::kLeading;
+    if (first.sleeping != 0) lock.wake(first.state);
+  } else if (over_network_ || tries.in_task || tries.must_wait || tries.grants_missed >= kGrantsPastALook ||
+             age > pacing::kBriefTriesFor) {
+    start_work(lock, column, [this, &column] { visit(column, nullptr, kNever); });
+  } else {
+    exchange_of(column).visit_at(lock, column, tries.stalled ? now + pacing::backoff(age) : now);
+  }
+}
+
+void Submitter::start_task(Lock& lock, std::function<void()> body,
+                           std::function<void(Lock&, const Error&)> failed) {
+  lock.later([this, body = std::move(body), failed = std::move(failed)]() mutable {
+    const Result<> started = attempt([&] {
+      tasks_.start([this, body = std::move(body)] {
+        body();
+        help();
+      });
+    });
+    if (started) return;
+    Lock lock(backlog);
+    failed(lock, started.error());
+  });
+}
+
+void Submitter::start_work(Lock& lock, ColumnQueue& column, std::function<void()> body) {
+  column.stage = Stage::claimed;
+  start_task(lock, std::move(body), [this, &column](Lock& lock, const Error& error) {
+    give_up_returned(lock, column, error);
+    backlog.refuse_if(lock, column, error, [](const Job& job) { return !job.blocking; });
+    dispatch(lock, column, {});
+  });
+}
+
+void Submitter::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
+  backlog.add(lock, job);
+  const auto tell = [&](ColumnQueue& column) {
+    if (column.stage == Stage::idle) return dispatch(lock, column, now);
+    if (column.stage == Stage::offering) exchange_of(column).offer(lock, column);
+  };
+  tell(*job->part.column);
+  for (const Job::Part& part : job->other_parts) tell(*part.column);
+}
+
+Time Submitter::drive() {
+  if (over_network_) return kNever;
+  struct Helping {
+    std::atomic<std::uint32_t>& helpers;
+    ~Helping() { --helpers; }
+  };
+  ++helpers_;
+  const Helping helping{helpers_};
+  Time due = kNever;
+  for (Exchange& exchange : exchanges_) {
+    if (!stopping_) due = std::min(due, exchange.drive());
+  }
+  return due;
+}
+
+void Submitter::leave_work_to_tasks() {
+  if (over_network_) return;
+  for (Exchange& exchange : exchanges_) {
+    if (!exchange.has_work()) continue;
+    Lock lock(backlog);
+    exchange.mind(lock);
+  }
+}
+
+void Submitter::help() {
+  drive();
+  leave_work_to_tasks();
+}
+
+template <class Ready>
+bool Submitter::wait_until(Time deadline, Job* job, Ready&& ready) {
+  const std::atomic<std::uint32_t>& word = job != nullptr ? job->state : backlog.progress;
+  std::uint32_t& sleepers = job != nullptr ? job->sleeping : backlog.sleepers;
+  bool done = false;
+  bool slept = false;
+  std::optional<Time> due;
+  for (;; due = drive()) {
+    const bool expired = due && platform_.expired(deadline);
+    const bool sleeps = due && !expired && (*due == kNever || *due > platform_.now());
+    std::uint32_t ticket = 0;
+    {
+      Lock lock(backlog);
+      if (std::exchange(slept, false)) --sleepers;
+      done = ready(lock);
+      if (done || expired) break;
+      if ((slept = sleeps)) ++sleepers;
+      ticket = word;
+    }
+    if (sleeps) platform_.wait(word, ticket, std::min(*due, deadline));
+  }
+  if (due) leave_work_to_tasks();
+  return done;
+}
+
+Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& options) {
+  job->submitter = shared_from_this();
+  if (options.receipts != nullptr) {
+    job->receipts = options.receipts->queue_;
+    job->tag = options.tag;
+    if (job->receipts->submitter.get() != this)
+      fail(Errc::invalid_argument, "the Receipts belong to another Table::open call");
+  }
+  const Time now = platform_.now();
+  const bool queued = wait_until(options.room.from(now), nullptr, [&](Lock& lock) {
+    if (!backlog.has_room(lock, *job)) return false;
+    enqueue(lock, job, now);
+    return true;
+  });
+  if (!queued) {
+    fail(Errc::timeout, "the queue of rows for the column '", job->part.column->entry().name,
+         "' is full: a peer queues ", kMaxQueuedBytesPerColumn >> 20, " MiB for each column, and ",
+         kMaxQueuedBytes >> 20, " MiB in all");
+  }
+  help();
+  return Submission(std::move(job));
+}
+
+Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
+  const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
+  job->blocking = true;
+  job->tied_to = life_id(*tenure->member);
+  const Time now = platform_.now();
+  if (deadline != kNever &&
+      deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
+    job->may_offer = false;
+  {
+    Lock lock(backlog);
+    enqueue(lock, job, now);
+  }
+  for (bool tried = false; job->state != Job::kDone; tried = true) {
+    if (job->state == Job::kWaiting)
+      wait_until(deadline, job.get(), [&](Lock&) { return job->state != Job::kWaiting; });
+    if (job->state == Job::kLeading && !(tried && platform_.expired(deadline))) {
+      job->state = Job::kWaiting;
+      visit(*job->part.column, job.get(), deadline);
+    } else if (job->state != Job::kDone) {
+      std::optional<Receipt> left = withdraw(*job);
+      leave_work_to_tasks();
+      if (left) return *std::move(left);
+      deadline = kNever;
+    }
+  }
+  leave_work_to_tasks();
+  if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);
+  return std::move(job->receipt);
+}
+
+std::optional<Receipt> Submitter::withdraw(Job& job) {
+  ColumnQueue& column = *job.part.column;
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  if (job.state == Job::kDone || job.place == Job::Place::written) return std::nullopt;
+  if (job.place == Job::Place::offered) {
+    job.abandoned = true;
+    return Receipt{.outcome = Outcome::unknown,
+                   .error = Error(Errc::timeout, text("the holder of domain '", column.entry().name,
+                                                      "' has not answered, and may still commit the row")),
+                   .token = job.offer_token,
+                   .epoch = job.offer_token.epoch};
+  }
+  const bool leads = job.state == Job::kLeading;
+  backlog.refuse_if(lock, column,
+                    {Errc::timeout, text("domain '", column.entry().name, "' is held by another owner")},
+                    [&](const Job& other) { return &other == &job; });
+  if (leads) dispatch(lock, column, now);
+  return job.receipt;
+}
+
+bool Submitter::wait(Job& job, Time deadline) {
+  return job.state == Job::kDone ||
+         wait_until(deadline, &job, [&](Lock&) { return job.state == Job::kDone; });
+}
+
+std::size_t Submitter::take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline) {
+  const std::size_t before = into.size();
+  wait_until(deadline, nullptr, [&](Lock&) {
+    if (queue.ready.empty()) return false;
+    if (queue.beacon) queue.beacon->put_out();
+    if (into.empty()) into.swap(queue.ready);
+    std::ranges::move(queue.ready, std::back_inserter(into));
+    queue.ready.clear();
+    return true;
+  });
+  return into.size() - before;
+}
+
+std::uint64_t Submitter::wait_for_all(Time deadline) {
+  Backlog::Flush flush;
+  backlog.begin(Lock(backlog), flush);
+  struct End {
+    Backlog& backlog;
+    Backlog::Flush& flush;
+    ~End() { backlog.end(Lock(backlog), flush); }
+  };
+  const End end{backlog, flush};
+  std::uint64_t remaining = 0;
+  wait_until(deadline, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
+  return remaining;
+}
+
+void Submitter::flush(Time deadline) {
+  if (const std::uint64_t remaining = wait_for_all(deadline)) {
+    fail(Errc::timeout, remaining, remaining == 1 ? " submission is" : " submissions are",
+         " still on the way");
+  }
+  const Backlog::Losses losses = backlog.take_losses(Lock(backlog));
+  if (losses.first) fail(losses.first->code(), losses.describe());
+}
+
+// It waits only by joining, as a destructor must.
+void Submitter::close() {
+  if (!backlog.empty(Lock(backlog))) {
+    std::ignore = attempt([&] { platform_.start_task([this] { wait_for_all(resolve(kCloseTimeout)); }); });
+  }
+  stopping_ = true;
+  for (Exchange& exchange : exchanges_) exchange.stop();
+  wind_down();
+  for (Exchange& exchange : exchanges_) exchange.close(closed_error());
+  wind_down();
+
+  decltype(columns_) columns;
+  Backlog::Losses unseen;
+  {
+    Lock lock(backlog);
+    for (const auto& [index, column] : columns_) {
+      give_up_returned(lock, *column, closed_error());
+      column->waiting.remove_if(
+          [&, &column = column](const auto& job) { return job->part.column != column.get(); });
+    }
+    for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, closed_error());
+    columns.swap(columns_);
+    unseen = backlog.unseen_losses(lock);
+  }
+  if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
+}
+
+void Submitter::wind_down() {
+  std::atomic<std::uint32_t> finished{0};
+  const auto watch = [&] {
+    for (Time limit = platform_.now() + kGrace; finished == 0 || helpers_ != 0;) {
+      platform_.wait(finished, 0, limit);
+      if (finished != 0) platform_.sleep_until(platform_.now() + kWaitForAHelper);
+      if (platform_.now() < limit) continue;
+      limit = platform_.now() + pacing::kSlowTick;
+      if (const auto tenure = attempt([&] { return peer_.tenure(Time::min()); })) {
+        (*tenure)->member->fabric.shut();
+        (*tenure)->locks.shut();
+      }
+    }
+  };
+  do {
+    std::unique_ptr<Activity> watchdog;
+    finished = 0;
+    if (!tasks_.idle() || helpers_ != 0)
+      std::ignore = attempt([&] { watchdog = platform_.start_task(watch); });
+    tasks_.join();
+    finished = 1;
+    platform_.wake(&finished);
+  } while (!tasks_.idle() || helpers_ != 0);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,114 @@
+// A peer's submits and appends. Each column has a queue of jobs, which get into the column in one of three
+// ways:
+//
+//   visit     This peer takes the lock, commits them and unlocks.                      visit.cpp
+//   offer     They go through a mailbox to the column's holder, which commits them.    sender.cpp
+//   serve     This peer keeps the lock, and commits them along with others' offers.    server.cpp
+//
+// A column has one way at a time, and takes another only when none of its jobs is undecided. That keeps their
+// order. dispatch() chooses the way. docs/submit.md has the protocol.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "submit/exchange.hpp"
+#include "submit/task_set.hpp"
+
+namespace fablock::detail {
+
+class Submitter : public std::enable_shared_from_this<Submitter> {
+ public:
+  // The peer's, which is made at its first use and closed with the peer's last Table or Domain.
+  static Submitter& of(Peer& peer);
+  explicit Submitter(Peer& peer);
+
+  // For the public calls. Each but the first two outlives the peer.
+  Submission submit(std::shared_ptr<Job> job, const SubmitOptions& options);
+  Receipt append(const std::shared_ptr<Job>& job, Time deadline);
+  bool wait(Job& job, Time deadline);
+  std::size_t take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
+  void flush(Time deadline);
+  // On memory: does the work that is due, and leaves the rest to a task.
+  void help();
+  ColumnQueue& queue_of(const Domain& domain);
+  Time resolve(Deadline deadline) const { return deadline.from(platform_.now()); }
+
+  const Maker maker;
+  Backlog backlog;
+
+  // For the exchanges.
+  Platform& platform() const { return platform_; }
+  const Layout& layout() const { return layout_; }
+  bool over_network() const { return over_network_; }
+  bool stopping() const { return stopping_; }
+  // The present life. It does not fail merely because the last one has ended.
+  Result<std::shared_ptr<Tenure>> life(Time deadline);
+  bool may_offer(const ColumnQueue& column, const Job& job) const;
+  // After a failure such as a full disk, which each column should meet for itself.
+  void pause_offers(Time now);
+
+  // Chooses the way for a column that has none.
+  void dispatch(Lock& lock, ColumnQueue& column, Time now);
+  // The same, once the jobs that have come back to it are settled.
+  void recover(Lock& lock, ColumnQueue& column, Time now);
+  // The same, after a commit of this peer's own has failed. There is a token if it may have landed.
+  void take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std::optional<Token>& token,
+                 const Error& error, Time now);
+  // These take a claimed or served column, and pass it on.
+  void visit_briefly(ColumnQueue& column) { visit(column, nullptr, Time::min()); }
+  void leave(ColumnQueue& column, std::shared_ptr<Holding> holding);
+  // Asks for the column's lock, so that its holder stops serving.
+  void start_interruption(Lock& lock, ColumnQueue& column);
+  // `failed` runs instead if there is no thread or memory for a task.
+  void start_task(Lock& lock, std::function<void()> body, std::function<void(Lock&, const Error&)> failed);
+
+ private:
+  void close();
+  void wind_down();
+  Exchange& exchange_of(const ColumnQueue& column) {
+    return exchanges_[layout_.stripe_of(column.entry().index)];
+  }
+  void enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now);
+  Time drive();
+  void leave_work_to_tasks();
+  // For the submissions so far. It gives the number that are left at the deadline.
+  std::uint64_t wait_for_all(Time deadline);
+  // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
+  template <class Ready>
+  bool wait_until(Time deadline, Job* job, Ready&& ready);
+  // Takes a blocking job out at its deadline. Empty if this peer is committing it.
+  std::optional<Receipt> withdraw(Job& job);
+  void start_work(Lock& lock, ColumnQueue& column, std::function<void()> body);
+
+  // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
+  void visit(ColumnQueue& column, Job* leader, Time deadline);
+  std::optional<Call> plan_visit(ColumnQueue& column, const Member& member, const Job* leader, Time deadline);
+  void turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit);
+  bool worth_serving(ColumnQueue& column, Holding& holding, const Visit& visit);
+  void commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader);
+  void visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, const Error& error);
+
+  // settle.cpp
+  void park(Lock& lock, ColumnQueue& column);
+  void commit_joint(const std::shared_ptr<Job>& job);
+  void end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt receipt, Time now);
+  void settle_returned(ColumnQueue& column);
+  void give_up_returned(Lock& lock, ColumnQueue& column, const Error& error);
+  // Runs `body` again in each new life, until it gets an answer or the peer closes.
+  template <class Body>
+  auto through_lives(Body&& body) -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>>;
+
+  Peer& peer_;  // Until it is closed.
+  Platform& platform_;
+  const Layout layout_;
+  const bool over_network_;
+  std::atomic<bool> stopping_{false};
+  std::atomic<std::uint32_t> helpers_{0};  // Callers that are driving an exchange.
+  std::atomic<Time> offers_paused_until_{Time::min()};
+  std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;  // The backlog's lock guards it.
+  std::deque<Exchange> exchanges_;
+  TaskSet tasks_{platform_};
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,138 @@
+#include "catalogue/offer_space.hpp"
+#include "offer/drain.hpp"
+#include "offer/parcel.hpp"
+#include "tests/submit/serving.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::ElementsAre;
+
+class Offers : public testing::Test {
+ protected:
+  void SetUp() override { cast.start(); }
+
+  detail::MailboxMap map() {
+    const detail::Layout& layout = scene.world.layout();
+    return {layout, detail::offer_space(scene.world.memory(), layout, 0), {}};
+  }
+  detail::Address ring() { return map().ring(seat_of(cast.holder), seat_of(cast.sender)); }
+  static detail::Seat seat_of(Peer& peer) { return peer.table.identity().seat; }
+  std::optional<detail::Seat> holder_of_offers(Identity life) {
+    const auto pool = cast.bystander.process.pool();
+    return detail::holder_of_offers(*pool, scene.world.memory(), scene.world.layout(), life.seat, 0,
+                                    life.life);
+  }
+
+  Scene scene{1, table_with_offers()};
+  Serving cast{scene};
+};
+
+TEST_F(Offers, TheHolderCommitsARowWhileItsSenderIsNotRunning) {
+  const Submission submission = cast.offer("offered");
+  cast.sender.process.pause();
+  cast.resume();
+  const Rows rows = cast.other.read().value();
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
+  cast.sender.process.resume();
+  const Receipt receipt = submission.wait().value();
+  EXPECT_EQ(receipt.position, rows.rows[1].position);
+  EXPECT_EQ(receipt.epoch, rows.rows[0].epoch);
+  EXPECT_EQ(settle(cast.bystander.table, receipt.token).value(), Outcome::committed);
+  EXPECT_EQ(append_counts(cast.sender.table).offered, 1U);
+  EXPECT_EQ(append_counts(cast.sender.table).grants, 0U);
+  EXPECT_EQ(append_counts(cast.holder.table).served, 1U);
+}
+
+TEST_F(Offers, AnAppendThatTimesOutHasATokenThatSaysYesLater) {
+  const Receipt receipt = cast.sent.append(bytes("offered"), 1ms);
+  ASSERT_EQ(receipt.outcome, Outcome::unknown);
+  EXPECT_TRUE(receipt.is(Errc::timeout));
+  cast.resume();
+  EXPECT_EQ(settle(cast.bystander.table, Token::parse(receipt.token.to_string()).value()).value(),
+            Outcome::committed);
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
+}
+
+TEST_F(Offers, AnAppendThatTimedOutIsNotTriedAgainOnceItsHolderIsRevoked) {
+  const Receipt receipt = cast.sent.append(bytes("offered"), 1ms);
+  scene.revoke(cast.holder);
+  EXPECT_EQ(settle(cast.bystander.table, receipt.token).value(), Outcome::not_committed);
+  cast.resume();
+  cast.sent.append(bytes("next")).value();
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "next"));
+}
+
+TEST_F(Offers, AnAppendWithNoTimeIsNeverLeftInDoubt) {
+  const Receipt receipt = cast.sent.append(bytes("late"), 0s);
+  EXPECT_EQ(receipt.outcome, Outcome::not_committed);
+  cast.resume();
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first"));
+}
+
+TEST_F(Offers, ARowThatDoesNotFitEndsTheHoldAndItsSenderLearnsWhy) {
+  const Submission large = cast.offer(pattern(kPage));
+  const Submission small = cast.sent.submit(bytes("small")).value();
+  cast.resume();
+  EXPECT_TRUE(large.wait()->is(Errc::column_full));
+  EXPECT_TRUE(small.wait().value());
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "small"));
+}
+
+TEST_F(Offers, ADamagedParcelIsNeverCommittedAndItsRowGoesAnotherWay) {
+  const Submission submission = cast.offer("offered");
+  detail::Line line = detail::read_line(scene.world.memory(), ring());
+  line[5] ^= std::uint64_t{1} << 40;
+  detail::write_line(scene.world.memory(), ring(), line);
+  cast.resume();
+  EXPECT_TRUE(submission.wait().value());
+  EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
+}
+
+TEST(DamagedVerdicts, NeverMakeARowLandTwice) {
+  for (const std::uint64_t damaged_words : {0b01, 0b10, 0b11}) {
+    Scene scene(1, table_with_offers());
+    Serving cast(scene);
+    cast.start();
+    const Submission submission = cast.offer("offered");
+    EXPECT_TRUE(submission.wait(100us).is(Errc::timeout));
+    cast.sender.process.pause();
+    cast.resume();
+
+    const detail::Layout& layout = scene.world.layout();
+    const detail::MailboxMap map(layout, detail::offer_space(scene.world.memory(), layout, 0), {});
+    const detail::Address line = map.verdicts(cast.holder.table.identity().seat);
+    detail::Line words = detail::read_line(scene.world.memory(), line);
+    const std::size_t first = map.verdict_index(cast.sender.table.identity().seat, 0);
+    for (const std::size_t word : {0, 1}) words[first + word] *= 1 - (damaged_words >> word & 1);
+    detail::write_line(scene.world.memory(), line, words);
+
+    cast.sender.process.resume();
+    EXPECT_EQ(submission.wait()->position, 1U);
+    EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
+  }
+}
+
+TEST_F(Offers, ADeadSenderIsNotDrainedWhileItsHolderMayStillCommitForIt) {
+  const Identity dead = cast.sender.table.identity();
+  cast.offer("offered");
+  cast.sender.process.kill();
+  scene.revoke(cast.sender);
+  scene.world.run_for(5ms);
+  EXPECT_EQ(holder_of_offers(dead), seat_of(cast.holder));
+  EXPECT_EQ(holder_of_offers(cast.bystander.table.identity()), std::nullopt);
+  cast.resume();
+  EXPECT_TRUE(scene.world.run_until([&] { return !holder_of_offers(dead); }, 100ms));
+}
+
+TEST_F(Offers, AMailboxThatHasGoneQuietKeepsNoRow) {
+  const Submission submission = cast.offer("a secret row");
+  cast.resume();
+  EXPECT_TRUE(submission.wait().value());
+  EXPECT_NE(detail::read_line(scene.world.memory(), ring()), detail::Line{});
+  scene.world.run_for(1200ms);
+  EXPECT_EQ(detail::read_line(scene.world.memory(), ring()), detail::Line{});
+}
+
+}  // namespace
+}  // namespace fablock::test
