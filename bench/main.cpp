@@ -111,6 +111,7 @@ void declare_rest(CLI::App& app, Command& command) {
   app.add_option("--merge", command.merge, "Check the parts' histories against the columns")
       ->type_name("FILE")
       ->excludes(prepare, part, history);
+  app.add_flag("--allow-lost-parts", settings.allow_lost_parts, "Merge though a history is missing or cut short");
 }
 
 void complete(const CLI::App& app, Command& command) {

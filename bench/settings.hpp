@@ -51,6 +51,7 @@ struct Settings {
   // One run on several machines: this one is `part` of `parts`. 0 parts means that the whole run is here.
   std::uint32_t part = 0;
   std::uint32_t parts = 0;
+  bool allow_lost_parts = false;
   double patience_s = 120;  // For the other parts.
 
   bool simulated() const { return fabric == "sim"; }

@@ -3,7 +3,7 @@
 import argparse
 import os
 
-from . import real_time, tables
+from . import real_time, tables, valkey
 from .plots import plots
 from .runs import Runner, build_baseline
 
@@ -19,6 +19,8 @@ PARTS = {
         real_time.round_trips,
         real_time.processes,
         real_time.process_faults,
+        real_time.main_job,
+        valkey.valkey,
     )
 }
 

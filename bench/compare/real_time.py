@@ -1,12 +1,12 @@
 """The tables of the performance page that come from real processes, one run at a time."""
 
-import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 
 from .runs import SEEDS, Report, Runner, bench
-from .tables import HEADER, RECOVERIES, TREES, WAITS_WITH_FAULTS, figure, markdown, side_by_side, spread
+from .tables import (
+    HEADER, RATE_AND_WAITS, RECOVERIES, TREES, WAITS_WITH_FAULTS, figure, markdown, rate_and_waits,
+    side_by_side, spread,
+)
 
 
 @dataclass(frozen=True)
@@ -14,7 +14,6 @@ class Load:
     title: str
     flags: str = ""
     locks: tuple[str, ...] = ("fablock", "tuned", "none")
-    busy_programs: int = 0
 
 
 LOADS = (
@@ -22,20 +21,7 @@ LOADS = (
     Load("No charge for accesses", "--profile free"),
     Load("128 processes", "--peers 128"),
     Load("1,500,000/s offered", "--rate 1.5e6"),
-    Load("Beside 4 busy programs", busy_programs=4),
-    Load("Beside 16 busy programs", busy_programs=16),
 )
-
-
-@contextmanager
-def beside_busy_programs(count: int) -> Iterator[None]:
-    programs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(count)]
-    try:
-        yield
-    finally:
-        for program in programs:
-            program.kill()
-            program.wait()
 
 
 def processes(_: Runner) -> str:
@@ -45,8 +31,7 @@ def processes(_: Runner) -> str:
     }
     for seed in SEEDS:
         for (load, lock), runs in reports.items():
-            with beside_busy_programs(load.busy_programs):
-                runs.append(bench(lock, f"--fabric shm --seconds 3 {load.flags}", seed))
+            runs.append(bench(lock, f"--fabric shm --seconds 3 {load.flags}", seed))
     columns = {
         "`lock()` p50 (µs)": "lock_p50_us",
         "p99 wait (µs)": "wait_p99_us",
@@ -64,6 +49,25 @@ def processes(_: Runner) -> str:
     beats = spread(figure(reports[LOADS[0], "fablock"], "heartbeat_cpu_percent"))
     table = markdown(["Load", "Lock", "Held (1,000/s)", *columns], rows)
     return f"{table}\n\nAt the headline load a peer's heartbeats and watching take {beats}% of a core."
+
+
+def main_job(_: Runner) -> str:
+    """Each way to add a row, on real processes. It needs 32 idle cores."""
+    loads = {
+        "Idle cores": "",
+        "Beside 4 busy programs": "--busy 4",
+        "Beside 32 busy programs": "--busy 32",
+        "One fault a second": "--faults kill,pause,restart --fault-rate 1 --seconds 10",
+    }
+    ways = [("fablock", "submit"), ("fablock", "append"), ("fablock", "lock"), ("tuned", "submit"),
+            ("none", "submit")]
+    cases = {
+        (title, lock, api): (lock, f"--fabric shm --seconds 3 --api {api} {flags}")
+        for title, flags in loads.items() for lock, api in ways
+    }
+    reports = Runner(1).reports(cases.values())
+    rows = [[*names, *rate_and_waits(reports[case])] for names, case in cases.items()]
+    return markdown(["Load", "Lock", "Call", *RATE_AND_WAITS], rows)
 
 
 def process_faults(_: Runner) -> str:

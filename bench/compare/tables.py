@@ -55,6 +55,14 @@ def figure(reports: Sequence[Report], key: str) -> list[float]:
     return values
 
 
+RATE_AND_WAITS = ("Appends (1,000/s)", "p50 commit (ms)", "p99 commit (ms)")
+
+
+def rate_and_waits(reports: Sequence[Report]) -> list[str]:
+    keys = "appends_per_s", "commit_p50_us", "commit_p99_us"
+    return [spread(value / 1000 for value in figure(reports, key)) for key in keys]
+
+
 def markdown(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in (header, ["---"] * len(header), *rows))
 

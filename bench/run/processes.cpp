@@ -193,6 +193,8 @@ Results merge_parts(const Plan& plan, const std::vector<std::string>& histories)
   session.collect_until_done(collector);
 
   Results results = collector.finish();
+  results.verdict.expect(rules.lost_peers.empty() || plan.settings().allow_lost_parts, Promise::appends, {},
+                         rules.lost_peers.size(), " peers left no whole history");
   results.totals = totals;
   results.totals["lost_peers"] = rules.lost_peers.size();
   results.add_pool(pool->spec(), {});

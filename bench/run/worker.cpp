@@ -58,8 +58,8 @@ void Worker::meet_other_parts() {
   const Column& column =
       peer_.columns[0].emplace(persist(peer_.host, [&] { return peer_.table.find(board_.plan.names()[0]); }));
   const auto rows = [&] {
-    const Position tail = persist(peer_.host, [&] { return column.bounds(); }).tail;
-    return tail * detail::kLineBytes / Column::footprint(sizeof(CallId));
+    const auto [head, tail] = persist(peer_.host, [&] { return column.bounds(); });
+    return (tail - head) * detail::kLineBytes / Column::footprint(sizeof(CallId));
   };
   if (rows() >= 2 * board_.settings.peers) {
     detail::fail(Errc::invalid_argument, "the columns hold an earlier run's rows: run --prepare first");

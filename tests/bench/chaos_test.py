@@ -112,7 +112,8 @@ def test_parts_outlive_their_server_and_merge_into_one_verdict(bench, server, tm
     assert whole["appends_verified"] > 0
     assert (whole["lost_peers"], whole["unsettled"]) == (0, 0)
 
-    half = bench.report(flags, "--merge", histories[0])
+    assert bench.report(flags, "--merge", histories[0], status=1)["violations"] == 1
+    half = bench.report(flags, "--allow-lost-parts", "--merge", histories[0])
     assert half["lost_peers"] == 2
     assert half["rows_of_lost_peers"] > 0
 
