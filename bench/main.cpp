@@ -73,6 +73,42 @@ void declare_load(CLI::App& app, Settings& settings) {
       ->check(between(0, 1e12));
 }
 
+void declare_servers(CLI::App& app, Settings& settings) {
+  app.add_option("--servers", settings.stripes, "Stripes, each with its own word servers: with tcp or sim")
+      ->capture_default_str()
+      ->check(between(1, 64));
+  app.add_option("--mirrors", settings.mirrors, "Servers of each stripe")
+      ->capture_default_str()
+      ->check(CLI::IsMember({1, 3}));
+  app.add_option_function<double>(
+         "--round-trip-us",
+         [&](double microseconds) { settings.round_trip = from_seconds(microseconds / 1e6); },
+         "With sim, run the real word client and servers so far apart [100 with --servers or --mirrors]")
+      ->check(between(1, 1e6));
+  app.add_flag("--durable", settings.durable, "Have the servers wait for their disks");
+}
+
+void complete_servers(const CLI::App& app, Settings& settings) {
+  const bool shaped = app.count("--servers") + app.count("--mirrors") != 0;
+  if (shaped && settings.fabric != "tcp" && !settings.simulated()) {
+    throw CLI::ValidationError("--servers and --mirrors need --fabric tcp or sim");
+  }
+  if (settings.round_trip != Duration{} && !settings.simulated()) {
+    throw CLI::ValidationError("--round-trip-us needs --fabric sim");
+  }
+  if (shaped && settings.simulated() && settings.round_trip == Duration{}) {
+    settings.round_trip = std::chrono::microseconds(100);
+  }
+  if (app.count("--dead-after-ms") == 0) {
+    const auto many_trips = std::chrono::ceil<std::chrono::milliseconds>(100 * settings.round_trip);
+    settings.dead_after_ms = std::max<std::uint32_t>(settings.dead_after_ms, many_trips.count());
+  }
+  if (settings.lock == "ticket" || settings.lock == "home") {
+    if (settings.round_trip != Duration{})
+      throw CLI::ValidationError("--lock " + settings.lock + " cannot use word servers");
+  }
+}
+
 void declare_faults(CLI::App& app, Settings& settings) {
   const std::map<std::string, Fault> kinds{
       {"kill", Fault::kill}, {"pause", Fault::pause}, {"restart", Fault::restart}};
@@ -98,7 +134,6 @@ void declare_rest(CLI::App& app, Command& command) {
   app.add_flag("--json", command.json, "Print one JSON object");
   app.add_flag("--progress", settings.progress, "Print a line each second to standard error");
   app.add_option("--directory", settings.directory, "Where the region is made")->capture_default_str();
-  app.add_flag("--durable", settings.durable, "With --fabric tcp, have the server wait for its disk");
   CLI::Option* prepare = app.add_flag("--prepare", command.prepare, "Make the columns for a run in parts");
   CLI::Option* part = app.add_option("--part", command.part, "Run part I of N, counting from 0")
                           ->type_name("I/N")
@@ -111,7 +146,8 @@ void declare_rest(CLI::App& app, Command& command) {
   app.add_option("--merge", command.merge, "Check the parts' histories against the columns")
       ->type_name("FILE")
       ->excludes(prepare, part, history);
-  app.add_flag("--allow-lost-parts", settings.allow_lost_parts, "Merge though a history is missing or cut short");
+  app.add_flag("--allow-lost-parts", settings.allow_lost_parts,
+               "Merge though a history is missing or cut short");
 }
 
 void complete(const CLI::App& app, Command& command) {
@@ -122,6 +158,7 @@ void complete(const CLI::App& app, Command& command) {
   if (settings.busy != 0 && settings.simulated()) {
     throw CLI::ValidationError("--busy needs real processes: give --fabric shm or tcp");
   }
+  complete_servers(app, settings);
   const bool served = settings.fabric.starts_with("tcp://");
   const bool by_path = settings.fabric.starts_with('/');
   if (by_path && !command.prepare) throw CLI::ValidationError("--fabric takes a path only with --prepare");
@@ -165,6 +202,7 @@ int main(int count, char** arguments) {
   app.option_defaults()->take_last();
   Command command;
   declare_load(app, command.settings);
+  declare_servers(app, command.settings);
   app.option_defaults()->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   declare_faults(app, command.settings);
   declare_rest(app, command);

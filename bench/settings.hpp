@@ -45,7 +45,11 @@ struct Settings {
   std::string trace{};
   std::string history{};
   std::string directory = "/dev/shm";
-  bool durable = false;  // Of the loopback word server.
+  // Of the word servers that the run starts itself.
+  std::uint32_t stripes = 1;
+  std::uint32_t mirrors = 1;
+  bool durable = false;
+  Duration round_trip{};  // In the simulator, which has no servers if it is 0.
   bool progress = false;
 
   // One run on several machines: this one is `part` of `parts`. 0 parts means that the whole run is here.
@@ -55,7 +59,7 @@ struct Settings {
   double patience_s = 120;  // For the other parts.
 
   bool simulated() const { return fabric == "sim"; }
-  bool networked() const { return fabric.starts_with("tcp"); }
+  bool networked() const { return fabric.starts_with("tcp") || round_trip != Duration{}; }
   // Peers 2k and 2k+1 share a host, and so a part.
   bool runs_here(std::uint32_t peer) const { return parts == 0 || peer / 2 % parts == part; }
   // Whether rows are checked by their writers' accounts, and not each by the event of its call.

@@ -103,7 +103,8 @@ FormatOptions Plan::format_options() const {
           .domains = settings_.domains,
           .size = settings_.pool_gb << 30,
           .dead_after = std::chrono::milliseconds(settings_.dead_after_ms),
-          .profile = settings_.profile};
+          .profile = settings_.profile,
+          .stripes = settings_.stripes};
 }
 
 std::vector<std::uint32_t> Plan::all_domains() const {

@@ -32,6 +32,8 @@ Json describe(const Settings& settings) {
           {"domains", settings.domains},
           {"seconds", settings.seconds},
           {"seed", settings.seed},
+          {"servers", settings.networked() ? Json(settings.stripes) : Json()},
+          {"mirrors", settings.networked() ? Json(settings.mirrors) : Json()},
           {"busy", settings.busy},
           // A part with a history is checked when it is merged.
           {"checked", settings.checked() && (settings.parts == 0 || settings.accounted())}};

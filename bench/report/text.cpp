@@ -78,7 +78,7 @@ std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
   if (report.at("api") != "submit") text += fill(kLocking, report);
   text += fill(kFootprint, report);
-  text += fill(report.at("fabric").get<std::string>().starts_with("tcp") ? kNetwork : kShim, report);
+  text += fill(report.at("servers").is_null() ? kShim : kNetwork, report);
   text += fill(kFaults, report);
   if (!report.at("standstills").empty()) text += fill("  Standstills   {/standstills}\n", report);
   text += report.at("checked") ? fill(kPromises, report) : "\nNothing was checked.\n";

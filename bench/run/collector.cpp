@@ -104,7 +104,7 @@ void Collector::count_submits() {
 
 // Over a network a column costs several round trips, so many are read at once.
 void Collector::audit_all() {
-  const std::uint32_t at_once = settings_.networked() ? 64 : 1;
+  const std::uint32_t at_once = settings_.networked() && !settings_.simulated() ? 64 : 1;
   const std::launch policy = at_once > 1 ? std::launch::async : std::launch::deferred;
   for (std::uint32_t first = 0; first < settings_.domains; first += at_once) {
     std::vector<std::future<Result<Reading>>> readings;

@@ -9,6 +9,15 @@ namespace fablock::bench {
 // When a worker's call first announced itself on each domain, by the library's index.
 using Announcements = std::vector<std::pair<std::uint64_t, Duration>>;
 
+// A worker that sleeps between its rows wakes only so often, if they come more often.
+inline constexpr Duration kWorkerTick = std::chrono::microseconds(500);
+inline bool is_busy(const Settings& settings) {
+  return settings.rate / settings.peers / settings.workers *
+             std::chrono::duration<double>(kWorkerTick).count() >
+         1;
+}
+inline Time next_tick(Time time) { return time - time.time_since_epoch() % kWorkerTick + kWorkerTick; }
+
 class Host {
  public:
   struct Cost {
@@ -27,7 +36,7 @@ class Host {
   virtual void sleep_until(Time time) = 0;
   // As exactly as the machine allows.
   virtual void wait_until(Time time) = 0;
-  // When to wake for a row that is due then. A busy worker that sleeps wakes once for several.
+  // When to wake for a row that is due then.
   virtual Time wake_for(Time due) { return due; }
   // Of the whole process.
   virtual Duration processor_time() { return {}; }

@@ -44,6 +44,11 @@ class ProbedFabric final : public detail::Fabric {
   }
   void set_deadline(Time deadline) override { fabric_->set_deadline(deadline); }
   void secure(Address line) override { fabric_->secure(line); }
+  void discard(Address address, std::uint64_t size) override {
+    count(1);
+    fabric_->discard(address, size);
+  }
+  void shut() override { fabric_->shut(); }
   void expedite() override { fabric_->expedite(); }
 
  private:

@@ -19,6 +19,9 @@ class ProbedPool final : public detail::Pool {
   detail::Latency latency() const override { return pool_->latency(); }
   detail::Costs costs() const override { return pool_->costs(); }
   detail::Time recovered_at() const override { return pool_->recovered_at(); }
+  detail::AddressRange next_written(detail::AddressRange within) override {
+    return pool_->next_written(within);
+  }
   std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override;
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }

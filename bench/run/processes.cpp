@@ -150,7 +150,7 @@ class Session {
   std::string folder_;
   pid_t director_ = 0;
   std::vector<pid_t> busy_;
-  std::optional<detail::word::Server> server_;
+  std::optional<detail::word::LocalServers> server_;
 };
 
 }  // namespace

@@ -23,9 +23,6 @@ constexpr std::uint64_t kWarmAtOnce = 32 << 10;
 constexpr std::size_t kMostSpinnersOnACore = 8;
 // A sleeper may wake this late, so the end of a long wait is spun too.
 constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
-constexpr Duration kTick = std::chrono::microseconds(500);
-
-using Seconds = std::chrono::duration<double>;
 
 thread_local Announcements* thread_announcements = nullptr;
 
@@ -111,10 +108,7 @@ class RealHost final : public Host {
     sleep_until(spins_ ? time - kLongestSpin : time);
     while (now() < time) std::this_thread::yield();
   }
-  Time wake_for(Time due) override {
-    const bool busy = settings_.rate / settings_.peers / settings_.workers > 1.0 / Seconds(kTick).count();
-    return spins_ || !busy ? due : due - due.time_since_epoch() % kTick + kTick;
-  }
+  Time wake_for(Time due) override { return !spins_ && is_busy(settings_) ? next_tick(due) : due; }
   Duration processor_time() override {
     timespec time{};
     clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);

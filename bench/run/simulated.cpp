@@ -1,3 +1,4 @@
+#include "fabric/word/client.hpp"
 #include "locks.hpp"
 #include "run/collector.hpp"
 #include "run/director.hpp"
@@ -20,7 +21,8 @@ class SimulatedHost final : public Host {
         world_(world),
         collector_(collector),
         protocol_(protocol),
-        status_(board.status(peer)) {}
+        status_(board.status(peer)),
+        ticks_(board.settings.networked() && is_busy(board.settings)) {}
 
   Result<Table> open() override {
     return detail::attempt(
@@ -39,6 +41,8 @@ class SimulatedHost final : public Host {
   void sleep_until(Time time) override { process.sleep_until(time); }
   void wait_until(Time time) override { process.sleep_until(time); }
 
+  Time wake_for(Time due) override { return ticks_ ? next_tick(due) : due; }
+
   void begin_load(std::uint32_t worker) override {
     if (worker == 0) before_load_ = {world_.now(), process.background_time()};
   }
@@ -50,7 +54,7 @@ class SimulatedHost final : public Host {
 
   Announcements* announcements() override { return static_cast<Announcements*>(world_.thread_data()); }
   void keep_announcements_in(Announcements* announcements) override { world_.thread_data() = announcements; }
-  Cost spent() override { return {.accesses = world_.thread_accesses()}; }
+  Cost spent() override { return {world_.thread_accesses(), detail::word::round_trips(process.platform())}; }
   void stop_after(std::uint32_t accesses, std::function<void()> before) override {
     process.at_step(accesses, [this, before = std::move(before)] { before(), process.pause(); });
   }
@@ -65,6 +69,7 @@ class SimulatedHost final : public Host {
   Collector& collector_;
   const detail::Protocol& protocol_;
   PeerStatus& status_;
+  const bool ticks_;
   std::uint32_t threads_ = 0;
   std::pair<Time, Duration> before_load_;
 };
@@ -123,14 +128,21 @@ class SimulatedCluster final : public Cluster {
 }  // namespace
 
 Results run_simulated(const Plan& plan) {
-  sim::World world({.seed = plan.settings().seed});
+  const Settings& settings = plan.settings();
+  sim::WorldOptions options{.seed = settings.seed};
+  if (settings.networked()) {
+    options.servers = {
+        .round_trip = settings.round_trip, .mirrors = settings.mirrors, .memory = !settings.durable};
+  }
+  sim::World world(options);
   const Locks locks(plan, [&](detail::Address address, std::uint64_t amount) {
     return world.fetch_and_add(address, amount);
   });
   world.format(plan.format_options(), locks.for_peer(0));
 
   Board board(plan, world.now(), kLogCapacity);
-  const std::shared_ptr<detail::Pool> memory = world.start_process().pool();
+  const std::shared_ptr<detail::Pool> memory =
+      settings.networked() ? world.committed_pool() : world.start_process().pool();
   Collector collector(board, memory.get(), rules_for(plan), [&] { return world.now(); });
   SimulatedCluster cluster(world, board, collector, locks);
   Director(board, cluster).run_all();

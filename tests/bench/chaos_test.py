@@ -20,7 +20,7 @@ PARTS = "--peers 4 --workers 2 --domains 8 --rate 400 --seconds 3"
     f"--fabric shm --peers 4 --workers 3 --rate {PEERS * 500}",
     "--fabric shm --peers 4 --rate 1000 --busy 1",
     f"--fabric shm --api submit --peers {PEERS} --rate {PEERS * 1000} --column-bytes 65536",
-    "--fabric tcp --api submit --peers 4 --rate 2000",
+    "--fabric tcp --api submit --servers 2 --peers 4 --rate 2000",
     "--fabric tcp --peers 4 --rate 500",
 ])
 def test_killed_and_paused_processes_break_no_promise(bench, flags, tmp_path):

@@ -35,6 +35,14 @@ def test_every_append_through_each_interface_is_verified(bench, api):
     assert report["commit_p50_us"] >= report["wait_p50_us"] > 0
 
 
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
+def test_the_real_word_servers_run_in_virtual_time(bench, api):
+    report = bench.report(f"--peers 4 --domains 8 --rate 500 --seconds 1 --api {api} --servers 2 "
+                          "--round-trip-us 1000 --faults kill,pause --fault-rate 2")
+    assert report["appends_verified"] >= report["appends"] > 100
+    assert report["commit_p50_us"] > 1000
+
+
 def test_a_broken_lock_is_caught_by_the_submitted_rows_that_it_loses(bench):
     report = bench.report(SMALL, "--lock", "broken", "--api", "submit", status=1)
     assert report["promises"]["appends"]["broken"] > 0
@@ -162,6 +170,7 @@ def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, l
     ("--fabric shm --lock home", "simulator"),
     ("--lock home --faults kill", "cannot recover"),
     ("--busy 2", "needs real processes"),
+    ("--fabric shm --servers 2", "need --fabric tcp or sim"),
     ("--prepare", "need --fabric tcp://"),
 ])
 def test_bad_input_is_refused_by_name(bench, flags, cause):
