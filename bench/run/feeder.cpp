@@ -38,7 +38,10 @@ void Feeder::submit(const Request& request) {
 
 Result<Submission> Feeder::hand_over(std::span<const std::uint32_t> domains, std::uint64_t tag) {
   const SubmitOptions options{.room = timeout_, .receipts = &receipts_, .tag = tag};
-  return peer_.columns[domains.front()]->submit(row_, options);
+  if (domains.size() == 1) return peer_.columns[domains.front()]->submit(row_, options);
+  std::vector<Column> columns;
+  for (const std::uint32_t domain : domains) columns.push_back(*peer_.columns[domain]);
+  return submit_all(columns, std::vector<Bytes>(domains.size(), row_), options);
 }
 
 void Feeder::finish(Duration give_up) {

@@ -113,7 +113,7 @@ void Worker::submit_arrivals() {
     in_time = in_time && feeder.wait_until(request->at) < last_call;
     if (!in_time) {
       feeder.miss(*request);
-    } else if (request->hold == Duration{} && request->domain_count == 1) {
+    } else if (request->hold == Duration{}) {
       feeder.submit(*request);
     } else {
       client_.serve(*request, board_.plan.domains(*request), /*counted=*/true);

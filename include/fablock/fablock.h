@@ -54,6 +54,7 @@ typedef struct fablock_open_options {
   uint32_t join_timeout_ms;
   const char* fence_command;
   bool never_rejoin;
+  uint32_t lease_ms;
 } fablock_open_options;
 
 // Writes an empty table. EEXIST if that would overwrite something.
@@ -175,6 +176,53 @@ int fablock_reader_open(const char* region, const char* name, const fablock_open
                         fablock_reader** reader);
 int fablock_reader_read(const fablock_reader* reader, uint64_t from, size_t max_bytes, fablock_rows** rows);
 void fablock_reader_close(fablock_reader* reader);
+
+// ---- Submitting ----
+
+typedef struct fablock_submission fablock_submission;
+typedef struct fablock_receipts fablock_receipts;
+
+typedef struct fablock_outcome {
+  uint64_t tag;
+  int error;            // As an append gives it.
+  const char* message;  // Its cause.
+  fablock_receipt receipt;
+} fablock_outcome;
+
+typedef struct fablock_outcomes {
+  const fablock_outcome* outcomes;
+  size_t count;
+} fablock_outcomes;
+
+// These copy the rows, and return without waiting for another peer. `timeout` bounds the wait for room in a
+// full queue. After any value but 0 they have taken nothing. The receipt goes to `receipts` with `tag`, and
+// to
+// `*submission`; either may be NULL. docs/submit.md has the rules.
+int fablock_submit(const fablock_column* column, const void* row, size_t size, int64_t timeout,
+                   const fablock_receipts* receipts, uint64_t tag, fablock_submission** submission);
+// Rows that are committed side by side, or not at all.
+int fablock_submit_many(const fablock_column* column, const fablock_bytes* rows, size_t count,
+                        int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
+                        fablock_submission** submission);
+// One row for each column, to all or to none.
+int fablock_submit_all(fablock_column* const* columns, const fablock_bytes* rows, size_t count,
+                       int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
+                       fablock_submission** submission);
+
+// Gives what an append would, or EAGAIN if the rows are still on their way. A timeout of 0 polls.
+int fablock_submission_wait(const fablock_submission* submission, int64_t timeout, fablock_receipt* receipt);
+// It cancels nothing.
+void fablock_submission_close(fablock_submission* submission);
+// Waits for all of the table's earlier submissions. It fails if any since the last flush was not committed.
+int fablock_flush(const fablock_table* table, int64_t timeout);
+
+int fablock_receipts_open(const fablock_table* table, fablock_receipts** receipts);
+void fablock_receipts_close(fablock_receipts* receipts);
+// For an event loop: it is readable while receipts are ready. Do not read or close it.
+int fablock_receipts_descriptor(const fablock_receipts* receipts, int* descriptor);
+// Takes all that are ready. With none ready it waits for the first, and gives a count of 0 at the timeout.
+int fablock_receipts_take(const fablock_receipts* receipts, int64_t timeout, fablock_outcomes** outcomes);
+void fablock_outcomes_free(fablock_outcomes* outcomes);
 
 #ifdef __cplusplus
 }

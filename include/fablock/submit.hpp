@@ -34,6 +34,8 @@ inline constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 inline constexpr std::size_t kMaxQueuedBytesPerColumn = std::size_t{4} << 20;
 inline constexpr std::chrono::seconds kCloseTimeout{10};
 
+class Receipts;
+
 // One call of submit(). Dropping it cancels nothing.
 class Submission {
  public:
@@ -41,6 +43,8 @@ class Submission {
   bool done() const;
   // Fails with Errc::timeout if the receipt is not ready by then. The rows stay on their way.
   Result<Receipt> wait(Deadline deadline = Deadline::never()) const;
+  // Has the receipt go there too, at once if it is ready.
+  Result<> report_to(const Receipts& receipts, std::uint64_t tag) const;
 
  private:
   friend class detail::Submitter;
@@ -68,6 +72,7 @@ class Receipts {
 
  private:
   friend class detail::Submitter;
+  friend class Submission;
 
   std::shared_ptr<detail::ReceiptQueue> queue_;
 };

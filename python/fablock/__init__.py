@@ -9,13 +9,17 @@
 """
 
 from fablock import errors
-from fablock._native import Column, ColumnReader, Domain, Guard, Receipt, Rows, append_all, format, version
-from fablock.errors import Busy, Error, Revoked, Timeout, UnknownOutcome
-from fablock.table import Guards, Identity, Table
+from fablock._native import (
+    Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, format, submit_all,
+    version,
+)
+from fablock.errors import Busy, Error, Pending, Revoked, Timeout, UnknownOutcome
+from fablock.table import AppendCounts, Guards, Identity, Table
 
 __version__ = version
 
 __all__ = [
-    "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity", "Receipt", "Revoked",
-    "Rows", "Table", "Timeout", "UnknownOutcome", "append_all", "errors", "format",
+    "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
+    "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
+    "append_all", "errors", "format", "submit_all",
 ]

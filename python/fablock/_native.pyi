@@ -1,11 +1,13 @@
 """The compiled part. Timeouts are in seconds, and None waits for ever."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from types import TracebackType
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from _typeshed import ReadableBuffer
+
+from fablock.errors import Error
 
 _Path: TypeAlias = str | os.PathLike[str]
 
@@ -121,6 +123,30 @@ class Rows:
     def __iter__(self) -> Iterator[memoryview]: ...
 
 
+class Submission:
+    """Rows on their way. Dropping it cancels nothing. `await submission` is wait() for asyncio."""
+
+    def done(self) -> bool:
+        """Whether the receipt is ready."""
+
+    def wait(self, timeout: float | None = ...) -> Receipt:
+        """Raises as append() does, or Pending if the receipt is not ready by then."""
+
+    def __await__(self) -> Generator[Any, None, Receipt]: ...
+    def _peer(self) -> Peer | None: ...
+    def _report_to(self, receipts: Receipts, tag: int, /) -> None: ...
+
+
+class Receipts:
+    """Collects the receipts of submissions as they become ready. Table.receipts() makes one."""
+
+    def take(self, timeout: float | None = ...) -> list[tuple[int, Receipt | Error]]:
+        """All that are ready, with their tags. With a timeout, and none ready, it waits for the first."""
+
+    def fileno(self) -> int:
+        """It is readable while receipts are ready. Do not read or close it."""
+
+
 class Column:
     """Append-only rows that take the whole extent of a domain.
 
@@ -133,6 +159,18 @@ class Column:
 
     def append(self, row: ReadableBuffer, timeout: float | None = ...) -> Receipt:
         """Locks, appends and unlocks. See UnknownOutcome."""
+
+    def submit(
+        self, row: ReadableBuffer, timeout: float | None = ..., *,
+        receipts: Receipts | None = ..., tag: int = ...,
+    ) -> Submission:
+        """Copies the row, and returns without waiting for another peer. `timeout` is for a full queue."""
+
+    def submit_many(
+        self, rows: Sequence[ReadableBuffer], timeout: float | None = ..., *,
+        receipts: Receipts | None = ..., tag: int = ...,
+    ) -> Submission:
+        """Submits rows that are committed side by side, or not at all."""
 
     def read(self, start: int | None = ..., max_bytes: int | None = ..., timeout: float | None = ...) -> Rows:
         """Reads from a row's position, or from the first row that is left. It takes no lock.
@@ -150,6 +188,13 @@ def append_all(
     """Appends one row to each column, to all or to none."""
 
 
+def submit_all(
+    columns: Sequence[Column], rows: Sequence[ReadableBuffer], timeout: float | None = ..., *,
+    receipts: Receipts | None = ..., tag: int = ...,
+) -> Submission:
+    """Submits one row for each column, to all or to none."""
+
+
 class ColumnReader:
     """Reads a column from a process that has no seat."""
 
@@ -161,13 +206,19 @@ class ColumnReader:
 
 class Peer:
     def __init__(
-        self, region: _Path, host: str, secret_file: _Path, join_timeout: float, fence: str, rejoin: bool, /
+        self, region: _Path, host: str, secret_file: _Path, join_timeout: float, fence: str, rejoin: bool,
+        lease: float | None, /
     ) -> None: ...
 
     def domain(self, name: str, size: int, timeout: float | None, /) -> Domain: ...
     def find(self, name: str, timeout: float | None, /) -> Domain: ...
     def remove(self, name: str, timeout: float | None, /) -> None: ...
     def settle(self, token: str, timeout: float | None, /) -> bool: ...
+    def flush(self, timeout: float | None, /) -> None: ...
+    def receipts(self) -> Receipts: ...
+    def append_counts(self) -> tuple[int, int, int, int]: ...
+    @property
+    def key(self) -> int: ...
     def identity(self) -> tuple[int, int]: ...
 
 

@@ -8,8 +8,8 @@ class Error(Exception):
 class UnknownOutcome(Error):
     """An append was cut short while it committed. Give `token` to Table.settle().
 
-    After any other Error the row is not there and never will be. So this is no Revoked or Timeout, even if
-    one of them caused it: a loop that retries on those cannot append a row twice.
+    After any other Error but Pending the row is not there and never will be. So this is no Revoked or
+    Timeout, even if one of them caused it: a loop that retries on those cannot append a row twice.
     """
 
     def __init__(self, message: str, token: str) -> None:
@@ -22,6 +22,10 @@ class UnknownOutcome(Error):
 
 class Timeout(Error, TimeoutError):
     """The timeout passed. Nothing is held."""
+
+
+class Pending(Error, TimeoutError):
+    """A submission's receipt is not ready yet. Its rows are still on their way, so this is no Timeout."""
 
 
 class Busy(Error):

@@ -2,21 +2,33 @@
 
 from __future__ import annotations
 
+import atexit
 import os
 import time
+import warnings
+import weakref
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Column, Domain, Guard
-from fablock.errors import Deleted, InvalidArgument
+from fablock._native import Column, Domain, Guard, Receipts
+from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
+
+_CLOSE_TIMEOUT = 10.0
 
 
 class Identity(NamedTuple):
     seat: int
     life: int
+
+
+class AppendCounts(NamedTuple):
+    rows: int  # This peer's own that were committed.
+    offered: int  # Those of them that another peer committed.
+    served: int  # Other peers' rows that it committed.
+    grants: int  # The locks that it took for all these.
 
 
 class Guards(tuple[Guard, ...]):
@@ -29,11 +41,31 @@ class Guards(tuple[Guard, ...]):
         __enter__, __exit__ = _native.enter_all, _native.leave_all
 
 
+def _flush_or_warn(peer: _native.Peer) -> None:
+    try:
+        peer.flush(_CLOSE_TIMEOUT)
+    except Forked:
+        pass  # The parent answers for them.
+    except Error as error:
+        warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=3)
+
+
+_peers: weakref.WeakSet[_native.Peer] = weakref.WeakSet()
+
+
+@atexit.register
+def _flush_at_exit() -> None:
+    """The interpreter need not destroy what is still in use when it exits."""
+    for peer in list(_peers):
+        _flush_or_warn(peer)
+
+
 class Table:
     """One peer of a region, which is a path or tcp://HOST:PORT. Any number of threads may use it.
 
     Timeouts are in seconds, and None waits for ever. The calls that lock by name create the domain if need
-    be, and look each name up once.
+    be, and look each name up once. A peer that is silent for its `lease` is revoked; by default that is the
+    region's `dead_after`.
     """
 
     def __init__(
@@ -45,9 +77,11 @@ class Table:
         join_timeout: float = 30.0,
         fence_command: str = "",
         rejoin: bool = True,
+        lease: float | None = None,
     ) -> None:
-        peer = _native.Peer(region, host, secret_file, join_timeout, fence_command, rejoin)
+        peer = _native.Peer(region, host, secret_file, join_timeout, fence_command, rejoin, lease)
         self._open: _native.Peer | None = peer
+        _peers.add(peer)
         self._known: dict[str, Domain] = {}
 
     def lock(self, name: str, timeout: float | None = None) -> Guard:
@@ -93,14 +127,28 @@ class Table:
         """Whether the append that raised UnknownOutcome was committed. Hold none of its columns' locks."""
         return self._peer.settle(token, timeout)
 
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits for every earlier submission. Raises if any since the last flush was not committed."""
+        self._peer.flush(timeout)
+
+    def receipts(self) -> Receipts:
+        """A new queue for submissions to send their receipts to."""
+        return self._peer.receipts()
+
+    @property
+    def append_counts(self) -> AppendCounts:
+        return AppendCounts(*self._peer.append_counts())
+
     @property
     def identity(self) -> Identity:
         return Identity(*self._peer.identity())
 
     def close(self) -> None:
-        """Leaves the seat, as soon as the domains, columns and guards made from this table are gone too."""
-        self._open = None
+        """Flushes, and leaves the seat once the domains, columns and guards made from it are gone too."""
+        peer, self._open = self._open, None
         self._known.clear()
+        if peer is not None:
+            _flush_or_warn(peer)
 
     def __enter__(self) -> Table:
         return self

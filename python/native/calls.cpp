@@ -87,8 +87,13 @@ std::string path_of(py::handle path) {
 
 void prepare_errors() { errors_module = py::module_::import("fablock.errors").release(); }
 
-void set_error(const Error& error) {
-  PyErr_SetObject(error_class(name(error.code())).ptr(), message_of(error).ptr());
+void set_error(std::string_view code, const Error& error) {
+  PyErr_SetObject(error_class(code).ptr(), message_of(error).ptr());
+}
+
+void raise(std::string_view code, const Error& error) {
+  set_error(code, error);
+  throw py::error_already_set();
 }
 
 py::object exception_for(const Receipt& receipt) {

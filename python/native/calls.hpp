@@ -60,7 +60,8 @@ std::string path_of(py::handle path);
 
 // None of these runs Python code but the exception's own, so a signal cannot get lost in them.
 void prepare_errors();
-void set_error(const Error& error);
+void set_error(std::string_view code, const Error& error);
+[[noreturn]] void raise(std::string_view code, const Error& error);
 // The exception for a row that was not committed.
 py::object exception_for(const Receipt& receipt);
 // Raises that, or gives the receipt back.

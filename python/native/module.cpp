@@ -29,14 +29,15 @@ PYBIND11_MODULE(_native, module) {
     try {
       std::rethrow_exception(std::move(thrown));
     } catch (const fablock::Error& error) {
-      set_error(error);
+      set_error(name(error.code()), error);
     }
   });
 
   module.attr("version") = FABLOCK_VERSION;
   auto guard = bind_guard(module);
   bind_table(module);
-  bind_column(module, guard);
+  auto column = bind_column(module, guard);
+  bind_submit(module, column);
   for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
     if (py::isinstance<py::type>(value)) seal(value.cast<py::type>());
   }

@@ -1,5 +1,6 @@
 #include "calls.hpp"
 #include "platform/fail.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::python {
 namespace {
@@ -36,12 +37,15 @@ void format(py::handle region, std::uint32_t peers, std::uint32_t domains, std::
 }
 
 Table open(py::handle region, const std::string& host, py::handle secret_file, double join_timeout,
-           const std::string& fence_command, bool rejoin) {
-  const OpenOptions options{.host = host,
-                            .secret_file = path_of(secret_file),
-                            .join_timeout = milliseconds_for(join_timeout, "join_timeout"),
-                            .fence_command = fence_command,
-                            .rejoin = rejoin};
+           const std::string& fence_command, bool rejoin, Timeout lease) {
+  const OpenOptions options{
+      .host = host,
+      .secret_file = path_of(secret_file),
+      .join_timeout = milliseconds_for(join_timeout, "join_timeout"),
+      .fence_command = fence_command,
+      .rejoin = rejoin,
+      .lease = lease ? std::max(milliseconds_for(*lease, "lease"), std::chrono::milliseconds(1))
+                     : OpenOptions().lease};
   const std::string path = path_of(region);
   return call([&] { return Table::open(path, options); }).value();
 }
@@ -67,6 +71,15 @@ bool settle(const Table& table, const std::string& token, Timeout timeout) {
 std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
   const auto [seat, life] = table.identity();
   return {seat, life};
+}
+
+void flush(const Table& table, Timeout timeout) {
+  wait_in_line(timeout, [&](Deadline deadline) { return flush(table, deadline); }).value();
+}
+
+py::tuple counts(const Table& table) {
+  const auto [rows, offered, served, grants] = append_counts(table);
+  return py::make_tuple(rows, offered, served, grants);
 }
 
 SharedGuard lock(const Domain& domain, Timeout timeout) {
@@ -110,6 +123,12 @@ void bind_table(py::module_& module) {
       .def("find", find)
       .def("remove", remove)
       .def("settle", settle)
+      .def("flush", flush)
+      .def("receipts", [](const Table& table) { return std::make_unique<SharedReceipts>(table); })
+      .def("append_counts", counts)
+      .def_property_readonly(
+          "key",
+          [](const Table& table) { return std::bit_cast<std::uintptr_t>(&detail::Access::peer(table)); })
       .def("identity", identity);
 }
 

@@ -1,6 +1,7 @@
 #include "c/boundary.hpp"
 
 #include <array>
+#include <bit>
 #include <cstdio>
 
 #include "platform/fail.hpp"
@@ -49,6 +50,24 @@ int report(int number, const char* message) noexcept {
 }
 
 int report(const Error& error) noexcept { return report(errno_for(error.code()), error.what()); }
+
+int errno_for(const Receipt& receipt) {
+  return receipt ? 0 : receipt.outcome == Outcome::unknown ? EINPROGRESS : errno_for(receipt.error->code());
+}
+
+int status(const Receipt& receipt) { return receipt ? 0 : report(errno_for(receipt), receipt.error->what()); }
+
+fablock_receipt convert(const Receipt& receipt) {
+  return {receipt.position, receipt.epoch, std::bit_cast<fablock_token>(receipt.token), receipt.dirty};
+}
+
+std::vector<Bytes> rows_at(const fablock_bytes* rows, std::size_t count) {
+  std::vector<Bytes> spans;
+  for (const fablock_bytes& row : array(rows, count, "rows")) {
+    spans.push_back(bytes_at(row.data, row.size, "a row's data"));
+  }
+  return spans;
+}
 
 void refuse_null(const char* argument) { detail::fail(Errc::invalid_argument, argument, " is NULL"); }
 

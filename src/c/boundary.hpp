@@ -23,6 +23,10 @@ int status(const Result<T>& result) {
   return result ? 0 : report(result.error());
 }
 
+int errno_for(const Receipt& receipt);
+int status(const Receipt& receipt);
+fablock_receipt convert(const Receipt& receipt);
+
 // Runs `body`, which gives an errno value, and lets no exception out.
 template <class Body>
 int boundary(Body&& body) noexcept {
@@ -54,6 +58,8 @@ std::span<T> array(T* first, std::size_t count, const char* argument) {
 inline Bytes bytes_at(const void* data, std::size_t size, const char* argument) {
   return array(static_cast<const std::byte*>(data), size, argument);
 }
+
+std::vector<Bytes> rows_at(const fablock_bytes* rows, std::size_t count);
 
 // Copies of the C++ handles behind an array of C ones.
 template <class Value, class Handle>

@@ -41,10 +41,8 @@ int append_into(fablock_receipt* into, Append&& append) {
   return boundary([&] {
     *required(into, "receipt") = {};
     const Receipt receipt = append();
-    *into = {receipt.position, receipt.epoch, std::bit_cast<fablock_token>(receipt.token), receipt.dirty};
-    if (receipt) return 0;
-    return receipt.outcome == Outcome::unknown ? report(EINPROGRESS, receipt.error->what())
-                                               : report(*receipt.error);
+    *into = convert(receipt);
+    return status(receipt);
   });
 }
 
@@ -73,11 +71,7 @@ int fablock_append(const fablock_column* column, const void* row, size_t size, i
 int fablock_append_all(fablock_column* const* columns, const fablock_bytes* rows, size_t count,
                        int64_t timeout, fablock_receipt* receipt) {
   return append_into(receipt, [&] {
-    std::vector<Bytes> spans;
-    for (const fablock_bytes& row : array(rows, count, "rows")) {
-      spans.push_back(bytes_at(row.data, row.size, "a row's data"));
-    }
-    return append_all(values<Column>(columns, count, "columns"), spans, after(timeout));
+    return append_all(values<Column>(columns, count, "columns"), rows_at(rows, count), after(timeout));
   });
 }
 

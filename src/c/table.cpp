@@ -35,6 +35,7 @@ OpenOptions convert(const fablock_open_options* given) {
   take(options.secret_file, given->secret_file);
   take(options.join_timeout, given->join_timeout_ms);
   take(options.fence_command, given->fence_command);
+  take(options.lease, given->lease_ms);
   options.rejoin = !given->never_rejoin;
   return options;
 }

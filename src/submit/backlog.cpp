@@ -83,10 +83,8 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->part.column->tries = {};
     job->rows = std::vector<std::byte>();
     if (!job->blocking) account_for(job);
-    if (ReceiptQueue* queue = job->receipts.get()) {
-      if (queue->ready.empty() && queue->beacon) queue->beacon->light();
-      queue->ready.push_back({job->tag, job->receipt});
-    }
+    if (job->receipts) job->receipts->add(job->tag, job->receipt);
+    for (const auto& [queue, tag] : job->later_receipts) queue->add(tag, job->receipt);
     job->state = Job::kDone;
     if (job->sleeping != 0) lock.wake(job->state);
     lock.progressed_ = true;

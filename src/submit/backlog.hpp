@@ -10,6 +10,11 @@ namespace fablock::detail {
 // What stands behind Receipts. The backlog's lock guards it.
 class ReceiptQueue {
  public:
+  void add(std::uint64_t tag, const Receipt& receipt) {
+    if (ready.empty() && beacon) beacon->light();
+    ready.push_back({tag, receipt});
+  }
+
   std::shared_ptr<Submitter> submitter;
   std::vector<TaggedReceipt> ready;
   std::unique_ptr<Beacon> beacon;  // Lit while some are ready.
@@ -25,6 +30,8 @@ class Backlog {
     ~Lock();
 
     void wake(const std::atomic<std::uint32_t>& word) { words_.push_back(&word); }
+    // For a thread that waits in Receipts::take().
+    void note_progress() { progressed_ = true; }
     void later(std::function<void()> action) { actions_.push_back(std::move(action)); }
 
    private:

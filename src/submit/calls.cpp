@@ -126,6 +126,18 @@ Result<Receipt> Submission::wait(Deadline deadline) const {
   });
 }
 
+Result<> Submission::report_to(const Receipts& receipts, std::uint64_t tag) const {
+  Submitter& submitter = *job_->submitter;
+  return submitter.maker.call([&] {
+    if (receipts.queue_->submitter != job_->submitter)
+      fail(Errc::invalid_argument, "the Receipts belong to another Table::open call");
+    Lock lock(submitter.backlog);
+    if (job_->state != Job::kDone) return void(job_->later_receipts.emplace_back(receipts.queue_, tag));
+    receipts.queue_->add(tag, job_->receipt);
+    lock.note_progress();
+  });
+}
+
 // In a forked child it belongs to no table, and every call says so.
 Receipts::Receipts(const Table& table) : queue_(std::make_shared<ReceiptQueue>()) {
   Peer& peer = Access::peer(table);

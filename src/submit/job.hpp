@@ -49,6 +49,7 @@ struct Job {
   std::uint64_t tag = 0;
 
   // The backlog's lock guards these.
+  std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
   std::uint64_t serial = 0;
   std::size_t charge = 0;  // What it counts for in the queue's limits.
   Place place = Place::queued;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -222,6 +223,51 @@ TEST_P(CTest, AnAppendThatARevocationCutsShortIsInProgressUntilItIsSettled) {
   ASSERT_OK(fablock_reader_open(region().c_str(), "a", nullptr, &reader));
   ASSERT_OK(fablock_reader_read(reader, FABLOCK_HEAD, SIZE_MAX, &rows));
   EXPECT_THAT(take_texts(rows), testing::Contains(row).Times(committed ? 1 : 0));
+}
+
+TEST_P(CTest, SubmittedRowsWaitForAHolderAndThenLandInOrder) {
+  const Table other = open();
+  Guard held = other.domain("a")->lock().value();
+  const std::array<fablock_bytes, 2> two{{{"two", 3}, {"three", 5}}};
+  const std::array columns{column_a, column_b};
+  fablock_submission* first = nullptr;
+  fablock_receipt receipt;
+  ASSERT_OK(fablock_submit(column_a, "one", 3, kLong, nullptr, 0, &first));
+  ASSERT_OK(fablock_submit_many(column_a, two.data(), 2, kLong, nullptr, 0, nullptr));
+  ASSERT_OK(fablock_submit_all(columns.data(), two.data(), 2, kLong, nullptr, 0, nullptr));
+  EXPECT_EQ(fablock_submission_wait(first, 0, &receipt), EAGAIN);
+  EXPECT_EQ(fablock_flush(table, kShort), ETIMEDOUT);
+
+  held.unlock().value();
+  ASSERT_OK(fablock_flush(table, kLong));
+  ASSERT_OK(fablock_submission_wait(first, 0, &receipt));
+  EXPECT_GT(receipt.epoch, held.epoch());
+  fablock_submission_close(first);
+  EXPECT_THAT(texts(column_a), ElementsAre("one", "two", "three", "two"));
+  EXPECT_THAT(texts(column_b), ElementsAre("three"));
+}
+
+TEST_P(CTest, AnEventLoopGetsEachOutcomeWithItsTag) {
+  fablock_receipts* receipts = nullptr;
+  pollfd readable{.fd = -1, .events = POLLIN, .revents = 0};
+  ASSERT_OK(fablock_receipts_open(table, &receipts));
+  ASSERT_OK(fablock_receipts_descriptor(receipts, &readable.fd));
+  const std::string half(fablock_domain_size(a) / 2, 'x');
+  for (const uint64_t tag : {7, 8}) {
+    ASSERT_OK(fablock_submit(column_a, half.data(), half.size(), kLong, receipts, tag, nullptr));
+  }
+
+  std::map<uint64_t, int> errors;
+  while (errors.size() < 2 && poll(&readable, 1, kLong / 1'000'000) == 1) {
+    fablock_outcomes* taken = nullptr;
+    ASSERT_OK(fablock_receipts_take(receipts, 0, &taken));
+    for (const fablock_outcome& each : std::span(taken->outcomes, taken->count))
+      errors[each.tag] = each.error;
+    fablock_outcomes_free(taken);
+  }
+  EXPECT_THAT(errors, ElementsAre(testing::Pair(7, 0), testing::Pair(8, EFBIG)));
+  EXPECT_EQ(fablock_flush(table, kLong), EFBIG);
+  fablock_receipts_close(receipts);
 }
 
 TEST_P(CTest, ABadArgumentIsNamed) {

@@ -1,3 +1,4 @@
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -152,3 +153,14 @@ def test_formatting_overwrites_only_when_told(tmp_path):
     fablock.format(region, domains=1, dead_after=PATIENCE, overwrite=True)
     with pytest.raises(errors.TableFull):
         fablock.Table(region).lock_all(["a", "b"])
+
+
+def test_a_stopped_peer_is_revoked_after_its_own_lease(table, region, child):
+    holder = child(f"""
+        guard = fablock.Table({region!r}, lease=1).lock("a")
+        print(flush=True)
+        sys.stdin.read()
+    """)
+    holder.stdout.readline()
+    holder.send_signal(signal.SIGSTOP)
+    assert is_dirty(table, "a")

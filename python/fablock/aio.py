@@ -1,0 +1,71 @@
+"""The waits of fablock for asyncio. None of them ties up a thread."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+from typing import TYPE_CHECKING
+
+from fablock._native import Column, Peer, Receipt, Submission
+from fablock.errors import Timeout
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+_LOOK_FOR_ROOM_EVERY = 0.002
+
+
+class _Listener:
+    """Hands one table's receipts to one loop's futures, for as long as there are any."""
+
+    every: dict[tuple[asyncio.AbstractEventLoop, int], _Listener] = {}
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, peer: Peer) -> None:
+        self._key = loop, peer.key
+        self._receipts = peer.receipts()
+        self._tags = itertools.count()
+        self._futures: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self._receipts, self._take)
+        self.every[self._key] = self
+
+    async def wait(self, submission: Submission) -> None:
+        loop, tag = self._key[0], next(self._tags)
+        self._futures[tag] = loop.create_future()
+        try:
+            submission._report_to(self._receipts, tag)
+            await self._futures[tag]
+        finally:
+            del self._futures[tag]
+            if not self._futures:
+                del self.every[self._key]
+                loop.remove_reader(self._receipts)
+
+    def _take(self) -> None:
+        for tag, _ in self._receipts.take():
+            future = self._futures.get(tag)
+            if future is not None and not future.done():
+                future.set_result(None)
+
+
+async def receipt(submission: Submission) -> Receipt:
+    """What `await submission` does. Cancelling it leaves the rows on their way."""
+    if not submission.done() and (peer := submission._peer()):
+        loop = asyncio.get_running_loop()
+        listener = _Listener.every.get((loop, peer.key)) or _Listener(loop, peer)
+        del peer  # The table may be closed meanwhile.
+        await listener.wait(submission)
+    return submission.wait()
+
+
+async def submit(column: Column, row: ReadableBuffer) -> Submission:
+    """Column.submit(), which lets the loop run while the queue is full."""
+    while True:
+        try:
+            return column.submit(row, timeout=0)
+        except Timeout:
+            await asyncio.sleep(_LOOK_FOR_ROOM_EVERY)
+
+
+async def append(column: Column, row: ReadableBuffer) -> Receipt:
+    """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
+    return await (await submit(column, row))

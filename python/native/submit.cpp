@@ -1,0 +1,120 @@
+#include "calls.hpp"
+#include "table/open_domain.hpp"
+
+namespace fablock::python {
+namespace {
+
+using namespace py::literals;
+using OptionalReceipts = std::optional<const SharedReceipts*>;
+
+// `hand_over` takes SubmitOptions. Only a full queue makes it wait.
+template <class HandOver>
+SharedSubmission submit_by(const Column& first, std::size_t bytes, Timeout timeout, OptionalReceipts receipts,
+                           std::uint64_t tag, HandOver&& hand_over) {
+  const auto within = [&](Deadline room) {
+    return hand_over(SubmitOptions{room, receipts ? &(*receipts)->receipts : nullptr, tag});
+  };
+  const std::weak_ptr<detail::Peer> peer = detail::Access::open(first.domain())->peer().weak_from_this();
+  deadline_for(timeout);  // Refuses a bad one.
+  if (bytes <= kQuickBytes) {
+    Result<Submission> taken = within(std::chrono::seconds(0));
+    if (!may_be_repeated(taken) || timeout == 0.0) return {*std::move(taken), peer};
+  }
+  return {wait_in_line(timeout, within).value(), peer};
+}
+
+SharedSubmission submit_one(const Column& column, py::handle row, Timeout timeout, OptionalReceipts receipts,
+                            std::uint64_t tag) {
+  const Buffer buffer(row);
+  return submit_by(column, buffer.bytes().size(), timeout, receipts, tag,
+                   [&](const SubmitOptions& options) { return column.submit(buffer.bytes(), options); });
+}
+
+SharedSubmission submit_many(const Column& column, const std::vector<py::object>& rows, Timeout timeout,
+                             OptionalReceipts receipts, std::uint64_t tag) {
+  const Buffers buffers(rows);
+  return submit_by(column, buffers.size(), timeout, receipts, tag,
+                   [&](const SubmitOptions& options) { return column.submit(buffers.bytes(), options); });
+}
+
+SharedSubmission submit_to_all(const std::vector<Column>& columns, const std::vector<py::object>& rows,
+                               Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
+  if (columns.empty()) throw Error(Errc::invalid_argument, "a row needs at least one column");
+  const Buffers buffers(rows);
+  return submit_by(
+      columns.front(), buffers.size(), timeout, receipts, tag,
+      [&](const SubmitOptions& options) { return submit_all(columns, buffers.bytes(), options); });
+}
+
+Receipt wait(const SharedSubmission& shared, Timeout timeout) {
+  const auto within = [&](Deadline deadline) { return shared.submission.wait(deadline); };
+  Result<Receipt> receipt =
+      shared.submission.done() ? within(deadline_for(timeout)) : wait_in_line(timeout, within);
+  if (receipt.is(Errc::timeout)) raise("pending", receipt.error());
+  return committed(*std::move(receipt));
+}
+
+// None if the table has been closed, which leaves no submission without its receipt.
+std::optional<Table> table_of(const SharedSubmission& shared) {
+  std::shared_ptr<detail::Peer> peer = shared.peer.lock();
+  return peer ? std::optional(detail::Access::table(std::move(peer))) : std::nullopt;
+}
+
+// Receipts that were taken just as a signal came stay here for the next call.
+py::list take(SharedReceipts& shared, Timeout timeout) {
+  const auto within = [&](Deadline deadline) -> Result<> {
+    std::vector<TaggedReceipt> taken;
+    const Result<std::size_t> count = shared.receipts.take(taken, deadline);
+    if (!count) return count.error();
+    if (*count == 0) return Error(Errc::timeout, "no receipt is ready");
+    const std::scoped_lock lock(shared.mutex);
+    std::ranges::move(taken, std::back_inserter(shared.taken));
+    return {};
+  };
+  const auto drain = [&] {
+    const std::scoped_lock lock(shared.mutex);
+    return std::exchange(shared.taken, {});
+  };
+  std::vector<TaggedReceipt> ready = drain();
+  if (ready.empty()) {
+    const Result<> got = timeout == 0.0 ? within(std::chrono::seconds(0)) : wait_in_line(timeout, within);
+    if (!got.is(Errc::timeout)) got.value();
+    ready = drain();
+  }
+  py::list outcomes;
+  for (auto& [tag, receipt] : ready) {
+    outcomes.append(py::make_tuple(tag, receipt ? py::cast(std::move(receipt)) : exception_for(receipt)));
+  }
+  return outcomes;
+}
+
+}  // namespace
+
+void bind_submit(py::module_& module, HandleClass<Column>& column) {
+  py::class_<SharedReceipts>(module, "Receipts")
+      .def("take", take, "timeout"_a = 0.0)
+      .def("fileno", [](const SharedReceipts& shared) { return shared.receipts.descriptor().value(); });
+
+  py::class_<SharedSubmission>(module, "Submission")
+      .def("done", [](const SharedSubmission& shared) { return shared.submission.done(); })
+      .def("wait", wait, "timeout"_a = py::none())
+      .def("__await__",
+           [](py::handle self) {
+             return py::module_::import("fablock.aio").attr("receipt")(self).attr("__await__")();
+           })
+      .def("_peer", table_of)
+      .def("_report_to",
+           [](const SharedSubmission& shared, const SharedReceipts& receipts, std::uint64_t tag) {
+             shared.submission.report_to(receipts.receipts, tag).value();
+           });
+
+  const auto define = [](auto& scope, const char* name, auto function, auto... rows) {
+    scope.def(name, function, rows..., "timeout"_a = py::none(), py::kw_only(), "receipts"_a = py::none(),
+              "tag"_a = 0);
+  };
+  define(column, "submit", submit_one, "row"_a);
+  define(column, "submit_many", submit_many, "rows"_a);
+  define(module, "submit_all", submit_to_all, "columns"_a, "rows"_a);
+}
+
+}  // namespace fablock::python
