@@ -18,6 +18,8 @@ target_link_libraries(fablock-bench PRIVATE fablock_harness CLI11::CLI11)
 add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwatch.cpp
                ${PROJECT_SOURCE_DIR}/tests/server/proxy.cpp)
 target_link_libraries(fablock-reclaim PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
+add_executable(fablock-scatter word/scatter.cpp)
+target_link_libraries(fablock-scatter PRIVATE fablock_internal CLI11::CLI11 fmt::fmt)
 add_subdirectory(command)
 add_subdirectory(growth)
 add_subdirectory(valkey)

@@ -19,6 +19,11 @@ struct StoredMark {
   bool operator==(const StoredMark&) const = default;
 };
 
+bool put(const Descriptor& file, StoredMark stored) {
+  stored.checksum = stored.sum();
+  return pwrite(file.get(), &stored, sizeof stored, 0) == sizeof stored;
+}
+
 bool not_allowed() { return errno == EACCES || errno == EPERM || errno == EROFS; }
 
 }  // namespace
@@ -54,14 +59,16 @@ bool MarkFile::write(const Mark& mark, Sync sync) const {
   if (!file && not_allowed()) return false;
   if (!file) fail_errno(path_);
   copy_access(medium_.status(), file.get());
-
-  StoredMark stored{pool_id_, mark};
-  stored.checksum = stored.sum();
-  if (pwrite(file.get(), &stored, sizeof stored, 0) != sizeof stored) fail_errno(path_);
+  if (!put(file, {pool_id_, mark})) fail_errno(path_);
   if (sync == Sync::no) return true;
   if (fdatasync(file.get()) != 0) fail_errno(path_);
   if (is_new) sync_folder_of(path_);
   return true;
+}
+
+void MarkFile::rewrite(const Mark& mark) {
+  if (!kept_) kept_ = Descriptor(open(path_.c_str(), O_WRONLY | kOpenFlags));
+  if (!kept_ || !put(kept_, {pool_id_, mark})) fail_errno(path_);
 }
 
 }  // namespace fablock::detail

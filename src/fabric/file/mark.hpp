@@ -33,11 +33,14 @@ class MarkFile {
   std::optional<Mark> read() const;
   // Makes the file if need be, with the region's owner and mode. False if this process may not write there.
   bool write(const Mark& mark, Sync sync) const;
+  // For a count that grows all the time. The file must be there: it is kept open, and is not synced.
+  void rewrite(const Mark& mark);
 
  private:
   const Medium& medium_;
   std::uint64_t pool_id_;
   std::string path_;
+  Descriptor kept_;
 };
 
 }  // namespace fablock::detail

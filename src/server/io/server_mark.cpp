@@ -18,9 +18,10 @@ void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
 void ServerMark::raise(Index index, MarkFile::Sync sync) {
   const std::lock_guard lock(mutex_);
   index_ = std::max(index_, index);
-  if (!file_.write({.count = index_}, sync)) {
+  if (sync == MarkFile::Sync::yes && !file_.write({.count = index_}, sync)) {
     fail(Errc::system, "cannot write ", file_.path(), ", by which the server knows an old copy of its file");
   }
+  file_.rewrite({.count = index_});
 }
 
 }  // namespace fablock::detail::server
