@@ -9,6 +9,7 @@ using word::Verb;
 
 void put_reads(const word::Attach& client, const Request& run, const StateMachine& machine, Bytes& reply) {
   std::byte* next = word::extend(reply, run.read_bytes);
+  machine.words().prefetch(run.reads);
   std::optional<View> pinned;
   for (const auto& [address, size, is_pinned] : run.reads) {
     if (!is_pinned) {

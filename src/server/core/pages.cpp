@@ -1,5 +1,6 @@
 #include "server/core/pages.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "platform/hash.hpp"
@@ -23,21 +24,30 @@ Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes)
     : disk_(disk),
       area_(area),
       cache_pages_(cache_bytes / kPageBytes),
-      top_{.page = std::make_shared<Page>(Page{root}),
+      shortcuts_(std::bit_ceil(2 * std::min(cache_pages_, area.pages()))),
+      top_{.page = pool_.take(),
            .children = std::make_unique<std::array<Node*, kFanOut>>(),
            .level = static_cast<std::uint8_t>(area.depth() + 1),
-           .dirty = true} {}
-
-const std::byte* Pages::find(PageNumber number) {
-  const Node* const node = descend(number, false);
-  return node != nullptr ? reinterpret_cast<const std::byte*>(node->page->data()) : nullptr;
+           .dirty = true} {
+*top_.page = {root};
 }
 
-std::byte* Pages::change(PageNumber number) {
+std::byte* Pages::find_slowly(PageNumber number) {
+  const Node* const node = descend(number, false);
+  if (node == nullptr) return nullptr;
+  const bool changeable = node->dirty && !node->shared;
+  return (shortcut(number) = {number << 1 | changeable, reinterpret_cast<std::byte*>(node->page)}).bytes;
+}
+
+std::byte* Pages::change_slowly(PageNumber number) {
   Node& node = *descend(number, true);
   make_dirty(node);
   unshare(node);
-  return reinterpret_cast<std::byte*>(node.page->data());
+  return (shortcut(number) = {number << 1 | 1, reinterpret_cast<std::byte*>(node.page)}).bytes;
+}
+
+void Pages::forget_shortcut(const Node& node) {
+  if (node.level == 0 && shortcut(node.number).tag >> 1 == node.number) shortcut(node.number) = {};
 }
 
 Pages::Node* Pages::descend(PageNumber number, bool create) {
@@ -56,7 +66,8 @@ Pages::Node* Pages::child(Node& parent, std::size_t slot, bool create) {
   const Sum sum = (*parent.page)[slot];
   if (place != nullptr || (sum == kHole && !create)) return place;
   Node& node = *loaded_.emplace_back(std::make_unique<Node>());
-  node.page = std::make_shared<Page>();
+  node.page = pool_.take();
+  node.page->fill(0);
   node.parent = &parent;
   node.number = parent.number * kFanOut + slot;
   node.level = parent.level - 1;
@@ -111,7 +122,8 @@ void Pages::make_dirty(Node& node) {
 
 void Pages::unshare(Node& node) {
   if (!node.shared) return;
-  node.page = std::make_shared<Page>(*node.page);
+  retired_.push_back(std::exchange(node.page, pool_.take()));
+  *node.page = *retired_.back();
   node.shared = false;
 }
 
@@ -125,7 +137,8 @@ void Pages::detach(Node& node) {
   (*node.parent->children)[node.slot()] = nullptr;
   --node.parent->loaded_children;
   node.parent = nullptr;
-  node.page.reset();
+  forget_shortcut(node);
+  node.shared ? retired_.push_back(node.page) : pool_.give_back(node.page);
 }
 
 void Pages::discard(PageRange range) {
@@ -169,6 +182,7 @@ void Pages::evict() {
        ++step) {
     std::unique_ptr<Node> node = std::move(loaded_.front());
     loaded_.pop_front();
+    if (node->parent != nullptr) forget_shortcut(*node);
     if (std::exchange(node->used, false) || node->dirty || node->frozen || node->loaded_children > 0) {
       loaded_.push_back(std::move(node));
     } else if (node->parent != nullptr) {
@@ -197,6 +211,7 @@ PageChanges Pages::freeze() {
     node->dirty = false;
     if (node->parent == nullptr) continue;
     node->frozen = node->shared = true;
+    forget_shortcut(*node);
     frozen_.push_back(node);
     changes.items.push_back({node->level, node->number, node->page});
   }
@@ -210,6 +225,7 @@ void Pages::finish(const PageChanges& written) {
     if (node.parent != nullptr) (*node.parent->page)[node.slot()] = written.items[item].sum;
   }
   frozen_.clear();
+  for (Page* const page : std::exchange(retired_, {})) pool_.give_back(page);
 }
 
 }  // namespace fablock::detail::server

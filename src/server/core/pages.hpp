@@ -7,12 +7,11 @@
 #include <deque>
 #include <memory>
 
-#include "server/core/area.hpp"
+#include "server/core/page_pool.hpp"
 
 namespace fablock::detail::server {
 
 using PageNumber = std::uint64_t;
-using Page = std::array<std::uint64_t, kFanOut>;
 
 // What a directory says of a child. For a directory, the lowest bit names its place.
 using Sum = std::uint64_t;
@@ -30,7 +29,7 @@ struct PageChanges {
   struct Item {
     unsigned level;
     std::uint64_t number;
-    std::shared_ptr<const Page> page;  // A directory lacks the new sums of its children among the items.
+    const Page* page;  // A directory lacks the new sums of its children among the items.
     Sum sum = kHole;                   // For the checkpoint to fill in.
   };
 
@@ -44,8 +43,21 @@ class Pages {
   Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes);
 
   // A pointer lasts until the next evict() or freeze(). Null stands for a hole.
-  const std::byte* find(PageNumber number);
-  std::byte* change(PageNumber number);
+  const std::byte* find(PageNumber number) {
+    const Shortcut& known = shortcut(number);
+    return known.tag >> 1 == number ? known.bytes : find_slowly(number);
+  }
+  std::byte* change(PageNumber number) {
+    const Shortcut& known = shortcut(number);
+    return known.tag == (number << 1 | 1) ? known.bytes : change_slowly(number);
+  }
+  // Nearly every access misses the processor's caches twice. Doing each of these for a whole run, in turn, lets
+  // the misses overlap.
+  void prefetch_shortcut(PageNumber number) { __builtin_prefetch(&shortcut(number)); }
+  void prefetch(PageNumber number, std::size_t offset) {
+    const Shortcut& known = shortcut(number);
+    if (known.tag >> 1 == number) __builtin_prefetch(known.bytes + offset);
+  }
   void discard(PageRange range);
   // The first page of the range that is not a hole, or its end.
   PageNumber next_stored(PageRange range);
@@ -66,7 +78,7 @@ class Pages {
 
  private:
   struct Node {
-    std::shared_ptr<Page> page;
+    Page* page = nullptr;
     std::unique_ptr<std::array<Node*, kFanOut>> children;  // Those of a directory's that are loaded.
     Node* parent = nullptr;                                // Null once it is discarded.
     std::uint64_t number = 0;
@@ -80,23 +92,38 @@ class Pages {
     std::size_t slot() const { return number % kFanOut; }
   };
 
+  // Spares the way down the tree, as a TLB does.
+  struct Shortcut {
+    std::uint64_t tag = ~std::uint64_t{0};  // The page's number, above a bit that says it may be changed.
+    std::byte* bytes = nullptr;
+  };
+
+  Shortcut& shortcut(PageNumber number) {
+    return shortcuts_[(number * 0x9E3779B97F4A7C15 >> 32) & (shortcuts_.size() - 1)];
+  }
+  std::byte* find_slowly(PageNumber number);
+  std::byte* change_slowly(PageNumber number);
+  void forget_shortcut(const Node& node);
   Node* descend(PageNumber number, bool create);
   Node* child(Node& parent, std::size_t slot, bool create);
   void load(Node& node, Sum sum);
   void rebuild(Node& directory);
   void note_damage(const Node& node, std::string_view how);
   void make_dirty(Node& node);
-  static void unshare(Node& node);
+  void unshare(Node& node);
   void set_sum(Node& directory, std::size_t slot, Sum sum);
-  static void detach(Node& node);
+  void detach(Node& node);
   PageNumber next_stored(Node& directory, PageRange range);
 
   Disk& disk_;
   const Area& area_;
   const std::size_t cache_pages_;
+  PagePool pool_;
+  std::vector<Shortcut> shortcuts_;
   Node top_;                                  // Its one child is the tree's root. It is not stored.
   std::deque<std::unique_ptr<Node>> loaded_;  // In the order in which evict() looks at them.
   std::vector<Node*> dirty_, frozen_;
+  std::vector<Page*> retired_;  // Only the checkpoint still needs them.
   std::vector<PageRange> holes_;
   bool redoing_ = false;
   std::vector<std::string> damage_;

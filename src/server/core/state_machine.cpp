@@ -48,8 +48,10 @@ void StateMachine::redo(const Entry& entry) {
 }
 
 void StateMachine::carry_out(const RunCommand& run, Bytes* answer) {
-  for (word::AccessReader accesses(run.accesses); !accesses.done();) {
-    const word::Access access = accesses.take();
+  accesses_.clear();
+  for (word::AccessReader reader(run.accesses); !reader.done();) accesses_.push_back(reader.take());
+  words_.prefetch(accesses_);
+  for (const word::Access& access : accesses_) {
     if (access.operation == word::Operation::write) {
       words_.write(access.address, {access.written, access.size});
     } else if (access.operation == word::Operation::discard) {

@@ -43,6 +43,7 @@ class StateMachine {
   Words words_;
   State state_;
   Step after_command_;
+  std::vector<word::Access> accesses_;
   Bytes answer_;
   bool discarded_ = false;
 };

@@ -19,7 +19,14 @@ void toggle_masks(const Label& label, Address stripe_start, Address address, std
   for_each_part<kLineBytes>(address, bytes, [&](Address line, std::size_t offset, std::span<std::byte> part) {
     const Line masks = label.line_garbage(line);
     const View mask = std::as_bytes(std::span(masks)).subspan(offset);
-    for (std::size_t byte = 0; byte < part.size(); ++byte) part[byte] ^= mask[byte];
+    std::size_t at = 0;
+    for (std::uint64_t word = 0, bits = 0; at + sizeof word <= part.size(); at += sizeof word) {
+      std::memcpy(&word, &part[at], sizeof word);
+      std::memcpy(&bits, &mask[at], sizeof bits);
+      word ^= bits;
+      std::memcpy(&part[at], &word, sizeof word);
+    }
+    for (; at < part.size(); ++at) part[at] ^= mask[at];
   });
 }
 

@@ -18,6 +18,17 @@ class Words {
   // Only in the stripe's data.
   void discard(Address address, std::uint64_t size);
 
+  // For items with an address and a size, which are about to be read or written.
+  template <class Items>
+  void prefetch(const Items& items) const {
+    for (const auto& item : items) pages_.prefetch_shortcut(page_of(item.address));
+    for (const auto& item : items) {
+      for (const Address address : {item.address, item.address + item.size - 1}) {
+        pages_.prefetch(page_of(address), address % kPageBytes);
+      }
+    }
+  }
+
   // As Pool::next_written().
   AddressRange next_written(AddressRange within) const;
   // Whether writing there would take no more of the disk.
