@@ -68,7 +68,8 @@ void Watch::add_seats(Report& report) const {
                               .obstacle = region_.pool->revocation_obstacle(seat.seat)});
     }
     const Revocation& revocation = seat.revocation;
-    if (revocation.life == 0 || revocation.cause == Cause::left) continue;
+    const bool of_a_repair_life = seat.state.live() && revocation.life > last_ended(seat.state.life - 1);
+    if (revocation.life == 0 || revocation.cause == Cause::left || of_a_repair_life) continue;
     report.revocations.push_back(
         {.victim = seat.who(revocation.life),
          .by = revocation.by != kNoSeat ? std::optional(revocation.by) : std::nullopt,

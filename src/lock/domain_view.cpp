@@ -13,7 +13,7 @@ Record DomainView::inherit_slot() {
   // A swept life has left no write of the record unfinished, so its death must not explain a tear.
   const bool damaged = record_torn() && member_.roster.known_swept(me(), old.life);
   const bool died_here = !damaged && (old.may_hold(me(), record) || old.reports_death(record) ||
-                                      (old.repairing && record_torn()));
+                                      (old.repairer() && record_torn()));
   if (died_here) mark("slot.inherited_death");
   mine_ = {
       .life = member_.life, .request = old.request, .epoch = record.holder_epoch(), .inherited = died_here};
@@ -21,8 +21,9 @@ Record DomainView::inherit_slot() {
 }
 
 Slot DomainView::load_slot(Seat seat) {
-  const Slot slot =
-      detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
+  Slot slot = detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
+  // The write that this tear may hide only lowers the flag.
+  if (slot.repairing && !member_.roster.known_revoked(seat, slot.life)) slot.torn = false;
   const std::uint64_t version = slot.request << kSeatBits | seat;
   if (!slot.torn) {
     slot_tear_.mended(version);

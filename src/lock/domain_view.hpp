@@ -46,6 +46,13 @@ class DomainView {
     fence();
   }
 
+  // A repair's writes that must not land late go through its repair life (I1, I6).
+  void write_repaired(Fabric& through, const Record& record, bool open_door) {
+    if (open_door) write_word(through, lines_.door(), Sign::open_door(record).word());
+    record_.post(through, pack(record));
+    through.fence();
+  }
+
   void request_slot(Seat seat) const { request_line(fabric(), lines_.slot(seat)); }
   void request_slots(std::span<const Seat> seats) const { detail::request_slots(fabric(), lines_, seats); }
   Slot load_slot(Seat seat);

@@ -41,7 +41,7 @@ HandoverLock::HandoverLock(Member& member, DomainIndex index)
 
 Visit HandoverLock::visit(const Call& call) {
   const ScopedDeadline bounded(member_.fabric, call.deadline);
-  attempt_ = {.request = view_.mine().request + 1};
+  attempt_ = {.request = view_.mine().request + 1, .deadline = call.deadline};
   const Result<bool> entered = attempt([&] { return lock(call); });
   turned_away_ = !entered || !*entered || (attempt_.visit.contended && call.manner != Manner::wait);
   if (!entered || !*entered) {
@@ -245,8 +245,8 @@ bool HandoverLock::stuck() {
 
 bool HandoverLock::repair(Pace& pace) {
   splitter_.abandon();
-  Repair repair(view_, record_);
-  const bool repaired = repair.scan(&pace) && repair.finish();
+  Repair repair(view_, record_, attempt_.obstacle, attempt_.deadline);
+  const bool repaired = repair.scan(&pace) && repair.finish() && Repair::confirm(std::array{&repair}) == 1;
   attempt_.obstacle = repair.obstacle();
   return repaired;
 }

@@ -35,6 +35,7 @@ class HandoverLock final : public DomainLock {
   // One call, and the hold that it ends in.
   struct Attempt {
     Request request = 0;
+    Time deadline = kNever;
     Visit visit{};
     Epoch first_seen = 0;
     Epoch rung_for = 0;

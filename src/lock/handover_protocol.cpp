@@ -5,6 +5,7 @@
 #include "lock/handover_lock.hpp"
 #include "lock/repair.hpp"
 #include "lock/suspects.hpp"
+#include "membership/patience.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -87,13 +88,15 @@ class HandoverProtocol final : public Protocol {
     }
 
     std::deque<Repair> repairs;
+    const Time deadline = view_of(domains.front()).now() + patience::kSweep;
     for (const Abandoned& domain : stuck)
-      repairs.emplace_back(view_of(domain), domain.record, Repair::kInBatch);
+      repairs.emplace_back(view_of(domain), domain.record, domain.sign.seat(), deadline, Repair::kInBatch);
     std::vector<Repair*> unopposed;
     for (Repair& repair : repairs) {
       if (repair.scan(nullptr)) unopposed.push_back(&repair);
     }
-    return moved + std::ranges::count_if(unopposed, [](Repair* repair) { return repair->finish(); });
+    std::erase_if(unopposed, [](Repair* repair) { return !repair->finish(); });
+    return moved + Repair::confirm(unopposed);
   }
 };
 

@@ -83,9 +83,10 @@ class DomainLock {
 struct Suspect {
   DomainIndex index = 0;
   Record record{};
-  bool attended = false;        // A live peer may hold it or is repairing it, so a repair would fail.
-  std::vector<Seat> holders{};  // No other dead seat may hold it. Empty if that is not known.
-  Sign sign = Sign::blank();    // The one that a repairer would overwrite.
+  bool attended = false;                // A live peer may hold it or is repairing it, so a repair would fail.
+  std::vector<Seat> holders{};          // No other dead seat may hold it. Empty if that is not known.
+  Sign sign = Sign::blank();            // The one that a repairer would overwrite.
+  std::vector<SeatedLife> repairers{};  // Unrevoked lives that keep other repairers out.
 };
 
 struct Abandoned {

@@ -7,6 +7,11 @@
 namespace fablock::detail {
 namespace {
 
+bool holds_or_repairs(Roster& roster, Seat seat, const Slot& slot, const Record& record) {
+  const std::optional<Life> life = slot.may_hold(seat, record) ? slot.life : slot.repairer();
+  return life && !roster.ask_revoked(seat, *life);
+}
+
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
 bool any_slot_accounts_for(DomainView& view, const Record& record) {
   Roster& roster = view.member().roster;
@@ -17,7 +22,7 @@ bool any_slot_accounts_for(DomainView& view, const Record& record) {
   return std::ranges::any_of(seats, [&](Seat seat) {
     const Result<Slot> slot = attempt([&] { return view.load_slot(seat); });
     if (slot.is(Errc::corrupt)) return false;  // That is for a repair to report.
-    return (slot->may_hold(seat, record) || slot->repairing) && !roster.ask_revoked(seat, slot->life);
+    return holds_or_repairs(roster, seat, *slot, record);
   });
 }
 
@@ -30,9 +35,8 @@ bool accounted_for(DomainView& view, const Record& record, Seat& likely) {
     if (seat == view.me() || seat >= view.member().layout.seats() || std::exchange(asked, seat) == seat)
       return false;
     const Slot slot = view.read_slot(seat);
-    if (!slot.may_hold(seat, record) && !slot.repairing) return false;
-    likely = seat;
-    return !view.member().roster.ask_revoked(seat, slot.life);
+    if (slot.may_hold(seat, record) || slot.repairer()) likely = seat;
+    return holds_or_repairs(view.member().roster, seat, slot, record);
   };
   if (accounts(likely)) return true;
   if ((record.owned || record.biased) && accounts(record.seat)) return true;
@@ -40,40 +44,74 @@ bool accounted_for(DomainView& view, const Record& record, Seat& likely) {
   return accounts(view.read_claim().seat());
 }
 
-Repair::Repair(DomainView& view, const Record& stuck, Company company)
+Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company)
     : view_(view),
       roster_(view.member().roster),
       stuck_(stuck),
       company_(company),
+      deadline_(deadline),
+      offset_before_(view.mine().repair_offset),
       holder_died_(view.mine().reports_death(stuck)),
-      writer_died_(holder_died_) {
+      writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {
+  Member& member = view_.member();
+  member.keep_roster_recent();  // Or a joiner would make this start over.
+  life_ = member.repair_lives.present();
+  if (!life_) return;
   view_.mark("repair.began");
-  view_.member().keep_roster_recent();  // Or a joiner would make this start over.
-  set_flag(true);
+  set_flag(true, member.life - life_->life);
   view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/!stuck_.owned);
-
-  seats_ = roster_.present_seats();
-  if (stuck_.owned && !std::ranges::binary_search(seats_, stuck_.seat)) {
-    seats_.insert(std::ranges::lower_bound(seats_, stuck_.seat), stuck_.seat);
-  }
+  choose_seats(likely);
   view_.request_slots(seats_);
   view_.fence();
 }
 
+// A life that was fenced in the middle of the record stays named until it is swept, to explain the tear.
 Repair::~Repair() {
+  if (!life_) return;
+  Member& member = view_.member();
+  Life offset = roster_.known_swept(member.seat, member.life - offset_before_) ? 0 : offset_before_;
+  if (in_doubt_ && life_->attachment) {
+    member.repair_lives.give_up(life_->life);
+    offset = member.life - life_->life;
+  }
   // The only failure is the end of this life, and a revoked life's flag counts for nothing.
-  std::ignore = attempt([&] { set_flag(false); });
+  std::ignore = attempt([&] { set_flag(false, offset); });
 }
 
-void Repair::set_flag(bool repairing) {
+void Repair::set_flag(bool repairing, Life offset) {
   Slot slot = view_.mine();
   slot.entry = Entry::none;
   slot.repairing = repairing;
+  slot.repair_offset = offset;
   view_.write_slot(slot);
 }
 
+void Repair::choose_seats(Seat likely) {
+  std::vector<Seat> present = roster_.present_seats();
+  if (stuck_.owned && !std::ranges::binary_search(present, stuck_.seat))
+    present.insert(std::ranges::lower_bound(present, stuck_.seat), stuck_.seat);
+  const bool many_dead = present.size() > roster_.live_count() + Tuning::kFewDead;
+  for (const Seat seat : present) {
+    const bool wanted = !many_dead || seat == likely || seat == stuck_.seat || roster_.state(seat).live();
+    (wanted ? seats_ : dead_seats_).push_back(seat);
+  }
+}
+
 bool Repair::scan(Pace* pace) {
-  for (const Seat seat : seats_) {
+  if (!life_ || !pass_all(seats_, pace)) return false;
+  if (!dead_seats_.empty() && !(holder_died_ && writer_died_)) {
+    view_.request_slots(dead_seats_);
+    view_.fence();
+    if (!pass_all(dead_seats_, pace)) return false;
+  }
+  view_.request_record();
+  view_.member().request_roster_bell();
+  view_.fence();
+  return true;
+}
+
+bool Repair::pass_all(std::span<const Seat> seats, Pace* pace) {
+  for (const Seat seat : seats) {
     if (seat == view_.me()) {
       consider(seat, view_.mine());
     } else if (!pass(seat, pace)) {
@@ -81,9 +119,6 @@ bool Repair::scan(Pace* pace) {
       return false;
     }
   }
-  view_.request_record();
-  view_.member().request_roster_bell();
-  view_.fence();
   return true;
 }
 
@@ -92,19 +127,20 @@ bool Repair::pass(Seat seat, Pace* pace) {
     if (slot.reports_death(stuck_)) holder_died_ = writer_died_ = true;
     // A damaged slot can read as torn, and so as it was before its life entered (I2).
     if (slot.torn && !revoked(seat, slot.life)) return false;
-    const bool may_hold = slot.may_hold(seat, stuck_);
-    if (!may_hold && !slot.repairing) {
-      if (!roster_.known_revoked(seat, slot.life)) consider(seat, slot);
-      return true;
-    }
-    if (revoked(seat, slot.life)) {
-      holder_died_ |= may_hold;
+    if (slot.may_hold(seat, stuck_)) {
+      if (!revoked(seat, slot.life)) {
+        view_.mark("repair.found_holder");
+        return false;
+      }
+      holder_died_ = true;
       writer_died_ |= !roster_.known_swept(seat, slot.life);
       return true;
     }
-    if (may_hold) {
-      view_.mark("repair.found_holder");
-      return false;
+    const std::optional<Life> repairer = slot.repairer();
+    if (!repairer || revoked(seat, *repairer)) {
+      writer_died_ |= repairer && !roster_.known_swept(seat, *repairer);
+      if (!roster_.known_revoked(seat, slot.life)) consider(seat, slot);
+      return true;
     }
     if (seat < view_.me() || pace == nullptr) {
       view_.mark("repair.gave_way");
@@ -113,6 +149,43 @@ bool Repair::pass(Seat seat, Pace* pace) {
     view_.mark("repair.waited_out");
     if (view_.read_record() != stuck_ || !pace->pause()) return false;
   }
+}
+
+// Anyone who joins after this look will see the flag, the door and the claim (I8).
+bool Repair::missed_a_joiner() {
+  view_.member().answer_roster_bell();
+  return std::ranges::any_of(roster_.present_seats(), [&](Seat seat) {
+    if (std::ranges::binary_search(seats_, seat)) return false;
+    return roster_.state(seat).live() || !std::ranges::binary_search(dead_seats_, seat);
+  });
+}
+
+// False if the repair life has been revoked, or the memory did not answer.
+template <class Writes>
+bool Repair::as_repair_life(Writes&& writes) {
+  in_doubt_ = true;
+  if (!life_->attachment) {
+    writes(life_->fabric);
+    return true;
+  }
+  const ScopedDeadline bounded(life_->fabric, deadline_);
+  return static_cast<bool>(attempt([&] { writes(life_->fabric); }));
+}
+
+// One wait serves every repair that has the same life.
+std::size_t Repair::confirm(std::span<Repair* const> repairs) {
+  std::size_t confirmed = 0;
+  const RepairLife* awaited = nullptr;
+  bool landed = false;
+  for (Repair* const repair : repairs) {
+    // A peer's own life keeps its writes in order without a wait.
+    if (std::exchange(awaited, repair->life_.get()) != repair->life_.get())
+      landed = !awaited->attachment || repair->as_repair_life([](Fabric& fabric) { fabric.complete(); });
+    repair->in_doubt_ = !landed;
+    repair->view_.remember_heir(repair->heir_);
+    confirmed += landed ? 1 : 0;
+  }
+  return confirmed;
 }
 
 bool Repair::revoked(Seat seat, Life life) {
@@ -137,9 +210,7 @@ bool Repair::finish() {
     view_.mark("repair.record_moved");
     return false;
   }
-  // Anyone who joins after this look will see the flag, the door and the claim (I8).
-  view_.member().answer_roster_bell();
-  if (!std::ranges::includes(seats_, roster_.present_seats())) {
+  if (missed_a_joiner()) {
     view_.mark("repair.missed_joiner");
     return false;
   }
@@ -161,12 +232,8 @@ bool Repair::finish() {
     if (behind_) view_.write_bell({stuck_.holder_epoch(), *behind_});
     view_.grant(next, *heir_);
     next.cursor = heir_->seat + 1;
-  } else {
-    view_.write_door(Sign::open_door(next));
   }
-  view_.write_record(next);
-  view_.remember_heir(heir_);
-  return true;
+  return as_repair_life([&](Fabric& fabric) { view_.write_repaired(fabric, next, /*open_door=*/!heir_); });
 }
 
 // A torn record reads as the one before that write. But damage can make a finished write look the same, and
@@ -193,8 +260,7 @@ bool Repair::mend() {
             .dirty = true,
             .cursor = stuck_.cursor,
             .cargo = cut_short()};
-  view_.write_record(stuck_);
-  return true;
+  return as_repair_life([&](Fabric& fabric) { view_.write_repaired(fabric, stuck_, /*open_door=*/false); });
 }
 
 }  // namespace fablock::detail

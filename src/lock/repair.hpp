@@ -9,6 +9,8 @@
 //              if the record has moved or the roster has grown: stop;  if r is torn: mend it, or stop
 //              record = owned by the first waiter from the cursor on,  or open the door and record = free
 //              slot = not repairing
+//
+// The last writes go through a repair life. A flag keeps others out only until that life is revoked.
 #pragma once
 
 #include "lock/domain_view.hpp"
@@ -28,7 +30,8 @@ class Repair {
   // One of a batch goes by the roster alone. To ask the control plane would cost a round trip each time.
   enum Company { kAlone, kInBatch };
 
-  Repair(DomainView& view, const Record& stuck, Company company = kAlone);
+  // `likely` is the seat most likely to have died inside. `deadline` bounds the waits of the repair life.
+  Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company = kAlone);
   Repair(const Repair&) = delete;
   ~Repair();
 
@@ -36,23 +39,35 @@ class Repair {
   bool scan(Pace* pace);
   // False if the record has moved meanwhile.
   bool finish();
+  // Waits for the writes of repairs that have finished, and says how many are known to have landed.
+  static std::size_t confirm(std::span<Repair* const> repairs);
 
   // The seat that stood in the way, if any.
   Seat obstacle() const { return obstacle_; }
 
  private:
+  void choose_seats(Seat likely);
+  bool pass_all(std::span<const Seat> seats, Pace* pace);
   bool pass(Seat seat, Pace* pace);
+  bool missed_a_joiner();
   bool revoked(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
   bool mend();
   Cargo cut_short() const;
-  void set_flag(bool repairing);
+  template <class Writes>
+  bool as_repair_life(Writes&& writes);
+  void set_flag(bool repairing, Life offset);
 
   DomainView& view_;
   Roster& roster_;
   Record stuck_;
   const Company company_;
-  std::vector<Seat> seats_;
+  const Time deadline_;
+  const Life offset_before_;
+  std::shared_ptr<RepairLife> life_;  // Null if the repair could not begin.
+  bool in_doubt_ = false;             // A write of that life may still land.
+  std::vector<Seat> seats_;           // Those that it reads at once.
+  std::vector<Seat> dead_seats_;      // Those that could only say "dirty" again.
   std::optional<Heir> heir_;
   std::optional<Heir> behind_;  // A waiter that the cursor has passed already.
   bool holder_died_;

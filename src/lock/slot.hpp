@@ -26,14 +26,20 @@ struct Slot {
   Queue queue = Queue::none;
   Entry entry = Entry::none;
   Epoch epoch = 0;
-  bool inherited = false;        // An earlier life of this seat died while it may have held `epoch`.
-  bool repairing = false;        // Raised with no Entry.
+  bool inherited = false;  // An earlier life of this seat died while it may have held `epoch`.
+  bool repairing = false;  // Raised with no Entry. The slot's next write lowers it.
+  // How far below `life` its repair life is. It stays after a repair whose write is in doubt.
+  Life repair_offset = 0;
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
   // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
   bool torn = false;
 
   bool operator==(const Slot&) const = default;
   bool waiting() const { return queue != Queue::none; }
+  // The life whose write of the record may still land, unless it is revoked (I6).
+  std::optional<Life> repairer() const {
+    return repairing || repair_offset != 0 ? std::optional(life - repair_offset) : std::nullopt;
+  }
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
     if (torn) return !record.owned || record.seat == seat;
@@ -70,6 +76,7 @@ struct Slot {
     field(self.since_beat, 32);
     field(dashing, 1);
     field(outside, 1);
+    field(self.repair_offset, 4);
     if constexpr (!std::is_const_v<Self>) {
       if (waiting) self.queue = outside ? Queue::outside : Queue::waiting;
       if (claiming || dashing) self.entry = dashing ? Entry::dashing : Entry::claiming;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lock/census.hpp"
+#include "lock/tuning.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -18,12 +19,20 @@ bool abandoned(const Roster& roster, const Census& census) {
   return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
 }
 
+std::vector<SeatedLife> repairers(const Roster& roster, const Census& census) {
+  std::vector<SeatedLife> lives;
+  for (const auto& [seat, slot] : census.repairers) {
+    const Life life = slot.repairer().value_or(0);
+    if (!roster.known_revoked(seat, life)) lives.push_back({seat, life});
+  }
+  return lives;
+}
+
 bool attended(const Roster& roster, const Census& census) {
-  const auto repairs = [&](const SeatedSlot& at) { return live(roster, at); };
   const auto holds = [&](const SeatedSlot& at) {
-    return live(roster, at) && at.slot.may_hold(at.seat, census.record);
+    return live(roster, at) && !at.slot.repairing && at.slot.may_hold(at.seat, census.record);
   };
-  return std::ranges::any_of(census.repairers, repairs) || std::ranges::any_of(census.holders, holds);
+  return !repairers(roster, census).empty() || std::ranges::any_of(census.holders, holds);
 }
 
 // The last peer to claim or repair the domain as it stands. It is a hint, and may be garbage.
@@ -35,7 +44,8 @@ Seats with_signer(Seats seats, const Census& census, const Layout& layout) {
 }
 
 Suspect describe(const Roster& roster, const Census& census, Look look) {
-  Suspect suspect{census.index, census.record, attended(roster, census), {}, census.sign};
+  Suspect suspect{census.index, census.record, attended(roster, census),
+                  {},           census.sign,   repairers(roster, census)};
   // Whoever tore the record need not be among its holders.
   if (look == Look::thorough && !census.torn && census.damage.empty()) {
     for (const SeatedSlot& holder : census.holders) suspect.holders.push_back(holder.seat);
@@ -51,7 +61,8 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
   Survey survey(member.fabric, member.layout, domains, [&](Seat seat) { return roster.state(seat).swept; });
 
   // Where each line costs, the record and the sign most often name a dead holder and spare the other slots.
-  const bool hints_first = look == Look::quick && !member.pool.costs().network;
+  const bool hints_first =
+      look == Look::quick && (!member.pool.costs().network || dead.size() > Tuning::kFewDead);
   survey.count([&](const Census& census) {
     return with_signer(census.worth_reading(hints_first ? Seats() : dead), census, member.layout);
   });

@@ -9,7 +9,7 @@
 namespace fablock::detail {
 
 // Damage to one word of a cell can look exactly like a torn write, which readers wait out. But a writer
-// finishes or is revoked within about `dead_after`, so a tear that lasts many times longer is reported. The
+// finishes or is revoked within about its lease, so a tear that lasts many times longer is reported. The
 // clock decides only between waiting and an error.
 class TearWatch {
  public:
@@ -19,10 +19,10 @@ class TearWatch {
     const Time now = member.platform.now();
     const Duration gap = std::max<Duration>(member.layout.geometry().dead_after, kShortestGap);
     if (sightings_ == 0 || now - last_sighting_ >= gap) {
-      ++sightings_;
+      if (++sightings_ > kSightings) leases_outlasted_ = sightings_ * gap > 2 * member.longest_lease();
       last_sighting_ = now;
     }
-    return sightings_ > kSightings;
+    return sightings_ > kSightings && leases_outlasted_;
   }
   // That value has been read whole, so the next tear of it is another write's.
   void mended(std::uint64_t version) {
@@ -36,6 +36,7 @@ class TearWatch {
   std::uint64_t version_ = 0;
   Time last_sighting_{};
   unsigned sightings_ = 0;
+  bool leases_outlasted_ = false;
 };
 
 }  // namespace fablock::detail

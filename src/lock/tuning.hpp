@@ -31,6 +31,8 @@ class Tuning {
   // If nobody won the splitter, the last claimer asks first, so there is usually one repairer.
   Duration claimers_patience() const { return (network() ? 2 : 4) * costs_.access; }
   static constexpr int kClaimersQuestions = 3;
+  // Past this many dead seats, their slots are read only where the hints show no dead holder.
+  static constexpr std::size_t kFewDead = 8;
   // What the other repairers need to see a lower flag and give way.
   Duration brief_repair(std::uint32_t peers) const {
     return 8 * costs_.access + 2 * peers * costs_.next_line;

@@ -7,13 +7,6 @@
 
 namespace fablock::detail {
 
-struct SeatedLife {
-  Seat seat = 0;
-  Life life = 0;
-
-  bool operator==(const SeatedLife&) const = default;
-};
-
 // Revokes the lives that stay silent or have exited: dead peers that nobody watches, and lives that nobody
 // won.
 class Evictor {

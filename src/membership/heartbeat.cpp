@@ -29,6 +29,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   answer(bell, began);
   member_.beat_unanswered_ = false;
 
+  member_.repair_lives.revoke_given_up();
   exit_watch_.look();
   return true;
 } catch (const Error& error) {

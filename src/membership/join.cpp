@@ -72,7 +72,6 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Va
     if (read_layout(*fabric, applicant.pool.spec()).geometry() != applicant.layout.geometry())
       fail_formatted();
     if (!vacancy.door) {
-      applicant.platform.mark("join.mending_door", seat);
       mend_door(*fabric, applicant.layout, seat, life);
       return nullptr;
     }

@@ -12,6 +12,13 @@ namespace fablock::detail {
 
 inline constexpr Life kLifeStep = 16;
 
+struct SeatedLife {
+  Seat seat = 0;
+  Life life = 0;
+
+  auto operator<=>(const SeatedLife&) const = default;
+};
+
 // The life of the first peer that `revoked` has not ended. Empty once the seat has run out of numbers.
 inline std::optional<Life> next_life(Life revoked) {
   const Life next = (revoked / kLifeStep + 1) * kLifeStep;

@@ -41,6 +41,15 @@ Duration Member::notice() const {
   return pool.costs().network ? beats : std::min<Duration>(beats, milliseconds(2));
 }
 
+Duration Member::longest_lease() const {
+  std::vector<Seat> live = every_seat(layout);
+  std::erase_if(live, [&](Seat other) { return other == seat || !roster.state(other).live(); });
+  Duration longest{};
+  for (const Beat& beat : read_beats(fabric, layout, live))
+    longest = std::max<Duration>({longest, beat.lease, beat.grace});
+  return longest;
+}
+
 void Member::read_roster() {
   const std::vector<SeatState> states = read_seats(fabric, pool, layout);
   for (Seat other = 0; other < states.size(); ++other) roster.update(other, states[other]);

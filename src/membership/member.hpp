@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
 #include "platform/courtesy.hpp"
 #include "platform/fail.hpp"
@@ -46,6 +47,8 @@ class Member {
   void keep_roster_recent();
   // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
   Duration notice() const;
+  // The longest that any live peer may be silent. It reads their beats.
+  Duration longest_lease() const;
   // Reads every seat, whether or not the bell has rung.
   void read_roster();
 
@@ -58,6 +61,7 @@ class Member {
   const Life life;
   const std::chrono::milliseconds lease;
   Roster roster;
+  RepairLives repair_lives{*this};
   Courtesy courtesy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<bool> over{false};

@@ -14,4 +14,9 @@ inline constexpr std::chrono::seconds kRelease{2};
 inline constexpr std::chrono::seconds kSweep{2};
 inline constexpr std::chrono::seconds kJoin{3};
 
+// How long a repairer may keep the others out before its repair life is revoked: if its peer is silent, and
+// if not.
+inline constexpr std::chrono::milliseconds kSilentRepairer{50};
+inline constexpr std::chrono::milliseconds kSlowRepairer{100};
+
 }  // namespace fablock::detail::patience

@@ -1,16 +1,22 @@
 #include "membership/watch.hpp"
 
+#include "membership/patience.hpp"
+
 namespace fablock::detail {
 namespace {
 
 // A revocation may take more than one call, and nobody hears of it until one finds it complete.
 constexpr Duration kWhileRevoking = std::chrono::milliseconds(3);
 
-// Asks one question about lives in order of seat, and tells every peer if any of them is revoked.
+// Asks one question about lives in order of seat, and tells every peer of any revocation, a repair life's
+// too.
 void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
-  member.roster.ask_about(lives.front().seat, lives.back().seat);
-  const auto revoked = [&](const SeatedLife& one) { return member.roster.known_revoked(one.seat, one.life); };
-  if (std::ranges::any_of(lives, revoked)) ring_roster_bell(member.platform, member.fabric);
+  Roster& roster = member.roster;
+  const std::uint64_t before = roster.lives_revoked();
+  roster.ask_about(lives.front().seat, lives.back().seat);
+  const auto revoked = [&](const SeatedLife& one) { return roster.known_revoked(one.seat, one.life); };
+  if (roster.lives_revoked() != before || std::ranges::any_of(lives, revoked))
+    ring_roster_bell(member.platform, member.fabric);
 }
 
 }  // namespace
@@ -53,6 +59,7 @@ void SilenceWatch::look() {
   silences_ = std::move(silences);
   adjust_width(next);
   revoke_the_dead();
+  fence_silent_repairers();
   ask_about_the_late();
 }
 
@@ -77,6 +84,25 @@ void SilenceWatch::revoke_the_dead() {
     } else {
       member_.pool.revoke(seat, revocation);
     }
+  }
+}
+
+// A peer that is silent while a death is unswept may have stopped in the middle of a repair.
+void SilenceWatch::fence_silent_repairers() {
+  const Roster& roster = member_.roster;
+  std::erase_if(repair_lives_, [&](const auto& known) {
+    return !silences_.contains(known.first) || !silences_.at(known.first).late();
+  });
+  for (const auto& [seat, silence] : silences_) {
+    if (!silence.late() || silence.dead()) continue;
+    const Life now = repair_life(member_.pool, silence.life(), roster.state(seat).revoked).value_or(0);
+    const Life life = repair_lives_.try_emplace(seat, now).first->second;
+    const bool overdue =
+        silence.length() >= std::min<Duration>(silence.lease() / 2, patience::kSilentRepairer);
+    if (!overdue || roster.lives_swept() == roster.lives_revoked() || roster.known_revoked(seat, life))
+      continue;
+    member_.platform.mark("watch.fencing_repairer", seat);
+    member_.pool.revoke(seat, {life, member_.seat, Cause::silent});
   }
 }
 

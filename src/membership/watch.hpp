@@ -26,11 +26,13 @@ class SilenceWatch {
   std::vector<Seat> with_the_silent(std::vector<Seat> seats) const;
   void adjust_width(std::span<const Seat> seats);
   void revoke_the_dead();
+  void fence_silent_repairers();
   void ask_about_the_late();
 
   Member& member_;
   std::size_t width_ = kLeastWidth;
   std::map<Seat, Silence> silences_;
+  std::map<Seat, Life> repair_lives_;  // Of the late, as they were when they became so.
 };
 
 // Has the kernel report the exit of the next peer in the ring that is another process of the same host.

@@ -149,7 +149,6 @@ class Migration {
   }
 
   void lead(Member& member) {
-    platform_.mark("migrate.leading", member.seat);
     change_header(pool_, member.fabric, layout_, Format::migrating);
     const std::vector<Revocation> revocations = read_seats_in_use(member.fabric, pool_, layout_).revocations;
     std::vector<SeatedLife> others;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fabric/access.hpp"
+#include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
@@ -12,8 +13,8 @@ namespace {
 // A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
 // takes.
 std::size_t batch_size(const Member& member) {
-  if (!member.pool.latency().over_network()) return 1;
-  return std::max<std::size_t>(64, (1U << 16) / (member.roster.present_seats().size() + 8));
+  if (!member.pool.costs().network) return 1;
+  return std::max<std::size_t>(64, (1U << 16) / (member.roster.live_count() + 2 * Tuning::kFewDead));
 }
 
 std::vector<Seat> dead_seats(const Roster& roster) {
@@ -49,6 +50,7 @@ Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::spa
   member_.platform.mark("sweep.met_damage", domains.front());
   if (domains.size() == 1) {
     // But a slot mends when it is next written, and a repair after that must still find the dead seat (I4).
+    const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
     const auto record = attempt([&] { return read_record(member_.fabric, member_.layout, domains.front()); });
     return record.is(Errc::corrupt) ? Suspects{} : Suspects{{domains.front(), *record}};
   }

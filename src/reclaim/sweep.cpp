@@ -1,6 +1,7 @@
 #include "reclaim/sweep.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "fabric/access.hpp"
 #include "membership/patience.hpp"
@@ -11,6 +12,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kFirstRetry{1};
+constexpr std::chrono::milliseconds kLeftToOthers{100};
 
 // A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
 // has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
@@ -30,7 +32,9 @@ Sweep::Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stop
       cleared_(member_.layout.seats()) {}
 
 Time Sweep::advance() {
-  if (note_deaths()) {
+  const bool news = note_deaths();
+  if (leaves_it_to_others()) return first_death_at_ + kLeftToOthers;
+  if (news) {
     retry_after_ = {};
     const std::uint32_t survivors = member_.roster.live_count();
     if (survivors > 1) reclaimer_.reclaim(share(rank(), survivors), Look::quick);
@@ -47,12 +51,22 @@ bool Sweep::note_deaths() {
   const Roster& roster = member_.roster;
   std::erase_if(deaths_, [&](const Death& death) { return roster.known_swept(death.seat, death.life); });
   const std::size_t known = deaths_.size();
+  if (known == 0) first_death_at_ = member_.platform.now();
   for (const Seat seat : roster.present_seats()) {
     const SeatState state = roster.state(seat);
     const auto same = [&](const Death& death) { return death.seat == seat && death.life == state.revoked; };
     if (state.needs_sweep() && std::ranges::none_of(deaths_, same)) deaths_.push_back({seat, state.revoked});
   }
   return deaths_.size() > known;
+}
+
+// If it stopped in a repair that cannot be fenced apart, it would keep that domain for its long lease.
+bool Sweep::leaves_it_to_others() const {
+  const Roster& roster = member_.roster;
+  return !deaths_.empty() && roster.live_count() > 1 &&
+         member_.lease > member_.layout.geometry().dead_after &&
+         !repair_life(member_.pool, member_.life, roster.state(member_.seat).revoked) &&
+         member_.platform.now() < first_death_at_ + kLeftToOthers;
 }
 
 std::uint32_t Sweep::rank() const {
@@ -111,7 +125,28 @@ bool Sweep::retry() {
   domains.erase(std::unique(domains.begin(), domains.end()), domains.end());
   const Suspects found = reclaimer_.reclaim(domains, Look::thorough);
   keep_only(found);
+  fence_slow_repairers(found);
   return found.empty();
+}
+
+// A peer may go on beating while its repair stands still, as when it is cut off from one stripe.
+void Sweep::fence_slow_repairers(const Suspects& found) {
+  const Time now = member_.platform.now();
+  const Duration patience = patience::kSlowRepairer + 10 * member_.pool.costs().access;
+  const auto before = std::exchange(in_the_way_since_, {});
+  std::set<SeatedLife> slow;
+  for (const Suspect& suspect : found) {
+    for (const SeatedLife& repairer : suspect.repairers) {
+      const std::tuple sighting(suspect.index, suspect.record.epoch, repairer);
+      const Time since = before.contains(sighting) ? before.at(sighting) : now;
+      in_the_way_since_.emplace(sighting, since);
+      if (now - since >= patience && last_ended(repairer.life) != repairer.life) slow.insert(repairer);
+    }
+  }
+  for (const auto& [seat, life] : slow) {
+    const Result<> asked = attempt([&] { member_.pool.revoke(seat, {life, member_.seat, Cause::silent}); });
+    if (asked && member_.roster.ask_revoked(seat, life)) ring_roster_bell(member_.platform, member_.fabric);
+  }
 }
 
 void Sweep::keep_only(const Suspects& found) {
@@ -125,7 +160,8 @@ void Sweep::keep_only(const Suspects& found) {
 
 // The random part keeps two sweepers from giving way to each other for ever.
 Time Sweep::back_off() {
-  retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, kLongestRetry);
+  const Duration longest = in_the_way_since_.empty() ? kLongestRetry : kLongestRetry / 4;
+  retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, longest);
   const Duration half = retry_after_ / 2;
   return member_.platform.now() + half + Duration(member_.platform.random() % half.count());
 }

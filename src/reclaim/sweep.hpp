@@ -1,6 +1,8 @@
 // When one survivor goes over which domains of one part of the table.
 #pragma once
 
+#include <map>
+
 #include "reclaim/baton.hpp"
 #include "reclaim/reclaimer.hpp"
 
@@ -40,6 +42,8 @@ class Sweep {
   Domains leftovers() const;
   void pass_over_all();
   bool retry();
+  void fence_slow_repairers(const Suspects& found);
+  bool leaves_it_to_others() const;
   void keep_only(const Suspects& found);
   Time back_off();
 
@@ -51,6 +55,8 @@ class Sweep {
   std::vector<Death> deaths_;
   std::vector<std::atomic<Life>> cleared_;
   Duration retry_after_{};
+  Time first_death_at_{};  // Of those that it knows.
+  std::map<std::tuple<DomainIndex, Epoch, SeatedLife>, Time> in_the_way_since_;
 };
 
 }  // namespace fablock::detail

@@ -228,7 +228,7 @@ void Peer::leave(Tenure& tenure) {
   // The mark speaks for the seat's earlier lives too, and a grant to a life that has been swept needs another
   // sweep.
   if (member.roster.state(member.seat).needs_sweep() || !tenure.locks.handed_to_the_dead().empty() ||
-      tenure.locks.owes_releases()) {
+      tenure.locks.owes_releases() || member.repair_lives.in_doubt()) {
     return;
   }
   if (mark_swept(member, member.seat, member.life, settled_))

@@ -126,7 +126,7 @@ TEST(Repair, ByASweeperScansForOtherRepairersToo) {
   const Guard dead = peers[2]->lock();
   for (const Peer* peer : {peers[0], peers[1]}) pause_in_repair(cluster, *peer);
   cluster.crash(*peers[2]);
-  cluster.world.run_for(200ms);
+  cluster.await_mark("repair.gave_way");
 
   EXPECT_NE(peers[0]->process.paused(), peers[1]->process.paused());
   EXPECT_EQ(cluster.marks("repair.dead_holder"), 1U);

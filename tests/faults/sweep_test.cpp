@@ -113,10 +113,11 @@ TEST(Sweep, ThatIsSlowDoesNotBringEverySurvivorIn) {
 TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
   Crowd crowd(
       {.seats = 3, .domains = 256, .dead_after = 100ms, .profile = Profile::overlapped, .world = kSlowLinks});
-  const auto questions = crowd.count(sim::Step::control, "fablock-sweep");
+  std::shared_ptr<int> questions;  // From the first meeting on, by when each has attached a repair life.
   int meetings = 0;
   crowd.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
-    meetings += branch == "repair.gave_way" ? 1 : 0;
+    if (branch == "repair.gave_way" && meetings++ == 0)
+      questions = crowd.count(sim::Step::control, "fablock-sweep");
   });
   sim::Process& slow = crowd.peers[1]->process;
   slow.at_mark("repair.dead_holder", [&] {
@@ -127,7 +128,7 @@ TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
   });
   crowd.crash(*crowd.peers.front());
   EXPECT_TRUE(crowd.reclaimed_within(kLimit));
-  EXPECT_GT(meetings, 0);
+  ASSERT_GT(meetings, 0);
   EXPECT_EQ(*questions, 0);
 }
 
@@ -141,7 +142,7 @@ TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
     if (owned) append(held, {}).value();
     crowd.stall_sweeper(idle);
     const Meter meter(crowd, *crowd.peers[3]);
-    slow.process.at_mark("repair.dead_holder", [&] { slow.process.sleep_for(150ms); });
+    slow.process.at_mark("repair.dead_holder", [&] { slow.process.sleep_for(110ms); });
     crowd.crash(victim);
     crowd.await_mark("sweep.finished");
     EXPECT_GT(meter.reads(crowd.lines().record()), 0) << kSceneNotSet;

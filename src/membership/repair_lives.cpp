@@ -1,0 +1,51 @@
+#include "membership/repair_lives.hpp"
+
+#include "membership/member.hpp"
+#include "membership/seats.hpp"
+
+namespace fablock::detail {
+
+std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked) {
+  const Life next = std::max(revoked, last_ended(peer - 1)) + 1;
+  if (revoked >= peer || next == peer || pool.spec().backend == Backend::direct) return std::nullopt;
+  return next;
+}
+
+std::shared_ptr<RepairLife> RepairLives::present() {
+  if (in_doubt()) return nullptr;
+  const Life revoked = member_.roster.state(member_.seat).revoked;
+  const Life life = repair_life(member_.pool, member_.life, revoked).value_or(member_.life);
+  std::shared_ptr<RepairLife> last;  // Outlives the mutex, since a fabric may go with it.
+  std::unique_lock lock(mutex_);
+  if (present_ && present_->life == life) return present_;
+  lock.unlock();
+
+  auto attached =
+      attempt([&] { return life == member_.life ? nullptr : member_.pool.attach(member_.seat, life); });
+  if (attached.is(Errc::revoked)) give_up(life);
+  if (attached.is(Errc::revoked) || attached.is(Errc::unavailable)) return nullptr;
+  std::unique_ptr<Fabric> attachment = std::move(attached).value();
+  Fabric& fabric = attachment ? *attachment : member_.fabric;
+  const auto fresh = std::make_shared<RepairLife>(
+      RepairLife{attachment ? life : member_.life, fabric, std::move(attachment)});
+  lock.lock();
+  last = std::exchange(present_, fresh);
+  return fresh;
+}
+
+void RepairLives::give_up(Life life) {
+  member_.platform.mark("repair.life_given_up", member_.seat);
+  const std::lock_guard lock(mutex_);
+  given_up_ = std::max<Life>(given_up_, life);
+}
+
+bool RepairLives::in_doubt() const { return !member_.roster.known_revoked(member_.seat, given_up_); }
+
+void RepairLives::revoke_given_up() {
+  if (!in_doubt()) return;
+  const Life life = given_up_;
+  member_.pool.revoke(member_.seat, {life, member_.seat, Cause::link_lost});
+  if (member_.roster.ask_revoked(member_.seat, life)) ring_roster_bell(member_.platform, member_.fabric);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,45 @@
+// The lives through which a peer's repairs write.
+//
+// A repairer that stalls keeps every other repairer out, since its write of the record may still land. It
+// makes that write as a life just below its own, which others can revoke within promise 4's time, whatever
+// the peer's lease. That costs the peer nothing but the repair.
+#pragma once
+
+#include <mutex>
+
+#include "membership/lives.hpp"
+
+namespace fablock::detail {
+
+class Member;
+
+struct RepairLife {
+  Life life;
+  Fabric& fabric;
+  std::unique_ptr<Fabric> attachment{};  // Null if this is the peer's own life.
+};
+
+// The repair life that the peer with this life uses while its seat is revoked this far. Empty if it has run
+// out of them, or if the back end fences a life by ending its process. The peer then repairs as itself.
+std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked);
+
+class RepairLives {
+ public:
+  explicit RepairLives(Member& member) : member_(member) {}
+
+  // For a repair that is about to begin. Null if there is none just now. It may fail with Errc::timeout.
+  std::shared_ptr<RepairLife> present();
+  // After a write that failed, and so may still land. No repair begins until that life is revoked.
+  void give_up(Life life);
+  bool in_doubt() const;
+  // The heartbeat calls it.
+  void revoke_given_up();
+
+ private:
+  Member& member_;
+  std::atomic<Life> given_up_{0};
+  std::mutex mutex_;
+  std::shared_ptr<RepairLife> present_;
+};
+
+}  // namespace fablock::detail

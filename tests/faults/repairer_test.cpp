@@ -1,0 +1,135 @@
+// Promise 4 holds whatever the lease, though a repairer stops or nearly everyone dies.
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr Duration kLimit = sim::Checker::kReclaimLimit;
+
+enum class Mishap { paused, killed, thread_stalled };
+
+// Eve has died holding the domain, and Ann holds another. With Bob's sweeper held back, Ann is the repairer.
+class StruckRepairer : public Trio {
+ public:
+  explicit StruckRepairer(const sim::WorldOptions& options) : Trio({.world = options}) {}
+
+  // False if Ann's sweep ended before that step.
+  bool strike(std::uint64_t step, Mishap mishap) {
+    bob.process.at_step(
+        0,
+        [this] {
+          while (!struck && bob.process.alive()) bob.process.sleep_for(100us);
+        },
+        "fablock-sweep");
+    ann.process.at_mark("repair.began", [=, this] {
+      ann.process.at_step(
+          step, [=, this] { suffer(mishap); }, "fablock-sweep");
+    });
+    crash(eve);
+    revoked_at = world.now();
+    await([&] { return struck || marks("sweep.finished") > 0; });
+    return std::exchange(struck, true);
+  }
+
+  bool flag_is_half_raised() {
+    const detail::Slot slot = load_slot(world.memory(), world.layout(), kDomainIndex, ann.seat(), 0);
+    return slot.torn && !slot.repairing;
+  }
+
+  Guard own = ann.table.domain("own")->lock().value();
+  const Guard dead = eve.lock();
+  detail::Time revoked_at;
+  bool struck = false;
+
+ private:
+  void suffer(Mishap mishap) {
+    struck = true;
+    if (mishap == Mishap::paused) ann.process.pause_for(1s);
+    if (mishap == Mishap::killed) ann.process.kill();
+    if (mishap == Mishap::thread_stalled) ann.process.sleep_for(1s);
+  }
+};
+
+class Repairer : public testing::TestWithParam<Mishap> {};
+
+TEST_P(Repairer, ThatStopsAtAnyStepHoldsNobodyUpAndKeepsItsOwnLocks) {
+  int torn_records = 0;
+  for (std::uint64_t seed = 1; seed <= (kSanitized ? 2 : 6); ++seed) {
+    SCOPED_TRACE(detail::text("seed ", seed));
+    at_every_step([&](std::uint64_t step) {
+      StruckRepairer scene({.seed = seed, .hazard_one_in = seed % 2 == 0 ? 2 : 0});
+      if (!scene.strike(step, GetParam())) return false;
+      // That looks like damage which hides a claim, so it is waited out. docs/membership.md lists the limit.
+      if (scene.flag_is_half_raised()) return true;
+      scene.world.run_until(scene.revoked_at + kLimit);
+      Result<Guard> next = scene.bob.domain.try_lock();
+      EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
+      torn_records += static_cast<int>(scene.marks("repair.torn_record"));
+      if (GetParam() == Mishap::killed) return true;
+
+      scene.world.run_for(1s);  // Ann wakes, and what she had meant to write must not land.
+      EXPECT_TRUE(scene.own.check());
+      EXPECT_THAT(scene.ann.domain.lock(1ms), FailsWith(Errc::timeout));
+      EXPECT_TRUE(next && next->unlock());
+      EXPECT_TRUE(scene.ann.domain.lock(1s));
+      return true;
+    });
+  }
+  EXPECT_GT(torn_records, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Repairer, testing::Values(Mishap::paused, Mishap::killed, Mishap::thread_stalled));
+
+TEST(Repairers, ThatAreFencedAndHaveNoOtherSurvivorMendWhatTheyTore) {
+  at_every_step([&](std::uint64_t step) {
+    Cluster cluster({.world = {.hazard_one_in = 2}});
+    const Peer &ann = cluster.join(), &eve = cluster.join();
+    const Guard dead = eve.lock();
+    bool struck = false;
+    ann.process.at_mark("repair.began", [&] {
+      const auto fence = [&] {
+        struck = true;
+        cluster.world.revoke(ann.seat(), 1);
+        ann.process.sleep_for(1ms);
+      };
+      ann.process.at_step(step, fence, "fablock-sweep");
+    });
+    cluster.crash(eve);
+    cluster.world.run_for(kLimit);
+    EXPECT_TRUE(ann.domain.try_lock().value().dirty());
+    EXPECT_EQ(ann.table.identity().life, detail::kLifeStep);
+    cluster.world.shut_down();
+    return struck;
+  });
+}
+
+TEST(Repairers, ThatHaveNoRepairLifeLeftRepairAsThemselves) {
+  Cluster cluster;
+  const Peer &ann = cluster.join(), &eve = cluster.join();
+  const Guard dead = eve.lock();
+  cluster.world.revoke(ann.seat(), detail::kLifeStep - 1);
+  cluster.crash(eve);
+  cluster.world.run_for(kLimit);
+  EXPECT_TRUE(cluster.record().dirty);
+  EXPECT_TRUE(ann.domain.try_lock());
+}
+
+TEST(LoneSurvivor, OfManyPeersReclaimsAllTheirDomainsInTime) {
+  constexpr std::uint32_t kPeers = kSanitized ? 32 : 256, kDomains = 16 * kPeers;
+  Cluster cluster({.seats = kPeers, .domains = kDomains + 1});
+  const std::vector<Peer*> peers = cluster.join_many(kPeers);
+  std::vector<Guard> dead;
+  for (std::uint32_t number = 0; number < kDomains; ++number)
+    dead.push_back(peers[1 + number % (kPeers - 1)]->table.domain(detail::text("d", number))->lock().value());
+  for (const Peer* peer : std::span(peers).subspan(1)) peer->process.kill();
+  const detail::Time start = cluster.world.now();
+  for (const Peer* peer : std::span(peers).subspan(1)) peer->process.revoke();
+  cluster.await_mark("sweep.finished", kPeers - 1);
+  EXPECT_LT(cluster.world.now() - start, kLimit);
+  RecordProperty("reclaim_us", static_cast<int>((cluster.world.now() - start) / 1us));
+  for (detail::DomainIndex index = 2; index <= kDomains + 1; ++index)
+    ASSERT_TRUE(cluster.record(index).dirty);
+}
+
+}  // namespace
+}  // namespace fablock::test
