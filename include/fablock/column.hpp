@@ -32,7 +32,8 @@ struct SubmitOptions;
 
 using Bytes = std::span<const std::byte>;
 
-// Where a row starts. A column's positions begin at 0 and only grow, through truncations too.
+// Where a row starts. Positions only grow, through truncations and restores too. A new column's begin where
+// the furthest deleted one ended, so a position that was saved for that one never skips this one's rows.
 using Position = std::uint64_t;
 
 inline constexpr std::size_t kMaxRowBytes = std::size_t{1} << 30;
@@ -92,17 +93,22 @@ struct Row {
 
 // A copy of consecutive committed rows, with their checksums verified.
 struct Rows {
-  std::vector<Row> rows;         // Empty at the end of the column.
-  std::vector<std::byte> bytes;  // Their contents, end to end.
-  Position next = 0;             // Where to go on reading.
+  std::vector<Row> rows{};         // Empty at the end of the column.
+  std::vector<std::byte> bytes{};  // Their contents, end to end.
+  Position next = 0;               // Where to go on reading.
+  std::vector<Bounds> skipped{};   // Damage that lay before them. See Range::skip_damage.
 
   Bytes operator[](std::size_t row) const { return Bytes(bytes).subspan(rows[row].offset, rows[row].size); }
 };
 
-// Which rows to read. A read fails with Errc::truncated if `from` has been dropped, even while it ran.
+// Which rows to read. A read fails with Errc::truncated if `from` has been dropped, even while it ran, or was
+// lost in a restore, and with Errc::invalid_argument if it is inside a row.
 struct Range {
-  std::optional<Position> from{};                // A row's position, or the tail. By default the head.
+  std::optional<Position>
+      from{};  // A row's position, the tail, or 0 for the very first. By default the head.
   std::size_t max_bytes = std::size_t{1} << 24;  // Of the extent. One row is read whatever its size.
+  std::optional<Position> to{};                  // Rows that start here or later are left out.
+  bool skip_damage = false;  // Go on after a damaged row, and do not fail with Errc::corrupt.
 };
 
 // What a call that takes the lock by itself does with the dirty notice, once it has repaired the column.
@@ -148,8 +154,20 @@ Receipt append_all(std::span<const Column> columns, std::span<const Bytes> rows,
 // The same, with the same bytes for each.
 Receipt append_all(std::span<const Column> columns, Bytes row, Deadline deadline = Deadline::never());
 
+// The bounds of all the columns at one moment, for which it locks them. Reading each within its bounds then
+// gives every row for several of them in all or in none, or fails with Errc::truncated.
+Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns,
+                                       Deadline deadline = Deadline::never());
+// All their rows at one such moment. It starts again if a truncation overtakes it.
+Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline deadline = Deadline::never());
+// Locks the columns, and drops the rows before its own position from each, or from none, through any crash.
+// With no positions it drops every row.
+Result<> truncate_all(std::span<const Column> columns, std::span<const Position> positions = {},
+                      Deadline deadline = Deadline::never());
+
 // Whether the append was committed. It waits for the lock of one of its columns, so hold none of them.
-// It never guesses: once the row's space has been reused it fails with Errc::truncated or Errc::deleted.
+// It never guesses. It fails with Errc::deleted once the column is gone, and may fail with Errc::truncated
+// once the row has been dropped and three more of the column's holders have crashed.
 Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline = Deadline::never());
 
 // Reads a column as Column does, from a process that has no seat.
@@ -205,7 +223,7 @@ Result<Bounds> bounds(Guard& guard);
 Result<Rows> read_rows(Guard& guard, const Range& range = {});
 // Copies the last bytes of the rows' contents to the start of `into`. Gives how many there were.
 Result<std::size_t> read_last(Guard& guard, std::span<std::byte> into);
-// Drops the rows before `position`, so that their space can be used again.
+// Drops the rows before `position`, erases them, and gives their space back.
 Result<> truncate(Guard& guard, Position position);
 // Drops every row.
 Result<> truncate(Guard& guard);

@@ -139,14 +139,21 @@ class Table {
   // Takes a free seat. `region` is a path or tcp://HOST:PORT.
   static Result<Table> open(const std::string& region, const OpenOptions& options = {});
 
-  // Opens the domain, creating it if need be. `size` matters only then; 0 means an equal share of the pool.
-  // A name has 1 to 48 characters from A-Z a-z 0-9 _ . / -
+  // Opens the domain, creating it if need be. A `size` of 0 means any, or an equal share of the pool for a
+  // new one. It fails with Errc::invalid_argument if the domain exists and is smaller. A name has 1 to 48
+  // characters from A-Z a-z 0-9 _ . / -
   Result<Domain> domain(std::string_view name, std::uint64_t size = 0,
                         Deadline deadline = Deadline::never()) const;
+  // The same for many names, which share their round trips. If it fails, some may have been created.
+  Result<std::vector<Domain>> domains(std::span<const std::string> names, std::uint64_t size = 0,
+                                      Deadline deadline = Deadline::never()) const;
   // Opens the domain, or fails with Errc::not_found.
   Result<Domain> find(std::string_view name, Deadline deadline = Deadline::never()) const;
-  // Waits for the domain's lock, then frees its name and space. Its handles fail with Errc::deleted.
+  // Waits for the domain's lock, erases it, and frees its name and space. Its handles fail with
+  // Errc::deleted.
   Result<> remove(std::string_view name, Deadline deadline = Deadline::never()) const;
+  // The same for many names. Those that have no domain are passed over, so a failed call can be repeated.
+  Result<> remove_all(std::span<const std::string> names, Deadline deadline = Deadline::never()) const;
 
   // The present life, or the last one while the peer is rejoining.
   Identity identity() const;

@@ -27,8 +27,9 @@ void Witness::exercise(const Domain& domain, Guard& guard) {
 
 Witness::Words Witness::enter(const Domain& domain, const Guard& guard) {
   const detail::DomainEntry& entry = Access::open(domain)->entry();
-  const detail::Line line = load_line(world_.memory(), blank_line(world_.layout(), entry.index));
-  const std::size_t in_use = std::min(sizeof(Words), decode_blank_start(world_.layout(), entry, line));
+  const detail::Line line = load_line(world_.memory(), delivery_line(world_.layout(), entry.index));
+  const std::size_t in_use =
+      std::min(sizeof(Words), decode_blank_start(world_.layout(), entry, line).value());
   Words found{};
   world_.memory().load(entry.extent.address, std::as_writable_bytes(std::span(found)).first(in_use));
   Shadow& shadow = shadows_.try_emplace(id_of(domain), Shadow{0, {}, {}}).first->second;

@@ -1,18 +1,15 @@
-// One change to several of the catalogue's lines, which a crash cannot leave half done.
-//
-// The new lines go to a log first. Then comes the pivot, a line of one word, which is the moment of the
-// change. The rest follow. After a crash the next owner of the catalogue copies the log into place if the
-// pivot landed.
+// The catalogue's lines as its owner sees them: read once, edited in memory, and written together.
 #pragma once
 
 #include <bit>
 #include <map>
+#include <unordered_map>
 
-#include "catalogue/catalogue.hpp"
+#include "catalogue/lines.hpp"
 
 namespace fablock::detail {
 
-// Seven words, which a line holds along with their checksum. A line of zeros is seven zeros.
+// Seven words, which a line holds along with their checksum.
 template <class T>
 concept Sealable = sizeof(T) == kLineBytes - sizeof(std::uint64_t) && std::is_trivially_copyable_v<T>;
 
@@ -20,13 +17,17 @@ class Change {
  public:
   Change(Fabric& fabric, const Layout& layout) : fabric_(fabric), layout_(layout) {}
 
+  Fabric& fabric() const { return fabric_; }
   const Layout& layout() const { return layout_; }
 
   // Reads lines together, for later calls to use.
   void prefetch(std::span<const Address> addresses);
+  // The same for every line of the entries up to that index.
+  void prefetch_entries(DomainIndex highest);
   // The line as this change leaves it.
   const Line& line(Address address);
-  void put_line(Address address, const Line& line) { written_[address] = line; }
+  Line& edit_line(Address address);
+  void put_line(Address address, const Line& line) { edited_[address] = line; }
 
   // Fails with Errc::corrupt if the line is damaged.
   template <Sealable T>
@@ -44,12 +45,13 @@ class Change {
     put(address, value);
   }
 
-  // Writes everything. Lines posted before this call land before the pivot does.
-  void commit(Address pivot, std::uint64_t word);
-  // Takes on the lines of an unfinished change that passed its pivot. False if there is none.
-  bool adopt_log();
-  // Writes the lines of a change that has passed its pivot, and empties the log.
-  void apply();
+  // Starts the write of one edited line, before the rest.
+  void post(Address address);
+  // The line as it is in memory, and a write of it that leaves the edits for later.
+  const Line& stored_line(Address address);
+  void post_ahead(Address address, const Line& line);
+  // Writes every line that has been edited, and fences.
+  void write();
 
  private:
   using Words = std::array<std::uint64_t, std::tuple_size_v<Line> - 1>;
@@ -59,9 +61,19 @@ class Change {
 
   Fabric& fabric_;
   const Layout& layout_;
-  std::map<Address, Line> read_;
-  std::map<Address, Line> written_;
-  std::uint64_t log_checksum_ = 0;
+  std::unordered_map<Address, Line> stored_;
+  std::map<Address, Line> edited_;
 };
+
+// Marks the catalogue as changing, runs `body`, and marks it whole. If that is cut short, the next change
+// rebuilds the catalogue first.
+template <class Body>
+void while_changing(Fabric& fabric, const Layout& layout, Root& root, Body&& body) {
+  root.version |= 1;
+  write_root(fabric, layout, root);
+  body();
+  ++root.version;
+  write_root(fabric, layout, root);
+}
 
 }  // namespace fablock::detail

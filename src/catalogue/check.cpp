@@ -1,11 +1,9 @@
 // Verifies the catalogue without its lock.
 #include <algorithm>
-#include <iterator>
 
+#include "catalogue/chain.hpp"
 #include "catalogue/extent_allocator.hpp"
-#include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
-#include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -19,73 +17,59 @@ void note_damage(Faults& faults, Body&& body) {
   result.value();
 }
 
-void prefetch_chains(Change& view, std::span<const DomainEntry> domains) {
-  std::vector<Address> lines;
-  for (std::size_t line = 0; line < view.layout().bucket_lines(); ++line)
-    lines.push_back(view.layout().bucket(line));
-  for (const DomainEntry& entry : domains) lines.push_back(state_line(view.layout(), entry.index));
-  view.prefetch(lines);
-}
-
-void check_buckets(Change& view, std::size_t line) {
-  const Address address = view.layout().bucket(line);
-  for (std::size_t word = 0; word < std::tuple_size_v<Line>; ++word) {
-    decode_bucket(view.layout(), {address, word}, view.line(address));
-  }
-}
-
-void check_chained(Change& view, const DomainEntry& entry) {
+// These are whole at every moment, even during a change.
+void check_words(Change& view, DomainIndex highest, Faults& faults) {
   const Layout& layout = view.layout();
-  const BucketPlace place = bucket_of(layout, entry.name);
-  DomainIndex index = decode_bucket(layout, place, view.line(place.line)).first;
-  for (std::uint32_t steps = 0; index != entry.index; ++steps) {
-    if (index == 0 || steps > layout.geometry().domains) {
-      fail(Errc::corrupt, "the domain '", entry.name, "' cannot be found by its name");
-    }
-    index = decode_state(layout, index, view.line(state_line(layout, index))).next;
+  std::vector<Address> buckets;
+  for (std::size_t line = 0; line < layout.bucket_lines(); ++line) buckets.push_back(layout.bucket(line));
+  view.prefetch(buckets);
+  view.prefetch_entries(highest);
+  for (Bucket bucket = 0; bucket < bucket_count(layout); ++bucket)
+    note_damage(faults, [&] { decode_first(layout, bucket, view.line(bucket_line(layout, bucket))); });
+  for (DomainIndex index = 1; index <= highest; ++index) {
+    const Line& line = view.line(state_line(layout, index));
+    note_damage(faults, [&] { decode_state(layout, index, line), decode_link(layout, index, line); });
   }
+  note_damage(faults, [&] { default_domain_bytes(view.fabric(), layout); });
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
+    note_damage(faults, [&] { reserved_on(view.fabric(), layout, stripe); });
 }
 
-Faults look_once(Fabric& fabric, const Layout& layout) {
-  Faults faults;
-  note_damage(faults, [&] {
-    const std::vector<DomainEntry> domains = list_domains(fabric, layout, &faults);
-    const bool all_listed = faults.empty();
-    Change view(fabric, layout);
-    // What a crash left unfinished is no fault. The next change finishes it.
-    view.adopt_log();
-    prefetch_chains(view, domains);
-    note_damage(faults, [&] { view.get<Root>(kRootLine); });
-    note_damage(faults, [&] { default_domain_bytes(fabric, layout); });
-    for (std::size_t line = 0; line < layout.bucket_lines(); ++line) {
-      note_damage(faults, [&] { check_buckets(view, line); });
-    }
-    for (const DomainEntry& entry : domains) note_damage(faults, [&] { check_chained(view, entry); });
-    for (std::uint32_t stripe = 0; all_listed && stripe < layout.geometry().stripes; ++stripe) {
-      note_damage(faults,
-                  [&] { ExtentAllocator(view, stripe).audit(domains, reserved_on(fabric, layout, stripe)); });
-    }
-  });
-  std::ranges::sort(faults);
-  faults.erase(std::unique(faults.begin(), faults.end()), faults.end());
-  return faults;
+// These agree with each other only between changes.
+void check_structure(Change& view, std::span<const DomainEntry> domains, Faults& faults) {
+  for (const DomainEntry& entry : domains) {
+    note_damage(faults, [&] {
+      const std::optional<DomainEntry> found = Chain(view, entry.name).find();
+      if (!found || found->index != entry.index)
+        fail(Errc::corrupt, "the domain '", entry.name, "' cannot be found by its name");
+    });
+  }
+  for (std::uint32_t stripe = 0; stripe < view.layout().geometry().stripes; ++stripe) {
+    note_damage(faults, [&] {
+      ExtentAllocator(view, stripe).audit(domains, reserved_on(view.fabric(), view.layout(), stripe));
+    });
+  }
 }
 
 }  // namespace
 
-// A change that runs meanwhile looks like a fault. A look counts only if the log, which every change starts
-// by rewriting, stayed the same throughout, and if the next look agrees, in case the pivot landed during it.
+// What a crash left unfinished is no fault, since the next change starts by building it again.
 std::vector<std::string> check_catalogue(Fabric& fabric, const Layout& layout) {
-  const std::uint64_t log = read_word(fabric, kLogLine);
-  const Faults first = look_once(fabric, layout);
-  if (first.empty()) return {};
-  Faults lasting;
-  std::ranges::set_intersection(first, look_once(fabric, layout), std::back_inserter(lasting));
-  if (read_word(fabric, kLogLine) == log) return lasting;
-  // Damage to an entry does not depend on any other line, so it can be named even now.
-  lasting.clear();
-  note_damage(lasting, [&] { list_domains(fabric, layout, &lasting); });
-  return lasting;
+  Faults faults;
+  std::optional<Root> before;
+  note_damage(faults, [&] { before = read_root(fabric, layout); });
+  note_damage(faults, [&] {
+    const std::vector<DomainEntry> domains = list_domains(fabric, layout, &faults);
+    Change view(fabric, layout);
+    check_words(view, highest_index(fabric, layout), faults);
+    if (!faults.empty() || before->changing()) return;
+    Faults structural;
+    check_structure(view, domains, structural);
+    if (read_root(fabric, layout).version == before->version) faults = std::move(structural);
+  });
+  std::ranges::sort(faults);
+  faults.erase(std::unique(faults.begin(), faults.end()), faults.end());
+  return faults;
 }
 
 }  // namespace fablock::detail

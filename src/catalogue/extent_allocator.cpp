@@ -26,7 +26,7 @@ Address ExtentAllocator::class_line(std::size_t size_class) const {
 
 Address ExtentAllocator::line_of(Node node) const {
   if (node == kOffers) return offers_line(layout_, stripe_) + kLineBytes;
-  return node == kOrigin ? indices_line() + kLineBytes : links_line(layout_, node);
+  return node == kOrigin ? indices_line() + kLineBytes : neighbours_line(layout_, node);
 }
 
 void ExtentAllocator::set(Node node, Node Links::*field, Node value) {
@@ -65,13 +65,6 @@ DomainIndex ExtentAllocator::take_index() {
   return index;
 }
 
-// Formatting leaves zeros. The whole stripe becomes one gap with its first domain.
-void ExtentAllocator::open_if_new() {
-  if (links(kOrigin).gap_address != 0) return;
-  change_.put(line_of(kOrigin), Links{.gap_address = layout_.data(stripe_).address});
-  resize_gap(kOrigin, pages_for(layout_.data(stripe_).size));
-}
-
 void ExtentAllocator::resize_gap(Node node, std::uint64_t pages) {
   const Links old = links(node);
   set(node, &Links::gap_pages, pages);
@@ -93,7 +86,6 @@ void ExtentAllocator::resize_gap(Node node, std::uint64_t pages) {
 ExtentAllocator::Node ExtentAllocator::find_gap(std::uint64_t pages) {
   const std::uint64_t most = pages_for(layout_.data(stripe_).size);
   if (pages > most) return 0;
-  open_if_new();
 
   // A gap of the same class may be too small. Search those only when no larger class has one.
   Node alike = first_in_class(class_of(pages));
@@ -110,7 +102,6 @@ Address ExtentAllocator::take(Node host, std::uint64_t pages) { return place(tak
 std::uint64_t ExtentAllocator::gap_pages(Node node) { return links(node).gap_pages; }
 
 Address ExtentAllocator::place(Node index, Node host, std::uint64_t pages) {
-  open_if_new();
   const Links old = links(host);
   resize_gap(host, 0);
   change_.put(
@@ -135,25 +126,56 @@ void ExtentAllocator::give_back(const DomainEntry& entry) {
 }
 
 void ExtentAllocator::require(bool holds, std::string_view otherwise) const {
-  if (!holds) fail(Errc::corrupt, "the catalogue's ledger of stripe ", stripe_, " ", otherwise);
+  if (!holds) fail(Errc::corrupt, "the catalogue's list of free space for stripe ", stripe_, " ", otherwise);
 }
 
-void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& offers) {
-  open_if_new();
+// Everything that takes space in the stripe, by address.
+std::vector<DomainEntry> ExtentAllocator::in_order(std::span<const DomainEntry> domains,
+                                                   const Extent& offers) const {
   std::vector<DomainEntry> extents{
       {.name = {}, .index = kOrigin, .extent = {layout_.data(stripe_).address, 0}}};
-  std::vector<Address> wanted = lines();
-  for (const DomainEntry& entry : domains) {
-    if (layout_.stripe_of(entry.index) != stripe_) continue;
-    extents.push_back(entry);
-    wanted.push_back(line_of(entry.index));
-  }
-  std::uint64_t known = extents.size() - 1;
   if (offers.size != 0) extents.push_back({.name = "(offers)", .index = kOffers, .extent = offers});
-  change_.prefetch(wanted);
+  std::ranges::copy_if(domains, std::back_inserter(extents),
+                       [&](const DomainEntry& entry) { return layout_.stripe_of(entry.index) == stripe_; });
   std::stable_sort(extents.begin(), extents.end(), [](const auto& one, const auto& other) {
     return one.extent.address < other.extent.address;
   });
+  return extents;
+}
+
+void ExtentAllocator::rebuild(std::span<const DomainEntry> domains, const Extent& offers,
+                              DomainIndex highest) {
+  for (std::size_t first = 0; first < kClasses; first += kClassesPerLine)
+    change_.put(class_line(first), ClassLine{});
+  const std::vector<DomainEntry> extents = in_order(domains, offers);
+  const Address end = layout_.data(stripe_).address + layout_.data(stripe_).size;
+  std::set<Node> taken;
+  for (std::size_t rank = 0; rank < extents.size(); ++rank) {
+    const DomainEntry& entry = extents[rank];
+    const bool last = rank + 1 == extents.size();
+    const Address gap = entry.extent.address + pages_for(entry.extent.size) * Layout::kPageBytes;
+    const Address next = last ? end : extents[rank + 1].extent.address;
+    require(gap <= next, text("gives the pages of '", entry.name, "' to another domain too"));
+    change_.put(line_of(entry.index), Links{.before = rank == 0 ? 0 : extents[rank - 1].index,
+                                            .after = last ? 0 : extents[rank + 1].index,
+                                            .gap_address = gap});
+    resize_gap(entry.index, (next - gap) / Layout::kPageBytes);
+    taken.insert(entry.index);
+  }
+
+  Indices indices;
+  while (nth_index(indices.used) <= highest) ++indices.used;
+  for (std::uint64_t number = indices.used; number-- > 0;) {
+    const DomainIndex index = nth_index(number);
+    if (!taken.contains(index))
+      change_.put(line_of(index), Links{.next_free = std::exchange(indices.first_free, index)});
+  }
+  change_.put(indices_line(), indices);
+}
+
+void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& offers) {
+  const std::vector<DomainEntry> extents = in_order(domains, offers);
+  change_.prefetch(lines());
 
   std::set<Node> gaps;
   Address at = layout_.data(stripe_).address;
@@ -178,6 +200,7 @@ void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& 
   require(gaps.empty(), "has lost a gap");
 
   const auto indices = change_.get<Indices>(indices_line());
+  std::uint64_t known = extents.size() - (offers.size != 0 ? 2 : 1);
   for (Node node = indices.first_free; node != 0 && known <= indices.used; node = links(node).next_free)
     ++known;
   require(known == indices.used, "has lost or shared an index");

@@ -34,7 +34,9 @@ class ExtentAllocator {
   std::uint64_t gap_pages(Node node);
   void give_back(const DomainEntry& entry);
 
-  // Fails with Errc::corrupt unless the ledger and these domains account for every index and page.
+  // Makes the lists anew, whatever they held. No index above `highest` has had a domain.
+  void rebuild(std::span<const DomainEntry> domains, const Extent& offers, DomainIndex highest);
+  // Fails with Errc::corrupt unless the lists and these domains account for every index and page.
   void audit(std::span<const DomainEntry> domains, const Extent& offers);
 
  private:
@@ -69,7 +71,7 @@ class ExtentAllocator {
 
   DomainIndex nth_index(std::uint64_t number) const;
   DomainIndex take_index();
-  void open_if_new();
+  std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains, const Extent& offers) const;
   void resize_gap(Node node, std::uint64_t pages);
   void require(bool holds, std::string_view otherwise) const;
 

@@ -22,6 +22,36 @@ bool allowed_in_name(char letter) {
          (letter >= '0' && letter <= '9') || std::string_view("_./-").find(letter) != std::string_view::npos;
 }
 
+constexpr std::array kRootFields{&Root::epoch_floor, &Root::position_floor, &Root::creations, &Root::version,
+                                 &Root::truncation};
+constexpr std::size_t kBucketsPerLine = std::tuple_size_v<Line>;
+
+CheckedWord root_word(const Layout& layout, std::size_t word) {
+  const bool is_position = kRootFields.at(word) == &Root::position_floor;
+  return {kRootLine, word, is_position ? kPositionBits : kEpochBits, layout.salt()};
+}
+
+// The first word of the line is left to a migration, which reads format 1's state there.
+CheckedWord state_word(const Layout& layout, DomainIndex index) {
+  return {state_line(layout, index), 1, kGenerationBits + 2, layout.salt()};
+}
+
+CheckedWord link_word(const Layout& layout, DomainIndex index) {
+  return {state_line(layout, index), 2, 2 * kIndexBits + 1, layout.salt()};
+}
+
+CheckedWord origin_word(const Layout& layout, const DomainEntry& entry) {
+  return {state_line(layout, entry.index), 3, kPositionBits, layout.salt() + entry.generation};
+}
+
+CheckedWord bucket_word(const Layout& layout, Bucket bucket) {
+  return {bucket_line(layout, bucket), bucket % kBucketsPerLine, kIndexBits, layout.salt()};
+}
+
+[[noreturn]] void fail_damaged_entry(std::string_view part, DomainIndex index) {
+  fail(Errc::corrupt, "the ", part, " of catalogue entry ", index, " is damaged");
+}
+
 }  // namespace
 
 void check_name(std::string_view name) {
@@ -36,33 +66,64 @@ void check_name(std::string_view name) {
   }
 }
 
-BucketPlace bucket_of(const Layout& layout, std::string_view name) {
-  constexpr std::size_t kWords = std::tuple_size_v<Line>;
-  const std::uint64_t bucket = hash(std::span(name), layout.salt()) % (layout.bucket_lines() * kWords);
-  return {layout.bucket(bucket / kWords), bucket % kWords};
+void fail_damaged_line(Address address) {
+  fail(Errc::corrupt, "the catalogue's line at byte ", address, " is damaged");
+}
+
+Line encode_root(const Layout& layout, const Root& root) {
+  Line line{};
+  for (std::size_t word = 0; word < kRootFields.size(); ++word)
+    root_word(layout, word).put(line, root.*kRootFields[word]);
+  return line;
+}
+
+Root decode_root(const Layout& layout, const Line& line) {
+  Root root;
+  for (std::size_t word = 0; word < kRootFields.size(); ++word) {
+    const auto value = root_word(layout, word).get(line);
+    if (!value) fail(Errc::corrupt, "the catalogue's root is damaged");
+    root.*kRootFields[word] = *value;
+  }
+  return root;
+}
+
+Root read_root(Fabric& fabric, const Layout& layout) {
+  return decode_root(layout, read_line(fabric, kRootLine));
+}
+
+void write_root(Fabric& fabric, const Layout& layout, const Root& root) {
+  write_line(fabric, kRootLine, encode_root(layout, root));
+}
+
+void put_state(const Layout& layout, DomainIndex index, const EntryState& state, Line& line) {
+  state_word(layout, index).put(line, pack(state)[0]);
+}
+
+void put_link(const Layout& layout, DomainIndex index, const Link& link, Line& line) {
+  link_word(layout, index).put(line, pack(link)[0]);
+}
+
+void put_origin(const Layout& layout, const DomainEntry& entry, Line& line) {
+  origin_word(layout, entry).put(line, entry.origin);
 }
 
 EntryState decode_state(const Layout& layout, DomainIndex index, const Line& line) {
-  const auto state = unpack<EntryState>({line[0]});
-  if (line != Line{line[0]} || state.next > layout.geometry().domains) {
-    fail(Errc::corrupt, "the state of catalogue entry ", index, " is damaged");
-  }
-  return state;
+  const auto word = state_word(layout, index).get(line);
+  if (!word) fail_damaged_entry("state", index);
+  return unpack<EntryState>({*word});
 }
 
-Bucket decode_bucket(const Layout& layout, const BucketPlace& place, const Line& line) {
-  const auto bucket = unpack<Bucket>({line[place.word]});
-  if (bucket.first > layout.geometry().domains) {
-    fail(Errc::corrupt, "the catalogue's bucket line at byte ", place.line, " is damaged");
-  }
-  return bucket;
+Link decode_link(const Layout& layout, DomainIndex index, const Line& line) {
+  const auto word = link_word(layout, index).get(line);
+  if (!word || unpack<Link>({*word}).next >= index) fail_damaged_entry("link", index);
+  return unpack<Link>({*word});
 }
 
-EntryState read_state(Fabric& fabric, const Layout& layout, DomainIndex index) {
-  const Line line = read_line(fabric, state_line(layout, index));
-  // So that no crash can take back a creation or deletion once seen.
-  fabric.secure(state_line(layout, index));
-  return decode_state(layout, index, line);
+Line unused_state_line(const Layout& layout, DomainIndex index) {
+  Line line{};
+  put_state(layout, index, {}, line);
+  put_link(layout, index, {}, line);
+  return line;
 }
 
 Line encode_name(const Layout& layout, const DomainEntry& entry) {
@@ -80,6 +141,41 @@ std::optional<DomainEntry> decode_name(const Layout& layout, DomainIndex index, 
   const std::string_view padded(reinterpret_cast<const char*>(line.data()), kMaxNameLength);
   const Extent extent{(line[kPageWord] & low_bits(kPageBits)) * Layout::kPageBytes, line[kSizeWord]};
   return DomainEntry{std::string(padded.substr(0, padded.find('\0'))), index, generation, extent};
+}
+
+std::optional<std::uint64_t> decode_origin(const Layout& layout, const DomainEntry& entry,
+                                           const Line& state) {
+  return origin_word(layout, entry).get(state);
+}
+
+std::optional<DomainEntry> decode_entry(const Layout& layout, DomainIndex index, const Line& state,
+                                        const Line& name) {
+  const EntryState found = decode_state(layout, index, state);
+  if (!found.live) return {};
+  std::optional<DomainEntry> entry = decode_name(layout, index, found.generation, name);
+  if (!entry) fail_damaged_entry("name", index);
+  const auto origin = decode_origin(layout, *entry, state);
+  if (!origin) fail_damaged_entry("origin", index);
+  entry->origin = *origin;
+  return entry;
+}
+
+Bucket bucket_count(const Layout& layout) { return layout.bucket_lines() * kBucketsPerLine; }
+
+Bucket bucket_of(const Layout& layout, std::string_view name) {
+  return hash(std::span(name), layout.salt()) % bucket_count(layout);
+}
+
+Address bucket_line(const Layout& layout, Bucket bucket) { return layout.bucket(bucket / kBucketsPerLine); }
+
+void put_first(const Layout& layout, Bucket bucket, DomainIndex first, Line& line) {
+  bucket_word(layout, bucket).put(line, first);
+}
+
+DomainIndex decode_first(const Layout& layout, Bucket bucket, const Line& line) {
+  const auto first = bucket_word(layout, bucket).get(line);
+  if (!first || *first > layout.geometry().domains) fail_damaged_line(bucket_line(layout, bucket));
+  return *first;
 }
 
 }  // namespace fablock::detail

@@ -1,7 +1,11 @@
-// The catalogue's fixed lines, entries and buckets. docs/catalogue-format.md describes them.
+// The catalogue's root, entries and buckets. docs/catalogue-format.md describes them.
+//
+// The entries are the truth. The chains of names and the lists of free space only make it quick to search,
+// and can always be built again from them. Whatever is read without the lock is made of checked words.
 #pragma once
 
 #include "catalogue/catalogue.hpp"
+#include "region/checked_word.hpp"
 
 namespace fablock::detail {
 
@@ -10,73 +14,90 @@ inline constexpr unsigned kPageBits = 32;
 inline constexpr unsigned kGenerationBits = 42;
 static_assert(kMaxDomains <= low_bits(kIndexBits));
 
-constexpr Address kRootLine = Layout::catalogue(0);
-constexpr Address kLogLine = Layout::catalogue(1);  // The log goes on through the following lines.
+constexpr Address kRootLine = Layout::catalogue(31);
 // The default size of a domain, once every stripe has set space aside for offers.
 constexpr Address kShareLine = Layout::catalogue(32);
-// Where that space starts. The line after it has its links. They lie in the stripe itself.
+// Where that space starts. The line after it has its neighbours. They lie in the stripe itself.
 inline Address offers_line(const Layout& layout, std::uint32_t stripe) {
   return stripe * layout.stripe_bytes() + Layout::catalogue(33);
 }
 
+inline Address state_line(const Layout& layout, DomainIndex index) { return layout.entry(index); }
+inline Address name_line(const Layout& layout, DomainIndex index) { return layout.entry(index) + kLineBytes; }
+inline Address neighbours_line(const Layout& layout, DomainIndex index) {
+  return layout.entry(index) + 2 * kLineBytes;
+}
+
+[[noreturn]] void fail_damaged_line(Address address);
+
 struct Root {
-  // No deleted domain had a higher epoch. New ones start here, so a name's epochs rise at any index.
+  // No deleted domain had a higher epoch or position. New ones start here, so both rise for every name.
   Epoch epoch_floor = 0;
-  std::uint64_t creations = 0;  // Deals domains to the stripes in turn.
-  std::array<std::uint64_t, 5> unused{};
+  std::uint64_t position_floor = 0;
+  std::uint64_t creations = 0;   // Deals domains to the stripes in turn.
+  std::uint64_t version = 0;     // Odd from the first write of a change until the last.
+  std::uint64_t truncation = 0;  // That version, while it is a truncation that has been decided.
+
+  bool changing() const { return version % 2 != 0; }
 };
+
+Line encode_root(const Layout& layout, const Root& root);
+// This and every other decoder fails with Errc::corrupt if what it needs is damaged.
+Root decode_root(const Layout& layout, const Line& line);
+Root read_root(Fabric& fabric, const Layout& layout);
+void write_root(Fabric& fabric, const Layout& layout, const Root& root);
 
 // The one word that says whether an index has a domain. Writing it is what creates or deletes the domain.
 struct EntryState {
   bool live = false;
-  // In its bucket's chain. It outlasts a deletion, for readers that are passing through.
-  DomainIndex next = 0;
+  bool erasing = false;  // The domain has been deleted, and its bytes may still be in its extent.
   std::uint64_t generation = 0;
 
+  bool holds(std::uint64_t wanted) const { return live && generation == wanted; }
   static void fields(auto& self, auto&& field) {
     field(self.live, 1);
-    field(self.next, kIndexBits);
+    field(self.erasing, 1);
     field(self.generation, kGenerationBits);
   }
 };
 
-// The word at the start of a chain of entries whose names hash alike.
-struct Bucket {
-  DomainIndex first = 0;
-  std::uint64_t changes = 0;  // Tells a reader that its walk may have strayed into another chain.
+// Names that hash alike share a bucket, and form a chain in order of falling index.
+using Bucket = std::uint32_t;
 
-  bool operator==(const Bucket&) const = default;
+// An entry's place in its chain. It outlasts a deletion, for readers that are passing through.
+struct Link {
+  Bucket bucket = 0;  // Tells a reader that the index has since gone to another chain.
+  DomainIndex next = 0;
+
+  bool operator==(const Link&) const = default;
   static void fields(auto& self, auto&& field) {
-    field(self.first, kIndexBits);
-    field(self.changes, 64 - kIndexBits);
+    field(self.bucket, kIndexBits + 1);
+    field(self.next, kIndexBits);
   }
 };
 
-struct BucketPlace {
-  Address line;
-  std::size_t word;
-};
-
-inline Address state_line(const Layout& layout, DomainIndex index) { return layout.entry(index); }
-inline Address name_line(const Layout& layout, DomainIndex index) { return layout.entry(index) + kLineBytes; }
-inline Address links_line(const Layout& layout, DomainIndex index) {
-  return layout.entry(index) + 2 * kLineBytes;
-}
-BucketPlace bucket_of(const Layout& layout, std::string_view name);
-
-template <class T>
-std::uint64_t to_word(const T& value) {
-  return pack(value)[0];
-}
-
-// These fail with Errc::corrupt if the line is damaged.
+// The three words of an entry's first line.
+void put_state(const Layout& layout, DomainIndex index, const EntryState& state, Line& line);
+void put_link(const Layout& layout, DomainIndex index, const Link& link, Line& line);
+void put_origin(const Layout& layout, const DomainEntry& entry, Line& line);
 EntryState decode_state(const Layout& layout, DomainIndex index, const Line& line);
-Bucket decode_bucket(const Layout& layout, const BucketPlace& place, const Line& line);
-EntryState read_state(Fabric& fabric, const Layout& layout, DomainIndex index);
+Link decode_link(const Layout& layout, DomainIndex index, const Line& line);
+// That line for an index that has never had a domain.
+Line unused_state_line(const Layout& layout, DomainIndex index);
 
 Line encode_name(const Layout& layout, const DomainEntry& entry);
-// Empty if the line is not that generation's.
+// Empty if the line is not that generation's. It leaves out the origin.
 std::optional<DomainEntry> decode_name(const Layout& layout, DomainIndex index, std::uint64_t generation,
                                        const Line& line);
+std::optional<std::uint64_t> decode_origin(const Layout& layout, const DomainEntry& entry, const Line& state);
+// The domain that an entry's first two lines describe, if any. `name` must not be older than `state`.
+std::optional<DomainEntry> decode_entry(const Layout& layout, DomainIndex index, const Line& state,
+                                        const Line& name);
+
+Bucket bucket_count(const Layout& layout);
+Bucket bucket_of(const Layout& layout, std::string_view name);
+Address bucket_line(const Layout& layout, Bucket bucket);
+void put_first(const Layout& layout, Bucket bucket, DomainIndex first, Line& line);
+DomainIndex decode_first(const Layout& layout, Bucket bucket, const Line& line);
 
 }  // namespace fablock::detail

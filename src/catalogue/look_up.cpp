@@ -1,103 +1,136 @@
 // Reading the catalogue without its lock.
 #include "catalogue/lines.hpp"
-#include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr DomainIndex kEntriesPerBatch = 4096;
+// A walk starts again if an index on its way went to another chain. After that many it reads every entry.
+constexpr int kMostWalks = 8;
 
-bool holds(const EntryState& state, std::uint64_t generation) {
-  return state.live && state.generation == generation;
+Line read_state_line(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  const Line line = read_line(fabric, state_line(layout, index));
+  fabric.secure(
+      state_line(layout, index));  // So that no crash can take back a creation or deletion once seen.
+  return line;
 }
 
-// `line` must have been read after `state`: until an entry is live, a failed creation may have left another
-// name there.
-std::optional<DomainEntry> named(Fabric& fabric, const Layout& layout, DomainIndex index,
-                                 const EntryState& state, const Line& line) {
-  auto entry = decode_name(layout, index, state.generation, line);
-  if (!entry && holds(read_state(fabric, layout, index), state.generation)) {
-    fail(Errc::corrupt, "the name of catalogue entry ", index, " is damaged");
-  }
-  return entry;
+void request_entry(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  request_line(fabric, state_line(layout, index));
+  request_line(fabric, name_line(layout, index));
+}
+
+// The entry must have been requested after `state` was read: until it is live, its other words may be those
+// of a creation that failed.
+std::optional<DomainEntry> load_entry(Fabric& fabric, const Layout& layout, DomainIndex index,
+                                      const EntryState& state) {
+  const Line first = load_line(fabric, state_line(layout, index));
+  const Line second = load_line(fabric, name_line(layout, index));
+  auto entry = attempt([&] { return decode_entry(layout, index, first, second); });
+  if (entry && *entry && (*entry)->generation == state.generation) return *std::move(entry);
+  const bool deleted =
+      !decode_state(layout, index, read_state_line(fabric, layout, index)).holds(state.generation);
+  return deleted ? std::nullopt : std::move(entry).value();
 }
 
 std::optional<DomainEntry> read_entry(Fabric& fabric, const Layout& layout, DomainIndex index,
-                                      const EntryState& state) {
+                                      const Line& line) {
+  const EntryState state = decode_state(layout, index, line);
   if (!state.live) return {};
-  return named(fabric, layout, index, state, read_line(fabric, name_line(layout, index)));
+  request_entry(fabric, layout, index);
+  fabric.fence();
+  return load_entry(fabric, layout, index, state);
 }
 
-template <class LineOf>
-std::vector<Line> read_each(Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex end,
-                            LineOf line_of) {
-  for (DomainIndex index = first; index < end; ++index) request_line(fabric, line_of(layout, index));
+struct Walk {
+  bool strayed = false;
+  std::optional<DomainEntry> found{};
+};
+
+Walk walk_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
+  const Bucket bucket = bucket_of(layout, name);
+  DomainIndex index = decode_first(layout, bucket, read_line(fabric, bucket_line(layout, bucket)));
+  while (index != 0) {
+    const Line line = read_state_line(fabric, layout, index);
+    auto entry = read_entry(fabric, layout, index, line);
+    if (entry && entry->name == name) return {.found = std::move(entry)};
+    const Link link = decode_link(layout, index, line);
+    if (link.bucket != bucket) return {.strayed = true};
+    index = link.next;
+  }
+  return {};
+}
+
+std::optional<DomainEntry> search_every_entry(Fabric& fabric, const Layout& layout, std::string_view name) {
+  std::vector<std::string> faults;
+  for (DomainEntry& entry : list_domains(fabric, layout, &faults)) {
+    if (entry.name == name && still_exists(fabric, layout, entry)) return std::move(entry);
+  }
+  if (!faults.empty()) fail(Errc::corrupt, "cannot tell whether '", name, "' exists: ", faults.front());
+  return {};
+}
+
+void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex end,
+                std::vector<DomainEntry>& entries, std::vector<std::string>* faults) {
+  const auto noting_damage = [&](auto&& body) {
+    const Result<> done = attempt(body);
+    if (faults == nullptr || !done.is(Errc::corrupt)) return done.value();
+    faults->emplace_back(done.error().what());
+  };
+  for (DomainIndex index = first; index < end; ++index) request_line(fabric, state_line(layout, index));
   fabric.fence();
-  std::vector<Line> lines;
-  lines.reserve(end - first);
-  for (DomainIndex index = first; index < end; ++index)
-    lines.push_back(load_line(fabric, line_of(layout, index)));
-  return lines;
+  std::vector<std::pair<DomainIndex, EntryState>> live;
+  for (DomainIndex index = first; index < end; ++index) {
+    noting_damage([&] {
+      const EntryState state = decode_state(layout, index, load_line(fabric, state_line(layout, index)));
+      if (state.live) live.emplace_back(index, state);
+    });
+  }
+  for (const auto& entry : live) request_entry(fabric, layout, entry.first);
+  fabric.fence();
+  for (const auto& entry : live) {
+    noting_damage([&] {
+      if (auto found = load_entry(fabric, layout, entry.first, entry.second))
+        entries.push_back(*std::move(found));
+    });
+  }
 }
 
 }  // namespace
 
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name) {
   check_name(name);
-  const BucketPlace place = bucket_of(layout, name);
-  const auto read_bucket = [&] { return decode_bucket(layout, place, read_line(fabric, place.line)); };
-  for (Bucket bucket = read_bucket(); bucket.first != 0;) {
-    DomainIndex index = bucket.first;
-    for (std::uint32_t steps = 0; index != 0 && steps < layout.geometry().domains; ++steps) {
-      const EntryState state = read_state(fabric, layout, index);
-      auto entry = read_entry(fabric, layout, index, state);
-      if (entry && entry->name == name) return entry;
-      index = state.next;
-    }
-    const Bucket walked = std::exchange(bucket, read_bucket());
-    if (bucket != walked) continue;
-    if (index != 0) fail(Errc::corrupt, "the catalogue's chain for '", name, "' runs in a circle");
-    break;
+  for (int walks = 0; walks < kMostWalks; ++walks) {
+    Result<Walk> walk = attempt([&] { return walk_chain(fabric, layout, name); });
+    if (walk.is(Errc::corrupt)) break;
+    if (!walk->strayed) return std::move(walk->found);
   }
-  return {};
+  return search_every_entry(fabric, layout, name);
 }
 
 DomainIndex highest_index(Fabric& fabric, const Layout& layout) {
-  const std::uint64_t highest = read_record(fabric, layout, kCatalogueIndex).cargo.value;
+  const std::uint64_t highest = tail_of(read_record(fabric, layout, kCatalogueIndex).cargo);
   return std::min<std::uint64_t>(highest, layout.geometry().domains);
 }
 
 std::optional<DomainEntry> domain_at(Fabric& fabric, const Layout& layout, DomainIndex index) {
   if (index == kCatalogueIndex || index > highest_index(fabric, layout)) return {};
-  return read_entry(fabric, layout, index, read_state(fabric, layout, index));
+  return read_entry(fabric, layout, index, read_state_line(fabric, layout, index));
 }
 
 std::vector<DomainEntry> list_domains(Fabric& fabric, const Layout& layout,
                                       std::vector<std::string>* faults) {
   std::vector<DomainEntry> entries;
-  const DomainIndex highest = highest_index(fabric, layout);
-  for (DomainIndex first = 1; first <= highest; first += kEntriesPerBatch) {
-    const DomainIndex end = std::min(first + kEntriesPerBatch, highest + 1);
-    const std::vector<Line> states = read_each(fabric, layout, first, end, state_line);
-    const std::vector<Line> names = read_each(fabric, layout, first, end, name_line);
-    for (DomainIndex index = first; index < end; ++index) {
-      try {
-        const EntryState state = decode_state(layout, index, states[index - first]);
-        if (!state.live) continue;
-        if (auto entry = named(fabric, layout, index, state, names[index - first])) {
-          entries.push_back(std::move(*entry));
-        }
-      } catch (const Error& error) {
-        if (faults == nullptr || error.code() != Errc::corrupt) throw;
-        faults->emplace_back(error.what());
-      }
-    }
+  const DomainIndex end = highest_index(fabric, layout) + 1;
+  for (DomainIndex first = 1; first < end; first += kEntriesPerBatch) {
+    list_batch(fabric, layout, first, std::min(first + kEntriesPerBatch, end), entries, faults);
   }
   return entries;
 }
 
 bool still_exists(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
-  return holds(read_state(fabric, layout, entry.index), entry.generation);
+  return decode_state(layout, entry.index, read_state_line(fabric, layout, entry.index))
+      .holds(entry.generation);
 }
 
 }  // namespace fablock::detail

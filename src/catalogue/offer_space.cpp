@@ -19,9 +19,8 @@ CheckedWord pages_in(const Layout& layout, Address line) { return {line, 0, kPag
 std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) {
   const Line line = read_line(fabric, address);
   fabric.secure(address);
-  if (line == Line{}) return 0;
   const auto pages = pages_in(layout, address).get(line);
-  if (!pages) fail(Errc::corrupt, "the catalogue's line at byte ", address, " is damaged");
+  if (!pages) fail_damaged_line(address);
   return *pages;
 }
 
@@ -53,8 +52,12 @@ Extent reserved_on(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
   return page == 0 ? Extent{} : Extent{page * Layout::kPageBytes, wanted_offer_bytes(layout)};
 }
 
+bool has_offer_space(Fabric& fabric, const Layout& layout) {
+  return read_pages(fabric, layout, kShareLine) != 0;
+}
+
 Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
-  return read_pages(fabric, layout, kShareLine) == 0 ? Extent{} : reserved_on(fabric, layout, stripe);
+  return has_offer_space(fabric, layout) ? reserved_on(fabric, layout, stripe) : Extent{};
 }
 
 std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
@@ -71,13 +74,13 @@ void post_no_offer_space(Fabric& fabric, const Layout& layout) {
 
 void reserve_offer_space(Fabric& fabric, const Layout& layout) {
   const std::uint64_t pages = pages_for(wanted_offer_bytes(layout));
-  if (pages == 0 || read_pages(fabric, layout, kShareLine) != 0) return;
+  if (pages == 0 || has_offer_space(fabric, layout)) return;
 
+  Change change(fabric, layout);
   std::map<std::uint32_t, ExtentAllocator::Node> hosts;
   std::uint64_t share = pages_for(layout.default_extent_bytes());
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    Change view(fabric, layout);
-    ExtentAllocator allocator(view, stripe);
+    ExtentAllocator allocator(change, stripe);
     const bool done = reserved_on(fabric, layout, stripe).size != 0;
     const ExtentAllocator::Node host =
         done ? ExtentAllocator::kOffers : allocator.find_gap(pages_for(gap_needed_for_offers(layout)));
@@ -88,11 +91,12 @@ void reserve_offer_space(Fabric& fabric, const Layout& layout) {
   if (share == 0) return;
 
   for (const auto& [stripe, host] : hosts) {
-    Change change(fabric, layout);
     const Address address = ExtentAllocator(change, stripe).place(ExtentAllocator::kOffers, host, pages);
     const Address line = offers_line(layout, stripe);
-    change.commit(line, pages_in(layout, line).encode(address / Layout::kPageBytes));
+    change.put_line(line, {pages_in(layout, line).encode(address / Layout::kPageBytes)});
   }
+  Root root = read_root(fabric, layout);
+  while_changing(fabric, layout, root, [&] { change.write(); });
   write_word(fabric, kShareLine, pages_in(layout, kShareLine).encode(share));
 }
 

@@ -9,6 +9,8 @@ namespace fablock::detail {
 // on a page, never moves, and may hold anything at first.
 Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 
+bool has_offer_space(Fabric& fabric, const Layout& layout);
+
 // What a region of this shape sets aside on each stripe. 0 if it is too small to have offers.
 std::uint64_t wanted_offer_bytes(const Layout& layout);
 // The free extent that each stripe must have before that is taken from it.

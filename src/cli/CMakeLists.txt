@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(OpenSSL REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
@@ -6,5 +7,5 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(fablock_cli ${sources})
 set_target_properties(fablock_cli PROPERTIES OUTPUT_NAME fablock)
 target_compile_definitions(fablock_cli PRIVATE FABLOCK_VERSION="${PROJECT_VERSION}")
-target_link_libraries(fablock_cli PRIVATE fablock_inspect fablock_server sodium CLI11::CLI11
+target_link_libraries(fablock_cli PRIVATE fablock_inspect fablock_server OpenSSL::Crypto CLI11::CLI11
                       fmt::fmt nlohmann_json::nlohmann_json)

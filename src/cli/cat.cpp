@@ -1,4 +1,4 @@
-#include <sodium.h>
+#include <fmt/core.h>
 #include <sysexits.h>
 
 #include "cli/command.hpp"
@@ -15,27 +15,26 @@ struct CatArguments {
   RegionArguments region;
   std::string name;
   std::optional<Position> from;
+  bool skip_damaged = false;
   bool json = false;
 };
 
-std::string base64(Bytes bytes) {
-  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
-  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
-                    bytes.size(), sodium_base64_VARIANT_ORIGINAL);
-  text.pop_back();
-  return text;
-}
-
+// A row may have a gibibyte, so its text goes out a piece at a time.
 void print_as_json(const Rows& batch) {
+  constexpr std::size_t kPieceBytes = 3 << 16;
+  std::string text;
   for (std::size_t index = 0; index < batch.rows.size(); ++index) {
     const Row& row = batch.rows[index];
     const Position next = index + 1 < batch.rows.size() ? batch.rows[index + 1].position : batch.next;
-    print_json({{"position", row.position},
-                {"next", next},
-                {"epoch", row.epoch},
-                {"bytes", row.size},
-                {"base64", base64(batch[index])}});
+    text += fmt::format(R"({{"position":{},"next":{},"epoch":{},"bytes":{},"base64":")", row.position, next,
+                        row.epoch, row.size);
+    for (std::size_t done = 0; done < row.size; done += kPieceBytes) {
+      text += base64(batch[index].subspan(done, std::min(kPieceBytes, row.size - done)));
+      if (text.size() >= kPieceBytes) print(std::exchange(text, {}));
+    }
+    text += "\"}\n";
   }
+  print(text);
 }
 
 int cat(const CatArguments& arguments) {
@@ -43,8 +42,14 @@ int cat(const CatArguments& arguments) {
       ColumnReader::open(arguments.region.path, arguments.name, arguments.region.options).value();
   const Position tail = column.bounds().value().tail;  // Or a busy writer could keep this going for ever.
   std::optional<Position> from = arguments.from;
+  int status = EX_OK;
   do {
-    const Rows batch = column.read({.from = from, .max_bytes = kBatchBytes}).value();
+    const Rows batch =
+        column.read({.from = from, .max_bytes = kBatchBytes, .skip_damage = arguments.skip_damaged}).value();
+    for (const Bounds& damage : batch.skipped) {
+      complain(fmt::format("skipped damaged rows from position {} to {}", damage.head, damage.tail));
+      status = EX_DATAERR;
+    }
     if (arguments.json) {
       print_as_json(batch);
     } else {
@@ -52,7 +57,7 @@ int cat(const CatArguments& arguments) {
     }
     from = batch.next;
   } while (from < tail);
-  return EX_OK;
+  return status;
 }
 
 }  // namespace
@@ -62,6 +67,8 @@ Action declare_cat(CLI::App& command) {
   add_region(command, arguments->region);
   add_domain_name(command, arguments->name);
   add_position(command, "--from", arguments->from, "Start at the row with this position");
+  command.add_flag("--skip-damaged", arguments->skip_damaged,
+                   "Go on after a damaged row, and fail only at the end");
   add_json_flag(command, arguments->json);
   add_examples(command,
                {"fablock cat /dev/shm/pool events", "fablock cat --json --from 4096 /dev/shm/pool events"});

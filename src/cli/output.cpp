@@ -1,6 +1,7 @@
 #include "cli/output.hpp"
 
 #include <fmt/core.h>
+#include <openssl/evp.h>
 
 #include <array>
 
@@ -31,6 +32,13 @@ std::string printable(std::string_view text) {
     }
   }
   return shown;
+}
+
+std::string base64(std::span<const std::byte> bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
+  return text;
 }
 
 std::string counted(std::uint64_t count, std::string_view noun) {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,7 @@ void complain(std::string_view message);
 
 // Text from the region, with every byte that could steer a terminal written as \xNN.
 std::string printable(std::string_view text);
+std::string base64(std::span<const std::byte> bytes);
 // Such as "1 row" or "2 rows".
 std::string counted(std::uint64_t count, std::string_view noun);
 std::string human_bytes(std::uint64_t bytes);

@@ -26,6 +26,13 @@ auto without_lock(const Domain& domain, Deadline deadline, Read&& read) {
   });
 }
 
+Rows read_whole(const Column& column, const Bounds& bounds, Time deadline) {
+  Rows all{.next = bounds.head};
+  while (all.next < bounds.tail)
+    add_rows(all, column.read({.from = all.next, .to = bounds.tail}, deadline).value());
+  return all;
+}
+
 template <class RowOrRows>
 Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadline deadline) {
   std::vector<Domain> domains;
@@ -60,6 +67,35 @@ Result<Bounds> Column::bounds(Deadline deadline) const {
 
 Result<Rows> Column::read(const Range& range, Deadline deadline) const {
   return without_lock(domain_, deadline, [&](const Ring& ring) { return read_unlocked(ring, range); });
+}
+
+Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline deadline) {
+  std::vector<Bounds> all;
+  const Result<> looked = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+    for (const Guard& guard : guards) {
+      Owner owner(holding_of(guard));
+      owner.repair(until);
+      all.push_back(without_leading_gap(owner.ring, owner.bounds()));
+    }
+  });
+  if (!looked) return looked.error();
+  return all;
+}
+
+Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline deadline) {
+  const Time until = columns.empty() ? kNever : resolve(columns.front().domain(), deadline);
+  for (;;) {
+    Result<std::vector<Rows>> all = attempt([&] {
+      const std::vector<Bounds> bounds = bounds_all(columns, until).value();
+      std::vector<Rows> read;
+      read.reserve(columns.size());
+      for (std::size_t i = 0; i < columns.size(); ++i)
+        read.push_back(read_whole(columns[i], bounds[i], until));
+      return read;
+    });
+    if (!all.is(Errc::truncated)) return all;
+    if (Access::open(columns.front().domain())->peer().platform().expired(until)) return all;
+  }
 }
 
 Receipt append_all(std::span<const Column> columns, std::span<const Bytes> rows, Deadline deadline) {

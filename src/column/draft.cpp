@@ -42,17 +42,17 @@ std::uint32_t stripe_of(const Guard& guard) {
   return holding.peer().layout().stripe_of(holding.entry().index);
 }
 
-Position store_row(Owner& owner, Bytes row, DomainIndex decider) {
+Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
   ++owner.memory.drafts;
   owner.memory.drafted_in = owner.grant().epoch;
-  return owner.memory.draft_end = owner.store(owner.tail(), {.decider = decider}, row);
+  return owner.memory.draft_end = owner.store(owner.tail(), header, row, link);
 }
 
 void write_alone(Guard& guard, Bytes row) {
   Owner owner(holding_of(guard));
   owner.repair();
   owner.require_room(owner.tail(), row.size());
-  owner.ring.publish(owner.tail(), store_row(owner, row, 0));
+  owner.ring.publish(owner.tail(), store_row(owner, row));
 }
 
 template <class RowFor>
@@ -62,8 +62,16 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.repair();
-    owner.require_room(owner.tail(), row_for(i).size(), i == lead ? list_lines : 0);
+    const std::size_t size = row_for(i).size();
+    const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
+    owner.require_room(owner.tail(), size, link_lines + (i == lead ? list_lines : 0));
   }
+  const auto store_linked = [&](Owner& owner, std::size_t i, DomainIndex decider) {
+    const std::size_t next = (i + 1) % guards.size();
+    const Owner partner(holding_of(guards[next]));
+    return store_row(owner, row_for(i), {.decider = decider, .partner = partner.ring.entry.index},
+                     partner.tail() + frame_lines(row_for(next).size() + kLinkBytes));
+  };
 
   Owner decider(holding_of(guards[lead]));
   std::array<Promise, kMaxColumnsPerRow> promises;
@@ -71,11 +79,11 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   for (std::size_t i = 0; i < guards.size(); ++i) {
     if (i == lead) continue;
     Owner owner(holding_of(guards[i]));
-    const Position end = store_row(owner, row_for(i), decider.ring.entry.index);
+    const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
     promises[count++] = {owner.ring.entry.index, owner.ring.entry.generation, end};
   }
-  const Position end = store_row(decider, row_for(lead), 0);
+  const Position end = store_linked(decider, lead, 0);
   const Bytes list = std::as_bytes(std::span(promises).first(count));
   decider.ring.publish(decider.tail(), decider.store(end, {.promises = true}, list));
   // A fence orders only this thread's accesses across stripes, and another thread may commit.

@@ -36,43 +36,53 @@ std::uint64_t header_checksum(const Ring& ring, Position at, const HeaderWords& 
   return hash(std::span(covered), ring.layout.salt());
 }
 
-// An offered row has no decider and no promises, so the offer's name takes their bits.
-struct OfferedHeader {
+// An offered row has no decider and no partner, so the offer's name takes their bits.
+struct StoredHeader {
   Epoch epoch = 0;
   bool promises = false;
-  bool offered = true;
-  std::uint32_t name_high = 0;
+  bool offered = false;
+  std::uint32_t names_high = 0;
   std::uint32_t size = 0;
-  std::uint32_t name_low = 0;
+  std::uint32_t names_low = 0;
 
   static void fields(auto& self, auto&& field) {
     field(self.epoch, kEpochBits);
     field(self.promises, 1);
     field(self.offered, 1);
-    field(self.name_high, 14);
+    field(self.names_high, 14);
     field(self.size, 32);
-    field(self.name_low, 32);
+    field(self.names_low, 32);
   }
 };
 
+constexpr unsigned kDeciderBits = 21;
+constexpr std::uint32_t kLinked = 1U << 31;  // In the trailer's size.
+
 HeaderWords encode(const FrameHeader& header) {
-  if (header.offer == 0) return pack(header);
-  return pack(OfferedHeader{.epoch = header.epoch,
-                            .name_high = static_cast<std::uint32_t>(header.offer >> 32),
-                            .size = header.size,
-                            .name_low = static_cast<std::uint32_t>(header.offer)});
+  const std::uint64_t names =
+      header.offer != 0 ? header.offer : header.decider | std::uint64_t{header.partner} << kDeciderBits;
+  return pack(StoredHeader{.epoch = header.epoch,
+                           .promises = header.promises,
+                           .offered = header.offer != 0,
+                           .names_high = static_cast<std::uint32_t>(names >> 32),
+                           .size = header.size,
+                           .names_low = static_cast<std::uint32_t>(names)});
 }
 
 FrameHeader decode(const HeaderWords& words) {
-  const auto header = unpack<OfferedHeader>(words);
-  if (!header.offered) return unpack<FrameHeader>(words);
+  const auto header = unpack<StoredHeader>(words);
+  const std::uint64_t names = std::uint64_t{header.names_high} << 32 | header.names_low;
+  if (header.offered) return {.epoch = header.epoch, .size = header.size, .offer = names};
   return {.epoch = header.epoch,
           .size = header.size,
-          .offer = OfferName{header.name_high} << 32 | header.name_low};
+          .decider = static_cast<DomainIndex>(names & low_bits(kDeciderBits)),
+          .promises = header.promises,
+          .partner = static_cast<DomainIndex>(names >> kDeciderBits)};
 }
 
-Trailer trailer_for(const HeaderWords& header, Bytes contents) {
-  return {static_cast<std::uint32_t>(contents.size()), static_cast<std::uint32_t>(hash(contents, header[2]))};
+Trailer trailer_for(const FrameHeader& header, const HeaderWords& words, Bytes contents, Position link) {
+  return {header.size | (header.partner != 0 ? kLinked : 0),
+          static_cast<std::uint32_t>(hash(contents, words[2] + link))};
 }
 
 // Copies the part of `piece`, which belongs at `offset` in the frame, that falls in the window.
@@ -84,12 +94,12 @@ void overlay(std::span<std::byte> window, std::size_t window_offset, Bytes piece
 
 }  // namespace
 
-Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents) {
-  header.size = contents.size();
+Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link) {
+  header.size = contents.size() + (header.partner != 0 ? kLinkBytes : 0);
   HeaderWords words = encode(header);
   words[2] = header_checksum(ring, at, words);
-  const Trailer trailer = trailer_for(words, contents);
-  const std::uint64_t lines = frame_lines(contents.size());
+  const Trailer trailer = trailer_for(header, words, contents, link);
+  const std::uint64_t lines = frame_lines(header.size);
 
   const auto compose = [&](std::uint64_t first, std::uint64_t count) {
     alignas(kLineBytes) std::array<std::byte, kShortFrameLines * kLineBytes> buffer;
@@ -97,6 +107,8 @@ Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes co
     std::ranges::fill(window, std::byte{0});
     overlay(window, first * kLineBytes, std::as_bytes(std::span(words)), 0);
     overlay(window, first * kLineBytes, contents, kHeaderBytes);
+    if (header.partner != 0)
+      overlay(window, first * kLineBytes, std::as_bytes(std::span(&link, 1)), kHeaderBytes + contents.size());
     overlay(window, first * kLineBytes, std::as_bytes(std::span(&trailer, 1)),
             lines * kLineBytes - kTrailerBytes);
     ring.store(at + first, window);
@@ -117,13 +129,17 @@ std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes fr
   return decode(words);
 }
 
-std::optional<Bytes> decode_contents(const Ring& ring, Position at, Bytes frame) {
+std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame) {
   const auto header = decode_header(ring, at, frame);
   if (!header || frame_lines(header->size) * kLineBytes != frame.size()) return {};
-  const Bytes contents = frame.subspan(kHeaderBytes, header->size);
-  if (copy_from<Trailer>(frame.last(kTrailerBytes)) != trailer_for(copy_from<HeaderWords>(frame), contents))
-    return {};
-  return contents;
+  FrameBody body{frame.subspan(kHeaderBytes, header->size)};
+  if (header->partner != 0) {
+    body.link = copy_from<Position>(body.contents.last(kLinkBytes));
+    body.contents = body.contents.first(header->size - kLinkBytes);
+  }
+  const Trailer expected =
+      trailer_for(*header, copy_from<HeaderWords>(frame), body.contents, body.link.value_or(0));
+  return copy_from<Trailer>(frame.last(kTrailerBytes)) == expected ? std::optional(body) : std::nullopt;
 }
 
 std::optional<FrameHeader> read_header(const Ring& ring, Position at) {
@@ -133,6 +149,9 @@ std::optional<FrameHeader> read_header(const Ring& ring, Position at) {
   return decode_header(ring, at, line);
 }
 
-std::uint32_t size_in_trailer(Bytes lines) { return copy_from<Trailer>(lines.last(kTrailerBytes)).size; }
+FrameEnd decode_trailer(Bytes lines) {
+  const std::uint32_t size = copy_from<Trailer>(lines.last(kTrailerBytes)).size;
+  return {size & ~kLinked, (size & kLinked) != 0};
+}
 
 }  // namespace fablock::detail

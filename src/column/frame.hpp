@@ -9,6 +9,7 @@ namespace fablock::detail {
 
 inline constexpr std::size_t kHeaderBytes = 24;
 inline constexpr std::size_t kTrailerBytes = 8;
+inline constexpr std::size_t kLinkBytes = 8;
 
 constexpr std::uint64_t frame_lines(std::uint64_t size) {
   return (kHeaderBytes + size + kTrailerBytes + kLineBytes - 1) / kLineBytes;
@@ -20,28 +21,35 @@ inline constexpr unsigned kOfferNameBits = 43;
 
 struct FrameHeader {
   Epoch epoch = 0;
-  std::uint32_t size = 0;
+  std::uint32_t size = 0;   // Of the contents and the link.
   DomainIndex decider = 0;  // The column whose record commits this row too, or 0.
   bool promises = false;    // Not a row, but a list of promises that lies just past the tail.
   OfferName offer = 0;      // Set in the first row of an offer.
+  // The columns of one row name each other in a circle, so that a restore can tell if one has lost it.
+  DomainIndex partner = 0;
+};
 
-  static void fields(auto& self, auto&& field) {
-    field(self.epoch, kEpochBits);
-    field(self.promises, 16);
-    field(self.size, 32);
-    field(self.decider, 32);
-  }
+struct FrameBody {
+  Bytes contents;
+  // Where the row ends in the partner. It follows the contents. A restore withdraws the row by making it 0.
+  std::optional<Position> link{};
+
+  bool withdrawn() const { return link == Position{0}; }
 };
 
 // Stores the frame without flushing it, and returns its end.
-Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents);
+Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link = 0);
 
 // `frame` starts at position `at`. Each is empty if what it looks at is not intact.
 std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes frame);
-std::optional<Bytes> decode_contents(const Ring& ring, Position at, Bytes frame);
+std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame);
 std::optional<FrameHeader> read_header(const Ring& ring, Position at);
 
-// The size of the contents of the frame that ends where `lines` does. It is not verified.
-std::uint32_t size_in_trailer(Bytes lines);
+// What the frame that ends where `lines` does says of itself. It is not verified.
+struct FrameEnd {
+  std::uint32_t size = 0;
+  bool linked = false;
+};
+FrameEnd decode_trailer(Bytes lines);
 
 }  // namespace fablock::detail

@@ -1,5 +1,7 @@
 #include "column/owner.hpp"
 
+#include "column/cuts.hpp"
+#include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/scan.hpp"
 
@@ -25,19 +27,31 @@ void Owner::keep_promises(Time deadline) {
 
 void Owner::repair(Time deadline) {
   keep_promises(deadline);
-  const bool suspect = grant().dirty || (grant().cargo.value & kPassedOver) != 0;
-  if (!suspect || memory.repaired_in == grant().epoch) return;
+  const std::uint64_t cut_short = grant().cargo.value & Cargo::kCutShort;
+  if ((!grant().dirty && cut_short == 0) || holding_.repaired_in == grant().epoch) return;
   // An uncommitted row needs no cleaning up: it lies past the tail, and the next row overwrites it.
   const Position committed = committed_tail(ring, tail());
   if (committed != tail()) {
     holding_.peer().platform().mark("column.adopt_row", ring.entry.index);
-    holding_.hold().commit(cargo_with(committed));
+    holding_.hold().commit(cargo_with(committed | cut_short));
   }
-  memory.repaired_in = grant().epoch;
+  if (cut_short != 0) note_cut();
+  holding_.repaired_in = grant().epoch;
+}
+
+// Damage here is reported by whatever needs these lines, and does not stop an append.
+void Owner::note_cut() {
+  const Result<> noted = attempt([&] {
+    const HeadLine line = ring.read_head_line();
+    log_cut(ring, line, {grant().epoch, tail()});
+    const Position head = ring.read_head();
+    if (line.erasing || head > line.head) drop_and_erase(head);
+  });
+  if (!noted.is(Errc::corrupt)) noted.value();
 }
 
 void Owner::require_no_plain_data() {
-  if (tail() == 0 && holding_.blank().was_written(grant().epoch)) {
+  if (tail() == ring.entry.origin && holding_.blank().was_written(grant().epoch)) {
     fail(Errc::invalid_argument, "domain '", ring.entry.name,
          "' holds plain data, which a row would overwrite");
   }
@@ -50,42 +64,43 @@ void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_line
   const Position end = at + frame_lines(size) + spare_lines;
   if (end > kMaxPosition)
     fail(Errc::exhausted, "the column '", ring.entry.name, "' has used all its positions");
-  if (end - memory.known_head <= ring.capacity()) return;
-  const Position head = bounds().head;
+  if (end - std::max(memory.known_head, ring.entry.origin) <= ring.capacity()) return;
+  const Position head = memory.known_head = tail() - lines_used(ring, bounds());
   if (end - head <= ring.capacity()) return;
   fail(Errc::column_full, "the column '", ring.entry.name, "' is full: the row needs ",
        (end - at) * kLineBytes, " bytes, and ", (ring.capacity() - (at - head)) * kLineBytes, " of its ",
        ring.entry.extent.size, " are free");
 }
 
-Position Owner::store(Position at, FrameHeader header, Bytes contents) {
+Position Owner::store(Position at, FrameHeader header, Bytes contents, Position link) {
   header.epoch = grant().epoch;
   try {
-    return store_frame(ring, at, header, contents);
+    return store_frame(ring, at, header, contents, link);
   } catch (const Error&) {
     // Such as a full disk. Lines left in the cache could land later, on another owner's rows.
-    ring.publish(tail(), at + frame_lines(contents.size()));
+    ring.publish(tail(), at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
     throw;
   }
 }
 
-void Owner::truncate(Position head) {
-  if (head > tail()) {
-    fail(Errc::out_of_range, "position ", head, " is past the tail of the column '", ring.entry.name, "', ",
-         tail());
-  }
-  // Dropping everything reads nothing, so it also cures a damaged column.
-  if (head < tail()) {
-    if (head <= bounds().head) return;
-    if (!read_header(ring, head)) {
-      ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
-      fail(Errc::invalid_argument, "no row starts at position ", head, " of the column '", ring.entry.name,
-           "'");
+Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
+                         const std::function<void(std::span<Guard>, Time)>& body) {
+  if (columns.empty()) return {};
+  std::vector<Domain> domains;
+  domains.reserve(columns.size());
+  for (const Column& column : columns) domains.push_back(column.domain());
+  const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
+  Result<std::vector<Guard>> guards = lock_all(domains, until);
+  if (!guards) return guards.error();
+  Result<> done = holding_of(guards->front()).call([&] { body(*guards, until); });
+  for (Guard& guard : *guards) {
+    if (!done) {
+      Access::give_back(guard, until);
+    } else {
+      done = guard.unlock();  // It proves that this life still owned the column when it looked.
     }
   }
-  post_word(ring.fabric, head_line(ring.layout, ring.entry.index), head);
-  ring.fabric.complete();
-  memory.known_head = head;
+  return done;
 }
 
 }  // namespace detail
@@ -107,7 +122,7 @@ auto read_as_owner(Guard& guard, Read&& read) {
 }  // namespace
 
 Result<Bounds> bounds(Guard& guard) {
-  return read_as_owner(guard, [](Owner& owner) { return owner.bounds(); });
+  return read_as_owner(guard, [](Owner& owner) { return without_leading_gap(owner.ring, owner.bounds()); });
 }
 
 Result<Rows> read_rows(Guard& guard, const Range& range) {
@@ -116,14 +131,6 @@ Result<Rows> read_rows(Guard& guard, const Range& range) {
 
 Result<std::size_t> read_last(Guard& guard, std::span<std::byte> into) {
   return read_as_owner(guard, [&](Owner& owner) { return read_backwards(owner.ring, owner.bounds(), into); });
-}
-
-Result<> truncate(Guard& guard, Position position) {
-  return as_owner(guard, [&](Owner& owner) { owner.truncate(position); });
-}
-
-Result<> truncate(Guard& guard) {
-  return as_owner(guard, [](Owner& owner) { owner.truncate(owner.tail()); });
 }
 
 }  // namespace fablock

@@ -8,8 +8,9 @@ namespace fablock::detail {
 
 // What a life remembers of a column from one call to the next.
 struct ColumnMemory {
-  Position known_head = 0;  // The head only grows, so a stale one only makes the column look fuller.
-  Epoch repaired_in = 0;
+  // Where the head would be with no gap after it. It only grows, so a stale one only makes the column look
+  // fuller.
+  Position known_head = 0;
   std::uint64_t drafts = 0;  // Counts writes past the tail, so that a Draft knows when it was overwritten.
   Epoch drafted_in = 0;
   Position draft_end = 0;
@@ -24,7 +25,7 @@ class Owner {
 
   const Grant& grant() const { return holding_.hold().grant(); }
   Position tail() const { return tail_of(grant().cargo); }
-  Bounds bounds() { return {memory.known_head = ring.read_head(), tail()}; }
+  Bounds bounds() const { return {ring.read_head(), tail()}; }
   Cargo cargo_with(std::uint64_t value) const { return {value, grant().cargo.stamp}; }
   // Names the commit of rows that start at the tail.
   Token token() const;
@@ -38,13 +39,20 @@ class Owner {
   // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it.
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
-  Position store(Position at, FrameHeader header, Bytes contents);
+  Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
+
+  // Fails unless the column could be truncated at that position.
+  bool has_rows_before(Position position);
   void truncate(Position head);
+  // The same for a position that has been checked. It also finishes an erasure that was cut short.
+  void drop_and_erase(Position head);
 
   const Ring ring;
   ColumnMemory& memory;
 
  private:
+  void note_cut();
+
   Holding& holding_;
 };
 
@@ -63,5 +71,9 @@ auto as_owner(Guard& guard, Body&& body, Time deadline = kNever)
     return body(owner);
   });
 }
+
+// Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.
+Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
+                         const std::function<void(std::span<Guard>, Time)>& body);
 
 }  // namespace fablock::detail

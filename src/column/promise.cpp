@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "catalogue/writer.hpp"
 #include "column/frame.hpp"
 #include "platform/fail.hpp"
 
@@ -13,10 +14,10 @@ std::optional<std::vector<Promise>> read_promises(const Ring& decider, Position 
   if (!header || !header->promises) return {};
   std::vector<std::byte> frame(frame_lines(header->size) * kLineBytes);
   decider.read(tail, frame);
-  const auto contents = decode_contents(decider, tail, frame);
-  if (!contents || contents->size() < sizeof(Promise)) return {};
-  std::vector<Promise> promises(contents->size() / sizeof(Promise));
-  std::memcpy(promises.data(), contents->data(), promises.size() * sizeof(Promise));
+  const auto body = decode_body(decider, tail, frame);
+  if (!body || body->contents.size() < sizeof(Promise)) return {};
+  std::vector<Promise> promises(body->contents.size() / sizeof(Promise));
+  std::memcpy(promises.data(), body->contents.data(), promises.size() * sizeof(Promise));
   return promises;
 }
 
@@ -36,7 +37,8 @@ Position standing_promise(const Ring& ring, DomainIndex index) {
   // Otherwise the record may have been a later domain's, and this list one that was never committed.
   if (!decider.exists()) return 0;
   if (!promises) {
-    if (decider.read_cargo() == cargo && decider.exists()) fail_damaged(decider);
+    const Cargo now = decider.read_cargo();
+    if (is_promising(now) && tail_of(now) == tail_of(cargo) && decider.exists()) fail_damaged(decider);
     return 0;
   }
   for (const Promise& promise : *promises) {
@@ -56,6 +58,15 @@ Position committed_tail(const Ring& ring, Position recorded) {
   return std::max({recorded, standing, delivered, tail_of(ring.read_cargo())});
 }
 
+void deliver_tail(const Ring& ring, Position tail) {
+  const Address address = delivery_line(ring.layout, ring.entry.index);
+  Line line = read_line(ring.fabric, address);
+  Deliveries deliveries = decode_deliveries(ring.layout, ring.entry, line);
+  if (std::exchange(deliveries.tail, tail) >= tail) return;
+  put_deliveries(ring.layout, ring.entry, deliveries, line);
+  write_line(ring.fabric, address, line);
+}
+
 void deliver_promises(LockTable& locks, const Ring& decider, Position tail, Time deadline) {
   locks.member().platform.mark("column.deliver_promises", decider.entry.index);
   const auto promises = read_promises(decider, tail);
@@ -65,9 +76,7 @@ void deliver_promises(LockTable& locks, const Ring& decider, Position tail, Time
     for (const Promise& promise : *promises) {
       const auto entry = domain_at(decider.fabric, decider.layout, promise.index);
       if (!entry || entry->generation != promise.generation) continue;
-      if (Ring{decider.fabric, decider.layout, *entry}.read_promise() < promise.tail) {
-        write_word(decider.fabric, promise_line(decider.layout, entry->index), promise.tail);
-      }
+      deliver_tail({decider.fabric, decider.layout, *entry}, promise.tail);
     }
   });
 }

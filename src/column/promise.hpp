@@ -12,6 +12,7 @@
 #pragma once
 
 #include "column/ring.hpp"
+#include "lock/lock_table.hpp"
 
 namespace fablock::detail {
 
@@ -24,6 +25,8 @@ struct Promise {
 // The column's committed tail, given one that its record held. It needs no lock, and writes nothing.
 Position committed_tail(const Ring& ring, Position recorded);
 
+// For the catalogue's owner: makes that tail committed, unless a higher one is.
+void deliver_tail(const Ring& ring, Position tail);
 // Copies out the promises that lie at `tail`. The caller owns the decider.
 void deliver_promises(LockTable& locks, const Ring& decider, Position tail, Time deadline);
 

@@ -1,5 +1,9 @@
 // Deleting a domain belongs to this layer, since its column may hold the only word on other columns' rows.
+#include <algorithm>
+
+#include "catalogue/side_by_side.hpp"
 #include "column/owner.hpp"
+#include "column/promise.hpp"
 
 namespace fablock {
 
@@ -7,30 +11,134 @@ using namespace detail;
 
 namespace {
 
-void remove_domain(OpenDomain& domain, Time deadline) {
-  const std::shared_ptr<Holding> holding = domain.acquire(deadline);
-  if (!holding) fail(Errc::timeout, "domain '", domain.entry().name, "' is held by another owner");
-  domain.peer().during(holding->tenure(), [&] {
-    const Result<> kept = attempt([&] { Owner(*holding).keep_promises(deadline); });
-    // Damaged promises help nobody, and must not make the domain impossible to delete.
-    if (!kept && !kept.is(Errc::corrupt)) {
-      holding->give_back(deadline);
-      kept.value();
+std::uint64_t bytes_ever_written(Holding& holding) {
+  const Owner owner(holding);
+  const Ring& ring = owner.ring;
+  if (owner.grant().dirty || (owner.grant().cargo.value & Cargo::kCutShort) != 0)
+    return ring.entry.extent.size;
+  Position end = owner.tail();
+  while (const auto abandoned = read_header(ring, end)) end += frame_lines(abandoned->size);
+  return std::max((end - ring.entry.origin) * kLineBytes, holding.blank().in_use(ring.entry.extent.size));
+}
+
+// Damage helps nobody, and must not make the domain impossible to delete.
+template <class Read>
+auto unless_damaged(Read&& read, std::invoke_result_t<Read> otherwise) {
+  const auto found = attempt(read);
+  return found.is(Errc::corrupt) ? otherwise : *found;
+}
+
+// A domain whose lock has been taken for its deletion.
+class Doomed {
+ public:
+  Doomed(std::shared_ptr<Holding> holding, Time deadline)
+      : holding_(std::move(holding)), deadline_(deadline) {}
+  Doomed(Doomed&&) = default;
+  ~Doomed() {
+    if (holding_) std::ignore = attempt([&] { holding_->give_back(deadline_); });
+  }
+
+  Tenure& tenure() const { return holding_->tenure(); }
+
+  Deletion prepare() const {
+    Owner owner(*holding_);
+    unless_damaged([&] { return owner.keep_promises(deadline_), 0; }, 0);
+    const ScopedDeadline bounded(owner.ring.fabric, deadline_);
+    return {.entry = owner.ring.entry,
+            .epoch = owner.grant().epoch,
+            .tail = unless_damaged([&] { return committed_tail(owner.ring, owner.tail()); },
+                                   owner.tail() + owner.ring.capacity()),
+            .used_bytes =
+                unless_damaged([&] { return bytes_ever_written(*holding_); }, owner.ring.entry.extent.size)};
+  }
+
+  void release(const Deletion& deletion, bool certain) {
+    if (!deletion.begun) return;
+    const std::shared_ptr<Holding> holding = std::move(holding_);
+    Hold hold = holding->take_hold();
+    Grant outcome = hold.grant();
+    outcome.dirty = !certain;  // While the deletion is in doubt, this makes every handle ask the catalogue.
+    if (certain) outcome.cargo = {.stamp = deletion.entry.vacant_stamp()};
+    hold.release_by(outcome, certain ? kNever : deadline_);
+  }
+
+ private:
+  std::shared_ptr<Holding> holding_;
+  Time deadline_;
+};
+
+// They must all be held by one life.
+void delete_held(Peer& peer, std::span<Doomed> doomed, Time deadline) {
+  Tenure& tenure = doomed.front().tenure();
+  peer.during(tenure, [&] {
+    std::vector<Deletion> deletions(doomed.size());
+    side_by_side(*tenure.member, doomed.size(), [&](std::size_t i) { deletions[i] = doomed[i].prepare(); });
+    const Result<> done = attempt([&] { tenure.catalogue.remove(deletions, deadline); });
+    side_by_side(*tenure.member, doomed.size(),
+                 [&](std::size_t i) { doomed[i].release(deletions[i], bool(done)); });
+    done.value();
+    for (const Deletion& deletion : deletions) {
+      if (deletion.refusal) throw Error(*deletion.refusal);
     }
-    delete_domain(holding->tenure().locks, domain.entry(), holding->take_hold(), deadline);
   });
+}
+
+void remove_one(const Table& table, std::string_view name, Time deadline) {
+  for (;;) {
+    const Domain domain = table.find(name, deadline).value();
+    const auto holding = attempt([&] { return Access::open(domain)->acquire(deadline); });
+    if (holding.is(Errc::deleted)) continue;  // Somebody else was first, and the name may have a new domain.
+    if (!*holding) fail(Errc::timeout, "domain '", name, "' is held by another owner");
+    Doomed doomed(*holding, deadline);
+    return delete_held(Access::peer(table), {&doomed, 1}, deadline);
+  }
+}
+
+// Deletes together those that nobody holds, and gives the names of the rest. To wait for one while holding
+// others could close a circle.
+std::vector<std::string_view> remove_free(const Table& table, std::span<const std::string> names,
+                                          Time deadline) {
+  Peer& peer = Access::peer(table);
+  const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
+  std::vector<std::optional<Doomed>> locked(names.size());
+  side_by_side(*tenure->member, names.size(), [&](std::size_t i) {
+    const Result<> tried = attempt([&] {
+      const auto holding =
+          Access::open(table.find(names[i], deadline).value())->acquire(peer.platform().now());
+      if (holding) locked[i].emplace(holding, deadline);
+    });
+    if (tried.is(Errc::revoked)) tried.value();
+  });
+  std::vector<Doomed> doomed;
+  std::vector<std::string_view> rest;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    if (locked[i] && &locked[i]->tenure() == tenure.get()) {
+      doomed.push_back(*std::move(locked[i]));
+    } else {
+      rest.push_back(names[i]);
+    }
+  }
+  if (!doomed.empty()) delete_held(peer, doomed, deadline);
+  return rest;
 }
 
 }  // namespace
 
 Result<> Table::remove(std::string_view name, Deadline deadline) const {
+  return peer_->call([&] { remove_one(*this, name, deadline.from(peer_->platform().now())); });
+}
+
+Result<> Table::remove_all(std::span<const std::string> names, Deadline deadline) const {
   return peer_->call([&] {
+    std::ranges::for_each(names, check_name);
     const Time until = deadline.from(peer_->platform().now());
-    for (;;) {
-      const Domain domain = find(name, until).value();
-      const Result<> removed = attempt([&] { remove_domain(*Access::open(domain), until); });
-      // If somebody else was first, the name may have a new domain by now.
-      if (!removed.is(Errc::deleted)) return removed.value();
+    while (!names.empty()) {
+      const auto batch = names.first(std::min(names.size(), CatalogueWriter::kMostAtOnce));
+      for (const std::string_view name : remove_free(*this, batch, until)) {
+        const Result<> removed = attempt([&] { remove_one(*this, name, until); });
+        if (!removed.is(Errc::not_found)) removed.value();
+      }
+      names = names.subspan(batch.size());
     }
   });
 }

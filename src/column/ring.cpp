@@ -1,7 +1,7 @@
 #include "column/ring.hpp"
 
-#include "platform/fail.hpp"
-#include "table/blank.hpp"
+#include "catalogue/erase.hpp"
+#include "catalogue/truncation.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -13,7 +13,7 @@ void for_each_piece(const Ring& ring, Position at, std::size_t size, Visit&& vis
   if (size > ring.capacity() * kLineBytes) {
     fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
   }
-  const std::uint64_t line = at % ring.capacity();
+  const std::uint64_t line = ring.place(at);
   const std::size_t before_the_end = std::min(size, (ring.capacity() - line) * kLineBytes);
   visit(ring.entry.extent.address + line * kLineBytes, 0, before_the_end);
   if (before_the_end < size) visit(ring.entry.extent.address, before_the_end, size - before_the_end);
@@ -23,13 +23,6 @@ Line read_secured(const Ring& ring, Address address) {
   const Line line = read_line(ring.fabric, address);
   ring.fabric.secure(address);
   return line;
-}
-
-Position decode_position(const Ring& ring, const Line& line, std::string_view what) {
-  if (line != Line{line[0]} || line[0] > kMaxPosition) {
-    fail(Errc::corrupt, "the ", what, " of the column '", ring.entry.name, "' is damaged");
-  }
-  return line[0];
 }
 
 }  // namespace
@@ -63,15 +56,33 @@ void Ring::read(Position at, std::span<std::byte> lines) const {
   });
 }
 
+void Ring::erase_before(Pool& pool, Position end, std::uint64_t lines) const {
+  for_each_piece(*this, end - lines, lines * kLineBytes, [&](Address address, std::size_t, std::size_t size) {
+    erase(pool, fabric, {address, address + size});
+  });
+}
+
 Position Ring::read_head() const {
-  return decode_position(*this, read_secured(*this, head_line(layout, entry.index)), "head");
+  const std::array addresses{head_line(layout, entry.index), delivery_line(layout, entry.index)};
+  for (const Address address : addresses) request_line(fabric, address);
+  fabric.fence();
+  const std::array lines{load_line(fabric, addresses[0]), load_line(fabric, addresses[1])};
+  for (const Address address : addresses) fabric.secure(address);
+  return std::max(decode_head(layout, entry, lines[0]), delivered_head(fabric, layout, entry, lines[1]));
+}
+
+HeadLine Ring::read_head_line() const {
+  return decode_head_line(layout, entry, read_line(fabric, head_line(layout, entry.index)));
+}
+
+void Ring::write_head_line(const HeadLine& contents) const {
+  write_line(fabric, head_line(layout, entry.index), encode_head_line(layout, entry, contents));
 }
 
 Position Ring::read_promise() const {
-  Line line = read_secured(*this, promise_line(layout, entry.index));
+  const Line line = read_secured(*this, delivery_line(layout, entry.index));
   decode_blank_start(layout, entry, line);  // It shares the line, and is checked with it.
-  line[kBlankWord] = 0;
-  return decode_position(*this, line, "promised tail");
+  return decode_deliveries(layout, entry, line).tail;
 }
 
 }  // namespace fablock::detail

@@ -1,24 +1,17 @@
-// A column's memory: a ring of lines in the domain's extent, its tail in the record, and two words beside it.
-// A position counts lines from the column's creation, and lies at that count modulo the ring's capacity.
+// A column's memory: a ring of lines in the domain's extent, its tail in the record, and two lines beside it.
+// A position counts lines, and lies at its distance from the column's origin, modulo the ring's capacity.
 #pragma once
 
-#include "catalogue/catalogue.hpp"
+#include "catalogue/column_lines.hpp"
 #include "fablock/column.hpp"
 
 namespace fablock::detail {
 
 // Set in the cargo while other columns may not yet have committed this column's last row. See promise.hpp.
-inline constexpr std::uint64_t kPromising = kPassedOver >> 1;
+inline constexpr std::uint64_t kPromising = Cargo::kCutShort >> 1;
 inline constexpr Position kMaxPosition = kPromising - 1;
 
 inline bool is_promising(const Cargo& cargo) { return (cargo.value & kPromising) != 0; }
-
-// The first row that has not been dropped. The owner writes it, before it reuses any space.
-inline Address head_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(0); }
-// A tail that the column has committed, whatever its record says. Written under the catalogue's lock.
-inline Address promise_line(const Layout& layout, DomainIndex index) {
-  return layout.domain(index).column(1);
-}
 
 struct Ring {
   Fabric& fabric;
@@ -26,6 +19,8 @@ struct Ring {
   const DomainEntry& entry;
 
   std::uint64_t capacity() const { return entry.extent.size / kLineBytes; }
+  // Which line of the extent a position lies in.
+  std::uint64_t place(Position at) const { return (at - entry.origin) % capacity(); }
 
   // Whole lines only, so that a store never fetches.
   void store(Position at, Bytes lines) const;
@@ -36,12 +31,18 @@ struct Ring {
   void request(Position from, Position to) const;
   // Never from a stale cache.
   void read(Position at, std::span<std::byte> lines) const;
+  // Zeroes the lines that come just before a position, and gives their space back. A fence finishes it.
+  void erase_before(Pool& pool, Position end, std::uint64_t lines) const;
 
-  // These fail with Errc::corrupt if the line is damaged.
+  // These fail with Errc::corrupt if what they need is damaged.
   Position read_head() const;
+  HeadLine read_head_line() const;
   Position read_promise() const;
   Cargo read_cargo() const { return read_record(fabric, layout, entry.index).cargo; }
   bool exists() const { return still_exists(fabric, layout, entry); }
+
+  // For the owner. It fences.
+  void write_head_line(const HeadLine& contents) const;
 };
 
 }  // namespace fablock::detail

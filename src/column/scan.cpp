@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "column/frame.hpp"
+#include "column/damage.hpp"
+#include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "platform/fail.hpp"
 
@@ -17,18 +18,20 @@ namespace {
 void require_kept(const Ring& ring, Position from, Position head) {
   if (from < head) {
     fail(Errc::truncated, "position ", from, " of the column '", ring.entry.name,
-         "' was dropped by a truncation; its rows now start at ", head);
+         from < ring.entry.origin ? "' is from before it was made" : "' was dropped by a truncation",
+         "; its rows now start at ", head);
   }
 }
 
-// Lines that hold at least the first row.
-std::vector<std::byte> read_window(const Ring& ring, Position from, Position tail, std::size_t max_bytes) {
-  std::vector<std::byte> window(std::clamp<std::uint64_t>(max_bytes / kLineBytes, 1, tail - from) *
+// Lines up to `end` at most, and more if the first row needs them and ends by `limit`.
+std::vector<std::byte> read_window(const Ring& ring, Position from, Position end, Position limit,
+                                   std::size_t max_bytes) {
+  std::vector<std::byte> window(std::clamp<std::uint64_t>(max_bytes / kLineBytes, 1, end - from) *
                                 kLineBytes);
   ring.read(from, window);
   const auto first = decode_header(ring, from, window);
   const std::size_t have = window.size();
-  if (first && frame_lines(first->size) * kLineBytes > have && frame_lines(first->size) <= tail - from) {
+  if (first && frame_lines(first->size) * kLineBytes > have && frame_lines(first->size) <= limit - from) {
     window.resize(frame_lines(first->size) * kLineBytes);
     ring.read(from + have / kLineBytes, std::span(window).subspan(have));
   }
@@ -36,18 +39,21 @@ std::vector<std::byte> read_window(const Ring& ring, Position from, Position tai
 }
 
 // Moves the contents of the window's whole, intact rows to its start.
-Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window) {
-  Rows rows{.rows = {}, .bytes = std::move(window), .next = from};
+Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window, const FrameVisitor& visit) {
+  Rows rows{.bytes = std::move(window), .next = from};
   std::size_t used = 0;
   for (Bytes rest = rows.bytes; !rest.empty();) {
     const auto header = decode_header(ring, rows.next, rest);
     if (!header || header->promises || frame_lines(header->size) * kLineBytes > rest.size()) break;
     const Bytes frame = rest.first(frame_lines(header->size) * kLineBytes);
-    const auto contents = decode_contents(ring, rows.next, frame);
-    if (!contents) break;
-    std::memmove(rows.bytes.data() + used, contents->data(), contents->size());
-    rows.rows.push_back({rows.next, header->epoch, used, contents->size()});
-    used += contents->size();
+    const auto body = decode_body(ring, rows.next, frame);
+    if (!body) break;
+    if (visit) visit(rows.next, *header, *body);
+    if (!body->withdrawn()) {
+      std::memmove(rows.bytes.data() + used, body->contents.data(), body->contents.size());
+      rows.rows.push_back({rows.next, header->epoch, used, body->contents.size()});
+      used += body->contents.size();
+    }
     rows.next += frame.size() / kLineBytes;
     rest = rest.subspan(frame.size());
   }
@@ -79,6 +85,24 @@ class Suffix {
   std::vector<std::byte> bytes_;
 };
 
+// Where to go on from a position at which no intact row starts.
+Position step_over(const Ring& ring, const Bounds& bounds, Position at, std::vector<Bounds>* skipped) {
+  if (const auto end = end_of_gap(ring, bounds, at)) return *end;
+  require_kept(ring, at, ring.read_head());  // Before a long search through rows that have been erased.
+  const Position next = skip_damage(ring, bounds, at);
+  if (skipped == nullptr) {
+    fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'",
+         next < bounds.tail ? text("; its rows go on at position ", next) : "");
+  }
+  skipped->push_back({at, next});
+  return next;
+}
+
+// 0 stands for the origin, which need not be 0.
+Position start_of(const Ring& ring, const Bounds& bounds, const Range& range) {
+  return range.from == Position{0} ? ring.entry.origin : range.from.value_or(bounds.head);
+}
+
 void require_exists(const Ring& ring) {
   if (!ring.exists()) fail(Errc::deleted, "the domain '", ring.entry.name, "' has been deleted");
 }
@@ -99,35 +123,77 @@ Bounds look_at_bounds(const Ring& ring) {
 
 }  // namespace
 
-Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range) {
-  const Position from = range.from.value_or(bounds.head);
+void add_rows(Rows& rows, Rows more) {
+  rows.next = more.next;
+  if (rows.rows.empty()) {
+    rows.rows = std::move(more.rows);
+    rows.bytes = std::move(more.bytes);
+    return;
+  }
+  for (Row& row : more.rows) row.offset += rows.bytes.size();
+  rows.rows.insert(rows.rows.end(), more.rows.begin(), more.rows.end());
+  rows.bytes.insert(rows.bytes.end(), more.bytes.begin(), more.bytes.end());
+}
+
+Bounds without_leading_gap(const Ring& ring, const Bounds& bounds) {
+  if (bounds.head > bounds.tail) {
+    fail(Errc::corrupt, "the head of the column '", ring.entry.name, "', ", bounds.head,
+         ", is past its tail, ", bounds.tail);
+  }
+  return {end_of_gap(ring, bounds, bounds.head).value_or(bounds.head), bounds.tail};
+}
+
+Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, const FrameVisitor& visit) {
+  Position from = start_of(ring, bounds, range);
   require_kept(ring, from, bounds.head);
   if (bounds.head > bounds.tail) fail_damaged(ring, "starts", bounds.head);
   if (from > bounds.tail) {
     fail(Errc::out_of_range, "position ", from, " is past the tail of the column '", ring.entry.name, "', ",
          bounds.tail);
   }
-  if (from == bounds.tail) return {.rows = {}, .bytes = {}, .next = from};
-  // Writers may lap a reader between its looks at the head and the tail.
-  const Position end = std::min(bounds.tail, from + std::max<std::uint64_t>(ring.capacity(), 1));
-  Rows rows = unframe(ring, from, read_window(ring, from, end, range.max_bytes));
-  if (rows.rows.empty()) fail_damaged(ring, "starts", from);
+  const Position to = std::min(bounds.tail, range.to.value_or(bounds.tail));
+  Rows rows{.next = from};
+  for (std::size_t room = range.max_bytes; rows.next < to;) {
+    from = rows.next;
+    // Writers may lap a reader between its looks at the head and the tail.
+    const Position end = std::min(to, from + std::max<std::uint64_t>(ring.capacity(), 1));
+    const Position limit = rows.rows.empty() ? std::min(bounds.tail, from + ring.capacity()) : from;
+    add_rows(rows, unframe(ring, from, read_window(ring, from, end, limit, room), visit));
+    room -= std::min(room, (rows.next - from) * kLineBytes);
+    if (rows.rows.empty()) {
+      if (rows.next == from)
+        rows.next = step_over(ring, bounds, from, range.skip_damage ? &rows.skipped : nullptr);
+      continue;
+    }
+    const std::optional<Position> after_gap = room == 0 ? std::nullopt : end_of_gap(ring, bounds, rows.next);
+    if (!after_gap) break;
+    rows.next = *after_gap;
+  }
   return rows;
 }
 
 std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std::byte> into) {
-  Suffix suffix(ring, bounds);
+  // As if the column had no gaps.
+  const Bounds places{bounds.head, bounds.head + lines_used(ring, bounds)};
+  Suffix suffix(ring, places);
   std::size_t missing = into.size();
-  for (Position end = bounds.tail; missing != 0 && end > bounds.head;) {
-    const std::size_t size = size_in_trailer(suffix.lines(end - 1, end, frame_lines(missing)));
-    if (frame_lines(size) > end - bounds.head) fail_damaged(ring, "ends", end);
-    const Position start = end - frame_lines(size);
+  for (Position end = places.tail; missing != 0 && end > places.head;) {
+    const FrameEnd frame = decode_trailer(suffix.lines(end - 1, end, frame_lines(missing)));
+    const std::size_t link_bytes = frame.linked ? kLinkBytes : 0;
+    if (frame_lines(frame.size) > end - places.head || frame.size < link_bytes)
+      fail_damaged(ring, "ends", end);
+    const Position start = end - frame_lines(frame.size);
+    const std::size_t size = frame.size - link_bytes;
     const std::size_t taken = std::min(size, missing);
     const std::size_t offset = kHeaderBytes + size - taken;
     const Bytes lines = suffix.lines(start + offset / kLineBytes, end, 0);
-    if (offset < kLineBytes && !decode_contents(ring, start, lines)) fail_damaged(ring, "ends", end);
-    missing -= taken;
-    std::ranges::copy(lines.subspan(offset % kLineBytes, taken), into.subspan(missing).begin());
+    if (offset < kLineBytes &&
+        !decode_body(ring, identify(ring, start, bounds.tail, lines).value_or(start), lines))
+      fail_damaged(ring, "ends", end);
+    const Bytes wanted = lines.subspan(offset % kLineBytes, taken + link_bytes);
+    const bool withdrawn =
+        frame.linked && std::ranges::count(wanted.last(kLinkBytes), std::byte{0}) == kLinkBytes;
+    if (!withdrawn) std::ranges::copy(wanted.first(taken), into.subspan(missing -= taken).begin());
     end = start;
   }
   std::shift_left(into.begin(), into.end(), missing);
@@ -135,7 +201,7 @@ std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std
 }
 
 Bounds bounds_unlocked(const Ring& ring) {
-  return unless_deleted(ring, [&] { return look_at_bounds(ring); });
+  return unless_deleted(ring, [&] { return without_leading_gap(ring, look_at_bounds(ring)); });
 }
 
 Rows read_unlocked(const Ring& ring, const Range& range) {
@@ -144,7 +210,8 @@ Rows read_unlocked(const Ring& ring, const Range& range) {
     Result<Rows> rows = attempt([&] { return read_owned(ring, bounds, range); });
     // A writer moves the head before it reuses any space. If the head has not passed them, the rows were
     // whole.
-    if (!rows || !rows->rows.empty()) require_kept(ring, range.from.value_or(bounds.head), ring.read_head());
+    const Position from = start_of(ring, bounds, range);
+    if (!rows || rows->next != from) require_kept(ring, from, ring.read_head());
     return std::move(rows).value();
   });
 }

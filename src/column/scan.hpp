@@ -1,12 +1,20 @@
 // Reading rows. A damaged row fails with Errc::corrupt, once the rows before it have been returned.
 #pragma once
 
-#include "column/ring.hpp"
+#include "column/frame.hpp"
 
 namespace fablock::detail {
 
+// `more` comes after `rows`.
+void add_rows(Rows& rows, Rows more);
+// With the position of the first row for a head.
+Bounds without_leading_gap(const Ring& ring, const Bounds& bounds);
+
+// Is shown each intact frame that a read passes, even if it has been withdrawn.
+using FrameVisitor = std::function<void(Position, const FrameHeader&, const FrameBody&)>;
+
 // For the owner, whose bounds cannot move.
-Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range);
+Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, const FrameVisitor& visit = {});
 std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std::byte> into);
 
 // These need no lock and no seat.

@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "column/cuts.hpp"
 #include "column/owner.hpp"
 
 namespace fablock {
@@ -38,35 +39,51 @@ Domain domain_of(Peer& peer, const Token& token, Time deadline) {
   return Access::domain(peer.open(*entry));
 }
 
-FrameHeader header_at(Owner& owner, Position position) {
-  if (const auto header = read_header(owner.ring, position)) return *header;
+[[noreturn]] void fail_unreadable(const Owner& owner, Position position) {
   if (position < owner.bounds().head) {
-    fail(Errc::truncated, "the column '", owner.ring.entry.name, "' has reused the space of the token's row");
+    fail(Errc::truncated, "the column '", owner.ring.entry.name,
+         "' has dropped the rows that could settle the token");
   }
   fail(Errc::corrupt, "no intact row starts at position ", position, " of the column '",
        owner.ring.entry.name, "'");
 }
 
 // An offer can only have been committed by the hold that it named, at the token's position or later.
-std::optional<Position> find_offer(Owner& owner, const Token& token) {
-  for (Position position = token.position; position < owner.tail();) {
-    const FrameHeader header = header_at(owner, position);
-    if (header.epoch > token.epoch) break;
-    if (header.epoch == token.epoch && header.offer == offer_in(token)) return position;
-    position += frame_lines(header.size);
+std::optional<Position> find_offer(const Owner& owner, const Token& token, Position end) {
+  for (Position position = token.position; position < end;) {
+    const auto header = read_header(owner.ring, position);
+    if (!header) fail_unreadable(owner, position);
+    if (header->epoch > token.epoch) break;
+    if (header->epoch == token.epoch && header->offer == offer_in(token)) return position;
+    position += frame_lines(header->size);
   }
   return std::nullopt;
 }
 
-// The token's position was the tail when its epoch wrote there. So once the tail has passed it, the row that
-// starts there is either the token's or a later epoch's. A dropped row still tells, until it is overwritten.
-std::optional<Position> judge(Owner& owner, const Token& token) {
+bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header) {
+  if (header.partner == 0) return false;
+  std::vector<std::byte> frame(frame_lines(header.size) * kLineBytes);
+  ring.read(position, frame);
+  const auto body = decode_body(ring, position, frame);
+  return body && body->withdrawn();
+}
+
+// The token's epoch wrote a row at its position. If the tail has passed that, the row that is there is either
+// the token's or a later epoch's. Once it has been erased, the log of cuts tells.
+std::optional<Position> judge(const Owner& owner, const Token& token) {
   if (token.epoch >= owner.grant().epoch) {
     fail(Errc::invalid_argument, "the token ", token.to_string(), " names an append that never started");
   }
-  if (offer_in(token) != 0) return find_offer(owner, token);
-  if (token.position >= owner.tail()) return std::nullopt;
-  return header_at(owner, token.position).epoch == token.epoch ? std::optional(token.position) : std::nullopt;
+  const HeadLine line = owner.ring.read_head_line();
+  const Position end = tail_after(line, token.epoch, owner.tail());
+  if (offer_in(token) != 0) return find_offer(owner, token, end);
+  if (token.position >= end) return std::nullopt;
+  if (const auto header = read_header(owner.ring, token.position)) {
+    const bool there = header->epoch == token.epoch && !is_withdrawn(owner.ring, token.position, *header);
+    return there ? std::optional(token.position) : std::nullopt;
+  }
+  if (token.epoch >= line.horizon && token.position < line.head) return token.position;
+  fail_unreadable(owner, token.position);
 }
 
 }  // namespace

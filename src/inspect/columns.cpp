@@ -33,7 +33,7 @@ void count(const Rows& rows, Verdict& verdict) {
 // Empty unless the column is short and has nothing unusual about it.
 std::optional<Bounds> short_bounds(const Ring& ring, const Cargo& cargo) {
   const Result<Bounds> bounds = attempt([&] { return Bounds{ring.read_head(), tail_of(cargo)}; });
-  const Result<Position> promised = attempt([&] { return ring.read_promise(); });
+  const Result<Position> promised = attempt([&] { return ring.read_head_line(), ring.read_promise(); });
   if (!bounds || !promised || *promised > bounds->tail || is_promising(cargo)) return std::nullopt;
   const bool is_short = bounds->tail - bounds->head <= std::min(kShortColumnLines, ring.capacity());
   return is_short ? std::optional(*bounds) : std::nullopt;
@@ -49,13 +49,13 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
 
 // Up to the tail as it is at the start. Overtaken by a truncation, it goes on from the new head.
 void read_to_tail(const Ring& ring, Verdict& verdict) {
+  ring.read_head_line();
   ring.read_promise();
   const Bounds bounds = bounds_unlocked(ring);
-  if (bounds.head > bounds.tail)
-    fail(Errc::corrupt, "its head, ", bounds.head, ", is past its tail, ", bounds.tail);
   for (Position from = bounds.head; from < bounds.tail;) {
     const Result<Rows> rows = attempt([&] { return read_unlocked(ring, {from, kBytesPerRead}); });
-    from = rows.is(Errc::truncated) ? ring.read_head() : rows->next;
+    const Position head = rows.is(Errc::truncated) ? ring.read_head() : from;
+    from = head > from ? head : rows->next;
     if (rows) count(*rows, verdict);
   }
 }
@@ -85,7 +85,7 @@ Verdict check_columns(const Region& region, std::span<const RecordedColumn> colu
 
   for (const RecordedColumn& column : columns) {
     request_line(fabric, head_line(region.layout, column.entry->index));
-    request_line(fabric, promise_line(region.layout, column.entry->index));
+    request_line(fabric, delivery_line(region.layout, column.entry->index));
   }
   fabric.fence();
   std::vector<std::optional<Bounds>> bounds;

@@ -5,7 +5,7 @@
 namespace fablock::detail {
 
 void run_steps(Fabric& fabric, const Layout& layout) {
-  for (const Step step : {migrate_seats, post_new_baton}) {
+  for (const Step step : {migrate_seats, post_new_baton, migrate_catalogue}) {
     step(fabric, layout);
     fabric.complete();
   }

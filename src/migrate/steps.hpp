@@ -11,6 +11,7 @@ namespace fablock::detail {
 using Step = void (*)(Fabric&, const Layout&);
 
 void migrate_seats(Fabric& fabric, const Layout& layout);
+void migrate_catalogue(Fabric& fabric, const Layout& layout);
 
 // All of them, in order.
 void run_steps(Fabric& fabric, const Layout& layout);

@@ -8,16 +8,15 @@
 
 namespace fablock::detail {
 
-// The value is the low `value_bits`, at most 52. The rest is a residue, so a flipped bit, or a burst shorter
-// than the check, always shows. Neither zeros nor ones pass, and the seed and address keep out a word from
-// elsewhere.
+// The value is the low `value_bits`, at most 52. The rest is a residue, so one or two flipped bits always
+// show. Neither zeros nor ones pass, and the seed and address keep out a word from elsewhere.
 class CheckedWord {
  public:
   CheckedWord(Address line, std::size_t word, unsigned value_bits, std::uint64_t seed);
 
   std::uint64_t encode(std::uint64_t value) const {
     value &= low_bits(value_bits_);
-    return value | ((value + offset_) % modulus() + 1) << value_bits_;
+    return value | ((value * 3 + offset_) % modulus() + 1) << value_bits_;
   }
   void put(Line& line, std::uint64_t value) const { line[word_] = encode(value); }
   // Empty if the word is damaged.
@@ -27,7 +26,8 @@ class CheckedWord {
   }
 
  private:
-  // Not 2^n - 1, which would miss two flips that are n bits apart.
+  // With 2^n - 3, tripling the value is the same as shifting it past the check. So each bit of the word has
+  // a weight of its own, and no second flip makes up for a first.
   std::uint64_t modulus() const { return low_bits(64 - value_bits_) - 2; }
 
   std::size_t word_;

@@ -1,5 +1,6 @@
 #include "table/assemble.hpp"
 
+#include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "offer/drain.hpp"
 #include "reclaim/baton.hpp"
@@ -35,7 +36,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
     post_line(*fabric, line, {});
   post_new_seats(*fabric, layout);
   post_new_baton(*fabric, layout);
-  format_catalogue(*fabric, layout);
+  format_catalogue(*fabric, layout, {});
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
   fabric->complete();
   write_header(*fabric, layout.geometry());

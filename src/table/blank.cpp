@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "fabric/access.hpp"
-#include "platform/hash.hpp"
+#include "catalogue/erase.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -19,10 +18,10 @@ std::uint64_t round_up(std::uint64_t offset) { return round_down(offset + kLineB
 
 }  // namespace
 
-void Blank::request() const { request_line(member_.fabric, blank_line(member_.layout, entry_.index)); }
+void Blank::request() const { request_line(member_.fabric, delivery_line(member_.layout, entry_.index)); }
 
 void Blank::load(Epoch next) {
-  line_ = load_line(member_.fabric, blank_line(member_.layout, entry_.index));
+  line_ = load_line(member_.fabric, delivery_line(member_.layout, entry_.index));
   fresh_in_ = next;
 }
 
@@ -32,13 +31,13 @@ bool Blank::was_written(Epoch grant) {
     member_.fabric.fence();
     load(grant);
   }
-  return line_[kBlankWord] != 0 && decode_blank_start(member_.layout, entry_, line_) != 0;
+  return decode_blank_start(member_.layout, entry_, line_).value_or(0) != 0;
 }
 
 std::uint64_t Blank::in_use(std::uint64_t end) {
   if (start_ < end) {
-    line_ = read_line(member_.fabric, blank_line(member_.layout, entry_.index));
-    start_ = decode_blank_start(member_.layout, entry_, line_);
+    line_ = read_line(member_.fabric, delivery_line(member_.layout, entry_.index));
+    start_ = decode_blank_start(member_.layout, entry_, line_).value_or(round_up(entry_.extent.size));
   }
   return std::min(start_, end);
 }
@@ -53,8 +52,8 @@ std::uint64_t Blank::clear_around(std::uint64_t offset, std::uint64_t end) const
 
 void Blank::shrink_to(std::uint64_t start) {
   member_.fabric.fence();
-  line_[kBlankWord] = encode_blank_start(member_.layout, entry_, start);
-  write_line(member_.fabric, blank_line(member_.layout, entry_.index), line_);
+  put_blank_start(member_.layout, entry_, start, line_);
+  write_line(member_.fabric, delivery_line(member_.layout, entry_.index), line_);
   start_ = start;
 }
 
@@ -62,7 +61,7 @@ void Blank::shrink_to(std::uint64_t start) {
 void Blank::clear(std::uint64_t from, std::uint64_t to) const {
   AddressRange left{entry_.extent.address + from, entry_.extent.address + to};
   while (left.begin < left.end) {
-    const AddressRange written = next_written(left);
+    const AddressRange written = next_written(member_.pool, member_.fabric, left);
     for (Address at = written.begin; at < written.end; at += kZeros.size()) {
       const auto zeros = std::span(kZeros).first(std::min(kZeros.size(), written.end - at));
       member_.fabric.store(at, zeros);
@@ -70,16 +69,6 @@ void Blank::clear(std::uint64_t from, std::uint64_t to) const {
       member_.fabric.fence();
     }
     left.begin = written.end;
-  }
-}
-
-// The pool gives up on a silent word server, but a guard's write waits for as long as its life lasts.
-AddressRange Blank::next_written(AddressRange within) const {
-  for (;;) {
-    const Result<AddressRange> found = attempt([&] { return member_.pool.next_written(within); });
-    if (found) return *found;
-    member_.fabric.complete();
-    if (!found.is(Errc::unavailable)) return found.value();
   }
 }
 

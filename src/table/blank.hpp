@@ -4,7 +4,7 @@
 // there first clears what it skips, and moves the word last, so a crash leaves the blank part blank.
 #pragma once
 
-#include "catalogue/blank_count.hpp"
+#include "catalogue/column_lines.hpp"
 #include "membership/member.hpp"
 
 namespace fablock::detail {
@@ -30,7 +30,6 @@ class Blank {
 
  private:
   void clear(std::uint64_t from, std::uint64_t to) const;
-  AddressRange next_written(AddressRange within) const;
 
   const Member& member_;
   const DomainEntry& entry_;

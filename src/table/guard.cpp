@@ -29,7 +29,9 @@ Address locate(const Holding& holding, std::uint64_t offset, std::size_t size) {
   return extent.address + offset;
 }
 
-std::uint64_t row_bytes(Holding& holding) { return tail_of(holding.hold().grant().cargo) * kLineBytes; }
+std::uint64_t row_bytes(Holding& holding) {
+  return (tail_of(holding.hold().grant().cargo) - holding.entry().origin) * kLineBytes;
+}
 
 // How many of those bytes come before the part that nobody has written.
 std::size_t in_use(Holding& holding, std::uint64_t offset, std::size_t size) {

@@ -45,16 +45,19 @@ bool Holding::keep(Hold hold, Time deadline) {
 
 // The stamp tells, unless a deleter died before changing it or it has had enough epochs to come full circle.
 bool Holding::exists(const Grant& grant, Time deadline) const {
-  if (grant.cargo.stamp != entry_->stamp()) return false;
-  if (!grant.dirty && grant.epoch - existed_at_ < (1U << Cargo::kStampBits) / 2) return true;
+  const bool stamped = grant.cargo.stamp == entry_->stamp();
+  if (stamped && !grant.dirty && grant.epoch - existed_at_ < (1U << Cargo::kStampBits) / 2) return true;
   const ScopedDeadline bounded(fabric(), deadline);
-  return still_exists(fabric(), tenure_->member->layout, *entry_);
+  if (!still_exists(fabric(), tenure_->member->layout, *entry_)) return false;
+  if (!stamped) fail(Errc::corrupt, "the record of domain '", entry_->name, "' belongs to another domain");
+  return true;
 }
 
 void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_->name, "' was deleted"); }
 
 Grant Holding::noting_repair(Grant outcome) const {
-  if (hold_->grant().dirty && !outcome.dirty) outcome.cargo.value |= kPassedOver;
+  if (hold_->grant().dirty && !outcome.dirty && repaired_in != hold_->grant().epoch)
+    outcome.cargo.value |= Cargo::kCutShort;
   return outcome;
 }
 

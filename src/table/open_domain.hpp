@@ -43,6 +43,7 @@ class Holding {
   }
 
   Attachment attachment;
+  Epoch repaired_in = 0;      // The last grant in which its column was repaired.
   std::thread::id locked_by;  // Set only if that thread was handling an exception.
 
  private:

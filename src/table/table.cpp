@@ -1,3 +1,4 @@
+#include "catalogue/side_by_side.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
@@ -26,6 +27,40 @@ DomainEntry find_entry(const Member& member, std::string_view name, Time deadlin
   std::optional<DomainEntry> entry = find_domain(member.fabric, member.layout, name);
   if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
   return *std::move(entry);
+}
+
+void require_size(const DomainEntry& entry, std::uint64_t size) {
+  if (size > entry.extent.size) {
+    fail(Errc::invalid_argument, "domain '", entry.name, "' exists with ", entry.extent.size,
+         " bytes, fewer than the ", size, " asked for");
+  }
+}
+
+std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::string> names,
+                                        std::uint64_t size, Time deadline) {
+  const Member& member = *tenure.member;
+  std::vector<DomainEntry> entries(names.size());
+  side_by_side(member, names.size(), [&](std::size_t i) {
+    const ScopedDeadline bounded(member.fabric, deadline);
+    if (auto found = find_domain(member.fabric, member.layout, names[i])) entries[i] = *std::move(found);
+  });
+  std::vector<Creation> creations;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    if (entries[i].index != 0) {
+      require_size(entries[i], size);
+    } else {
+      creations.push_back({{.name = names[i], .extent = {.size = size}}});
+    }
+  }
+  tenure.catalogue.create(creations, deadline);
+  auto created = creations.begin();
+  for (DomainEntry& entry : entries) {
+    if (entry.index != 0) continue;
+    if (created->refusal) throw Error(*created->refusal);
+    entry = std::move(created++->entry);
+    require_size(entry, size);
+  }
+  return entries;
 }
 
 // Looks again whenever the domain found is deleted before `use` is done with it.
@@ -62,8 +97,33 @@ Result<Table> Table::open(const std::string& region, const OpenOptions& options)
 
 Result<Domain> Table::domain(std::string_view name, std::uint64_t size, Deadline deadline) const {
   return with_name(*peer_, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
-    return until_found([&] { return create_domain(tenure->locks, name, size, until); },
-                       [&](const DomainEntry& entry) { return handle(*peer_, tenure, entry, until); });
+    return until_found(
+        [&] { return find_or_create(*tenure, std::array{std::string(name)}, size, until).front(); },
+        [&](const DomainEntry& entry) { return handle(*peer_, tenure, entry, until); });
+  });
+}
+
+Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, std::uint64_t size,
+                                           Deadline deadline) const {
+  return peer_->call([&] {
+    std::ranges::for_each(names, check_name);
+    const Time until = deadline.from(peer_->platform().now());
+    const std::shared_ptr<Tenure> tenure = peer_->tenure(until);
+    std::vector<Domain> opened;
+    while (opened.size() < names.size()) {
+      const auto batch =
+          names.subspan(opened.size(), std::min(names.size() - opened.size(), CatalogueWriter::kMostAtOnce));
+      std::vector<std::optional<Domain>> handles(batch.size());
+      peer_->during(*tenure, [&] {
+        const std::vector<DomainEntry> entries = find_or_create(*tenure, batch, size, until);
+        side_by_side(*tenure->member, batch.size(), [&](std::size_t i) {
+          const Result<Domain> made = attempt([&] { return handle(*peer_, tenure, entries[i], until); });
+          handles[i] = made.is(Errc::deleted) ? *domain(batch[i], size, until) : *made;
+        });
+      });
+      for (std::optional<Domain>& made : handles) opened.push_back(std::move(made).value());
+    }
+    return opened;
   });
 }
 

@@ -1,6 +1,7 @@
 // What lasts for one life. Guards keep it, so that after a revocation they still reach only the dead fabric.
 #pragma once
 
+#include "catalogue/writer.hpp"
 #include "lock/lock_table.hpp"
 
 namespace fablock::detail {
@@ -48,6 +49,7 @@ class Tenure {
 
   const std::unique_ptr<Member> member;
   LockTable locks;
+  CatalogueWriter catalogue{locks};
 
  private:
   std::mutex mutex_;

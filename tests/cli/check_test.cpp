@@ -118,7 +118,8 @@ TEST_F(Check, NamesAnExtentInsideTheTable) {
 }
 
 TEST_F(Check, NamesAColumnWhoseHeadIsPastItsTail) {
-  overwrite(head_line(layout, entry("first").index), {1000});
+  overwrite(head_line(layout, entry("first").index),
+            encode_head_line(layout, entry("first"), {.head = 1000}));
   EXPECT_THAT(faults(), ElementsAre(fault("column", "first", "past its tail")));
 }
 

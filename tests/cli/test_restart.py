@@ -100,9 +100,9 @@ def test_a_restore_frees_what_was_held_and_may_be_repeated(disk):
         assert disk.grant("events", "-n")[1]
 
 
-def test_a_restore_that_stops_half_way_leaves_it_refused(disk):
-    fablock("restore", "--above", 2**48 - 1, disk, status=None)
-    assert b"half restored" in refusal("append", disk, "events")
+def test_a_restore_that_cannot_succeed_changes_nothing(disk):
+    assert b"cannot be raised" in fablock("restore", "--above", 2**48 - 1, disk, status=None).stderr
+    assert not disk.dirty("events")
     fablock("restore", disk)
     assert disk.dirty("events")
 

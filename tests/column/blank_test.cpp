@@ -85,11 +85,11 @@ TEST(Blank, ADamagedCountIsNamedAndClearsNothing) {
   Scene scene;
   const Domain domain = scene.join().table.domain("x", kPage).value();
   domain.lock()->write(0, bytes(pattern(200))).value();
-  const detail::Address address = blank_line(scene.world.layout(), scene.entry("x").index);
+  const detail::Address address = delivery_line(scene.world.layout(), scene.entry("x").index);
   const detail::Line whole = read_line(scene.world.memory(), address);
   for (unsigned bit = 0; bit < 64; ++bit) {
     detail::Line damaged = whole;
-    damaged[detail::kBlankWord] ^= std::uint64_t{1} << bit;
+    damaged[1] ^= std::uint64_t{1} << bit;
     write_line(scene.world.memory(), address, damaged);
     EXPECT_TRUE(domain.lock()->write(1000, bytes("more")).is(Errc::corrupt));
   }

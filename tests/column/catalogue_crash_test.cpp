@@ -39,7 +39,7 @@ TEST(CatalogueCrash, ACreatorKilledAtAnyStepLeavesOneEmptyDomainOrNone) {
           scene.crash(victim, step, fate, [&] { std::ignore = victim.table.domain("new", kPage); });
       EXPECT_THAT(scene.faults(), IsEmpty());
       const bool seen = static_cast<bool>(survivor.table.find("new"));
-      const Column column = survivor.column("new", 2 * kPage);
+      const Column column = survivor.column("new", kPage / 2);
       EXPECT_TRUE(!seen || column.domain().size() == kPage);
       EXPECT_FALSE(column.append(bytes("first")).dirty);
       EXPECT_THAT(rows_unlocked(column), ElementsAre("first"));
@@ -98,6 +98,22 @@ TEST(CatalogueCrash, ADeleterKilledAtAnyStepLeavesTheDomainWholeForGoodOrGone) {
     EXPECT_EQ(rows_locked(column), late ? (Texts{"x", "late"}) : Texts{});
     EXPECT_GT(column.domain().lock()->epoch(), epoch);
     EXPECT_EQ(old.domain().lock().is(Errc::deleted), !late);
+    expect_nothing_lost(scene, survivor);
+    return struck;
+  });
+}
+
+TEST(CatalogueCrash, ACallForManyNamesKilledAtAnyStepLosesNothing) {
+  const Texts names{"x", "one", "two", "three"};
+  at_every_step([&](std::uint64_t step) {
+    Scene scene(step, {.peers = 4, .domains = 7, .size = 1 << 17});
+    Peer& victim = scene.join();
+    const Peer& survivor = scene.join();
+    furnish(survivor);
+    const bool struck = scene.crash(victim, step, sim::Fate::any, [&] {
+      std::ignore = victim.table.domains(names, kPage);
+      std::ignore = victim.table.remove_all(names);
+    });
     expect_nothing_lost(scene, survivor);
     return struck;
   });

@@ -17,7 +17,7 @@ TEST(Catalogue, TwoCreatorsOfOneNameGetOneDomain) {
     Scene scene(seed);
     Peer& ann = scene.join();
     Peer& bob = scene.join();
-    auto first = ann.process.async([&] { return ann.table.domain("x", kPage).value(); });
+    auto first = ann.process.async([&] { return ann.table.domain("x", 2 * kPage).value(); });
     scene.world.run_for(seed * 1us);
     auto second = bob.process.async([&] { return bob.table.domain("x", 2 * kPage).value(); });
     const Domain anns = first.get();
@@ -148,9 +148,7 @@ TEST(Catalogue, ALookUpFindsALastingNameWhileItsChainChanges) {
   Scene scene(3, {.peers = 2, .domains = 3, .size = 1 << 20});
   Peer& ann = scene.join();
   Peer& bob = scene.join();
-  const auto chain = [&](const std::string& name) {
-    return detail::bucket_of(scene.world.layout(), name).word;
-  };
+  const auto chain = [&](const std::string& name) { return detail::bucket_of(scene.world.layout(), name); };
   const auto name_in_chain = [&](bool same) {
     for (int i = 0;; ++i) {
       if ((chain(text("n", i)) == chain("lasting")) == same) return text("n", i);
@@ -172,6 +170,135 @@ TEST(Catalogue, ALookUpFindsALastingNameWhileItsChainChanges) {
     ann.table.remove(name_in_chain(!struck)).value();
     return struck;
   });
+}
+
+// Three names share a chain. The middle one goes, and its index joins another chain, while a reader is
+// between them.
+TEST(Catalogue, ALookUpFindsALastingNameWhateverStepADeletionHasReached) {
+  at_every_step([](std::uint64_t deleter_step) {
+    bool deleter_struck = false;
+    at_every_step([&](std::uint64_t reader_step) {
+      Scene scene(3, {.peers = 2, .domains = 4, .size = 1 << 20});
+      Peer& ann = scene.join();
+      Peer& bob = scene.join();
+      const auto chain = [&](const std::string& name) {
+        return detail::bucket_of(scene.world.layout(), name);
+      };
+      Texts alike{"lasting"};
+      std::string other;
+      for (int i = 0; alike.size() < 3 || other.empty(); ++i) {
+        if (chain(text("n", i)) != chain("lasting")) other = text("n", i);
+        if (chain(text("n", i)) == chain("lasting") && alike.size() < 3) alike.push_back(text("n", i));
+      }
+      ann.columns(alike);
+      bool paused = false;
+      bool go = false;
+      ann.process.at_step(
+          deleter_step,
+          [&] {
+            paused = true;
+            while (!go) scene.world.run_for(1us);
+          },
+          "task");
+      auto churn = ann.process.async([&] {
+        ann.table.remove(alike[1]).value();
+        go = true;
+        ann.column(other);
+      });
+      scene.world.run_until([&] { return paused || go; });
+      deleter_struck = !go;
+      const auto finish = [&] {
+        go = true;
+        scene.world.run_until([&] { return churn.done(); });
+      };
+      const bool struck =
+          scene.interrupt(bob, reader_step, finish, [&] { EXPECT_TRUE(bob.table.find("lasting")); });
+      finish();
+      churn.get();
+      return struck;
+    });
+    return deleter_struck;
+  });
+}
+
+TEST(Catalogue, ALargerSizeThanTheDomainHasIsRefused) {
+  Scene scene;
+  const Table& table = scene.join().table;
+  table.domain("x", 2 * kPage).value();
+  EXPECT_THAT(table.domain("x", 2 * kPage + 1).error().what(), HasSubstr("exists with 8192 bytes"));
+  EXPECT_EQ(table.domain("x", kPage)->size(), 2 * kPage);
+  EXPECT_EQ(table.domain("x")->size(), 2 * kPage);
+}
+
+TEST(Catalogue, APositionOfADeletedColumnSkipsNoRowOfItsSuccessor) {
+  Scene scene;
+  const Peer& ann = scene.join();
+  std::vector<Position> saved;
+  for (int row = 0; row < 5; ++row) saved.push_back(ann.column("x").append(bytes("old")).position + 1);
+  ann.table.remove("x").value();
+  const Column column = ann.column("x");
+  const Texts rows(8, "new");
+  for (const std::string& row : rows) column.append(bytes(row)).value();
+  for (const Position position : saved) {
+    Guard guard = column.domain().lock().value();
+    truncate(guard, position).value();
+    const Result<Rows> read = column.read({.from = position});
+    EXPECT_TRUE(read.is(Errc::truncated) || read->rows.size() == rows.size());
+  }
+  EXPECT_EQ(column.read({.from = 0})->rows.size(), rows.size());
+}
+
+TEST(Catalogue, ManyNamesAreMadeAndDeletedInOneGrantEach) {
+  Scene scene;
+  const Table& table = scene.join().table;
+  const auto grants = [&] {
+    return detail::read_record(scene.world.memory(), scene.world.layout(), 0).epoch;
+  };
+  table.domain("b", kPage).value();
+  const Texts names{"a", "b", "c", "a", "d"};
+  const std::uint64_t before = grants();
+  const std::vector<Domain> domains = table.domains(names, kPage).value();
+  for (std::size_t i = 0; i < names.size(); ++i) EXPECT_EQ(domains[i].name(), names[i]);
+  const Guard held = domains[0].lock().value();
+  EXPECT_TRUE(domains[3].try_lock().is(Errc::busy));
+  table.remove_all(Texts{"d", "none", "b", "c"}).value();
+  EXPECT_EQ(grants() - before, 2U);
+  EXPECT_EQ(detail::list_domains(scene.world.memory(), scene.world.layout()).size(), 1U);
+  EXPECT_THAT(scene.faults(), IsEmpty());
+}
+
+TEST(Catalogue, CallersThatWaitTogetherShareAGrantAndKeepTheirOwnAnswers) {
+  Scene scene;
+  Peer& ann = scene.join();
+  const auto grants = [&] {
+    return detail::read_record(scene.world.memory(), scene.world.layout(), 0).epoch;
+  };
+  const std::uint64_t before = grants();
+  std::vector<decltype(ann.process.async(std::function<bool()>()))> callers;
+  for (int i = 0; i < 12; ++i) {
+    callers.push_back(ann.process.async(std::function<bool()>([&ann, i] {
+      return bool(ann.table.domain(text("d", i), i % 4 == 0 ? std::uint64_t{1} << 30 : kPage));
+    })));
+  }
+  for (int i = 0; i < 12; ++i) EXPECT_EQ(callers[i].get(), i % 4 != 0);
+  EXPECT_LE(grants() - before, 4U);
+  EXPECT_THAT(scene.faults(), IsEmpty());
+}
+
+TEST(Catalogue, ARecordOfAnEarlierDomainIsNamedAsDamage) {
+  Scene scene;
+  const Table& table = scene.join().table;
+  table.domain("x").value();
+  table.remove("x").value();
+  const detail::DomainLines lines = scene.world.layout().domain(1);
+  const detail::Record old = detail::read_record(scene.world.memory(), scene.world.layout(), 1);
+  table.domain("x").value();
+  detail::Cell cell(lines.record(), scene.world.layout().salt());
+  auto record = detail::unpack<detail::Record>(cell.read(scene.world.memory()));
+  record.cargo = old.cargo;
+  cell.post(scene.world.memory(), pack(record));
+  scene.world.memory().complete();
+  EXPECT_TRUE(scene.join().table.remove("x", 1s).is(Errc::corrupt));
 }
 
 TEST(Catalogue, CreatingAndLookingUpCostTheSameInAFullAndChurnedTable) {
@@ -208,7 +335,7 @@ TEST(Catalogue, DamageIsNamedAndSparesOtherDomains) {
   EXPECT_THAT(faults_after_damage_to(detail::name_line), ElementsAre(HasSubstr("name of catalogue entry 2")));
   EXPECT_THAT(faults_after_damage_to(detail::state_line),
               ElementsAre(HasSubstr("state of catalogue entry 2")));
-  EXPECT_THAT(faults_after_damage_to(detail::links_line), ElementsAre(HasSubstr("is damaged")));
+  EXPECT_THAT(faults_after_damage_to(detail::neighbours_line), ElementsAre(HasSubstr("is damaged")));
 }
 
 }  // namespace

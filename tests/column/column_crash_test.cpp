@@ -101,7 +101,7 @@ TEST(ColumnCrash, AWriterRevokedAtAnyStepIsToldTheTruthOrGetsATokenThatTellsIt) 
   EXPECT_TRUE(endings.contains({Outcome::unknown, true}));
 }
 
-TEST(ColumnCrash, ATokenIsAnsweredUntilItsSpaceIsReusedAndThenNeverGuessed) {
+TEST(ColumnCrash, ATokenIsAnsweredAfterItsRowIsErasedUntilThreeMoreCrashesAndNeverGuessed) {
   Scene scene;
   Peer& victim = scene.join();
   const Peer& survivor = scene.join();
@@ -117,6 +117,15 @@ TEST(ColumnCrash, ATokenIsAnsweredUntilItsSpaceIsReusedAndThenNeverGuessed) {
   EXPECT_EQ(settle(survivor.table, committed).value(), Outcome::committed);
   EXPECT_EQ(settle(survivor.table, lost.token).value(), Outcome::not_committed);
   column.append(bytes(pattern(kPage - 32))).value();
+  for (int crashes = 0; crashes < 3; ++crashes) {
+    EXPECT_EQ(settle(survivor.table, committed).value(), Outcome::committed);
+    EXPECT_EQ(settle(survivor.table, lost.token).value(), Outcome::not_committed);
+    truncate_all(column);
+    Peer& next = scene.join();
+    const Guard held = next.column("x").domain().lock().value();
+    scene.revoke(next);
+    for (int row = 0; row < 5; ++row) column.append(bytes("under a standing notice")).value();
+  }
   for (const Token& token : {committed, lost.token})
     EXPECT_TRUE(settle(survivor.table, token).is(Errc::truncated));
   survivor.table.remove("x").value();

@@ -66,7 +66,7 @@ TEST_F(Columns, AReadStopsAtItsLimitButAlwaysGivesOneRow) {
   EXPECT_EQ(first.rows.size(), 1U);
   EXPECT_EQ(as_text(column.read({.from = first.next, .max_bytes = 128})->bytes), "bc");
   EXPECT_TRUE(column.read({.from = 1000}).is(Errc::out_of_range));
-  EXPECT_TRUE(column.read({.from = 1}).is(Errc::corrupt));
+  EXPECT_TRUE(column.read({.from = 1}).is(Errc::invalid_argument));
 }
 
 TEST_F(Columns, TheLastBytesSpanRowsOfAnySize) {

@@ -213,7 +213,7 @@ TEST(Chain, ANewcomerDoesNotTakeAZeroedClaimForItsOwn) {
 TEST(Chain, ADeletionThatADeathCutShortIsFinishedByAPeerThatKnewTheDomain) {
   Trio trio({.world = {.cache_lines = 4096, .hazard_one_in = 1}});
   trio.ann.table.domain("doomed").value();
-  trio.bob.process.before_write(detail::kRootLine, [&] { trio.crash(trio.bob); });
+  trio.bob.process.before_write(trio.world.layout().ledger(0), [&] { trio.crash(trio.bob); });
   std::ignore = trio.bob.table.remove("doomed");
   trio.ann.table.domain("next").value();
   EXPECT_THAT(check_catalogue(trio.world.memory(), trio.world.layout()), testing::IsEmpty());

@@ -39,14 +39,15 @@ class Sight : public testing::Test, public Cluster {
 };
 
 TEST_F(Sight, OfANeighboursUnflushedDeletionMakesItOutlastTheirHost) {
-  const detail::EntryState deleted{.generation = entry.generation};
-  store_during_the_next_read(state_line(layout, entry.index), {detail::to_word(deleted)});
+  Line deleted = in_memory(state_line(layout, entry.index));
+  put_state(layout, entry.index, {.generation = entry.generation}, deleted);
+  store_during_the_next_read(state_line(layout, entry.index), deleted);
   ASSERT_FALSE(still_exists(*fabric, layout, entry)) << kSceneNotSet;
   EXPECT_FALSE(still_exists(memory, layout, entry));
 }
 
 TEST_F(Sight, OfANeighboursUnflushedTruncationMakesItOutlastTheirHost) {
-  store_during_the_next_read(head_line(layout, entry.index), {7});
+  store_during_the_next_read(head_line(layout, entry.index), encode_head_line(layout, entry, {.head = 7}));
   ASSERT_EQ((detail::Ring{*fabric, layout, entry}.read_head()), 7U) << kSceneNotSet;
   EXPECT_EQ((detail::Ring{memory, layout, entry}.read_head()), 7U);
 }
@@ -276,14 +277,13 @@ TEST_F(Sight, OfTheCatalogueFindsDamageThoughItChangedSinceTheLastCheck) {
   EXPECT_THAT(check_catalogue(*fabric, layout), testing::SizeIs(1));
 }
 
-TEST_F(Sight, OfTheCatalogueDoesNotCountIfAChangeBeganAsLateAsItsLastLook) {
-  const Line root = in_memory(detail::kRootLine);
-  detail::write_line(memory, detail::kRootLine, {1, 2, 3});  // As a line in the middle of a change may look.
-  reader.before_read(detail::kRootLine, [&] {
-    reader.before_read(detail::kRootLine, [&] {
-      reader.at_step(0, [&] { detail::write_line(memory, detail::kRootLine, root); });
-      detail::write_word(memory, detail::kLogLine, 1);
-    });
+TEST_F(Sight, OfTheCatalogueDoesNotCountIfAChangeBeganDuringIt) {
+  const Address line = neighbours_line(layout, entry.index);
+  detail::Root root = detail::read_root(memory, layout);
+  reader.before_read(line, [&] {
+    ++root.version;
+    write_root(memory, layout, root);
+    detail::write_line(memory, line, {1, 2, 3});  // As a line in the middle of a change may look.
   });
   EXPECT_THAT(check_catalogue(*fabric, layout), testing::IsEmpty());
 }

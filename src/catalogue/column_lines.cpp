@@ -1,0 +1,116 @@
+#include "catalogue/column_lines.hpp"
+
+#include "platform/hash.hpp"
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Seeded with the generation, so that an earlier domain's words do not pass.
+struct Words {
+  const Layout& layout;
+  const DomainEntry& entry;
+  Address address;
+  std::string_view what;
+
+  CheckedWord at(std::size_t word, unsigned bits) const {
+    return {address, word, bits, layout.salt() + entry.generation};
+  }
+  std::uint64_t get(const Line& line, std::size_t word, unsigned bits) const {
+    const auto value = at(word, bits).get(line);
+    if (!value) fail(Errc::corrupt, "the ", what, " of the domain '", entry.name, "' is damaged");
+    return *value;
+  }
+};
+
+Words head_words(const Layout& layout, const DomainEntry& entry) {
+  return {layout, entry, head_line(layout, entry.index), "head"};
+}
+
+Words delivery_words(const Layout& layout, const DomainEntry& entry) {
+  return {layout, entry, delivery_line(layout, entry.index), "line of deliveries"};
+}
+
+enum HeadWord : std::size_t { kHead, kHorizon, kFirstCut };
+enum DeliveryWord : std::size_t { kDeliveredTail, kBlank, kDeliveredHead, kProposedHead };
+
+constexpr unsigned kBlankBits = 40;
+constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
+
+std::uint64_t lines_of(const DomainEntry& entry) { return (entry.extent.size + kLineBytes - 1) / kLineBytes; }
+
+std::uint64_t blank_word(const Layout& layout, const DomainEntry& entry, std::uint64_t lines) {
+  return lines | hash(std::span(&lines, 1), layout.salt() + entry.index) << kBlankBits |
+         std::uint64_t{1} << 63;
+}
+
+}  // namespace
+
+Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents) {
+  const Words words = head_words(layout, entry);
+  Line line{};
+  words.at(kHead, kPositionBits).put(line, contents.head);
+  words.at(kHorizon, kEpochBits + 1).put(line, contents.horizon << 1 | (contents.erasing ? 1 : 0));
+  std::size_t word = kFirstCut;
+  for (const Cut& cut : contents.cuts) {
+    words.at(word++, kEpochBits).put(line, cut.epoch);
+    words.at(word++, kPositionBits).put(line, cut.tail);
+  }
+  return line;
+}
+
+HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const Line& line) {
+  const Words words = head_words(layout, entry);
+  const std::uint64_t horizon = words.get(line, kHorizon, kEpochBits + 1);
+  HeadLine contents{
+      .head = decode_head(layout, entry, line), .erasing = horizon % 2 != 0, .horizon = horizon >> 1};
+  std::size_t word = kFirstCut;
+  for (Cut& cut : contents.cuts) {
+    cut.epoch = words.get(line, word++, kEpochBits);
+    cut.tail = words.get(line, word++, kPositionBits);
+  }
+  return contents;
+}
+
+std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line) {
+  return head_words(layout, entry).get(line, kHead, kPositionBits);
+}
+
+void put_deliveries(const Layout& layout, const DomainEntry& entry, const Deliveries& deliveries,
+                    Line& line) {
+  const Words words = delivery_words(layout, entry);
+  words.at(kDeliveredTail, kPositionBits).put(line, deliveries.tail);
+  words.at(kDeliveredHead, kPositionBits).put(line, deliveries.head);
+  words.at(kProposedHead, kPositionBits).put(line, deliveries.proposed_head);
+}
+
+Deliveries decode_deliveries(const Layout& layout, const DomainEntry& entry, const Line& line) {
+  const Words words = delivery_words(layout, entry);
+  return {.tail = words.get(line, kDeliveredTail, kPositionBits),
+          .head = words.get(line, kDeliveredHead, kPositionBits),
+          .proposed_head = words.get(line, kProposedHead, kPositionBits)};
+}
+
+void put_blank_start(const Layout& layout, const DomainEntry& entry, std::optional<std::uint64_t> start,
+                     Line& line) {
+  line[kBlank] = blank_word(layout, entry, start ? lines_of(entry) - *start / kLineBytes : kUnknownBlank);
+}
+
+std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const DomainEntry& entry,
+                                                const Line& line) {
+  const std::uint64_t lines = line[kBlank] & low_bits(kBlankBits);
+  if (line[kBlank] != blank_word(layout, entry, lines)) {
+    fail(Errc::corrupt, "the count of unwritten lines of domain '", entry.name, "' is damaged");
+  }
+  return lines == kUnknownBlank ? std::nullopt : std::optional((lines_of(entry) - lines) * kLineBytes);
+}
+
+void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  post_line(fabric, head_line(layout, entry.index), encode_head_line(layout, entry, {.head = entry.origin}));
+  Line line{};
+  put_deliveries(layout, entry, {}, line);
+  put_blank_start(layout, entry, 0, line);
+  post_line(fabric, delivery_line(layout, entry.index), line);
+}
+
+}  // namespace fablock::detail

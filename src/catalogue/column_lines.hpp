@@ -1,0 +1,55 @@
+// The two lines that a domain has beside its lock. Every word of them is checked, and none depends on another
+// landing with it. Decoders fail with Errc::corrupt if a word is damaged.
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+
+namespace fablock::detail {
+
+// The domain's owner writes this line.
+inline Address head_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(0); }
+
+// After a hold was cut short: no epoch before `epoch` committed a row at or after `tail`.
+struct Cut {
+  Epoch epoch = 0;
+  std::uint64_t tail = 0;
+};
+
+struct HeadLine {
+  std::uint64_t head = 0;  // The first row that has not been dropped. It moves before any space is reused.
+  bool erasing = false;    // Dropped rows may still be in the ring.
+  Epoch horizon = 0;       // Every hold from this epoch on that was cut short is among the cuts.
+  std::array<Cut, 3> cuts{};
+};
+
+Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents);
+HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const Line& line);
+// Needs only that one word to be intact.
+std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line);
+
+// The catalogue's owner writes this line, if the domain is a column, and so can do it without that lock.
+inline Address delivery_line(const Layout& layout, DomainIndex index) {
+  return layout.domain(index).column(1);
+}
+
+// What operations on several columns have decided for this one.
+struct Deliveries {
+  std::uint64_t tail = 0;           // Committed, whatever the record says.
+  std::uint64_t head = 0;           // Dropped, whatever the head line says.
+  std::uint64_t proposed_head = 0;  // Dropped too, if the root says that a truncation has been decided.
+};
+
+void put_deliveries(const Layout& layout, const DomainEntry& entry, const Deliveries& deliveries, Line& line);
+Deliveries decode_deliveries(const Layout& layout, const DomainEntry& entry, const Line& line);
+
+// If the domain has plain data, its owner writes one word of that line: the offset from which nobody has
+// written the extent. See table/blank.hpp. It is not known for the oldest domains of format 1.
+void put_blank_start(const Layout& layout, const DomainEntry& entry, std::optional<std::uint64_t> start,
+                     Line& line);
+std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const DomainEntry& entry,
+                                                const Line& line);
+
+// Starts the writes of both lines for a domain that has nothing in it.
+void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+
+}  // namespace fablock::detail

@@ -1,0 +1,172 @@
+#include "catalogue/column_lines.hpp"
+#include "catalogue/offer_space.hpp"
+#include "catalogue/plan.hpp"
+#include "catalogue/side_by_side.hpp"
+#include "catalogue/writer.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Damage can turn a record back by one write if its writer has just died, and a domain must not depend on
+// that one.
+constexpr int kWritesToOutlastDamage = 2;
+
+// Gives `entry` an index and an extent, from the first stripe that has both.
+std::optional<Error> place(Plan& plan, DomainEntry& entry) {
+  const Geometry& geometry = plan.change.layout().geometry();
+  const std::uint64_t pages = pages_for(entry.extent.size);
+  bool has_index = false;
+  for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
+    ExtentAllocator allocator(plan.change, (plan.root.creations + tried) % geometry.stripes);
+    plan.change.prefetch(allocator.lines());
+    entry.index = allocator.next_index();
+    if (entry.index == 0) continue;
+    has_index = true;
+    if (const ExtentAllocator::Node host = allocator.find_gap(pages)) {
+      entry.extent.address = allocator.take(host, pages);
+      ++plan.root.creations;
+      return {};
+    }
+  }
+  if (!has_index) {
+    return Error(Errc::table_full, text("cannot create '", entry.name, "': the table has all its ",
+                                        geometry.domains, " domains"));
+  }
+  return Error(Errc::pool_full, text("cannot create '", entry.name, "': the pool has no free extent of ",
+                                     entry.extent.size, " bytes"));
+}
+
+class Creator {
+ public:
+  Creator(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations)
+      : locks_(locks),
+        member_(locks.member()),
+        layout_(member_.layout),
+        catalogue_(catalogue),
+        highest_(tail_of(catalogue.grant().cargo)),
+        creations_(creations) {}
+
+  void run(Time deadline) {
+    std::vector<std::string_view> names;
+    for (const Creation* creation : creations_) names.push_back(creation->entry.name);
+    Plan plan = make_plan(member_, catalogue_, names, [&](Plan& attempt) { fill(attempt); });
+    if (!added_.empty()) {
+      renew_old_indices(plan.root.epoch_floor, deadline);
+      open_new_indices(plan);
+      while_changing(member_.fabric, layout_, plan.root, [&] { write(plan.change); });
+    }
+    for (std::size_t i = 0; i < creations_.size(); ++i) *creations_[i] = std::move(answers_[i]);
+  }
+
+ private:
+  void fill(Plan& plan) {
+    added_.clear();
+    answers_.clear();
+    std::unordered_map<std::string_view, DomainEntry> made;
+    for (const Creation* creation : creations_) {
+      Creation& answer = answers_.emplace_back(*creation);
+      const auto known = attempt([&] { return Chain(plan.change, creation->entry.name).find(); });
+      if (known.is(Errc::corrupt)) {
+        plan.met_damage = true;
+        answer.refusal = known.error();
+      } else if (*known || made.contains(creation->entry.name)) {
+        answer.entry = *known ? **known : made.at(creation->entry.name);
+      } else if (answer.refusal = add(plan, answer.entry); !answer.refusal) {
+        made.emplace(creation->entry.name, answer.entry);
+      }
+    }
+  }
+
+  std::optional<Error> add(Plan& plan, DomainEntry& entry) {
+    if (entry.extent.size == 0) {
+      if (default_bytes_ == 0) default_bytes_ = default_domain_bytes(member_.fabric, layout_);
+      entry.extent.size = default_bytes_;
+    }
+    if (auto refusal = place(plan, entry)) return refusal;
+    const Address line = state_line(layout_, entry.index);
+    entry.generation = entry.index > highest_
+                           ? 1
+                           : decode_state(layout_, entry.index, plan.change.line(line)).generation + 1;
+    if (entry.generation > low_bits(kGenerationBits)) {
+      fail(Errc::exhausted, "catalogue entry ", entry.index, " has been reused too many times");
+    }
+    entry.origin = plan.root.position_floor;
+    added_.push_back(entry);
+    return {};
+  }
+
+  // Stale handles may still be using these locks, so their records change only through a grant.
+  void renew_old_indices(Epoch floor, Time deadline) {
+    side_by_side(member_, added_.size(), [&](std::size_t i) {
+      const DomainEntry& entry = added_[i];
+      if (entry.index > highest_) return;
+      member_.platform.mark("catalogue.index_reused", entry.index);
+      for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+        Hold hold = acquire_for_catalogue(locks_, entry.index, deadline);
+        hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {entry.origin, entry.stamp()}});
+      }
+    });
+  }
+
+  // Makes garbage into locks and entries. Nobody looks at them until the catalogue's cargo covers them.
+  void open_new_indices(Plan& plan) {
+    const DomainIndex highest = std::ranges::max(added_, {}, &DomainEntry::index).index;
+    if (highest <= highest_) return;
+    std::vector<Cargo> cargoes(highest - highest_,
+                               {.stamp = DomainEntry{.name = {}, .generation = 1}.vacant_stamp()});
+    for (const DomainEntry& entry : added_) {
+      if (entry.index > highest_) cargoes[entry.index - highest_ - 1] = {entry.origin, entry.stamp()};
+    }
+    for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
+      locks_.protocol().post_new_domain(
+          member_.fabric, layout_, index,
+          {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});
+      plan.change.put_line(state_line(layout_, index), unused_state_line(layout_, index));
+      plan.change.post(state_line(layout_, index));
+    }
+    member_.fabric.fence();
+    for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+      catalogue_.commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
+    }
+  }
+
+  void write(Change& change) {
+    for (const DomainEntry& entry : added_) {
+      post_empty_column(member_.fabric, layout_, entry);
+      change.put_line(name_line(layout_, entry.index), encode_name(layout_, entry));
+      change.post(name_line(layout_, entry.index));
+      // A reader of the index's last domain may follow this link, so it leads only to entries that exist.
+      Line& line = change.edit_line(state_line(layout_, entry.index));
+      put_link(layout_, entry.index, Chain(change, entry.name).link_for(entry.index), line);
+      put_origin(layout_, entry, line);
+      change.post(state_line(layout_, entry.index));
+    }
+    member_.fabric.fence();
+    for (const DomainEntry& entry : added_) {
+      const Address line = state_line(layout_, entry.index);
+      put_state(layout_, entry.index, {.live = true, .generation = entry.generation}, change.edit_line(line));
+      change.post(line);
+    }
+    member_.fabric.fence();
+    for (const DomainEntry& entry : added_) Chain(change, entry.name).insert(entry.index);
+    change.write();
+  }
+
+  LockTable& locks_;
+  const Member& member_;
+  const Layout& layout_;
+  Hold& catalogue_;
+  const DomainIndex highest_;
+  std::span<Creation* const> creations_;
+  std::uint64_t default_bytes_ = 0;
+  std::vector<Creation> answers_;
+  std::vector<DomainEntry> added_;
+};
+
+}  // namespace
+
+void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline) {
+  Creator(locks, catalogue, creations).run(deadline);
+}
+
+}  // namespace fablock::detail

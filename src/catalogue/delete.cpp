@@ -1,0 +1,65 @@
+#include "catalogue/erase.hpp"
+#include "catalogue/offer_space.hpp"
+#include "catalogue/plan.hpp"
+
+namespace fablock::detail {
+namespace {
+
+void plan_deletion(Plan& plan, Deletion& deletion) {
+  const DomainEntry& entry = deletion.entry;
+  const Result<> unchained = attempt([&] { Chain(plan.change, entry.name).remove(entry.index); });
+  deletion.refusal.reset();
+  if (unchained.is(Errc::corrupt)) {
+    plan.met_damage = true;
+    deletion.refusal = unchained.error();
+    return;
+  }
+  unchained.value();
+  ExtentAllocator(plan.change, plan.change.layout().stripe_of(entry.index)).give_back(entry);
+  plan.root.epoch_floor = std::max(plan.root.epoch_floor, deletion.epoch);
+  plan.root.position_floor = std::max(plan.root.position_floor, deletion.tail);
+}
+
+// The plan may have changed the entry's link too, which must wait for the state of the domain that it passes
+// over.
+void write(const Member& member, Change& change, std::span<Deletion* const> deletions) {
+  const Layout& layout = member.layout;
+  for (Deletion* deletion : deletions) {
+    const DomainEntry& entry = deletion->entry;
+    deletion->begun = true;
+    Line line = change.stored_line(state_line(layout, entry.index));
+    put_state(layout, entry.index, {.erasing = deletion->used_bytes != 0, .generation = entry.generation},
+              line);
+    change.post_ahead(state_line(layout, entry.index), line);
+  }
+  member.fabric.fence();
+  for (const Deletion* deletion : deletions) {
+    const DomainEntry& entry = deletion->entry;
+    erase(member.pool, member.fabric, first_pages(entry.extent, deletion->used_bytes));
+    put_state(layout, entry.index, {.generation = entry.generation},
+              change.edit_line(state_line(layout, entry.index)));
+  }
+  member.fabric.fence();
+  change.write();
+}
+
+}  // namespace
+
+void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions) {
+  const Member& member = locks.member();
+  std::vector<std::string_view> names;
+  for (const Deletion* deletion : deletions) names.push_back(deletion->entry.name);
+  Plan plan = make_plan(member, catalogue, names, [&](Plan& attempt) {
+    for (Deletion* deletion : deletions) plan_deletion(attempt, *deletion);
+  });
+  std::vector<Deletion*> planned;
+  std::ranges::copy_if(deletions, std::back_inserter(planned),
+                       [](const Deletion* one) { return !one->refusal; });
+  while_changing(member.fabric, member.layout, plan.root, [&] { write(member, plan.change, planned); });
+
+  // A migrated region may now have room. Damage there is for a check to report, since the domains are gone.
+  const Result<> reserved = attempt([&] { reserve_offer_space(member.fabric, member.layout); });
+  if (!reserved.is(Errc::corrupt)) reserved.value();
+}
+
+}  // namespace fablock::detail

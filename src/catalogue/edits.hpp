@@ -1,0 +1,32 @@
+// Creating and deleting domains, any number at a time, for the catalogue's owner.
+//
+// Each is planned in memory, so that a refusal or damage changes nothing. Writing an entry's state is then
+// the moment of its creation or deletion, and the chains and free lists follow.
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+#include "lock/lock_table.hpp"
+
+namespace fablock::detail {
+
+struct Creation {
+  DomainEntry entry;  // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
+  std::optional<Error> refusal{};
+};
+
+// The deleter holds the domain's lock.
+struct Deletion {
+  DomainEntry entry;
+  Epoch epoch = 0;
+  std::uint64_t tail = 0;
+  std::uint64_t used_bytes = 0;  // How much of the extent must be erased.
+  bool begun = false;            // If the deletion then fails, it may or may not have happened.
+  std::optional<Error> refusal{};
+};
+
+// Recovers the catalogue, if a change was cut short.
+void make_catalogue_whole(const Member& member, const Hold& catalogue);
+void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline);
+void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions);
+
+}  // namespace fablock::detail

@@ -1,0 +1,18 @@
+// Wiping bytes that nobody may see again, and giving their space back.
+#pragma once
+
+#include "region/layout.hpp"
+
+namespace fablock::detail {
+
+// The first stretch of `within` that may hold anything but zeros. See Pool::next_written().
+AddressRange next_written(Pool& pool, Fabric& fabric, AddressRange within);
+
+// Makes whole lines of one stripe's data zeros, through the fabric, so that a revocation stops it. A fence
+// finishes it.
+void erase(Pool& pool, Fabric& fabric, AddressRange range);
+
+// The pages that hold the first `bytes` of the extent.
+AddressRange first_pages(const Extent& extent, std::uint64_t bytes);
+
+}  // namespace fablock::detail

@@ -1,0 +1,20 @@
+// How high a table's epochs and positions have come. Whatever takes its place must start above both.
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+
+namespace fablock::detail {
+
+struct Floors {
+  Epoch epoch = 0;
+  std::uint64_t position = 0;
+
+  Floors raised_to(const Floors& other) const {
+    return {std::max(epoch, other.epoch), std::max(position, other.position)};
+  }
+};
+
+// From the root and the records up to that index, leaving out what is damaged.
+Floors read_floors(Fabric& fabric, const Layout& layout, DomainIndex highest);
+
+}  // namespace fablock::detail

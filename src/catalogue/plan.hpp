@@ -1,0 +1,24 @@
+// What creations and deletions have in common.
+#pragma once
+
+#include "catalogue/chain.hpp"
+#include "catalogue/edits.hpp"
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/rebuild.hpp"
+
+namespace fablock::detail {
+
+struct Plan {
+  Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names);
+
+  Change change;
+  Root root;
+  bool met_damage = false;
+};
+
+// Has `fill` work out a change to these names on a catalogue that is whole. If a change was cut short, or
+// `fill` meets damage, it recovers the catalogue first.
+Plan make_plan(const Member& member, const Hold& catalogue, std::span<const std::string_view> names,
+               const std::function<void(Plan&)>& fill);
+
+}  // namespace fablock::detail

@@ -1,0 +1,95 @@
+#include "catalogue/rebuild.hpp"
+
+#include "catalogue/erase.hpp"
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/offer_space.hpp"
+#include "catalogue/truncation.hpp"
+
+namespace fablock::detail {
+namespace {
+
+std::vector<DomainEntry> live_entries(Change& change, DomainIndex highest) {
+  const Layout& layout = change.layout();
+  change.prefetch_entries(highest);
+  std::vector<DomainEntry> entries;
+  for (DomainIndex index = 1; index <= highest; ++index) {
+    auto entry = decode_entry(layout, index, change.line(state_line(layout, index)),
+                              change.line(name_line(layout, index)));
+    if (entry) entries.push_back(*std::move(entry));
+  }
+  return entries;
+}
+
+void rebuild_chains(Change& change, std::span<const DomainEntry> entries, DomainIndex highest) {
+  const Layout& layout = change.layout();
+  const auto set_link = [&](DomainIndex index, const Link& link) {
+    put_link(layout, index, link, change.edit_line(state_line(layout, index)));
+  };
+  for (DomainIndex index = 1; index <= highest; ++index) {
+    // A bucket that no name has sends a reader that is passing through back to its start.
+    if (!attempt([&] { decode_link(layout, index, change.line(state_line(layout, index))); }))
+      set_link(index, {.bucket = bucket_count(layout)});
+  }
+  std::vector<DomainIndex> first(bucket_count(layout));
+  for (const DomainEntry& entry : entries) {
+    const Bucket bucket = bucket_of(layout, entry.name);
+    set_link(entry.index, {bucket, std::exchange(first[bucket], entry.index)});
+  }
+  Line line{};
+  for (Bucket bucket = 0; bucket < first.size(); ++bucket) {
+    put_first(layout, bucket, first[bucket], line);
+    if ((bucket + 1) % line.size() == 0) change.put_line(bucket_line(layout, bucket), line);
+  }
+}
+
+// Leaves the lines in `change`.
+std::vector<DomainEntry> plan_rebuilding(Change& change, DomainIndex highest) {
+  std::vector<DomainEntry> entries = live_entries(change, highest);
+  rebuild_chains(change, entries, highest);
+  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe) {
+    ExtentAllocator(change, stripe)
+        .rebuild(entries, reserved_on(change.fabric(), change.layout(), stripe), highest);
+  }
+  return entries;
+}
+
+void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
+  const Layout& layout = change.layout();
+  const EntryState state = decode_state(layout, index, change.line(state_line(layout, index)));
+  if (!state.erasing) return;
+  if (const auto entry =
+          decode_name(layout, index, state.generation, change.line(name_line(layout, index)))) {
+    erase(pool, change.fabric(), first_pages(entry->extent, entry->extent.size));
+    change.fabric().fence();
+  }
+  put_state(layout, index, {.generation = state.generation}, change.edit_line(state_line(layout, index)));
+}
+
+}  // namespace
+
+void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors) {
+  post_no_offer_space(fabric, layout);
+  write_root(fabric, layout, {.epoch_floor = floors.epoch, .position_floor = floors.position});
+  rebuild_catalogue(fabric, layout, 0);
+  reserve_offer_space(fabric, layout);
+}
+
+void rebuild_catalogue(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  Root root = read_root(fabric, layout);
+  Change change(fabric, layout);
+  plan_rebuilding(change, highest);
+  while_changing(fabric, layout, root, [&] { change.write(); });
+}
+
+void recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  Root root = read_root(fabric, layout);
+  Change change(fabric, layout);
+  const std::vector<DomainEntry> entries = plan_rebuilding(change, highest);
+  while_changing(fabric, layout, root, [&] {
+    finish_truncation(fabric, layout, root, entries);
+    for (DomainIndex index = 1; index <= highest; ++index) finish_erasing(pool, change, index);
+    change.write();
+  });
+}
+
+}  // namespace fablock::detail

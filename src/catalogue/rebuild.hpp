@@ -1,0 +1,20 @@
+// Making the chains of names and the lists of free space anew from the entries. It is how the catalogue is
+// formatted, recovers from a crash, is mended after damage, and is migrated.
+#pragma once
+
+#include "catalogue/floors.hpp"
+#include "catalogue/lines.hpp"
+
+namespace fablock::detail {
+
+// Makes garbage into an empty catalogue, in a region that nobody can open yet.
+void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors);
+
+// For the catalogue's owner, or a region that nobody has open. Look-ups may go on meanwhile. Fails with
+// Errc::corrupt, having changed nothing, if an entry is damaged.
+void rebuild_catalogue(Fabric& fabric, const Layout& layout, DomainIndex highest);
+
+// The same, and finishes or undoes whatever else a change that was cut short has left.
+void recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex highest);
+
+}  // namespace fablock::detail

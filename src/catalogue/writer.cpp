@@ -1,0 +1,110 @@
+#include "catalogue/writer.hpp"
+
+namespace fablock::detail {
+namespace {
+
+[[noreturn]] void fail_late() { fail(Errc::timeout, "the deadline passed while waiting for the catalogue"); }
+
+// Runs a function however its scope is left.
+template <class Function>
+class Finally {
+ public:
+  explicit Finally(Function function) : function_(std::move(function)) {}
+  Finally(const Finally&) = delete;
+  ~Finally() { function_(); }
+
+ private:
+  Function function_;
+};
+
+}  // namespace
+
+Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
+  const ScopedDeadline bounded(locks.member().fabric, deadline);
+  std::optional<Hold> hold = locks.acquire(locks.open(index), deadline);
+  if (!hold) fail_late();
+  return std::move(*hold);
+}
+
+// The root says whether a change was cut short, so the dirty notice is not needed.
+void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
+  Hold hold = acquire_for_catalogue(locks, kCatalogueIndex, deadline);
+  const Result<> done = attempt([&] { body(hold); });
+  hold.release({.epoch = hold.grant().epoch, .cargo = hold.grant().cargo});
+  done.value();
+}
+
+void CatalogueWriter::create(std::span<Creation> creations, Time deadline) {
+  share_grant(creations_, creations, deadline, [&](Hold& hold, std::span<Creation* const> all) {
+    create_domains(locks_, hold, all, deadline);
+  });
+}
+
+void CatalogueWriter::remove(std::span<Deletion> deletions, Time deadline) {
+  share_grant(deletions_, deletions, deadline,
+              [&](Hold& hold, std::span<Deletion* const> all) { delete_domains(locks_, hold, all); });
+}
+
+template <class Item, class Apply>
+void CatalogueWriter::share_grant(Queue<Item>& queue, std::span<Item> items, Time deadline, Apply&& apply) {
+  if (items.empty()) return;
+  const auto me = std::make_shared<Caller<Item>>();
+  me->items.assign(items.begin(), items.end());
+  const Finally leave([&] {
+    const std::lock_guard lock(mutex_);
+    queue.callers.remove(me);
+  });
+  std::unique_lock lock(mutex_);
+  queue.callers.push_back(me);
+  while (!me->outcome) {
+    const std::uint32_t ticket = changed_.ticket();
+    const bool leads = !std::exchange(queue.led, true);
+    const Time until = me->taken ? kNever : deadline;
+    lock.unlock();
+    leads ? lead(queue, me, deadline, apply) : changed_.wait(ticket, until);
+    const bool late = locks_.member().platform.expired(deadline);
+    lock.lock();
+    if (late && !me->taken) {
+      queue.callers.remove(me);
+      fail_late();
+    }
+  }
+  lock.unlock();
+  std::ranges::move(me->items, items.begin());
+  me->outcome->value();
+}
+
+template <class Item, class Apply>
+void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item>>& leader, Time deadline,
+                           Apply&& apply) {
+  std::vector<std::shared_ptr<Caller<Item>>> batch{leader};
+  Result<> outcome = Error(Errc::system, "the thread that was changing the catalogue gave up");
+  const Finally answer([&] {
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& caller : batch) {
+        // The deadline was the leader's own, and nothing has been changed.
+        caller->taken = caller == leader || !outcome.is(Errc::timeout);
+        if (caller->taken) caller->outcome = outcome;
+      }
+      queue.led = false;
+    }
+    changed_.raise();
+  });
+  const auto take_items = [&] {
+    std::vector<Item*> items;
+    for (Item& item : leader->items) items.push_back(&item);
+    const std::lock_guard lock(mutex_);
+    for (const auto& caller : queue.callers) {
+      if (caller == leader || caller->taken || items.size() + caller->items.size() > kMostAtOnce) continue;
+      caller->taken = true;
+      batch.push_back(caller);
+      for (Item& item : caller->items) items.push_back(&item);
+    }
+    return items;
+  };
+  outcome =
+      attempt([&] { with_catalogue(locks_, deadline, [&](Hold& hold) { apply(hold, take_items()); }); });
+}
+
+}  // namespace fablock::detail

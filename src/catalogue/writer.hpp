@@ -1,0 +1,55 @@
+// One life's changes to the catalogue. Callers that arrive while it is waiting for the lock share its grant.
+//
+// Lock order: live domains, then the catalogue, then an index that has no domain.
+#pragma once
+
+#include <list>
+
+#include "catalogue/edits.hpp"
+#include "platform/signal.hpp"
+
+namespace fablock::detail {
+
+// The catalogue's own lock, or that of an index with no domain. Fails with Errc::timeout.
+Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline);
+// Runs `body` under the catalogue's lock, while no domain is being made or deleted.
+void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body);
+
+class CatalogueWriter {
+ public:
+  // The most that one call may bring. It keeps a grant short.
+  static constexpr std::size_t kMostAtOnce = 1024;
+
+  explicit CatalogueWriter(LockTable& locks) : locks_(locks), changed_(locks.member().platform) {}
+
+  // Each item gets its answer or its refusal. What these throw concerns them all.
+  void create(std::span<Creation> creations, Time deadline);
+  void remove(std::span<Deletion> deletions, Time deadline);
+
+ private:
+  template <class Item>
+  struct Caller {
+    std::vector<Item> items;
+    bool taken = false;
+    std::optional<Result<>> outcome{};
+  };
+
+  template <class Item>
+  struct Queue {
+    bool led = false;
+    std::list<std::shared_ptr<Caller<Item>>> callers;
+  };
+
+  template <class Item, class Apply>
+  void share_grant(Queue<Item>& queue, std::span<Item> items, Time deadline, Apply&& apply);
+  template <class Item, class Apply>
+  void lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item>>& leader, Time deadline, Apply&& apply);
+
+  LockTable& locks_;
+  Signal changed_;
+  std::mutex mutex_;
+  Queue<Creation> creations_;
+  Queue<Deletion> deletions_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,65 @@
+#include "column/damage.hpp"
+
+#include <algorithm>
+
+#include "column/gaps.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kLinesPerRead = 4096;
+
+Bytes line_of(const std::vector<std::byte>& lines, std::uint64_t line) {
+  return Bytes(lines).subspan(line * kLineBytes, kLineBytes);
+}
+
+// The end of the nearest row that starts before `at`, with no gap in between.
+std::optional<Position> end_of_row_before(const Ring& ring, Position head, Position at) {
+  const Position lowest = at - std::min({at - head, ring.capacity(), frame_lines(kMaxRowBytes + kLinkBytes)});
+  for (Position end = at; end > lowest;) {
+    const Position start = end - std::min(end - lowest, kLinesPerRead);
+    std::vector<std::byte> lines((end - start) * kLineBytes);
+    ring.read(start, lines);
+    for (; end > start; --end) {
+      if (const auto header = decode_header(ring, end - 1, line_of(lines, end - 1 - start)))
+        return end - 1 + frame_lines(header->size);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
+  if (from >= bounds.tail || ring.capacity() == 0) return bounds.tail;
+  const std::uint64_t distance = bounds.tail - from;
+  const Position end = from + (distance <= ring.capacity() ? distance : distance % ring.capacity());
+  for (Position at = from; at < end;) {
+    std::vector<std::byte> lines(std::min(end - at, kLinesPerRead) * kLineBytes);
+    ring.read(at, lines);
+    for (std::uint64_t line = 0; line < lines.size() / kLineBytes; ++line, ++at) {
+      if (const auto found = identify(ring, at, bounds.tail, line_of(lines, line))) return *found;
+    }
+  }
+  return bounds.tail;
+}
+
+Position skip_damage(const Ring& ring, const Bounds& bounds, Position at) {
+  if (const auto header = read_header(ring, at)) return std::min(at + frame_lines(header->size), bounds.tail);
+  const std::optional<Position> end = end_of_row_before(ring, bounds.head, at);
+  if (end > at) {
+    fail(Errc::invalid_argument, "position ", at, " is inside a row of the column '", ring.entry.name,
+         "'; the next row starts at ", *end);
+  }
+  // What lies in its place may be intact rows from after a restore.
+  const Position next = next_header(ring, bounds, at + 1);
+  const bool follows_a_row = at == bounds.head || end == at || !may_have_gaps(at, bounds.tail);
+  if (!follows_a_row && next - at > ring.capacity()) {
+    const Position last = end.value_or(bounds.head);
+    fail(Errc::truncated, "position ", at, " of the column '", ring.entry.name,
+         "' was lost in a restore; read again from ", last);
+  }
+  return next;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,15 @@
+// What to make of a position at which no intact row starts.
+#pragma once
+
+#include "column/ring.hpp"
+
+namespace fablock::detail {
+
+// Fails with Errc::invalid_argument if it lies inside a row, and with Errc::truncated if a restore lost it.
+// Otherwise the row there is damaged, and this gives the position of the next intact one, or the tail.
+Position skip_damage(const Ring& ring, const Bounds& bounds, Position at);
+
+// The first row with an intact header whose place is that of `from` or later, or else the tail.
+Position next_header(const Ring& ring, const Bounds& bounds, Position from);
+
+}  // namespace fablock::detail

@@ -1,0 +1,30 @@
+// A restore makes every column's positions jump, so that none that may have been lost is used again. The jump
+// is a whole number of laps of the ring, to the first lap from a multiple of kGapGrid. So the rows stay side
+// by side, a gap takes no room, and a row's checksum tells on which side of it the row lies.
+#pragma once
+
+#include "column/frame.hpp"
+
+namespace fablock::detail {
+
+inline constexpr Position kGapGrid = Position{1} << 39;  // More than any ring has lines.
+
+inline bool may_have_gaps(Position from, Position to) { return from / kGapGrid != to / kGapGrid; }
+
+// The first position from `floor` on that has the same place in the ring as `at`.
+Position same_place_from(const Ring& ring, Position at, Position floor);
+
+// The position of the row that starts with `line`, which lies at the place of `at`. It is from `at` on, and
+// before `tail`.
+std::optional<Position> identify(const Ring& ring, Position at, Position tail, Bytes line);
+
+// If a gap starts at that position, where it ends. A position inside a gap has rows missing before it.
+std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Position at);
+
+// Where the row that ends at that place starts, if it has an intact header.
+std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Position end);
+
+// How many lines of the ring those rows take.
+std::uint64_t lines_used(const Ring& ring, const Bounds& bounds);
+
+}  // namespace fablock::detail

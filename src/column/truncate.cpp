@@ -1,0 +1,107 @@
+// Dropping rows, from one column or from several at once, and erasing them.
+#include "catalogue/truncation.hpp"
+#include "column/gaps.hpp"
+#include "column/owner.hpp"
+
+namespace fablock {
+namespace detail {
+
+bool Owner::has_rows_before(Position position) {
+  if (position > tail()) {
+    fail(Errc::out_of_range, "position ", position, " is past the tail of the column '", ring.entry.name,
+         "', ", tail());
+  }
+  const Bounds now = bounds();
+  if (position <= now.head) return false;
+  if (position == tail() || read_header(ring, position) || end_of_gap(ring, now, position)) return true;
+  ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
+  fail(Errc::invalid_argument, "no row starts at position ", position, " of the column '", ring.entry.name,
+       "'");
+}
+
+void Owner::truncate(Position head) {
+  if (head == tail() || has_rows_before(head)) drop_and_erase(head);
+}
+
+void Owner::drop_and_erase(Position head) {
+  const Result<HeadLine> found = attempt([&] { return ring.read_head_line(); });
+  // Dropping everything depends on nothing that was there, so it also cures a damaged head.
+  const bool cure = found.is(Errc::corrupt) && head == tail();
+  HeadLine line = cure ? HeadLine{.head = head, .erasing = true, .horizon = grant().epoch + 1} : *found;
+  if (head <= line.head && !line.erasing) return;
+  head = std::max(head, line.head);
+
+  const std::uint64_t kept = std::min(lines_used(ring, {head, tail()}), ring.capacity());
+  const std::uint64_t free = std::min(ring.capacity() - kept, head - ring.entry.origin);
+  const std::uint64_t dropped = std::min(lines_used(ring, {line.head, tail()}) - kept, free);
+  std::uint64_t lines = dropped;
+  const bool has_draft = memory.drafted_in == grant().epoch && memory.draft_end > tail();
+  if (!has_draft && free != 0) {
+    // Back to the start of a page, or many small truncations would never free one.
+    const std::uint64_t in_page = ring.place(head - dropped) % (Layout::kPageBytes / kLineBytes);
+    lines = line.erasing ? free : std::min(dropped + in_page, free);
+  }
+
+  const bool left_over = std::exchange(line.erasing, true) && has_draft;
+  ring.write_head_line(line);
+  line.head = head;
+  ring.write_head_line(line);
+  ring.erase_before(holding_.tenure().member->pool, head, lines);
+  ring.fabric.fence();
+  line.erasing = left_over;
+  ring.write_head_line(line);
+  ring.fabric.complete();
+  memory.known_head = tail() - kept;
+}
+
+}  // namespace detail
+
+using namespace detail;
+
+namespace {
+
+void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline) {
+  std::vector<Holding*> affected;
+  std::vector<DomainEntry> columns;
+  std::vector<Position> heads;
+  for (std::size_t i = 0; i < guards.size(); ++i) {
+    Owner owner(holding_of(guards[i]));
+    owner.repair(deadline);
+    const Position head = positions.empty() ? owner.tail() : positions[i];
+    if (!owner.has_rows_before(head)) continue;
+    affected.push_back(&holding_of(guards[i]));
+    columns.push_back(owner.ring.entry);
+    heads.push_back(head);
+  }
+  if (affected.size() > 1) {
+    Tenure& tenure = affected.front()->tenure();
+    with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
+      make_catalogue_whole(*tenure.member, catalogue);
+      truncate_together(tenure.member->fabric, tenure.member->layout, columns, heads);
+    });
+  }
+  for (std::size_t i = 0; i < affected.size(); ++i) Owner(*affected[i]).drop_and_erase(heads[i]);
+}
+
+}  // namespace
+
+Result<> truncate(Guard& guard, Position position) {
+  return as_owner(guard, [&](Owner& owner) { owner.truncate(position); });
+}
+
+Result<> truncate(Guard& guard) {
+  return as_owner(guard, [](Owner& owner) { owner.truncate(owner.tail()); });
+}
+
+Result<> truncate_all(std::span<const Column> columns, std::span<const Position> positions,
+                      Deadline deadline) {
+  if (!positions.empty() && positions.size() != columns.size()) {
+    return Error(Errc::invalid_argument,
+                 text("there are ", positions.size(), " positions for ", columns.size(), " columns"));
+  }
+  return with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+    truncate_locked(guards, positions, until);
+  });
+}
+
+}  // namespace fablock

@@ -1,0 +1,52 @@
+// Puts a region back into service after it has lost writes or been damaged. The back end only shuts everybody
+// out and lets them back in. What the lines mean is known on this side alone.
+#pragma once
+
+#include "catalogue/floors.hpp"
+#include "fablock/column.hpp"
+
+namespace fablock::detail {
+
+struct Loss {
+  std::string domain;  // Empty if its name is lost too.
+  std::string what;
+};
+
+// An intact row that the restore takes out of its column.
+struct TakenRow {
+  std::string domain;
+  Position position = 0;
+  Epoch epoch = 0;
+  std::vector<std::byte> contents;
+};
+
+struct RestoreOptions {
+  std::optional<Epoch> above{};  // An epoch that is known to have been granted.
+  // Must make the rows durable elsewhere, or throw. It is called before they are taken out.
+  std::function<void(std::span<const TakenRow>)> save{};
+};
+
+struct Restored {
+  Floors floors;
+  std::size_t domains = 0;
+  std::vector<Loss> losses{};
+};
+
+// Remembers how high restores have raised a table, outside the region, where no backup takes it back.
+class RestoreNotes {
+ public:
+  virtual ~RestoreNotes() = default;
+
+  virtual Floors recall(std::uint64_t table_id) = 0;
+  // False if there is nowhere to keep it.
+  virtual bool keep(std::uint64_t table_id, const Floors& floors) = 0;
+};
+
+// Fails if a restore would. For a region that is still in service, which a failed restore would shut.
+void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
+
+// For a pool that nobody else can reach, and whose lives have all ended. If it is cut short, it can be run
+// again.
+Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
+
+}  // namespace fablock::detail

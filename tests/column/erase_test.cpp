@@ -1,0 +1,141 @@
+// Dropped rows leave no trace, and several columns drop theirs together.
+#include "tests/column/scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+bool holds_secret(Scene& scene, const detail::Extent& extent) {
+  std::string all(extent.size, '\0');
+  scene.world.memory().load(extent.address, std::as_writable_bytes(std::span(all)));
+  return all.find("secret") != std::string::npos;
+}
+
+TEST(Erasing, ATruncationWipesWhatItDropsAndNothingElse) {
+  Scene scene;
+  const Column column = scene.join().column("x", 3 * kPage);
+  for (std::uint64_t round = 0; round < 40; ++round) {
+    column.append(bytes("secret" + pattern(round * 97))).value();
+    const std::string kept = pattern(round * 61, round);
+    const Position position = column.append(bytes(kept)).position;
+    Guard guard = column.domain().lock().value();
+    Draft draft(guard, bytes("drafted"));
+    if (round % 2 == 0) draft.commit().value();
+    truncate(guard, position).value();
+    draft.commit_and_unlock().value();
+    EXPECT_FALSE(holds_secret(scene, scene.entry("x").extent));
+    EXPECT_THAT(rows_unlocked(column), ElementsAre(kept, "drafted"));
+  }
+}
+
+TEST(Erasing, ADeletionWipesRowsDraftsAndPlainData) {
+  Scene scene;
+  const Peer& ann = scene.join();
+  const std::vector<Column> columns = ann.columns({"rows", "draft", "plain"});
+  columns[0].append(bytes("secret")).value();
+  {
+    Guard guard = columns[1].domain().lock().value();
+    EXPECT_FALSE(Draft(guard, bytes("secret")).error());
+  }
+  columns[2].domain().lock()->write(1000, bytes("secret")).value();
+  for (const Column& column : columns) {
+    const detail::Extent extent = scene.entry(column.domain().name()).extent;
+    ASSERT_TRUE(holds_secret(scene, extent));
+    ann.table.remove(column.domain().name()).value();
+    EXPECT_FALSE(holds_secret(scene, extent));
+  }
+}
+
+TEST(Erasing, ThatACrashCutShortIsFinishedByTheNextOwner) {
+  for (const bool deletes : {false, true}) {
+    at_every_step([&](std::uint64_t step) {
+      Scene scene(step);
+      Peer& victim = scene.join();
+      const Peer& survivor = scene.join();
+      const Column column = survivor.column("x");
+      column.append(bytes("secret")).value();
+      const detail::Extent extent = scene.entry("x").extent;
+      const Column doomed = victim.column("x");
+      const bool struck = scene.crash(victim, step, sim::Fate::any, [&] {
+        if (deletes) return void(victim.table.remove("x"));
+        truncate_all(doomed);
+      });
+      survivor.column("next");
+      const bool kept = survivor.table.find("x") && rows_locked(column) == Texts{"secret"};
+      EXPECT_EQ(holds_secret(scene, extent), kept);
+      return struck;
+    });
+  }
+}
+
+// Three full columns, whose rows have different lengths. Gives the positions of their second rows.
+std::vector<Position> fill(const std::vector<Column>& columns) {
+  std::vector<Position> seconds;
+  for (const Column& column : columns) {
+    const std::size_t first = 32 + 64 * seconds.size();
+    column.append(bytes(pattern(first))).value();
+    seconds.push_back(column.append(bytes(pattern(kPage - first - 64))).position);
+  }
+  return seconds;
+}
+
+TEST(TruncatingSeveral, ACrashAtAnyStepDropsRowsFromAllOrNone) {
+  const Texts names{"a", "b", "c"};
+  at_every_crash([&](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer& victim = scene.join();
+    const Peer& survivor = scene.join();
+    const std::vector<Column> columns = survivor.columns(names);
+    const std::vector<Position> seconds = fill(columns);
+    const std::vector<Column> doomed = victim.columns(names);
+    const bool struck =
+        scene.crash(victim, step, fate, [&] { std::ignore = fablock::truncate_all(doomed, seconds); });
+    while (scene.world.revoked_through(victim.process.identity().seat) == 0 && struck)
+      scene.world.run_for(10us);
+    const std::size_t rows = rows_unlocked(columns[0]).size();
+    EXPECT_TRUE(struck || rows == 1);
+    for (const Column& column : columns) EXPECT_EQ(rows_unlocked(column).size(), rows);
+
+    // A later truncation of other columns must not decide this one's proposals.
+    const std::vector<Column> others = survivor.columns({"d", "e"});
+    fablock::truncate_all(others, fill(others)).value();
+    for (const Column& column : columns) EXPECT_EQ(rows_locked(column).size(), rows);
+    EXPECT_THAT(scene.faults(), IsEmpty());
+    return struck;
+  });
+}
+
+TEST(TruncatingSeveral, ABadPositionDropsNothing) {
+  Scene scene;
+  const std::vector<Column> columns = scene.join().columns({"a", "b", "c"});
+  std::vector<Position> seconds = fill(columns);
+  --seconds.back();
+  EXPECT_TRUE(fablock::truncate_all(columns, seconds).is(Errc::invalid_argument));
+  for (const Column& column : columns) EXPECT_EQ(rows_unlocked(column).size(), 2U);
+  EXPECT_FALSE(columns[0].domain().lock()->dirty());
+}
+
+TEST(ReadingSeveral, PairsTheRightRowsWhileOthersAppendAndTruncate) {
+  Scene scene;
+  Peer& writer = scene.join();
+  const std::vector<Column> read = scene.join().columns({"a", "b"});
+  const std::vector<Column> written = writer.columns({"a", "b"});
+  auto work = writer.process.async([&] {
+    for (int number = 0; number < 300; ++number) {
+      append_all(written, bytes(detail::text(number))).value();
+      if (number % 7 == 6) fablock::truncate_all(written).value();
+    }
+  });
+  std::size_t rows = 0;
+  while (!work.done()) {
+    const std::vector<Rows> all = read_all(read).value();
+    EXPECT_EQ(all[0].bytes, all[1].bytes);
+    rows += all[0].rows.size();
+  }
+  work.get();
+  EXPECT_GT(rows, 0U);
+}
+
+}  // namespace
+}  // namespace fablock::test

@@ -1,0 +1,1 @@
+fablock_tests(restore_tests fablock_inspect)

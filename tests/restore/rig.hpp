@@ -1,0 +1,131 @@
+// A region in a file, which tests damage, take back to a backup, and restore.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "catalogue/column_lines.hpp"
+#include "catalogue/lines.hpp"
+#include "inspect/check.hpp"
+#include "platform/system.hpp"
+#include "restore/notes.hpp"
+#include "tests/support/temporary.hpp"
+
+namespace fablock::test {
+
+using namespace std::chrono_literals;
+using Texts = std::vector<std::string>;
+
+inline Bytes bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+template <class Reader>
+Texts texts_of(const Reader& column, Range range = {}) {
+  Texts texts;
+  for (Rows rows = column.read(range).value(); !rows.rows.empty(); rows = column.read(range).value()) {
+    for (std::size_t i = 0; i < rows.rows.size(); ++i)
+      texts.emplace_back(reinterpret_cast<const char*>(rows[i].data()), rows[i].size());
+    range.from = rows.next;
+  }
+  return texts;
+}
+
+class NotesInMemory final : public detail::RestoreNotes {
+ public:
+  detail::Floors recall(std::uint64_t table_id) override { return floors[table_id]; }
+  bool keep(std::uint64_t table_id, const detail::Floors& kept) override {
+    if (works) floors[table_id] = kept;
+    return works;
+  }
+
+  bool works = true;
+  std::map<std::uint64_t, detail::Floors> floors;
+};
+
+class Rig {
+ public:
+  static constexpr std::uint64_t kPage = detail::Layout::kPageBytes;
+  static FormatOptions shape(std::uint32_t stripes = 1) {
+    return {.peers = 2,
+            .domains = 7,
+            .size = 1 << 20,
+            .dead_after = 10min,
+            .profile = Profile::free,
+            .stripes = stripes};
+  }
+
+  explicit Rig(const FormatOptions& options = shape()) : layout(format(options)) {}
+
+  const std::string& path() const { return path_; }
+  Table open() const { return Table::open(path_).value(); }
+  Column column(const std::string& name, std::uint64_t size = kPage) const {
+    return Column(open().domain(name, size).value());
+  }
+  Texts rows(const std::string& name) const { return texts_of(ColumnReader::open(path_, name).value()); }
+  detail::DomainEntry entry(const std::string& name) const {
+    const inspect::Region region(path_);
+    return find_domain(*region.fabric, layout, name).value();
+  }
+  Texts faults() const {
+    Texts all;
+    for (const auto& fault : inspect::check_region(path_, {}, inspect::Scope::table_and_rows).faults)
+      all.push_back(fault.message);
+    return all;
+  }
+
+  using Copy = std::pair<detail::Address, std::vector<std::byte>>;
+  Copy copy(detail::Address address, std::uint64_t size) const {
+    const auto pool = detail::open_pool(path_, {});
+    Copy copied{address, size};
+    pool->observe()->load(address, copied.second);
+    return copied;
+  }
+  Copy copy_stripe(std::uint32_t stripe = 0) const {
+    return copy(stripe * layout.stripe_bytes(), layout.stripe_bytes());
+  }
+  void put_back(const Copy& copied) const {
+    const auto pool = detail::open_pool(path_, {});
+    const auto fabric = pool->administer();
+    fabric->store(copied.first, copied.second);
+    fabric->flush(copied.first, copied.second.size());
+    fabric->complete();
+  }
+  void zero(detail::Address line) const { put_back({line, std::vector<std::byte>(detail::kLineBytes)}); }
+  void flip(detail::Address line, unsigned bit) const {
+    Copy copied = copy(line, detail::kLineBytes);
+    copied.second[bit / 8] ^= std::byte{1} << bit % 8;
+    put_back(copied);
+  }
+
+  detail::Restored restore(std::optional<detail::Epoch> above = {}) {
+    const auto save = [&](std::span<const detail::TakenRow> rows) {
+      for (const detail::TakenRow& row : rows)
+        saved.emplace_back(reinterpret_cast<const char*>(row.contents.data()), row.contents.size());
+    };
+    detail::Restored restored;
+    detail::restore_file(path_, {}, [&](detail::Pool& pool) {
+      restored = restore_table(detail::system_platform(), pool, notes, {above, save});
+    });
+    return restored;
+  }
+
+ private:
+  detail::Layout format(const FormatOptions& options) const {
+    Table::format(path_, options).value();
+    return inspect::Region(path_).layout;
+  }
+
+  TemporaryFolder folder_{"/dev/shm"};
+  std::string path_ = folder_.file("region");
+
+ public:
+  const detail::Layout layout;
+  NotesInMemory notes;
+  Texts saved;
+};
+
+inline bool names(const detail::Restored& restored, const std::string& domain) {
+  return std::ranges::count(restored.losses, domain, &detail::Loss::domain) != 0;
+}
+
+}  // namespace fablock::test
