@@ -93,6 +93,8 @@ void complete_servers(const CLI::App& app, Settings& settings) {
   if (shaped && settings.fabric != "tcp" && !settings.simulated()) {
     throw CLI::ValidationError("--servers and --mirrors need --fabric tcp or sim");
   }
+  if (settings.mirrors > 1 && settings.simulated())
+    throw CLI::ValidationError("--mirrors needs --fabric tcp");
   if (settings.round_trip != Duration{} && !settings.simulated()) {
     throw CLI::ValidationError("--round-trip-us needs --fabric sim");
   }
@@ -103,6 +105,9 @@ void complete_servers(const CLI::App& app, Settings& settings) {
     const auto many_trips = std::chrono::ceil<std::chrono::milliseconds>(100 * settings.round_trip);
     settings.dead_after_ms = std::max<std::uint32_t>(settings.dead_after_ms, many_trips.count());
   }
+  if (std::ranges::count(settings.faults, Fault::server) != 0 && settings.mirrors == 1) {
+    throw CLI::ValidationError("--faults server needs --mirrors 3");
+  }
   if (settings.lock == "ticket" || settings.lock == "home") {
     if (settings.round_trip != Duration{})
       throw CLI::ValidationError("--lock " + settings.lock + " cannot use word servers");
@@ -111,7 +116,7 @@ void complete_servers(const CLI::App& app, Settings& settings) {
 
 void declare_faults(CLI::App& app, Settings& settings) {
   const std::map<std::string, Fault> kinds{
-      {"kill", Fault::kill}, {"pause", Fault::pause}, {"restart", Fault::restart}};
+      {"kill", Fault::kill}, {"pause", Fault::pause}, {"restart", Fault::restart}, {"server", Fault::server}};
   app.add_option_function<std::vector<std::string>>(
          "--faults",
          [=, &settings](const std::vector<std::string>& names) {

@@ -13,7 +13,7 @@ namespace fablock::bench {
 using detail::Duration;
 using detail::Time;
 
-enum class Fault : std::uint8_t { kill, pause, restart };
+enum class Fault : std::uint8_t { kill, pause, restart, server };
 
 // How a worker adds a row: lock, write and unlock; Column::append; or Column::submit.
 enum class Api : std::uint8_t { lock, append, submit };

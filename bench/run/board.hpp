@@ -70,8 +70,10 @@ class Board {
     // The next peer to do that stops itself, one less than so many accesses later.
     std::array<std::atomic<std::uint32_t>, kAimNames.size()> armed;
     SharedText<512> failure;
+    SharedText<4096> made;  // The region, or the file that mirrors are to serve.
     SharedText<4096> region;
-    Counters counters;  // The director's.
+    std::atomic<bool> directed;  // The peers have all gone.
+    Counters counters;           // The director's.
     alignas(64) std::atomic<bool> truncations_wanted;
   };
 

@@ -19,10 +19,11 @@ constexpr std::array<std::string_view, 3> kFaultNames{"kill", "pause", "restart"
 
 }  // namespace
 
-Director::Director(Board& board, Cluster& cluster)
+Director::Director(Board& board, Cluster& cluster, Mirrors* mirrors)
     : board_(board),
       settings_(board.settings),
       cluster_(cluster),
+      mirrors_(mirrors),
       random_{settings_.seed, settings_.part},
       charges_(settings_.peers) {
   for (std::uint32_t peer = 0; peer < settings_.peers; ++peer) {
@@ -59,6 +60,7 @@ void Director::run_load() {
       strike_as_traced(traced.front());
     }
     for (; next_aimed <= std::min(now(), end); next_aimed += gap) aim_a_fault();
+    if (server_fault_due_) strike_a_server();
   }
   aiming_ = false;
   for (std::atomic<std::uint32_t>& armed : signals.armed) armed = 0;
@@ -70,11 +72,13 @@ void Director::run_load() {
     return gone(peer) || (board_.status(peer).finished == settings_.workers && !charges_[peer].restart_at);
   };
   while (now() < calm_at_ || !all(idle)) tick();
+  await_whole_stripes();
   signals.dismissed = true;
   while (!all(gone)) tick();
 }
 
 void Director::run_all() {
+  await_whole_stripes();
   run_alone(Job::create);
   run_load();
   if (settings_.checked()) run_alone(Job::close);
@@ -115,6 +119,7 @@ void Director::strike_as_traced(const TimedFault& fault) {
 
 // A repairer or a revoker may appear only in the wake of the next fault, which makes this a second one.
 void Director::aim_a_fault() {
+  if (server_has_turn()) return;
   const Aim aim = kAims[random_.below(kAims.size())];
   std::atomic<std::uint32_t>& armed = board_.signals().armed[static_cast<std::size_t>(aim)];
   if (aim != Aim::anyone && armed == 0) {
@@ -129,6 +134,7 @@ void Director::aim_a_fault() {
 }
 
 void Director::strike_by_turn(std::uint32_t peer, Aim aim) {
+  while (server_has_turn()) continue;
   std::vector<std::uint32_t> victims{peer};
   const std::uint32_t mate = peer ^ 1;
   if (random_.below(kWholeHostOneIn) == 0 && mate < settings_.peers && cluster_.state(mate) != State::gone) {
@@ -171,6 +177,33 @@ void Director::strike(std::span<const std::uint32_t> peers, Fault fault, Duratio
   }
   board_.director_log().complete_before(Duration::max());
   calm_at_ = std::max(calm_at_, time + pause + 2 * dead_after + kReclaimLimit);
+}
+
+bool Director::server_has_turn() {
+  if (settings_.faults[turn_ % settings_.faults.size()] != Fault::server) return false;
+  ++turn_;
+  return server_fault_due_ = true;
+}
+
+// A stripe can spare only one mirror, so the fault waits until the stripe has recovered from the last.
+void Director::strike_a_server() {
+  const std::uint32_t stripe = Random{settings_.seed, server_faults_}.below(settings_.stripes);
+  const std::optional<std::uint32_t> leader = mirrors_->leader_if_whole(stripe);
+  if (!leader) return;
+  const ServerFault& fault = kServerFaults[server_faults_++ % kServerFaults.size()];
+  mirrors_->strike(stripe, fault.at_leader ? *leader : (*leader + 1) % settings_.mirrors, fault);
+  board_.signals().counters.add("fault.server");
+  board_.signals().counters.add(detail::text("fault.", fault.name));
+  server_fault_due_ = false;
+}
+
+void Director::await_whole_stripes() {
+  const Duration give_up = now() + from_seconds(settings_.patience_s);
+  for (std::uint32_t stripe = 0; mirrors_ != nullptr && stripe < settings_.stripes; ++stripe) {
+    for (; !mirrors_->leader_if_whole(stripe); tick()) {
+      if (now() > give_up) detail::fail(Errc::timeout, "a mirror of stripe ", stripe, " has not caught up");
+    }
+  }
 }
 
 bool Director::all(const std::function<bool(std::uint32_t)>& test) const {

@@ -1,6 +1,7 @@
 // Runs the peers of one machine from start to finish, and strikes them with faults.
 #pragma once
 
+#include "run/mirrors.hpp"
 #include "run/peer.hpp"
 
 namespace fablock::bench {
@@ -27,7 +28,8 @@ class Cluster {
 
 class Director {
  public:
-  Director(Board& board, Cluster& cluster);
+  // `mirrors` is null unless the run has started some.
+  Director(Board& board, Cluster& cluster, Mirrors* mirrors);
 
   // Runs one peer until it has done that.
   void run_alone(Job job);
@@ -50,15 +52,21 @@ class Director {
   void aim_a_fault();
   void strike_by_turn(std::uint32_t peer, Aim aim);
   void strike(std::span<const std::uint32_t> peers, Fault fault, Duration pause);
+  bool server_has_turn();
+  void strike_a_server();
+  void await_whole_stripes();
   bool all(const std::function<bool(std::uint32_t)>& test) const;
 
   Board& board_;
   const Settings& settings_;
   Cluster& cluster_;
+  Mirrors* mirrors_;
   Random random_;
   std::vector<std::uint32_t> peers_;  // Those on this machine.
   std::vector<Charge> charges_;
   std::size_t turn_ = 0;
+  bool server_fault_due_ = false;
+  std::size_t server_faults_ = 0;
   bool aiming_ = false;
   Duration calm_at_{};  // When the last fault should have been dealt with.
 };

@@ -77,22 +77,31 @@ class Session {
   void start(const std::function<void(Director&)>& direct) {
     director_ = start_child(board, [&] {
       cores_.join_harness();
-      while (board.signals().region.get().empty()) std::this_thread::sleep_for(kCollectEvery);
-      RealCluster cluster(board, locks_, cores_);
-      Director director(board, cluster);
+      Board::Signals& signals = board.signals();
+      while (signals.made.get().empty()) std::this_thread::sleep_for(kCollectEvery);
+      std::optional<RealMirrors> own;
+      RealMirrors* const mirrors =
+          board.settings.mirrors > 1 ? &own.emplace(board, cores_, std::string(signals.made.get())) : nullptr;
+      signals.region.set(own ? own->url() : signals.made.get());
+      RealCluster cluster(board, locks_, cores_, mirrors);
+      Director director(board, cluster, mirrors);
       direct(director);
+      signals.directed = true;
+      for (;;) pause();  // The audit still needs the mirrors.
     });
     cores_.join_peers();
-    board.signals().region.set(provide_region());
+    board.signals().made.set(provide_region());
     cores_.join_harness();
+    while (board.signals().region.get().empty() && !directed()) std::this_thread::sleep_for(kCollectEvery);
   }
 
   std::shared_ptr<detail::Pool> open() const {
-    // Servers that were started together with the parts may not be up yet.
+    // Servers that were started together with the run may not be up yet.
+    const bool waits = board.settings.parts != 0 || board.settings.mirrors > 1;
     for (const Time give_up = Clock::now() + from_seconds(board.settings.patience_s);;) {
       auto pool =
           detail::attempt([&] { return detail::open_pool(std::string(board.signals().region.get()), {}); });
-      if (!pool.is(Errc::unavailable) || board.settings.parts == 0 || Clock::now() > give_up) return *pool;
+      if (!pool.is(Errc::unavailable) || !waits || Clock::now() > give_up) return *pool;
       std::this_thread::sleep_for(100 * kCollectEvery);
     }
   }
@@ -105,7 +114,7 @@ class Session {
 
   void collect_until_done(Collector& collector) {
     std::optional<MachineTime> before;
-    while (!director_has_exited()) {
+    while (!directed()) {
       if (!before && board.loading()) before = machine_time();
       collector.collect();
       std::this_thread::sleep_for(board.settings.parts == 0 ? kCollectEvery : 5 * kCollectEvery);
@@ -132,14 +141,20 @@ class Session {
     const detail::Layout layout = detail::plan_layout(detail::system_platform(), options, locks_.for_peer(0));
     detail::create_pool(path, detail::pool_spec(layout, options), false,
                         [&](detail::Pool& pool) { detail::format_table(pool, layout, locks_.for_peer(0)); });
-    if (!settings.networked()) return path;
+    if (settings.mirrors > 1) {
+      const detail::Medium file(path);
+      detail::Label label = detail::read_label(file);
+      label.mirrored = true;
+      detail::write_label(file, label);
+    }
+    if (!settings.networked() || settings.mirrors > 1) return path;
     return server_.emplace(detail::word::ServerOptions{.region = path, .memory = !settings.durable}).url();
   }
 
-  bool director_has_exited() {
+  bool directed() {
     if (interrupted != 0) detail::fail(Errc::system, "interrupted");
     int status = 0;
-    if (waitpid(director_, &status, WNOHANG) <= 0) return false;
+    if (waitpid(director_, &status, WNOHANG) <= 0) return board.signals().directed;
     director_ = 0;
     require_clean_exit(board, "the director", status);
     return true;

@@ -4,13 +4,14 @@
 #include "locks.hpp"
 #include "run/director.hpp"
 #include "run/real_host.hpp"
+#include "run/real_mirrors.hpp"
 
 namespace fablock::bench {
 
 class RealCluster final : public Cluster {
  public:
-  RealCluster(Board& board, const Locks& locks, const Cores& cores)
-      : board_(board), locks_(locks), cores_(cores), children_(board.settings.peers) {}
+  RealCluster(Board& board, const Locks& locks, const Cores& cores, RealMirrors* mirrors)
+      : board_(board), locks_(locks), cores_(cores), mirrors_(mirrors), children_(board.settings.peers) {}
 
   Time now() override { return std::chrono::steady_clock::now(); }
   void wait_until(Time time) override;
@@ -32,6 +33,7 @@ class RealCluster final : public Cluster {
   Board& board_;
   const Locks& locks_;
   const Cores& cores_;
+  RealMirrors* mirrors_;
   std::vector<Child> children_;
 };
 

@@ -145,7 +145,7 @@ Results run_simulated(const Plan& plan) {
       settings.networked() ? world.committed_pool() : world.start_process().pool();
   Collector collector(board, memory.get(), rules_for(plan), [&] { return world.now(); });
   SimulatedCluster cluster(world, board, collector, locks);
-  Director(board, cluster).run_all();
+  Director(board, cluster, nullptr).run_all();
 
   Results results = collector.finish();
   results.add_pool(memory->spec(), world.hazards());

@@ -31,6 +31,15 @@ def test_killed_and_paused_processes_break_no_promise(bench, flags, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_lost_paused_old_and_empty_mirrors_lose_no_row(bench, tmp_path):
+    flags = "--fabric tcp --mirrors 3 --api submit --peers 4 --domains 16 --rate 1000 --seconds 8"
+    report = bench.report(f"{flags} --faults server --dead-after-ms 5000 {POOL} --directory", tmp_path)
+    assert report["appends_verified"] == report["appends"] == report["requests"] > 0
+    assert report["faults"]["server"] > 0
+    assert (report["revocations"], report["dirty_grants"]) == (0, 0)
+    assert not list(tmp_path.iterdir())
+
+
 def test_an_interrupted_run_leaves_nothing_behind(bench, tmp_path):
     flags = f"--fabric shm --peers 2 --domains 2 --rate 100 --seconds 600 {POOL} --progress".split()
     with subprocess.Popen([bench.program, *flags, "--directory", tmp_path], stderr=subprocess.PIPE,

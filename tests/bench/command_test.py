@@ -171,6 +171,7 @@ def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, l
     ("--lock home --faults kill", "cannot recover"),
     ("--busy 2", "needs real processes"),
     ("--fabric shm --servers 2", "need --fabric tcp or sim"),
+    ("--fabric tcp --faults server", "needs --mirrors 3"),
     ("--prepare", "need --fabric tcp://"),
 ])
 def test_bad_input_is_refused_by_name(bench, flags, cause):
