@@ -28,7 +28,9 @@ class ElectionTimer {
     silent_at_ = now_;
     due_ = now_ + 1 + stagger_;
   }
-  void await_trial() { due_ = now_ + 3 * tuning_.stagger; }
+  // Each mirror's wait differs, so that two cannot keep getting in each other's way.
+  void await_trial() { due_ = now_ + 3 * tuning_.stagger + stagger_; }
+  void make_way() { due_ = std::max(due_, now_ + 3 * tuning_.stagger); }
   // Both ends write to their disks, which may be slow. So each election that comes to nothing doubles the
   // wait.
   void await_election() { due_ = now_ + ((tuning_.election + stagger_) << std::min(elections_++, 4U)); }

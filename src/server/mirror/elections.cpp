@@ -51,7 +51,7 @@ void Mirror::hear(Number candidate, const VoteRequest& request) {
   if (startup_.below_floor(request.last)) return;  // rule: the floor for votes
   const Vote vote = raft_->vote(candidate, request);
   check_role();
-  if (vote.granted) vote.trial ? timer_.await_trial() : timer_.await_election();
+  if (vote.granted) vote.trial ? timer_.make_way() : timer_.await_election();
   save([this, vote, connection = links_.route(candidate)] { links_.send_on(connection, vote); });
 }
 

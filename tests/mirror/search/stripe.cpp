@@ -167,7 +167,9 @@ void Stripe::await_progress(const std::string& phase) {
     if (!host->up()) continue;
     const mirror::Status status = host->mirror->status();
     note(text(name_of(status.numbers.report.standing), " at ", status.numbers.report.last.index, ", applied ",
-              status.numbers.applied, ", whole ", status.numbers.whole, ": ", status.note));
+              status.numbers.applied, ", stored ", host->mirror->replica().stored().index, ", term ",
+              status.numbers.report.term - mirror::kFirstMirroredTerm, ", whole ", status.numbers.whole, ": ",
+              status.note));
   }
   throw Violation("no progress " + phase);
 }
