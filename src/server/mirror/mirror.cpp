@@ -32,7 +32,8 @@ void Mirror::start(Consensus::Listener& listener) {
 }
 
 void Mirror::stop(std::function<void(Result<>)> done) {
-  retire("it is stopping");
+  stopped_ = "it was told to";
+  stand_aside();
   replica_.store().close(std::move(done));
 }
 
@@ -54,6 +55,7 @@ void Mirror::stand_aside() {
 void Mirror::retire(std::string why) {
   stopped_ = std::move(why);
   stand_aside();
+  options_.report(waiting_for());
 }
 
 void Mirror::on_fault(const Fault& fault) {
@@ -188,9 +190,9 @@ void Mirror::on_message(Number from, Kind kind, word::Reader rest) {
 }
 
 void Mirror::tick() {
-  announce();
-  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
   if (!stopped_.empty()) return;
+  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
+  announce();
   ++ticks_;
   const Ticks between_reports = startup_.whole() ? options_.tuning.report : options_.tuning.heartbeat;
   if (links_.tick() || ticks_ % between_reports == 0) send_report();

@@ -129,7 +129,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   bool work_posted_ = false;
   Time wake_at_{};
   std::string announced_, refused_;
-  Ticks announced_at_ = 0;
+  Ticks unsettled_ = 0;
 };
 
 }  // namespace fablock::detail::server::mirror

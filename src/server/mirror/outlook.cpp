@@ -117,16 +117,14 @@ Status Mirror::status() const {
   return status;
 }
 
-// Tells the operator of each change of leader, and of a wait or a copy once a second at most.
+// Tells the operator of each change of leader at once, and of a wait or a copy each second that it lasts.
 void Mirror::announce() {
   const bool settled = serving_ || (follower_ && !timer_.leader_silent() && startup_.whole());
-  if (!settled && stopped_.empty() && ticks_ < announced_at_ + kTicksBetweenNews) return;
+  unsettled_ = settled ? 0 : unsettled_ + 1;
+  if (unsettled_ % kTicksBetweenNews != 0) return;
   std::string news = waiting_for();
   if (news.empty()) news = name(self_) + (serving_ ? " leads" : " follows " + name(follower_->leader()));
-  if (news == announced_) return;
-  announced_at_ = ticks_;
-  options_.report(news);
-  announced_ = std::move(news);
+  if (news != std::exchange(announced_, news)) options_.report(news);
 }
 
 }  // namespace fablock::detail::server::mirror
