@@ -5,6 +5,7 @@
  *   TERMS, ENTRIES   the highest term, and the longest log: at most 7 and 4
  *   RESTARTS
  *   OLD_COPIES       a disk may come back as it was at any earlier moment, and not only empty
+ *   NARROW           no restart until an entry is acknowledged, and no second election until the last restart
  *   WITHOUT          a rule to leave out
  */
 #define HEARING_BOTH 1
@@ -57,6 +58,14 @@ byte heard_term[3], heard_position[6];
 byte copy_of = NOBODY, old_term, old_vote = NOBODY;
 short old_stored;
 byte restarts, gone_back = NOBODY;
+
+#ifdef NARROW
+#define MAY_RESTART (restarts < RESTARTS && (restarts > 0 || acknowledged[0] > 0))
+#define MAY_CAMPAIGN (restarts == RESTARTS)
+#else
+#define MAY_RESTART (restarts < RESTARTS)
+#define MAY_CAMPAIGN true
+#endif
 
 /* For the assertions. */
 short committed;
@@ -136,7 +145,7 @@ active [3] proctype mirror() {
        whole[_pid] = 1; target[_pid] = 0; forget_reports(_pid);
        gone_back = (gone_back == _pid -> NOBODY : gone_back) }
   :: d_step { role[_pid] != ASKING && role[_pid] != LEADER && term[_pid] < TERMS && stored[_pid] == log[_pid] &&
-              (POSITION(log[_pid]) >= FLOOR(_pid) || !KEEP(FLOOR_FOR_CAMPAIGNS)) ->
+              MAY_CAMPAIGN && (POSITION(log[_pid]) >= FLOOR(_pid) || !KEEP(FLOOR_FOR_CAMPAIGNS)) ->
        term[_pid]++; vote[_pid] = _pid; role[_pid] = CANDIDATE }
   :: d_step { role[_pid] == ELECTED && LENGTH(log[_pid]) < ENTRIES ->
        assert(!(led >> term[_pid] & 1));
@@ -149,12 +158,12 @@ active [3] proctype mirror() {
   :: d_step { role[_pid] == LEADER && LENGTH(log[_pid]) < ENTRIES -> append(_pid) }
   :: d_step { stored[_pid] != log[_pid] -> stored[_pid] = log[_pid] }
   :: d_step { role[_pid] == LEADER -> commit(_pid) }
-  :: d_step { restarts < RESTARTS -> restart(_pid) }
+  :: d_step { MAY_RESTART -> restart(_pid) }
 #ifdef OLD_COPIES
   :: d_step { copy_of == NOBODY && restarts < RESTARTS ->
        copy_of = _pid; old_term = term[_pid]; old_vote = vote[_pid]; old_stored = stored[_pid] }
 #endif
-  :: d_step { restarts < RESTARTS && (gone_back == NOBODY || gone_back == _pid) ->
+  :: d_step { MAY_RESTART && (gone_back == NOBODY || gone_back == _pid) ->
        term[_pid] = (_pid == copy_of -> old_term : 0); vote[_pid] = (_pid == copy_of -> old_vote : NOBODY);
        stored[_pid] = (_pid == copy_of -> old_stored : 0); gone_back = _pid; restart(_pid) }
   od

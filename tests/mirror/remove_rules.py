@@ -29,7 +29,6 @@ REMOVALS = {
     "becoming whole": ("target_ && !behind(stored, *target_)", "true"),
     "going back": ("std::clamp(ack.taken, tail.base().index, tail.last().index)", "tail.last().index"),
     "ignoring older terms": ("term == raft_->term()", "true"),
-    "clipping": ("append.previous.index < tail.base().index", "false"),
     "acknowledging only what is stored": ("std::min(matched_, replica_.stored().index)", "matched_"),
     "confirming reads": (" && reads_.front().round <= answered_", ""),
     "pages only after their entries": ("next_ <= replica_.applied()", "false"),
@@ -71,7 +70,7 @@ def catch(name: str, file: Path, build: Path, seeds: int) -> str | None:
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
-        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Scenario.*", "--gtest_fail_fast"],
+        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*", "--gtest_fail_fast"],
                                    capture_output=True, text=True)
         if scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])

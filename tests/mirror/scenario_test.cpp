@@ -107,6 +107,16 @@ TEST_F(Scenario, ALeaderWithAStalledDiskHoldsNobodyUp) {
   for (int second = 0; second < 10; ++second) EXPECT_TRUE(writes_within(2s)) << second;
 }
 
+TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
+  begin();
+  host(0).disk.set_capacity(host(0).disk.stored_bytes() + (1 << 20));
+  time_to_replace(0);
+  world_.run_for(10s);
+  EXPECT_NE(stripe_->leader(), 0U);
+  EXPECT_THAT(host(0).mirror->status().note, HasSubstr("its disk is full"));
+  expect_recovery();
+}
+
 TEST_F(Scenario, ALeaderThatIsCutOffAnswersNoRead) {
   begin();
   cut(0, 1);

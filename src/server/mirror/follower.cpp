@@ -16,9 +16,7 @@ void Follower::hear(Raft& raft, const Append& append, View payload) {
 
   const Tail& tail = replica_.tail();
   const Index last = append.previous.index + (append.has_entry() ? 1 : 0);
-  // What is no longer kept was committed, so the leader has the same. The library would not know it.
-  const bool forgotten = append.previous.index < tail.base().index;  // rule: clipping
-  const Raft::Match match = forgotten ? Raft::Match::held : raft.append(leader_, append);
+  const Raft::Match match = raft.append(leader_, append);
   if (match == Raft::Match::none) {
     const Index hint = append.previous.index > tail.last().index ? tail.last().index : replica_.applied();
     return links_.send(leader_,

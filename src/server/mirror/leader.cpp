@@ -66,7 +66,7 @@ void Leader::tick() {
   consider_handing_over();
 }
 
-// To the preferred mirror once it keeps up, or to either if this one's disk holds everybody up.
+// To the preferred mirror once it keeps up, or to either if this one's disk is full or holds everybody up.
 void Leader::consider_handing_over() {
   const bool blocked = replica_.store().crowded() || replica_.applied() < raft_.committed();
   held_up_ = blocked ? held_up_ + 1 : 0;
@@ -75,7 +75,7 @@ void Leader::consider_handing_over() {
   for (const Feed& candidate : feeds_) {
     const std::optional<Report>& report = heard_.report(candidate.follower());
     if (!report || !report->fit || candidate.matched() < raft_.committed()) continue;
-    if (!report->bids && held_up_ <= tuning_.election) continue;
+    if (!report->bids && held_up_ <= tuning_.election && !replica_.short_of_space()) continue;
     hand_over_ = {candidate.follower(), ticks_};
     next_hand_over_ = ticks_ + tuning_.bid;
   }

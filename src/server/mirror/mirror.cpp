@@ -193,6 +193,7 @@ void Mirror::tick() {
   if (!stopped_.empty()) return;
   loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
   announce();
+  replica_.check_space();
   ++ticks_;
   const Ticks between_reports = startup_.whole() ? options_.tuning.report : options_.tuning.heartbeat;
   if (links_.tick() || ticks_ % between_reports == 0) send_report();

@@ -25,7 +25,8 @@ Report Mirror::report() const {
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
   report.lost = lost();
-  report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded();
+  report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded() &&
+               !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_;
   return report;
 }
@@ -108,6 +109,8 @@ Status Mirror::status() const {
   Status status{{report(), replica_.applied(), replica_.copied_bytes(), startup_.whole(), serving_},
                 replica_.store().options().label,
                 waiting_for()};
+  if (replica_.short_of_space())
+    status.note += status.note.empty() ? "its disk is full" : "; its disk is full";
   if (leader_) {
     const Index committed = raft_->committed();
     const auto lag = [committed](Index stored) { return committed - std::min(committed, stored); };

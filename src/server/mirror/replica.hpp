@@ -72,6 +72,9 @@ class Replica : private Store::Listener {
   void put(const CopyPart& part, View body);
   std::uint64_t copied_bytes() const { return copied_bytes_; }
 
+  // As of the last check.
+  bool short_of_space() const { return short_of_space_; }
+  void check_space() { short_of_space_ = store_.short_of_space(); }
   // Reads a little more of the file, until it has read it all, so that damage is found while the others are
   // sound.
   void scrub(std::size_t bytes);
@@ -103,6 +106,7 @@ class Replica : private Store::Listener {
   std::vector<Step>* last_waiters_ = nullptr;  // Those of the newest save, while it is under way.
   std::vector<Entry> stranded_;                // What a faulty one had yet to apply.
   std::optional<Address> scrubbed_ = 0;
+  bool short_of_space_ = false;
   Bytes copied_state_;
   std::uint64_t copied_bytes_ = 0;
 };

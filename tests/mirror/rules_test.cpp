@@ -1,0 +1,121 @@
+// One real mirror between two that the test plays, for orders of messages that no search is likely to find.
+#include <gmock/gmock.h>
+
+#include "tests/mirror/search/stripe.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace mirror;
+
+constexpr Term kTerm = kFirstMirroredTerm + 5;
+
+// It says only what it is told to.
+class Puppet : private Network::Handler {
+ public:
+  Puppet(World& world, Number number, Start start) : world_(world), process_(world.spawn(10 + number)) {
+    report_.mirror = number;
+    report_.starts[number] = start;
+    connection_ = process_->connect(World::address_of(0), *this);
+    process_->send(connection_, word::message(word::Verb::mirror));
+    world_.run_for(5ms);
+  }
+
+  // It names the start that it last heard from.
+  void report(Term term) {
+    report_.term = term;
+    say(report_);
+  }
+
+  template <class Message>
+  void say(const Message& message) {
+    process_->send(connection_, word::message(Message::kKind, message));
+    world_.run_for(10ms);
+  }
+
+  void say_raw(const Bytes& bytes) {
+    process_->send(connection_, bytes);
+    world_.run_for(10ms);
+  }
+
+  bool gets_a_vote(Term term) {
+    granted_ = false;
+    say(VoteRequest{.term = term, .last = kFirstPosition});
+    return granted_;
+  }
+
+  bool is_followed(Term term) {
+    acknowledged_ = false;
+    say(Append{.term = term, .previous = kFirstPosition, .round = ++round_});
+    return acknowledged_;
+  }
+
+  bool connected() const { return connected_; }
+
+ private:
+  void on_message(ConnectionId /*connection*/, View message) override {
+    word::Reader reader(message);
+    const auto kind = reader.take<Kind>();
+    if (kind == Kind::vote) granted_ = reader.take<Vote>().granted != 0;
+    if (kind == Kind::ack) acknowledged_ = true;
+    if (kind != Kind::report) return;
+    const auto theirs = reader.take<Report>();
+    report_.region = theirs.region;
+    report_.starts[0] = theirs.starts[0];
+  }
+  void on_closed(ConnectionId /*connection*/, const Error& /*why*/) override { connected_ = false; }
+
+  World& world_;
+  std::shared_ptr<Process> process_;
+  ConnectionId connection_ = 0;
+  Report report_;
+  std::uint64_t round_ = 0;
+  bool granted_ = false, acknowledged_ = false, connected_ = true;
+};
+
+class Rules : public testing::Test {
+ protected:
+  Rules() {
+    stripe_.start(0);
+    one_.emplace(world_, 1, Start{.count = 1, .nonce = 11});
+    two_.emplace(world_, 2, Start{.count = 1, .nonce = 22});
+    one_->report(0);
+    two_->report(kTerm);
+  }
+
+  World world_{1};
+  Stripe stripe_{world_, {}};
+  std::optional<Puppet> one_, two_;
+};
+
+TEST_F(Rules, AMirrorMayHaveVotedInTheHighestTermThatItHearsOf) {
+  EXPECT_FALSE(one_->gets_a_vote(kTerm));
+  EXPECT_TRUE(one_->gets_a_vote(kTerm + 1));
+  EXPECT_FALSE(two_->gets_a_vote(kTerm + 1));
+}
+
+TEST_F(Rules, AMirrorFollowsNoLeaderOfATermThatAnotherHasLeft) {
+  EXPECT_FALSE(one_->is_followed(kTerm - 1));
+  EXPECT_TRUE(one_->is_followed(kTerm));
+}
+
+TEST_F(Rules, AMirrorThatHasBeenReplacedIsNotHeard) {
+  Puppet replacement(world_, 1, {.moves = 1, .count = 2, .nonce = 33});
+  replacement.report(kTerm);
+  one_->report(kTerm);
+  EXPECT_FALSE(one_->gets_a_vote(kTerm + 1));
+  EXPECT_EQ(stripe_.host(0).report().term, kTerm);
+  EXPECT_TRUE(replacement.gets_a_vote(kTerm + 1));
+}
+
+TEST_F(Rules, AMalformedMessageEndsOnlyItsConnection) {
+  one_->say_raw(word::message(Kind::append, std::uint8_t{1}));
+  EXPECT_FALSE(one_->connected());
+  EXPECT_TRUE(two_->is_followed(kTerm));
+  two_->say_raw(word::message(std::uint8_t{99}));
+  EXPECT_FALSE(two_->connected());
+}
+
+}  // namespace
+}  // namespace fablock::detail::server::search
