@@ -1,50 +1,100 @@
-# Mirrored servers, on paper
+# Mirrored servers
 
-Not built. This is the design that would close the one case in which the word server gives a wrong answer: a
-disk goes back in time, looks like the file that was last served, and no peer or other stripe is left to say so.
+## The problem
 
-## Why one server cannot close it
+With one of four servers destroyed, no process could open the region again. A server that came back with an older copy of
+its file served it: acknowledged rows vanished and an epoch was granted twice. Whatever a server knows of its own past is on
+the disk that went back, so any cure must put each write on a second machine before acknowledging it.
 
-Whatever a server knows of its own past is on the disk that went back. The marks that peers and other stripes
-carry are knowledge kept elsewhere, but nothing makes a server wait for them. Any cure has to keep each
-acknowledged write, or at least the fact of it, on a second machine before the acknowledgement.
+| Option | Verdict |
+|---|---|
+| A witness that keeps only each stripe's position | Detects the loss, and still loses the data |
+| Clients write each word to a majority (ABD registers) | A contended read must write back, and each fence is a round trip: the lock's 3 become 8 or more |
+| Clients send each run to two servers | Two peers' writes to the claim could land in different orders, and a failover would change who won |
+| Mirror the log, with Raft | Chosen. The group commit already makes one numbered sequence |
 
-## Options
+cowsql's Raft has a core with no I/O, so the real code runs under a seeded search. Debian 12's 0.15 predates the fix for
+committing entries of old terms; 0.22.1 comes from the backports and is linked statically. NuRaft and braft are not packaged.
 
-| Option | Closes the gap | Cost | Verdict |
-|---|---|---|---|
-| A witness service that stores only each stripe's mark | Detects it. Loses the data, so a restore follows | One more round trip in each commit, a few bytes | The cheapest honest step, but one more kind of process |
-| Clients write every word to a majority of three servers (ABD registers) | Yes | A read of a contended word must write it back; every word carries a timestamp; a run's order needs a round trip at each fence | No: the lock's 3 round trips become 8 or more |
-| Mirror the log between servers | Yes, and survives a lost disk | One round trip between servers, overlapped with the disk write | Chosen |
+## What the library is left to do
 
-Clients cannot simply send each run to two servers. Two peers' writes to `claim` could land in different orders
-on the two, and a failover would then change who won the splitter.
+A prototype used all of it, and needed eight rules around it. Half of them worked around its replication: it limits entries
+in flight and not bytes, resends its whole window when it probes, answers only once the disk has, and has no call to lower
+a follower's match index, so a follower with an old disk cost the leader its term.
 
-## The design
+The product therefore keeps the library for elections, log matching and the commit rule, and has its own `Feed` for what
+to send. A stale match index in the library is harmless: it is the same as a disk that is lost just after a commit, which
+the floor covers. An old or empty follower now costs no election. The library's clock is a counter, which jumps when the
+mirror wants to campaign. That let a closed connection start an election at once, and gave the candidates a fixed order.
 
-A stripe has three mirrors. One leads for a *term*. The group commit already turns all of a stripe's writes
-into one numbered sequence of records, so that sequence is what is mirrored.
+Clipping an append to the follower's own snapshot was kept at first. Removing it broke nothing in 300 seeds, since the
+leader goes on from the follower's hint, so it went.
 
-1. The leader sends each record, with its term, to the others while it writes its own disk. It applies the record
-   and answers once two of the three have it on disk.
-2. Revocations and restores become records too, instead of saves of the ledger. A revocation is then ordered
-   against its victim's writes on every mirror.
-3. A server that starts, or wants to lead, asks the others for a higher term. A mirror that grants one refuses
-   records of lower terms from then on. The new leader takes the most advanced log among a majority (by last
-   term, then position) before it serves. This is Raft's rule, and an existing Raft library should do it.
-4. A deposed leader must not serve stale reads, and no clock may be trusted for that. So a run that only reads is
-   answered after the next round of acknowledgements from a mirror in the same term. Heartbeats keep such rounds
-   going all the time, so reads wait for about one round trip between servers.
-5. A disk that has gone back has also forgotten its votes and acknowledgements, which Raft assumes cannot happen.
-   So after every start a mirror neither votes nor acknowledges until it has heard from **both** others and
-   caught up. If all three start at once, they wait for all three and take the most advanced.
+## Old disks
 
-Peers need one change: a list of addresses for each stripe. A failover looks to them like a restart. A life with
-a write in doubt ends, and the rest reconnect. The servers still know nothing of locks, and their election picks
-no owner of any domain.
+`startup.hpp` has the four rules. Refusing to vote until the data has arrived looks simpler, and deadlocks when two restart
+together. The price of the rules is that a restart waits for both others.
 
-## What it would leave
+Changes of membership were not needed. A replacement takes over a number, which leaves one danger: the old process may be
+alive, and two processes with one number could each make a majority. So starts are ranked, and both others write a start
+down before it takes part (`roster.hpp`). Since a connection lasts no longer than a start, that also gives reports and votes
+their freshness, with no nonce in each message.
 
-Two disks of one stripe going back together can still lose a write that the third never got. Rule 5 also costs
-availability: with one mirror down for good, a restart of a second stops the stripe until an operator replaces
-the first. With `--memory` the same scheme survives one machine's power loss with no disk in the path.
+Two lost logs are outside the promise, but unlike two old disks they can be seen. The third mirror may lack an acknowledged
+write, so it does not campaign, and a restore is needed.
+
+## Copying a stripe
+
+| Option | Verdict |
+|---|---|
+| Freeze a snapshot, copy on write | Memory or disk grows with the writes during the copy |
+| Copy as it changes, and then replay the log from the start of the copy | The leader must keep the log for the whole copy, which is hours for 2 TB |
+| Send entries and pages in one ordered stream | Chosen. A page is sent as it is after the last entry sent, and stays current. Nothing is kept |
+
+On loopback with TLS, on a crowded 32-core VM with one shared disk, 2,070 MiB stored in a sparse 2 TB stripe took 7 s. The
+leader's peak memory was 312 MiB, as without a copy, and the receiver's 506 MiB. Sending only what changed since a lagging
+mirror's last entry would need a version for each page, and was not built.
+
+## What the search found
+
+Each was a fault of the first version, and none broke linearizability.
+
+| Fault | Cure |
+|---|---|
+| A restarted mirror that merely lagged called itself lost while it was copied. With one real loss, the stripe demanded a restore | A log that is given up for a copy is spare: the leader has trimmed an entry that it lacks, so both others have all that it ever acknowledged |
+| A report that was 100 ms old made a mirror refuse clients for good | Refuse only after 400 ms of fresh reports |
+| A stripe's first leader wiped both others at once, and then lost its own disk | It fills them in turn |
+| A leader that had moved sent an append before its first report, and the other end hung up, for ever | A report is the first message each way |
+| Two candidates fell into step, since granting a trial vote shortened the voter's own wait: 366 terms in 20 s | It only lengthens it, and each mirror's wait differs |
+
+Random faults do not notice the removal of "adopt the term", "spend the vote" or "hear only the newest start" in 300 seeds.
+Reports spread terms so fast that the orders which need them are very narrow. Scripted tests and the model do.
+
+## The model
+
+`spec/mirror.pml`, on one core of the same VM. None of these found a violation.
+
+| Bounds | Million states |
+|---|---:|
+| `TERMS=2 ENTRIES=2 RESTARTS=1` | 2.7 |
+| `TERMS=2 ENTRIES=1 RESTARTS=2` | 2.2 |
+| `TERMS=2 ENTRIES=2 RESTARTS=1 OLD_COPIES` | 28 |
+| `TERMS=2 ENTRIES=2 RESTARTS=2` | 82 |
+
+Six removals fail with one restart, and are in the test suite. `WHOLE_ON_DISK` and `WHOLE_BY_A_LEADER` survive two restarts.
+They fail with `TERMS=2 ENTRIES=2 RESTARTS=3 NARROW`, after 26 and 27 million states. The model leaves out replaced
+processes, copies and reads.
+
+## Failover
+
+The longest wait of 400 appends a second from 8 peers, on loopback with three mirrors on disk, on 8 cores of the same VM. One
+run each.
+
+| The leader gets | Longest wait |
+|---|---:|
+| SIGSTOP | 195 ms |
+| SIGKILL | 47 ms |
+| SIGTERM | 37 ms |
+
+Waits are counted in ticks of the mirror's own loop, so a mirror that was not running blames nobody. A follower answers each
+heartbeat at once, whatever its disk is doing. The run with the 2 GiB copy saw a load average above 500 and no election.
