@@ -52,7 +52,8 @@ write, so it does not campaign, and a restore is needed.
 | Send entries and pages in one ordered stream | Chosen. A page is sent as it is after the last entry sent, and stays current. Nothing is kept |
 
 On loopback with TLS, on a crowded 32-core VM with one shared disk, 2,070 MiB stored in a sparse 2 TB stripe took 7 s. The
-leader's peak memory was 312 MiB, as without a copy, and the receiver's 506 MiB. Sending only what changed since a lagging
+leader's peak memory was 312 MiB, against 307 without a copy, and the receiver's 506 MiB. Appends waited up to 1.0 s
+meanwhile, and up to 0.4 s in a run with no copy, so that machine cannot say what a copy costs them. Sending only what changed since a lagging
 mirror's last entry would need a version for each page, and was not built.
 
 ## What the search found
