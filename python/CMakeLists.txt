@@ -14,3 +14,7 @@ target_compile_definitions(fablock_python PRIVATE FABLOCK_VERSION="${PROJECT_VER
 target_link_libraries(fablock_python PRIVATE fablock_internal)
 # The module keeps its copy of the library to itself, which also makes the calls into it direct.
 target_link_options(fablock_python PRIVATE LINKER:--exclude-libs,ALL)
+
+if(SKBUILD)
+  install(TARGETS fablock_python DESTINATION fablock COMPONENT wheel)
+endif()

@@ -7,7 +7,7 @@
 namespace fablock::bench {
 namespace {
 
-constexpr std::uint32_t kOpenersOverANetwork = 16;
+constexpr std::size_t kOpenedAtOnce = 256;
 constexpr std::uint64_t kAuditsInAColumn = 3;
 
 }  // namespace
@@ -63,10 +63,6 @@ void Peer::run(Board& board, Host& host, Witness& witness, std::uint32_t number,
   for (std::uint32_t index = 0; index < workers; ++index) {
     host.spawn([peer, index, job] { Worker(*peer, index).run(job); });
   }
-  if (job == Job::create) return;
-  for (std::uint32_t more = workers; settings.networked() && more < kOpenersOverANetwork; ++more) {
-    host.spawn([peer] { peer->open_columns(); });
-  }
   if (job != Job::load || settings.api != Api::submit) return;
   host.spawn([peer] { run_truncator(*peer); });
   if (!board.plan.has_reads()) return;
@@ -90,11 +86,16 @@ Peer::Peer(Board& board, Host& host, Witness& witness, std::uint32_t number, std
       past_newest_(board.plan.has_reads() ? board.settings.domains : 0) {}
 
 void Peer::open_columns() {
-  for (std::size_t place = next_to_open_++; place < used.size(); place = next_to_open_++) {
-    const Domain domain = persist(host, [&] { return table.find(board.plan.names()[used[place]]); });
-    host.warm(domain);
-    columns[used[place]].emplace(domain);
-    ++opened_;
+  for (std::size_t first = 0; (first = next_to_open_.fetch_add(kOpenedAtOnce)) < used.size();) {
+    const std::span batch = std::span(used).subspan(first, std::min(kOpenedAtOnce, used.size() - first));
+    std::vector<std::string> names;
+    for (const std::uint32_t number : batch) names.push_back(board.plan.names()[number]);
+    const std::vector<Domain> domains = persist(host, [&] { return table.domains(names); });
+    for (std::size_t place = 0; place < batch.size(); ++place) {
+      host.warm(domains[place]);
+      columns[batch[place]].emplace(domains[place]);
+    }
+    opened_ += batch.size();
   }
   await([&] { return opened_ == used.size(); });
 }

@@ -31,25 +31,25 @@ void Worker::run(Job job) {
   peer_.await([&] { return board_.signals().dismissed.load(); });
 }
 
+// A table that has seen an earlier run has the columns already, perhaps too small and not empty.
 void Worker::create_columns() {
-  for (const std::uint32_t number : peer_.used) {
-    create_empty(board_.plan.names()[number], board_.plan.column_bytes(number));
+  const Table& table = peer_.table;
+  const Plan& plan = board_.plan;
+  const std::span<const std::string> names = plan.names();
+  persist(peer_.host, [&] { return table.remove_all(names); });
+  for (std::size_t first = 0, end = 0; first < names.size(); first = end) {
+    while (end < names.size() && plan.column_bytes(end) == plan.column_bytes(first)) ++end;
+    persist(peer_.host,
+            [&] { return table.domains(names.subspan(first, end - first), plan.column_bytes(first)); });
   }
   if (board_.settings.parts == 0) return;
-  // A table with no room for this one still serves parts that write histories.
-  const Result<> made = detail::attempt([&] { create_empty(kExchangeColumn, kExchangeBytes); });
-  if (!made.is(Errc::table_full)) made.value();
-}
 
-// A table that has seen an earlier run has the column already, perhaps too small and not empty.
-void Worker::create_empty(std::string_view name, std::uint64_t size) const {
-  const Table& table = peer_.table;
-  const auto create = [&] { return persist(peer_.host, [&] { return table.domain(name, size); }); };
-  const Column column(create());
-  const Bounds bounds = persist(peer_.host, [&] { return column.bounds(); });
-  if (bounds.tail == 0 && column.domain().size() >= size) return;
-  persist(peer_.host, [&] { return table.remove(name); });
-  create();
+  const std::array exchange{std::string(kExchangeColumn)};
+  persist(peer_.host, [&] { return table.remove_all(exchange); });
+  const Result<> made =
+      detail::attempt([&] { persist(peer_.host, [&] { return table.domains(exchange, kExchangeBytes); }); });
+  // A table with no room for this one still serves parts that write histories.
+  if (!made.is(Errc::table_full)) made.value();
 }
 
 // Parts share nothing but the table, so each peer adds a row to the first column and waits to see them all.

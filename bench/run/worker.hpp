@@ -13,7 +13,6 @@ class Worker {
 
  private:
   void create_columns();
-  void create_empty(std::string_view name, std::uint64_t size) const;
   void meet_other_parts();
   void serve_arrivals();
   void submit_arrivals();

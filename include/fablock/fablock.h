@@ -64,7 +64,8 @@ int fablock_open(const char* region, const fablock_open_options* options, fabloc
 void fablock_close(fablock_table* table);
 int fablock_identity(const fablock_table* table, uint32_t* seat, uint32_t* life);
 
-// Opens the domain, creating it if need be. `size` matters only then; 0 means an equal share of the pool.
+// Opens the domain, creating it if need be. A `size` of 0 means any, or an equal share of the pool for a new
+// one. EINVAL if it exists and is smaller.
 int fablock_domain_open(const fablock_table* table, const char* name, uint64_t size, int64_t timeout,
                         fablock_domain** domain);
 // Opens the domain, or gives ENOENT.
@@ -72,6 +73,12 @@ int fablock_domain_find(const fablock_table* table, const char* name, int64_t ti
                         fablock_domain** domain);
 // Waits for the domain's lock, then frees its name and space. Its handles give EIDRM.
 int fablock_domain_remove(const fablock_table* table, const char* name, int64_t timeout);
+// The same for many names, which share their round trips. The first fills `count` handles, or sets all to
+// NULL, and may then have created some. The second passes over names that have no domain.
+int fablock_domain_open_all(const fablock_table* table, const char* const* names, size_t count, uint64_t size,
+                            int64_t timeout, fablock_domain** domains);
+int fablock_domain_remove_all(const fablock_table* table, const char* const* names, size_t count,
+                              int64_t timeout);
 void fablock_domain_close(fablock_domain* domain);
 uint64_t fablock_domain_size(const fablock_domain* domain);
 
@@ -137,11 +144,25 @@ typedef struct fablock_row {
   uint64_t epoch;
 } fablock_row;
 
+typedef struct fablock_bounds {
+  uint64_t head;
+  uint64_t tail;
+} fablock_bounds;
+
+typedef struct fablock_range {
+  uint64_t from;  // Or FABLOCK_HEAD.
+  uint64_t to;    // Rows that start here or later are left out. Or FABLOCK_TAIL.
+  size_t max_bytes;
+  bool skip_damage;  // Go on after a damaged row, and do not give EBADMSG.
+} fablock_range;
+
 // A copy of consecutive committed rows. Their data lie end to end.
 typedef struct fablock_rows {
   const fablock_row* rows;
-  size_t count;   // 0 at the end of the column.
-  uint64_t next;  // Where to go on reading.
+  size_t count;                   // 0 at the end of the column.
+  uint64_t next;                  // Where to go on reading.
+  const fablock_bounds* skipped;  // Damage that lay before them.
+  size_t skipped_count;
 } fablock_rows;
 
 // A column takes the domain's whole extent, so do not mix it with fablock_write().
@@ -163,7 +184,17 @@ int fablock_settle(const fablock_table* table, const fablock_token* token, int64
 int fablock_column_bounds(const fablock_column* column, int64_t timeout, uint64_t* head, uint64_t* tail);
 int fablock_column_read(const fablock_column* column, uint64_t from, size_t max_bytes, int64_t timeout,
                         fablock_rows** rows);
+int fablock_column_read_range(const fablock_column* column, const fablock_range* range, int64_t timeout,
+                              fablock_rows** rows);
 void fablock_rows_free(fablock_rows* rows);
+
+// These lock all the columns for a moment, so a row for several of them is in all or in none. The first two
+// fill `count` results.
+int fablock_bounds_all(fablock_column* const* columns, size_t count, int64_t timeout, fablock_bounds* bounds);
+int fablock_read_all(fablock_column* const* columns, size_t count, int64_t timeout, fablock_rows** rows);
+// Drops the rows before its own position from each column, or from none. With NULL it drops every row.
+int fablock_truncate_all(fablock_column* const* columns, const uint64_t* positions, size_t count,
+                         int64_t timeout);
 
 // For a caller that holds the column's lock.
 int fablock_guard_append(fablock_guard* guard, const void* row, size_t size, fablock_receipt* receipt);

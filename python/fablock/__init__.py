@@ -10,8 +10,8 @@
 
 from fablock import errors
 from fablock._native import (
-    Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, format, submit_all,
-    version,
+    Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
+    read_all, submit_all, truncate_all, version,
 )
 from fablock.errors import Busy, Error, Pending, Revoked, Timeout, UnknownOutcome
 from fablock.table import AppendCounts, Guards, Identity, Table
@@ -21,5 +21,5 @@ __version__ = version
 __all__ = [
     "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
-    "append_all", "errors", "format", "submit_all",
+    "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",
 ]

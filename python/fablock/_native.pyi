@@ -63,7 +63,10 @@ class Guard:
     def append(self, row: ReadableBuffer) -> Receipt:
         """Appends to the domain as a column, commits, and keeps the lock."""
 
-    def rows(self, start: int | None = ..., max_bytes: int | None = ...) -> Rows:
+    def rows(
+        self, start: int | None = ..., max_bytes: int | None = ..., *,
+        stop: int | None = ..., skip_damage: bool = ...,
+    ) -> Rows:
         """Reads the domain as a column."""
 
     def truncate(self, position: int = ...) -> None:
@@ -112,6 +115,10 @@ class Rows:
     @property
     def next(self) -> int:
         """Where to go on reading."""
+
+    @property
+    def skipped(self) -> list[tuple[int, int]]:
+        """The stretches that `skip_damage` passed over."""
 
     def view(self) -> memoryview:
         """memoryview(self), in a form that type checkers accept."""
@@ -172,10 +179,14 @@ class Column:
     ) -> Submission:
         """Submits rows that are committed side by side, or not at all."""
 
-    def read(self, start: int | None = ..., max_bytes: int | None = ..., timeout: float | None = ...) -> Rows:
+    def read(
+        self, start: int | None = ..., max_bytes: int | None = ..., timeout: float | None = ..., *,
+        stop: int | None = ..., skip_damage: bool = ...,
+    ) -> Rows:
         """Reads from a row's position, or from the first row that is left. It takes no lock.
 
         It gives all the rows, or with `max_bytes` about so many of the extent, and at least one.
+        Rows that start at `stop` or later are left out. With `skip_damage` it goes on past damaged rows.
         """
 
     def bounds(self, timeout: float | None = ...) -> tuple[int, int]:
@@ -186,6 +197,20 @@ def append_all(
     columns: Sequence[Column], rows: Sequence[ReadableBuffer], timeout: float | None = ...
 ) -> Receipt:
     """Appends one row to each column, to all or to none."""
+
+
+def bounds_all(columns: Sequence[Column], timeout: float | None = ...) -> list[tuple[int, int]]:
+    """The bounds of all the columns at one moment."""
+
+
+def read_all(columns: Sequence[Column], timeout: float | None = ...) -> list[Rows]:
+    """All their rows at one moment, so that a row for several of them is in all or in none."""
+
+
+def truncate_all(
+    columns: Sequence[Column], positions: Sequence[int] | None = ..., timeout: float | None = ...
+) -> None:
+    """Drops the rows before its own position from each column, or from none. By default it drops all."""
 
 
 def submit_all(
@@ -199,7 +224,11 @@ class ColumnReader:
     """Reads a column from a process that has no seat."""
 
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = ...) -> None: ...
-    def read(self, start: int | None = ..., max_bytes: int | None = ...) -> Rows: ...
+
+    def read(
+        self, start: int | None = ..., max_bytes: int | None = ..., *,
+        stop: int | None = ..., skip_damage: bool = ...,
+    ) -> Rows: ...
 
 
 # Table is the way to these.
@@ -211,6 +240,8 @@ class Peer:
     ) -> None: ...
 
     def domain(self, name: str, size: int, timeout: float | None, /) -> Domain: ...
+    def domains(self, names: list[str], size: int, timeout: float | None, /) -> list[Domain]: ...
+    def remove_all(self, names: list[str], timeout: float | None, /) -> None: ...
     def find(self, name: str, timeout: float | None, /) -> Domain: ...
     def remove(self, name: str, timeout: float | None, /) -> None: ...
     def settle(self, token: str, timeout: float | None, /) -> bool: ...

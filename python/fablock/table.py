@@ -41,6 +41,12 @@ class Guards(tuple[Guard, ...]):
         __enter__, __exit__ = _native.enter_all, _native.leave_all
 
 
+def _listed(names: Iterable[str]) -> list[str]:
+    if isinstance(names, str):
+        raise TypeError("this takes a list of names, not one name")
+    return list(names)
+
+
 def _flush_or_warn(peer: _native.Peer) -> None:
     try:
         peer.flush(_CLOSE_TIMEOUT)
@@ -100,13 +106,18 @@ class Table:
 
     def lock_all(self, names: Iterable[str], timeout: float | None = None) -> Guards:
         """Locks all the domains or none, without deadlock. The guards come in the order of the names."""
-        if isinstance(names, str):
-            raise TypeError("lock_all() takes a list of names, not one name")
-        return Guards(self._by_name(list(names), time.monotonic(), timeout, _native.lock_all))
+        return Guards(self._by_name(_listed(names), time.monotonic(), timeout, _native.lock_all))
 
     def domain(self, name: str, size: int = 0, timeout: float | None = None) -> Domain:
-        """Opens the domain, creating it with `size` bytes if need be. 0 means an equal share of the pool."""
+        """Opens the domain, creating it with `size` bytes if need be. 0 means an equal share of the pool.
+
+        Raises InvalidArgument if it exists and is smaller.
+        """
         return self._peer.domain(name, size, timeout)
+
+    def domains(self, names: Iterable[str], size: int = 0, timeout: float | None = None) -> list[Domain]:
+        """The same for many names, which share their round trips. If it fails, some may have been created."""
+        return self._peer.domains(_listed(names), size, timeout)
 
     def column(
         self, name: str, size: int = 0, timeout: float | None = None, *, mark_clean: bool = False
@@ -122,6 +133,10 @@ class Table:
         """Waits for the domain's lock, then frees its name and space. Its handles raise Deleted."""
         self._peer.remove(name, timeout)
         self._known.pop(name, None)
+
+    def remove_all(self, names: Iterable[str], timeout: float | None = None) -> None:
+        """The same for many names. Those that have no domain are passed over."""
+        self._peer.remove_all(_listed(names), timeout)
 
     def settle(self, token: str, timeout: float | None = None) -> bool:
         """Whether the append that raised UnknownOutcome was committed. Hold none of its columns' locks."""

@@ -1,4 +1,5 @@
 #include "calls.hpp"
+#include "platform/fail.hpp"
 
 namespace fablock::python {
 namespace {
@@ -37,50 +38,88 @@ void add_rows(Rows& all, const Rows& more) {
     all.rows.push_back(row);
   }
   all.bytes.insert(all.bytes.end(), more.bytes.begin(), more.bytes.end());
+  all.skipped.insert(all.skipped.end(), more.skipped.begin(), more.skipped.end());
   all.next = more.next;
 }
 
-// With no limit, it gives every row up to the tail as it stood at first, or fails.
-Result<Rows> read_by(Start start, Limit max_bytes, auto&& bounds, auto&& read) {
-  if (max_bytes) return read(Range{start, *max_bytes});
-  const Result<Bounds> before = bounds();
-  if (!before) return before.error();
-  Result<Rows> all = read(Range{.from = start});
-  while (all && all->next < before->tail) {
-    const Result<Rows> more = read(Range{.from = all->next});
-    if (!more) return more.error();
-    add_rows(*all, *more);
-  }
-  return all;
-}
+struct Reading {
+  Start start;
+  Limit max_bytes;
+  Start stop;
+  bool skip_damage;
 
-Rows read_column(const Column& column, Start start, Limit max_bytes, Timeout timeout) {
+  // With no limit, it gives every row up to the tail as it stood at first, or fails.
+  Result<Rows> by(auto&& bounds, auto&& read) const {
+    Range range{.from = start, .to = stop, .skip_damage = skip_damage};
+    if (max_bytes) return range.max_bytes = *max_bytes, read(range);
+    const Result<Bounds> before = bounds();
+    if (!before) return before.error();
+    Result<Rows> all = read(range);
+    while (all && all->next < std::min(before->tail, stop.value_or(before->tail)) &&
+           range.from != all->next) {
+      range.from = all->next;
+      const Result<Rows> more = read(range);
+      if (!more) return more.error();
+      add_rows(*all, *more);
+    }
+    return all;
+  }
+};
+
+Rows read_column(const Column& column, Start start, Limit max_bytes, Timeout timeout, Start stop,
+                 bool skip_damage) {
   const Deadline until = deadline_for(timeout).from(Deadline::Clock::now());
   const auto bounds = [&] { return column.bounds(until); };
   const auto read = [&](const Range& range) { return column.read(range, until); };
-  return call([&] { return read_by(start, max_bytes, bounds, read); }).value();
+  return call([&] { return Reading{start, max_bytes, stop, skip_damage}.by(bounds, read); }).value();
 }
 
-Rows read_held(SharedGuard& shared, Start start, Limit max_bytes) {
+Rows read_held(SharedGuard& shared, Start start, Limit max_bytes, Start stop, bool skip_damage) {
   const auto whole = [&](Guard& guard) {
-    return read_by(
-        start, max_bytes, [&] { return bounds(guard); },
-        [&](const Range& range) { return read_rows(guard, range); });
+    const auto read = [&](const Range& range) { return read_rows(guard, range); };
+    return Reading{start, max_bytes, stop, skip_damage}.by([&] { return bounds(guard); }, read);
   };
   return shared.use(whole).value();
 }
 
-Rows read_seatless(const ColumnReader& reader, Start start, Limit max_bytes) {
+Rows read_seatless(const ColumnReader& reader, Start start, Limit max_bytes, Start stop, bool skip_damage) {
   const auto bounds = [&] { return reader.bounds(); };
   const auto read = [&](const Range& range) { return reader.read(range); };
-  return call([&] { return read_by(start, max_bytes, bounds, read); }).value();
+  return call([&] { return Reading{start, max_bytes, stop, skip_damage}.by(bounds, read); }).value();
+}
+
+std::vector<std::pair<Position, Position>> as_pairs(const std::vector<Bounds>& all) {
+  std::vector<std::pair<Position, Position>> pairs;
+  pairs.reserve(all.size());
+  for (const auto& [head, tail] : all) pairs.emplace_back(head, tail);
+  return pairs;
+}
+
+auto bounds_of_all(const std::vector<Column>& columns, Timeout timeout) {
+  return as_pairs(
+      wait_in_line(timeout, [&](Deadline deadline) { return bounds_all(columns, deadline); }).value());
+}
+
+std::vector<Rows> rows_of_all(const std::vector<Column>& columns, Timeout timeout) {
+  return wait_in_line(timeout, [&](Deadline deadline) { return read_all(columns, deadline); }).value();
+}
+
+// An empty list must not be taken for "every row".
+void truncate_together(const std::vector<Column>& columns,
+                       const std::optional<std::vector<Position>>& positions, Timeout timeout) {
+  if (positions && positions->size() != columns.size()) {
+    detail::fail(Errc::invalid_argument, "there are ", positions->size(), " positions for ", columns.size(),
+                 " columns");
+  }
+  const std::vector<Position> before = positions.value_or(std::vector<Position>());
+  wait_in_line(timeout, [&](Deadline deadline) { return truncate_all(columns, before, deadline); }).value();
 }
 
 void truncate_before(SharedGuard& shared, Position position) {
   shared.use([&](Guard& guard) { return truncate(guard, position); }).value();
 }
 
-void truncate_all(SharedGuard& shared) {
+void truncate_whole(SharedGuard& shared) {
   shared.use([](Guard& guard) { return truncate(guard); }).value();
 }
 
@@ -124,6 +163,8 @@ std::vector<std::uint64_t> each(const Rows& rows) {
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard) {
   const py::arg_v start = "start"_a = py::none();
   const py::arg_v max_bytes = "max_bytes"_a = py::none();
+  const py::arg_v stop = "stop"_a = py::none();
+  const py::arg_v skip_damage = "skip_damage"_a = false;
   const py::arg_v timeout = "timeout"_a = py::none();
 
   py::class_<Receipt>(module, "Receipt")
@@ -135,6 +176,7 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   py::class_<Rows>(module, "Rows", py::buffer_protocol())
       .def_buffer(contents)
       .def_readonly("next", &Rows::next)
+      .def_property_readonly("skipped", [](const Rows& rows) { return as_pairs(rows.skipped); })
       .def("view", [](const py::object& rows) { return py::memoryview(rows); })
       .def("positions", each<&Row::position>)
       .def("epochs", each<&Row::epoch>)
@@ -148,18 +190,21 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   column.def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
       .def_property_readonly("domain", &Column::domain)
       .def("append", append_alone, "row"_a, timeout)
-      .def("read", read_column, start, max_bytes, timeout)
+      .def("read", read_column, start, max_bytes, timeout, py::kw_only(), stop, skip_damage)
       .def("bounds", bounds_of, timeout);
   module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout);
+  module.def("bounds_all", bounds_of_all, "columns"_a, timeout);
+  module.def("read_all", rows_of_all, "columns"_a, timeout);
+  module.def("truncate_all", truncate_together, "columns"_a, "positions"_a = py::none(), timeout);
 
   HandleClass<ColumnReader>(module, "ColumnReader")
       .def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "")
-      .def("read", read_seatless, start, max_bytes);
+      .def("read", read_seatless, start, max_bytes, py::kw_only(), stop, skip_damage);
 
   guard.def("append", append_held, "row"_a)
-      .def("rows", read_held, start, max_bytes)
+      .def("rows", read_held, start, max_bytes, py::kw_only(), stop, skip_damage)
       .def("truncate", truncate_before, "position"_a)
-      .def("truncate", truncate_all);
+      .def("truncate", truncate_whole);
   return column;
 }
 

@@ -54,6 +54,16 @@ Domain domain(const Table& table, const std::string& name, std::uint64_t size, T
   return wait_in_line(timeout, [&](Deadline deadline) { return table.domain(name, size, deadline); }).value();
 }
 
+std::vector<Domain> domains(const Table& table, const std::vector<std::string>& names, std::uint64_t size,
+                            Timeout timeout) {
+  return wait_in_line(timeout, [&](Deadline deadline) { return table.domains(names, size, deadline); })
+      .value();
+}
+
+void remove_all(const Table& table, const std::vector<std::string>& names, Timeout timeout) {
+  wait_in_line(timeout, [&](Deadline deadline) { return table.remove_all(names, deadline); }).value();
+}
+
 Domain find(const Table& table, const std::string& name, Timeout timeout) {
   return wait_in_line(timeout, [&](Deadline deadline) { return table.find(name, deadline); }).value();
 }
@@ -120,6 +130,8 @@ void bind_table(py::module_& module) {
   HandleClass<Table>(module, "Peer")
       .def(py::init(&open))
       .def("domain", domain)
+      .def("domains", domains)
+      .def("remove_all", remove_all)
       .def("find", find)
       .def("remove", remove)
       .def("settle", settle)

@@ -1,6 +1,7 @@
 // What every function of the C interface shares: its handles, its argument checks and its errors.
 #pragma once
 
+#include <algorithm>
 #include <new>
 
 #include "fablock/column.hpp"
@@ -77,6 +78,18 @@ int create(Handle** handle, const char* argument, Make&& make) noexcept {
     auto made = make();
     if (made) *handle = new Handle{std::move(*made)};
     return status(made);
+  });
+}
+
+// The same for the `count` values of a vector: all the handles, or none.
+template <class Owned, class Handle, class Make>
+int create_all(Handle** handles, std::size_t count, const char* argument, Make&& make) noexcept {
+  return boundary([&] {
+    std::ranges::fill(array(handles, count, argument), nullptr);
+    std::vector<std::unique_ptr<Owned>> made;
+    for (auto& value : make().value()) made.emplace_back(new Owned{std::move(value)});
+    for (std::unique_ptr<Owned>& each : made) *handles++ = each.release();
+    return 0;
   });
 }
 

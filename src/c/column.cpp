@@ -12,17 +12,21 @@ namespace {
 // A fablock_rows, with the memory that it points into.
 class OwnedRows : public fablock_rows {
  public:
-  explicit OwnedRows(Rows read) : fablock_rows{nullptr, read.rows.size(), read.next} {
+  explicit OwnedRows(Rows read)
+      : fablock_rows{nullptr, read.rows.size(), read.next, nullptr, read.skipped.size()} {
     bytes_ = std::move(read.bytes);
     for (const Row& row : read.rows) {
       entries_.push_back({bytes_.data() + row.offset, row.size, row.position, row.epoch});
     }
+    for (const auto& [head, tail] : read.skipped) skipped_.push_back({head, tail});
     rows = entries_.data();
+    skipped = skipped_.data();
   }
 
  private:
   std::vector<std::byte> bytes_;
   std::vector<fablock_row> entries_;
+  std::vector<fablock_bounds> skipped_;
 };
 
 template <class Read>
@@ -101,6 +105,44 @@ int fablock_column_read(const fablock_column* column, uint64_t from, size_t max_
 }
 
 void fablock_rows_free(fablock_rows* rows) { delete static_cast<OwnedRows*>(rows); }
+
+int fablock_column_read_range(const fablock_column* column, const fablock_range* range, int64_t timeout,
+                              fablock_rows** rows) {
+  return boundary([&] {
+    *required(rows, "rows") = nullptr;
+    return read_into(rows, required(range, "range")->from, range->max_bytes, [&](Range wanted) {
+      if (range->to != FABLOCK_TAIL) wanted.to = range->to;
+      wanted.skip_damage = range->skip_damage;
+      return required(column, "column")->read(wanted, after(timeout));
+    });
+  });
+}
+
+int fablock_bounds_all(fablock_column* const* columns, size_t count, int64_t timeout,
+                       fablock_bounds* bounds) {
+  return boundary([&] {
+    auto into = array(bounds, count, "bounds").begin();
+    for (const auto& [head, tail] :
+         bounds_all(values<Column>(columns, count, "columns"), after(timeout)).value()) {
+      *into++ = {head, tail};
+    }
+    return 0;
+  });
+}
+
+int fablock_read_all(fablock_column* const* columns, size_t count, int64_t timeout, fablock_rows** rows) {
+  return create_all<OwnedRows>(rows, count, "rows", [&] {
+    return read_all(values<Column>(columns, count, "columns"), after(timeout));
+  });
+}
+
+int fablock_truncate_all(fablock_column* const* columns, const uint64_t* positions, size_t count,
+                         int64_t timeout) {
+  return boundary([&] {
+    const std::span before(positions, positions == nullptr ? 0 : count);
+    return status(truncate_all(values<Column>(columns, count, "columns"), before, after(timeout)));
+  });
+}
 
 int fablock_guard_append(fablock_guard* guard, const void* row, size_t size, fablock_receipt* receipt) {
   return append_into(receipt, [&] { return append(held(guard), bytes_at(row, size, "row")); });

@@ -26,6 +26,12 @@ FormatOptions convert(const fablock_format_options* given) {
   return options;
 }
 
+std::vector<std::string> names_at(const char* const* names, std::size_t count) {
+  std::vector<std::string> all;
+  for (const char* name : array(names, count, "names")) all.emplace_back(required(name, "a name"));
+  return all;
+}
+
 }  // namespace
 
 OpenOptions convert(const fablock_open_options* given) {
@@ -80,6 +86,19 @@ int fablock_domain_find(const fablock_table* table, const char* name, int64_t ti
 int fablock_domain_remove(const fablock_table* table, const char* name, int64_t timeout) {
   return boundary(
       [&] { return status(required(table, "table")->remove(required(name, "name"), after(timeout))); });
+}
+
+int fablock_domain_open_all(const fablock_table* table, const char* const* names, size_t count, uint64_t size,
+                            int64_t timeout, fablock_domain** domains) {
+  return create_all<fablock_domain>(domains, count, "domains", [&] {
+    return required(table, "table")->domains(names_at(names, count), size, after(timeout));
+  });
+}
+
+int fablock_domain_remove_all(const fablock_table* table, const char* const* names, size_t count,
+                              int64_t timeout) {
+  return boundary(
+      [&] { return status(required(table, "table")->remove_all(names_at(names, count), after(timeout))); });
 }
 
 void fablock_domain_close(fablock_domain* domain) { delete domain; }

@@ -270,6 +270,37 @@ TEST_P(CTest, AnEventLoopGetsEachOutcomeWithItsTag) {
   fablock_receipts_close(receipts);
 }
 
+TEST_P(CTest, SeveralColumnsAreReadAndTruncatedTogether) {
+  const std::array columns{column_a, column_b};
+  const std::array<fablock_bytes, 2> pair{{{"pen", 3}, {"1.5", 3}}};
+  std::array<fablock_bounds, 2> bounds{};
+  fablock_receipt receipt;
+  ASSERT_OK(fablock_append_all(columns.data(), pair.data(), 2, kLong, &receipt));
+  ASSERT_OK(fablock_bounds_all(columns.data(), 2, kLong, bounds.data()));
+  ASSERT_OK(fablock_append(column_a, "ink", 3, kLong, &receipt));
+  const fablock_range first{FABLOCK_HEAD, bounds[0].tail, SIZE_MAX, false};
+  ASSERT_OK(fablock_column_read_range(column_a, &first, kLong, &rows));
+  EXPECT_THAT(take_texts(rows), ElementsAre("pen"));
+
+  const std::array positions{bounds[0].tail, bounds[1].tail};
+  std::array<fablock_rows*, 2> left{};
+  ASSERT_OK(fablock_truncate_all(columns.data(), positions.data(), 2, kLong));
+  ASSERT_OK(fablock_read_all(columns.data(), 2, kLong, left.data()));
+  EXPECT_THAT(take_texts(left[0]), ElementsAre("ink"));
+  EXPECT_THAT(take_texts(left[1]), ElementsAre());
+}
+
+TEST_P(CTest, ManyDomainsAreOpenedAndRemovedAtOnce) {
+  const std::array names{"a", "new"};
+  std::array<fablock_domain*, 2> domains{};
+  ASSERT_OK(fablock_domain_open_all(table, names.data(), 2, 0, kLong, domains.data()));
+  ASSERT_OK(fablock_domain_remove_all(table, names.data(), 2, kLong));
+  for (fablock_domain* domain : domains) {
+    EXPECT_EQ(fablock_lock(domain, &guard), EIDRM);
+    fablock_domain_close(domain);
+  }
+}
+
 TEST_P(CTest, ABadArgumentIsNamed) {
   fablock_domain* domain = a;
   fablock_column* column = nullptr;

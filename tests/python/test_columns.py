@@ -1,6 +1,7 @@
 import array
 import ctypes
 import itertools
+import mmap
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 
@@ -149,3 +150,30 @@ def test_an_append_reports_a_dirty_grant_and_clears_it_only_if_asked(table, othe
         guard.mark_dirty()
     assert table.column("a", mark_clean=mark_clean).append(b"row").dirty
     assert is_dirty(other, "a") != mark_clean
+
+
+def test_several_columns_are_read_and_truncated_together(table):
+    columns = [fablock.Column(domain) for domain in table.domains(["names", "prices"])]
+    fablock.append_all(columns, [b"pen", b"1.5"])
+    tails = [tail for _, tail in fablock.bounds_all(columns)]
+    fablock.append_all(columns, [b"ink", b"4.0"])
+    assert texts(columns[0].read(stop=tails[0])) == [b"pen"]
+    with pytest.raises(errors.InvalidArgument):
+        fablock.truncate_all(columns, [])
+    fablock.truncate_all(columns, tails)
+    assert [texts(rows) for rows in fablock.read_all(columns)] == [[b"ink"], [b"4.0"]]
+    table.remove_all(["names", "prices", "never-made"])
+    with pytest.raises(errors.Deleted):
+        columns[1].read()
+
+
+@pytest.mark.parametrize("region", ["mapped"], indirect=True)
+def test_a_whole_read_does_not_stop_quietly_at_a_damaged_row(table, region):
+    column = table.column("a")
+    positions = [column.append(row).position for row in (b"before", b"to be damaged", b"after")]
+    with open(region, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        memory[memory.find(b"to be damaged")] ^= 1
+    with pytest.raises(errors.Corrupt):
+        column.read()
+    rows = column.read(skip_damage=True)
+    assert (texts(rows), rows.skipped) == ([b"before", b"after"], [tuple(positions[1:])])
