@@ -41,7 +41,8 @@ down before it takes part (`roster.hpp`). Since a connection lasts no longer tha
 their freshness, with no nonce in each message.
 
 Two lost logs are outside the promise, but unlike two old disks they can be seen. The third mirror may lack an acknowledged
-write, so it does not campaign, and a restore is needed.
+write, so it does not campaign, and a restore is needed. A lost disk may turn up after that, with a higher term than the
+backup had, so a restore begins a new era of terms.
 
 ## Copying a stripe
 

@@ -25,7 +25,7 @@ MirrorReport describe(MirrorReport report, const Answer& answer) {
   report.mirror = numbers.report.mirror % mirror::kMirrors;
   report.role = name_of(numbers.report.standing);
   report.serving = numbers.serving != 0;
-  report.term = numbers.report.term - std::min(numbers.report.term, mirror::kFirstMirroredTerm);
+  report.term = numbers.report.term % mirror::kTermsInEra;
   report.applied = numbers.applied;
   report.copied_bytes = numbers.report.standing == mirror::Standing::copying ? numbers.copied_bytes : 0;
   report.note = answer->note;

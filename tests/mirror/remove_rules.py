@@ -32,6 +32,7 @@ REMOVALS = {
     "acknowledging only what is stored": ("std::min(matched_, replica_.stored().index)", "matched_"),
     "confirming reads": (" && reads_.front().round <= answered_", ""),
     "pages only after their entries": ("next_ <= replica_.applied()", "false"),
+    "a new era": ("std::max<Term>(era_of(ballot_.term) + 1, options_.era) * kTermsInEra", "ballot_.term"),
     "two lost logs": ("startup_.report(other)->lost", "false"),
 }
 

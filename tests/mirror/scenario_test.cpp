@@ -58,6 +58,16 @@ class Scenario : public testing::Test {
     return stripe_->judge().writes() > writes;
   }
 
+  bool all_whole() { return host(0).whole() && host(1).whole() && host(2).whole(); }
+
+  void begin_restore() {
+    Number chosen = 0;
+    run_until([&] { return host(chosen = (chosen + 1) % kMirrors).mirror->restorable() != nullptr; });
+    bool ready = false;
+    host(chosen).mirror->prepare_restore([&] { ready = true; });
+    run_until([&] { return ready && all_whole(); });
+  }
+
   void expect_recovery() {
     world_.heal();
     stripe_->start_all();
@@ -193,12 +203,7 @@ TEST_F(Scenario, UnderMemoryARestoreAfterThreePowerLossesKeepsEveryRevocation) {
   EXPECT_FALSE(writes_within(4s));
   EXPECT_THAT(stripe_->refusal(), HasSubstr("fablock restore"));
 
-  Number chosen = 0;
-  while (chosen < kMirrors && host(chosen).mirror->restorable() == nullptr) ++chosen;
-  ASSERT_LT(chosen, kMirrors);
-  bool ready = false;
-  host(chosen).mirror->prepare_restore([&] { ready = true; });
-  run_until([&] { return ready && host(0).whole() && host(1).whole() && host(2).whole(); });
+  begin_restore();
   const auto& revoked = stripe_->judge().past().revoked;
   ASSERT_GT(std::ranges::max(revoked), 0);
   for (Number number = 0; number < kMirrors; ++number) {
@@ -206,6 +211,29 @@ TEST_F(Scenario, UnderMemoryARestoreAfterThreePowerLossesKeepsEveryRevocation) {
     EXPECT_TRUE(access.restoring);
     for (Seat seat = 0; seat < kWriters; ++seat) EXPECT_GE(access.ended[seat].life, revoked[seat]);
   }
+}
+
+TEST_F(Scenario, ALostDiskThatTurnsUpAfterARestoreDoesNotUndoIt) {
+  begin();
+  const MemoryDisk backup = host(0).disk;
+  for (int election = 0; election < 4; ++election) {
+    stripe_->kill(stripe_->leader().value());
+    expect_recovery();
+  }
+  const MemoryDisk lost = host(2).disk;
+  for (Number number = 0; number < kMirrors; ++number) {
+    stripe_->kill(number);
+    stripe_->empty_disk(number);
+  }
+  host(0).disk = backup;
+  stripe_->start_all();
+  begin_restore();
+
+  for (Number number = 0; number < kMirrors; ++number) stripe_->kill(number);
+  host(2).disk = lost;
+  stripe_->start_all();
+  run_until([&] { return all_whole() && stripe_->compare_pages(); });
+  EXPECT_TRUE(host(2).mirror->replica().store().machine().state().access.restoring);
 }
 
 TEST_F(Scenario, AClientThatHasSeenMoreThanTheLeaderClosesTheStripeOnEveryMirror) {

@@ -120,6 +120,8 @@ void Mirror::prepare_restore(Step ready) {
 void Mirror::salvage(Index above) {
   replica_.salvage(above, [this](const std::vector<std::string>& losses) {
     for (const std::string& loss : losses) options_.report("restoring although " + loss);
+    // A lost disk that turns up again must not outrank what follows.
+    ballot_ = {std::max<Term>(era_of(ballot_.term) + 1, options_.era) * kTermsInEra};  // rule: a new era
     salvaging_ = false;
     restoring_ = true;
     work_soon();

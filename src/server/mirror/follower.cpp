@@ -4,7 +4,7 @@ namespace fablock::detail::server::mirror {
 
 bool Follower::can_take_entries() const {
   const bool shares_history =
-      replica_.tail().last().term >= kFirstMirroredTerm && replica_.saved().mark != Mark::salvaged;
+      era_of(replica_.tail().last().term) == era_of(term_) && replica_.saved().mark != Mark::salvaged;
   return replica_.has_log() && (copied_ || shares_history);
 }
 

@@ -15,9 +15,11 @@ inline constexpr Number kNobody = kMirrors;
 
 inline std::array<Number, 2> others(Number self) { return {(self + 1) % kMirrors, (self + 2) % kMirrors}; }
 
-// Lower terms are from before the file was mirrored. Copies of a file may differ at the same such position,
-// so those never match.
-inline constexpr Term kFirstMirroredTerm = Term{1} << 32;
+// A term's upper half is its era. Era 0 is from before the file was mirrored, and a restore begins a new one.
+// Files may have parted ways by the end of an era, so a log is of use only to a leader of its own.
+inline constexpr Term kTermsInEra = Term{1} << 32;
+inline constexpr Term kFirstMirroredTerm = kTermsInEra;
+inline std::uint64_t era_of(Term term) { return term / kTermsInEra; }
 
 // Raft's order of logs.
 inline bool behind(Position one, Position other) {

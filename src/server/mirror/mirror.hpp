@@ -24,6 +24,9 @@ struct MirrorOptions {
   Number self = 0;
   Addresses addresses;
   std::uint64_t seed = 0;  // Different at each start.
+  // The least era for a restore. If it grows with the date, it also outranks restores that a backup never
+  // saw.
+  std::uint32_t era = 0;
   Tuning tuning{};
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };

@@ -82,10 +82,12 @@ Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(
       report(text("stripe ", stripe, ": ", news));
     };
     std::random_device entropy;
-    const MirrorOptions mirror{.self = place.mirror,
-                               .addresses = stripes[stripe],
-                               .seed = std::uint64_t{entropy()} << 32 | entropy(),
-                               .report = its.report};
+    const MirrorOptions mirror{
+        .self = place.mirror,
+        .addresses = stripes[stripe],
+        .seed = std::uint64_t{entropy()} << 32 | entropy(),
+        .era = static_cast<std::uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1min),
+        .report = its.report};
     its.make_consensus = [mirror](EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store) {
       return std::make_unique<Mirror>(loop, network, disk, store, mirror);
     };
