@@ -29,6 +29,16 @@ tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret
   return address;
 }
 
+// Before the first start changes the file.
+void require_fit_for_lone(const ServerOptions& options) {
+  const Medium medium(options.region);
+  const Label label = read_ready_label(medium);
+  if (label.mirrored) {
+    fail(Errc::invalid_argument, options.region, " was made for mirrors: serve it with --mirror and --cluster");
+  }
+  server::ServerMark(medium, label, options.stripe).require_writable();
+}
+
 }  // namespace
 
 class Server::Parts {
@@ -47,6 +57,7 @@ class Server::Parts {
   }
 
   void start() {
+    if (!options_.make_consensus) require_fit_for_lone(options_);
     file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
@@ -79,10 +90,6 @@ class Server::Parts {
 
  private:
   std::unique_ptr<server::Consensus> make_lone(server::StoreOptions store) {
-    if (store.label.mirrored) {
-      fail(Errc::invalid_argument, options_.region,
-           " was made for mirrors: serve it with --mirror and --cluster");
-    }
     server::LoneOptions lone{.report = options_.report};
     mark_.emplace(file_->medium(), file_->label(), options_.stripe).connect(store, lone);
     return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);

@@ -70,6 +70,14 @@ def test_the_command_line_of_the_systemd_unit_serves_a_region(prefix, installed,
     """, tmp_path, installed | {"LISTEN": "127.0.0.1:0"})
 
 
+def test_the_systemd_unit_is_sandboxed_and_leaves_its_folder_where_it_is(prefix, tmp_path):
+    unit = prefix / "lib/systemd/system/fablock-server.service"
+    run(f"systemd-analyze security --offline=true --threshold=20 '{unit}'", tmp_path)
+    assert "DynamicUser" not in unit.read_text()
+    made = run(f"systemd-sysusers --dry-run --root . '{prefix}/lib/sysusers.d/fablock.conf' 2>&1", tmp_path)
+    assert re.search("^User=(.*)", unit.read_text(), re.MULTILINE)[1] in made
+
+
 @pytest.fixture
 def debian_package(tmp_path):
     present = subprocess.run(["dpkg", "--status", "fablock"], capture_output=True).returncode == 0
@@ -88,3 +96,4 @@ def test_the_debian_package_has_all_that_the_examples_and_an_operator_need(debia
     run_the_examples(Path("/usr"), tmp_path, {})
     assert "/usr/share/man/man1/fablock.1" in run("dpkg --listfiles fablock", tmp_path)
     assert run("systemd-analyze verify --man=no fablock-server.service", tmp_path) == ""
+    assert "fablock" in run("id fablock", tmp_path)

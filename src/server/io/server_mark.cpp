@@ -2,6 +2,16 @@
 
 namespace fablock::detail::server {
 
+void ServerMark::require_writable() const {
+  const std::filesystem::path path = file_.path();
+  if (euidaccess(path.c_str(), W_OK) == 0) return;
+  if (errno != ENOENT || euidaccess(path.parent_path().c_str(), W_OK) != 0) fail_unwritable();
+}
+
+void ServerMark::fail_unwritable() const {
+  fail(Errc::system, "this user may not write ", file_.path(), ", by which the server knows an old copy of its file");
+}
+
 void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
   const Result<std::optional<Mark>> found = attempt([this] { return file_.read(); });
   if (found.is(Errc::bad_region)) {
@@ -18,9 +28,7 @@ void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
 void ServerMark::raise(Index index, MarkFile::Sync sync) {
   const std::lock_guard lock(mutex_);
   index_ = std::max(index_, index);
-  if (sync == MarkFile::Sync::yes && !file_.write({.count = index_}, sync)) {
-    fail(Errc::system, "cannot write ", file_.path(), ", by which the server knows an old copy of its file");
-  }
+  if (sync == MarkFile::Sync::yes && !file_.write({.count = index_}, sync)) fail_unwritable();
   file_.rewrite({.count = index_});
 }
 

@@ -13,10 +13,12 @@ class ServerMark {
   ServerMark(const Medium& medium, const Label& label, std::uint32_t stripe)
       : file_(medium, label.id, text(".stripe", stripe)) {}
 
+  void require_writable() const;
   // Reads the mark, and has the server keep it up. It must outlive the server.
   void connect(StoreOptions& store, LoneOptions& lone);
 
  private:
+  [[noreturn]] void fail_unwritable() const;
   void raise(Index index, MarkFile::Sync sync);
 
   MarkFile file_;
