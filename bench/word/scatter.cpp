@@ -1,5 +1,5 @@
-// Loads word servers with the main job's kind of traffic and nothing else: each client keeps one batch of small,
-// scattered reads and writes under way. It overwrites the region, so give it one that holds nothing.
+// Loads word servers with the main job's kind of traffic and nothing else: each client keeps one batch of
+// small, scattered reads and writes under way. It overwrites the region, so give it one that holds nothing.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -37,7 +37,8 @@ class Client {
     const std::chrono::duration<double> gap(settings_.rate > 0 ? accesses() / settings_.rate : 0);
     const Clock::time_point start = Clock::now();
     for (std::size_t batch = 0; batch < waits_ms.size(); ++batch) {
-      const auto due = start + std::chrono::duration_cast<Duration>(gap * (batch + 1.0 * seat_ / settings_.clients));
+      const auto due =
+          start + std::chrono::duration_cast<Duration>(gap * (batch + 1.0 * seat_ / settings_.clients));
       std::this_thread::sleep_until(due);
       const Clock::time_point began = settings_.rate > 0 ? due : Clock::now();
       if (Clock::now() - start > std::chrono::duration<double>(settings_.seconds)) return;
@@ -53,7 +54,8 @@ class Client {
     const PoolSpec& spec = pool_->spec();
     const std::uint64_t columns_of_stripe = (settings_.columns + spec.stripes - 1) / spec.stripes;
     const std::uint64_t lock_bytes = spec.table_bytes / columns_of_stripe / kLineBytes * kLineBytes;
-    const std::uint64_t extent_bytes = (spec.stripe_bytes - spec.table_bytes) / columns_of_stripe / 4096 * 4096;
+    const std::uint64_t extent_bytes =
+        (spec.stripe_bytes - spec.table_bytes) / columns_of_stripe / 4096 * 4096;
     std::array<std::byte, kFrameBytes> frame{std::byte{1}};
     std::vector<Address> lines;
     for (unsigned row = 0; row < settings_.rows; ++row) {
@@ -66,7 +68,8 @@ class Client {
         fabric_->store(address, std::span(frame).first(size));
         fabric_->flush(address, size);
       }
-      lines.insert(lines.end(), {lock + 2 * kLineBytes, stripe + chance_() % spec.table_bytes / kLineBytes * kLineBytes});
+      lines.insert(lines.end(),
+                   {lock + 2 * kLineBytes, stripe + chance_() % spec.table_bytes / kLineBytes * kLineBytes});
     }
     for (const Address line : lines) fabric_->invalidate(line, kLineBytes);
     fabric_->fence();
@@ -101,10 +104,13 @@ int run(const Settings& settings) {
     all.insert(all.end(), waits_of(seat).begin(), std::ranges::find(waits_of(seat), 0.0F));
   }
   std::ranges::sort(all);
-  const auto quantile = [&](double share) { return all.at(static_cast<std::size_t>(share * (all.size() - 1))); };
-  fmt::print("{:.2f} million accesses a second; a batch waits {:.2f} ms, p99 {:.2f}, p99.9 {:.2f}, at most {:.1f}\n",
-             all.size() * settings.rows * kAccessesOfRow / settings.seconds / 1e6, quantile(0.5), quantile(0.99),
-             quantile(0.999), quantile(1));
+  const auto quantile = [&](double share) {
+    return all.at(static_cast<std::size_t>(share * (all.size() - 1)));
+  };
+  fmt::print(
+      "{:.2f} million accesses a second; a batch waits {:.2f} ms, p99 {:.2f}, p99.9 {:.2f}, at most {:.1f}\n",
+      all.size() * settings.rows * kAccessesOfRow / settings.seconds / 1e6, quantile(0.5), quantile(0.99),
+      quantile(0.999), quantile(1));
   return 0;
 }
 
@@ -113,10 +119,12 @@ int run(const Settings& settings) {
 
 int main(int count, char** arguments) {
   fablock::bench::Settings settings;
-  CLI::App app("Loads word servers with scattered reads and writes, which destroy the region's table", "fablock-scatter");
+  CLI::App app("Loads word servers with scattered reads and writes, which destroy the region's table",
+               "fablock-scatter");
   app.option_defaults()->always_capture_default();
   app.add_option("URL", settings.url, "Of a region that holds nothing")->required();
-  app.add_option("--clients", settings.clients, "Processes, each in a seat of its own")->check(CLI::Range(1, 1024));
+  app.add_option("--clients", settings.clients, "Processes, each in a seat of its own")
+      ->check(CLI::Range(1, 1024));
   app.add_option("--rows", settings.rows, "In a batch. Each is four accesses")->check(CLI::Range(1, 10000));
   app.add_option("--rate", settings.rate, "Accesses a second, in all. 0 is as many as it takes");
   app.add_option("--seconds", settings.seconds, "Length of the load")->check(CLI::Range(0.1, 3600.0));

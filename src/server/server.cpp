@@ -34,7 +34,8 @@ void require_fit_for_lone(const ServerOptions& options) {
   const Medium medium(options.region);
   const Label label = read_ready_label(medium);
   if (label.mirrored) {
-    fail(Errc::invalid_argument, options.region, " was made for mirrors: serve it with --mirror and --cluster");
+    fail(Errc::invalid_argument, options.region,
+         " was made for mirrors: serve it with --mirror and --cluster");
   }
   server::ServerMark(medium, label, options.stripe).require_writable();
 }

@@ -56,13 +56,18 @@ class Version1 : public testing::Test {
     std::filesystem::remove_all(folder.file("files"));
     std::filesystem::create_directory(folder.file("files"));
     const std::string into = folder.file("files");
-    EXPECT_EQ(Child([&] { return execlp("tar", "tar", "-xf", FABLOCK_VERSION1_FILES, "-C", into.c_str(), name.c_str(), nullptr); }).wait(), 0);
+    EXPECT_EQ(Child([&] {
+                return execlp("tar", "tar", "-xf", FABLOCK_VERSION1_FILES, "-C", into.c_str(), name.c_str(),
+                              nullptr);
+              }).wait(),
+              0);
     return into + "/" + name;
   }
 
   static void zero(const std::string& path, std::uint64_t offset_in_area, std::size_t size) {
     const Medium medium(path);
-    server::FileDisk(medium).write(server::version1_area(read_label(medium), 0) + offset_in_area, word::Bytes(size));
+    server::FileDisk(medium).write(server::version1_area(read_label(medium), 0) + offset_in_area,
+                                   word::Bytes(size));
   }
 
   static void expect_whole(const std::string& path) {

@@ -15,7 +15,7 @@ bool holds(MemoryDisk& disk, const Area& area, View wanted) {
   Bytes block(kBlockBytes);
   for (std::uint64_t at = disk.next_data(0); at < area.file_bytes(); at = disk.next_data(at + kBlockBytes)) {
     disk.read(at, block);
-    if (!std::ranges::search(block, wanted).empty()) return true;
+    if (std::search(block.begin(), block.end(), wanted.begin(), wanted.end()) != block.end()) return true;
   }
   return false;
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "server/core/entry.hpp"
 
@@ -60,7 +61,7 @@ class Consensus {
   virtual const Store* restorable() const { return nullptr; }
   // Called before a restore begins, whether or not it leads. It leads by the time that it calls `ready`, and
   // on_deposed() cancels the call.
-  virtual void prepare_restore(Step ready) { ready(); }
+  virtual void prepare_restore(Step ready) { std::exchange(ready, {})(); }
 };
 
 }  // namespace fablock::detail::server

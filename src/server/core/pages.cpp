@@ -29,7 +29,7 @@ Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes)
            .children = std::make_unique<std::array<Node*, kFanOut>>(),
            .level = static_cast<std::uint8_t>(area.depth() + 1),
            .dirty = true} {
-*top_.page = {root};
+  *top_.page = {root};
 }
 
 std::byte* Pages::find_slowly(PageNumber number) {

@@ -30,7 +30,7 @@ struct PageChanges {
     unsigned level;
     std::uint64_t number;
     const Page* page;  // A directory lacks the new sums of its children among the items.
-    Sum sum = kHole;                   // For the checkpoint to fill in.
+    Sum sum = kHole;   // For the checkpoint to fill in.
   };
 
   Sum root = kHole;  // Before them.
@@ -51,8 +51,8 @@ class Pages {
     const Shortcut& known = shortcut(number);
     return known.tag == (number << 1 | 1) ? known.bytes : change_slowly(number);
   }
-  // Nearly every access misses the processor's caches twice. Doing each of these for a whole run, in turn, lets
-  // the misses overlap.
+  // Nearly every access misses the processor's caches twice. Doing each of these for a whole run, in turn,
+  // lets the misses overlap.
   void prefetch_shortcut(PageNumber number) { __builtin_prefetch(&shortcut(number)); }
   void prefetch(PageNumber number, std::size_t offset) {
     const Shortcut& known = shortcut(number);

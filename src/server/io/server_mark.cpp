@@ -9,7 +9,8 @@ void ServerMark::require_writable() const {
 }
 
 void ServerMark::fail_unwritable() const {
-  fail(Errc::system, "this user may not write ", file_.path(), ", by which the server knows an old copy of its file");
+  fail(Errc::system, "this user may not write ", file_.path(),
+       ", by which the server knows an old copy of its file");
 }
 
 void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
