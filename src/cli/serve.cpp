@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <optional>
+#include <thread>
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
@@ -30,6 +31,16 @@ void allow_many_connections() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Memory may be short only for a moment. If it stays so, the server ends as in a crash, which loses nothing.
+void wait_for_memory() {
+  using namespace std::chrono_literals;
+  thread_local std::chrono::steady_clock::time_point short_since, last_short;
+  const auto now = std::chrono::steady_clock::now();
+  if (now - std::exchange(last_short, now) > 1s) short_since = now;
+  if (now - short_since > 30s) throw std::bad_alloc();
+  std::this_thread::sleep_for(20ms);
 }
 
 // A stop that comes while the server starts is held until it can be obeyed.
@@ -61,6 +72,7 @@ int serve(ServeArguments& arguments) {
   word::ServerOptions& options = arguments.options;
   options.report = [](const std::string& news) { complain("word server: " + news); };
   allow_many_connections();
+  std::set_new_handler(wait_for_memory);
   const sigset_t stops = hold_stop_signals();
   warn_of_open_secret(options.secret_file);
   const auto run = [&](auto&& servers) {

@@ -1,4 +1,6 @@
 // Secrets, limits and bad input. In each test a well-behaved client goes on being served.
+#include <sys/resource.h>
+
 #include <fstream>
 #include <list>
 #include <random>
@@ -175,6 +177,32 @@ TEST(Loopback, GivesAnotherUserNoMoreThanTheFileDoes) {
   EXPECT_EQ(outcome_with(0, 0, 0666), "ok");
   EXPECT_EQ(outcome_with(kNobody, 0, 0600), "ok");
 }
+
+#ifndef FABLOCK_SANITIZED  // They cannot live with a limit on memory.
+TEST(PassingShortage, OfMemoryThreadsOrDescriptorsOnlyHoldsAServerUp) {
+  const TemporaryRegion region;
+  ServerProcess server({region.path()});
+  const auto pool = open_pool(server.url(), {});
+  const auto fabric = pool->attach(0, 1);
+  const std::vector<std::uint64_t> block((8 << 20) / sizeof(std::uint64_t), 7);
+  Address next = data_line(*pool, 1 << 20);
+  for (const auto resource : {RLIMIT_AS, RLIMIT_NPROC, RLIMIT_NOFILE}) {
+    rlimit usual{};
+    ASSERT_EQ(prlimit(server.child().pid(), resource, nullptr, &usual), 0);
+    const rlimit none{0, usual.rlim_max};
+    ASSERT_EQ(prlimit(server.child().pid(), resource, &none, nullptr), 0);
+    RawChannel newcomer(server.address());
+    const std::jthread relief([&] {
+      std::this_thread::sleep_for(300ms);
+      prlimit(server.child().pid(), resource, &usual, nullptr);
+    });
+    fabric->store(next, std::as_bytes(std::span(block)));
+    fabric->complete();
+    EXPECT_EQ(attach(newcomer, Role::observer), "ok");
+    EXPECT_EQ(read_word(*pool->observe(), std::exchange(next, next + (8 << 20))), 7);
+  }
+}
+#endif
 
 std::uint64_t peak_memory_kib(pid_t process) {
   std::ifstream status(text("/proc/", process, "/status"));

@@ -117,7 +117,6 @@ void Lone::prepare_restore(Step ready) {
   awaiting_salvage_.push_back(std::move(ready));
   if (std::exchange(salvaging_, true)) return;
   const Result<> begun = attempt([this] {
-    options_.save_mark(options_.mark);
     store_.salvage(std::max(options_.mark, last_.index), [this](const std::vector<std::string>& losses) {
       for (const std::string& loss : losses) options_.report("restoring although " + loss);
       fault_.reset();
@@ -125,6 +124,7 @@ void Lone::prepare_restore(Step ready) {
       last_ = store_.applied();
       open_term();
     });
+    options_.save_mark(options_.mark);
   });
   if (!begun) loop_.post([this, begun] { refuse({Kind::disk_failed, begun.error().what()}); });
 }

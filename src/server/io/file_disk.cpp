@@ -6,10 +6,7 @@
 
 namespace fablock::detail::server {
 
-FileDisk::FileDisk(const Medium& medium) : medium_(medium), synced_(medium.reopen()) {
-  // Read-ahead would fill the kernel's cache with holes, in units that are then written back whole.
-  posix_fadvise(medium_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
-}
+FileDisk::FileDisk(const Medium& medium) : medium_(medium), synced_(medium.reopen()) {}
 
 void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
   while (!into.empty()) {
