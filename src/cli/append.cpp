@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <sys/stat.h>
 #include <sysexits.h>
 #include <unistd.h>
@@ -60,8 +61,10 @@ class Input {
     buffer_.erase(0, std::exchange(start_, 0));
     const std::size_t had = buffer_.size();
     buffer_.resize(had + kReadBytes);
-    const ssize_t got = read(STDIN_FILENO, &buffer_[had], kReadBytes);
-    if (got < 0) detail::fail_errno("cannot read standard input");
+    ssize_t got = 0;
+    while ((got = read(STDIN_FILENO, &buffer_[had], kReadBytes)) < 0) {
+      if (!wait_if_unready(STDIN_FILENO, POLLIN)) detail::fail_errno("cannot read standard input");
+    }
     buffer_.resize(had + got);
     ended_ = got == 0;
     return !ended_;

@@ -10,6 +10,8 @@ namespace {
 // Takes the zeros off the front of a word's number, which CLI11 would read as octal. Gives the number and
 // what follows it, or nothing if the word starts with none.
 std::optional<std::pair<std::uint64_t, std::string>> take_decimal(std::string& word) {
+  word.erase(0, word.find_first_not_of(' '));
+  if (word.starts_with('+')) word.erase(0, 1);
   std::uint64_t number = 0;
   const auto [end, error] = std::from_chars(word.c_str(), word.c_str() + word.size(), number);
   if (error != std::errc{}) return std::nullopt;
@@ -22,17 +24,6 @@ std::string check_size(std::string& word) {
   const auto found = take_decimal(word);
   if (found && found->second.find_first_of("0123456789") == std::string::npos) return {};
   return fmt::format("needs a whole number, which may end in K, M, G or T, not '{}'", word);
-}
-
-// Checks for a number from 0 to `most`, which may have a fraction.
-CLI::Validator at_most(double most) {
-  const auto complaint = [most](const std::string& word) {
-    char* end = nullptr;
-    const double number = std::strtod(word.c_str(), &end);
-    const bool good = !word.empty() && *end == '\0' && number >= 0 && number <= most;
-    return good ? std::string() : fmt::format("needs a number from 0 to {:.0f}, not '{}'", most, word);
-  };
-  return {complaint, ""};
 }
 
 }  // namespace
@@ -85,7 +76,7 @@ void add_patience(CLI::App& command, Patience& patience) {
       .add_option_function<double>(
           "-w,--wait,--timeout", [&patience](double seconds) { patience.emplace(seconds); },
           "Give up if the lock is not granted in this time")
-      ->check(at_most(1e9))
+      ->check(number_between(0, 1e9))
       ->type_name("SECONDS");
 }
 
@@ -99,7 +90,9 @@ void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanose
   const auto store = [&duration](double seconds) {
     duration = std::chrono::round<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
   };
-  command.add_option_function<double>(name, store, description)->check(at_most(1e6))->type_name("SECONDS");
+  command.add_option_function<double>(name, store, description)
+      ->check(number_between(0, 1e6))
+      ->type_name("SECONDS");
 }
 
 CLI::Validator whole_number(std::uint64_t most) {
@@ -107,6 +100,17 @@ CLI::Validator whole_number(std::uint64_t most) {
     const auto found = take_decimal(word);
     const bool good = found && found->first <= most && found->second.empty();
     return good ? std::string() : fmt::format("needs a whole number from 0 to {}, not '{}'", most, word);
+  };
+  return {complaint, ""};
+}
+
+CLI::Validator number_between(double least, double most) {
+  const auto complaint = [least, most](const std::string& word) {
+    char* end = nullptr;
+    const double number = std::strtod(word.c_str(), &end);
+    const bool good = !word.empty() && *end == '\0' && number >= least && number <= most;
+    return good ? std::string()
+                : fmt::format("needs a number from {} to {:.0f}, not '{}'", least, most, word);
   };
   return {complaint, ""};
 }

@@ -32,6 +32,9 @@ Action declare_check(CLI::App& command);
 Action declare_metrics(CLI::App& command);
 Action declare_self_test(CLI::App& command);
 
+// Gives an argument of `run` with any option that flock(1) has too written in full.
+std::string spell_out_flock_option(const std::string& word);
+
 struct RegionArguments {
   std::string path;
   OpenOptions options;
@@ -58,6 +61,8 @@ void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanose
                  const std::string& description);
 // A transform for a decimal integer. CLI11 alone would read 010 as 8, and -1 as a large unsigned number.
 CLI::Validator whole_number(std::uint64_t most = UINT32_MAX);
+// Checks for a number, which may have a fraction.
+CLI::Validator number_between(double least, double most);
 void add_json_flag(CLI::App& command, bool& json);
 // Declares an option that takes a number of bytes, such as 4096, 64K or 2T.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& bytes,

@@ -77,6 +77,14 @@ std::span<char* const> cut_off_command(int& count, char** arguments) {
   return all.subspan(count + 1);
 }
 
+// As CLI11 takes them.
+std::vector<std::string> in_reverse(std::span<char* const> arguments) {
+  std::vector<std::string> words(arguments.rbegin(), arguments.rend());
+  if (!words.empty() && words.back() == "run")
+    std::ranges::transform(words, words.begin(), spell_out_flock_option);
+  return words;
+}
+
 int dispatch(int count, char** arguments) {
   CLI::App program("A recoverable lock table in shared memory", "fablock");
   program.set_version_flag("--version", "fablock " FABLOCK_VERSION);
@@ -94,7 +102,7 @@ int dispatch(int count, char** arguments) {
   add_examples(program, {"fablock init /dev/shm/pool", "fablock run /dev/shm/pool nightly -- ./rebuild-index",
                          "fablock run --help"});
   try {
-    program.parse(count, arguments);
+    program.parse(in_reverse({arguments + 1, arguments + count}));
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? EX_OK : EX_USAGE;
   }

@@ -90,6 +90,11 @@ void add_totals(Metrics& metrics, const Report& report) {
     for (const Party& waiter : domain.waiters)
       longest_wait = std::max(longest_wait, waiter.age.value_or(Duration()));
   }
+  std::size_t queued_threads = 0;
+  for (const PeerReport& peer : report.peers) {
+    queued_threads += peer.queue.threads;
+    longest_wait = std::max<Duration>(longest_wait, peer.queue.longest_wait);
+  }
   metrics.gauge("size_bytes", "The size of the region.").add({}, report.geometry.size);
   metrics.gauge("allocated_bytes", "The sizes of all domains.").add({}, totals.allocated_bytes);
   metrics.gauge("peers_max", "Seats.").add({}, report.geometry.seats);
@@ -101,6 +106,8 @@ void add_totals(Metrics& metrics, const Report& report) {
   metrics.gauge("domains_damaged", "Domains with a damaged record or catalogue entry.")
       .add({}, totals.damaged);
   metrics.gauge("waiters", "Peers waiting, counted once for each domain.").add({}, totals.waiters);
+  metrics.gauge("queued_threads", "Threads that wait behind another thread of their own peer.")
+      .add({}, queued_threads);
   metrics.gauge("grants_per_second", "Grants, during this look.").add({}, totals.grants_per_s);
   metrics.gauge("longest_hold_seconds", "The age of the oldest hold.").add({}, longest_hold);
   metrics.gauge("longest_wait_seconds", "The age of the oldest wait.").add({}, longest_wait);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 #include <openssl/evp.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -9,10 +11,21 @@
 
 namespace fablock::cli {
 
+bool wait_if_unready(int descriptor, short event) {
+  if (errno != EAGAIN && errno != EINTR) return false;
+  pollfd ready{descriptor, event, 0};
+  poll(&ready, 1, -1);
+  return true;
+}
+
 void print(std::string_view bytes) {
-  if (bytes.empty()) return;
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() || std::fflush(stdout) != 0) {
-    detail::fail_errno("cannot write to standard output");
+  while (!bytes.empty()) {
+    const ssize_t written = write(STDOUT_FILENO, bytes.data(), bytes.size());
+    if (written >= 0) {
+      bytes.remove_prefix(written);
+    } else if (!wait_if_unready(STDOUT_FILENO, POLLOUT)) {
+      detail::fail_errno("cannot write to standard output");
+    }
   }
 }
 

@@ -12,6 +12,10 @@ namespace fablock::cli {
 
 using Json = nlohmann::ordered_json;
 
+// Call it when a read or a write has failed. If the descriptor was only not ready, as a non-blocking one may
+// be, it waits for that event of poll(2) and gives true.
+bool wait_if_unready(int descriptor, short event);
+
 // Writes at once. Fails if the bytes cannot be written, as on a full disk.
 void print(std::string_view bytes);
 // On one line. Bytes that are not UTF-8 become U+FFFD.

@@ -52,6 +52,7 @@ Json peer_json(const PeerReport& peer) {
                {"last_heartbeat_is_lower_bound", !peer.heard},
                {"holds", peer.holds},
                {"waits", peer.waits},
+               {"queued_threads", peer.queue.threads},
                {"revocation_held_up", unless_empty(peer.obstacle)}});
   return json;
 }

@@ -10,6 +10,7 @@
 #include "inspect/seats.hpp"
 #include "offer/drain.hpp"
 #include "platform/fail.hpp"
+#include "platform/job.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::cli {
@@ -32,7 +33,7 @@ struct RevokeArguments {
 
 bool matches(const RevokeArguments& wanted, const Who& who) {
   return (!wanted.seat || wanted.seat == who.seat) && (!wanted.life || wanted.life == who.life) &&
-         (!wanted.host || (who.occupant && wanted.host == who.occupant->host)) &&
+         (!wanted.host || (who.occupant && host_label(*wanted.host) == who.occupant->host)) &&
          (!wanted.pid || (who.occupant && wanted.pid == who.occupant->process.number));
 }
 
@@ -56,7 +57,18 @@ std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wan
 
 bool is_revoked(Pool& pool, const Who& victim) { return pool.revoked_through(victim.seat) >= victim.life; }
 
-bool runs_a_command(const Who& victim) { return victim.occupant && is_keeper(victim.occupant->process); }
+std::optional<JobName> job_of(const Who& victim) {
+  return victim.occupant ? JobName::of_peer(victim.occupant->process, victim.occupant->lifeline)
+                         : std::nullopt;
+}
+
+bool runs_a_command(const Who& victim) { return job_of(victim).has_value(); }
+
+void end_job_if_here(const Who& victim) {
+  const std::optional<JobName> job = job_of(victim);
+  if (job && victim.occupant && victim.occupant->process.kernel == system_platform().process().kernel)
+    job->end();
+}
 
 void evict_keepers(const Region& region, std::span<const Who> victims) {
   const std::unique_ptr<Fabric> fabric = region.pool->administer();
@@ -69,13 +81,14 @@ void evict_keepers(const Region& region, std::span<const Who> victims) {
 // It names the life that was seen, so whoever takes the seat next is safe.
 void revoke_all(const Region& region, std::span<const Who> victims, Duration grace, Duration patience) {
   Pool& pool = *region.pool;
-  const bool asking = grace > Duration::zero() && std::ranges::any_of(victims, runs_a_command);
+  const bool asking = std::ranges::any_of(victims, runs_a_command);
   if (asking) evict_keepers(region, victims);
   const Time grace_ends = Time::clock::now() + (asking ? grace : Duration::zero());
   for (;;) {
     const Time now = Time::clock::now();
     const auto done = [&](const Who& victim) {
       if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim))) {
+        end_job_if_here(victim);
         pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
       }
       return is_revoked(pool, victim);

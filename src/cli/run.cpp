@@ -4,22 +4,52 @@
 #include "platform/fail.hpp"
 
 namespace fablock::cli {
+namespace {
+
+// Nothing fences the command's own writes, so a busy or throttled machine must not look dead.
+constexpr std::chrono::seconds kDefaultLease{10};
+
+}  // namespace
+
+// getopt(3) takes any start of a long option that is not ambiguous.
+std::string spell_out_flock_option(const std::string& word) {
+  const std::string name = word.substr(0, word.find('='));
+  if (name.size() <= 2) return word;
+  for (const std::string_view option :
+       {"--nonblocking", "--timeout", "--wait", "--conflict-exit-code", "--exclusive"}) {
+    if (option.starts_with(name)) return std::string(option) + word.substr(name.size());
+  }
+  return word;
+}
 
 Action declare_run(CLI::App& command, std::span<char* const> words) {
   const auto job = std::make_shared<Job>();
   job->words = words;
   job->region.options.rejoin = false;  // A new life would only hide why the last one ended.
+  job->region.options.lease = kDefaultLease;
+  command.option_defaults()->take_last();
   add_region(command, job->region);
   add_domain_name(command, job->domain);
   add_command_words(command, "the command and its arguments");
-  const CLI::Option* nonblock =
-      command.add_flag("-n,--nb,--nonblock")->description("Give up at once if the lock is held");
+  const CLI::Option* nonblock = command.add_flag("-n,--nb,--nonblock,--nonblocking")
+                                    ->description("Give up at once if the lock is held");
+  command.add_flag("-x,-e,--exclusive")->description("Ignored, since every lock is exclusive");
   add_patience(command, job->patience);
   command
       .add_option("-E,--conflict-exit-code", job->conflict_status,
                   "The exit status on giving up (default: 1)")
       ->transform(whole_number(255))
       ->type_name("CODE");
+  command
+      .add_option_function<double>(
+          "--lease",
+          [job](double seconds) {
+            job->region.options.lease =
+                std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+          },
+          "The silence after which the lock is taken away (default: 10)")
+      ->check(number_between(0.01, 3600))
+      ->type_name("SECONDS");
   command.add_flag("--mark-clean", job->mark_clean, "Clear the dirty notice if the command succeeds");
   add_size_option(command, "--size", job->size, "The domain's size if it is new (default: an equal share)");
   add_examples(command,

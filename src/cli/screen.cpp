@@ -62,7 +62,8 @@ Cells peer_row(const PeerReport& peer) {
           about(peer.age),
           heartbeat_cell(peer),
           std::to_string(peer.holds),
-          std::to_string(peer.waits)};
+          std::to_string(peer.waits) +
+              (peer.queue.threads == 0 ? "" : ", and " + counted(peer.queue.threads, "thread"))};
 }
 
 Cells revocation_row(const RevocationReport& revocation) {

@@ -18,6 +18,31 @@ inline sigset_t signal_set(std::initializer_list<int> signals) {
   return set;
 }
 
+inline sigset_t every_signal() {
+  sigset_t set;
+  sigfillset(&set);
+  return set;
+}
+
+// Gives the mask that was in force. A real fault still kills.
+inline sigset_t block_every_signal() {
+  const sigset_t all = every_signal();
+  sigset_t before;
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  return before;
+}
+
+inline bool is_pending(int signal) {
+  sigset_t pending;
+  return sigpending(&pending) == 0 && sigismember(&pending, signal) == 1;
+}
+
+inline bool take_if_pending(int signal) {
+  const sigset_t only = signal_set({signal});
+  const timespec no_wait{};
+  return sigtimedwait(&only, nullptr, &no_wait) == signal;
+}
+
 // Reading it takes one of these signals, which must be blocked, and never waits.
 inline detail::Descriptor open_signal_descriptor(const sigset_t& signals) {
   detail::Descriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));

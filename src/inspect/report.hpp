@@ -10,8 +10,9 @@ namespace fablock::inspect {
 struct PeerReport {
   Who who;
   Duration age{};
-  Duration silence{};      // Since its beat was last seen to change, or else since the watch began.
-  bool heard = false;      // If not, `silence` is only a lower bound.
+  Duration silence{};  // Since its beat was last seen to change, or else since the watch began.
+  bool heard = false;  // If not, `silence` is only a lower bound.
+  ThreadQueue queue{};
   std::string obstacle{};  // Why its revocation is held up, if one is.
   std::size_t holds = 0;
   std::size_t waits = 0;

@@ -65,6 +65,7 @@ void Watch::add_seats(Report& report) const {
                               .age = pulse.beat.count * beat_interval(pulse.beat.lease),
                               .silence = std::max(heard_at_ - pulse.since, Duration::zero()),
                               .heard = pulse.heard,
+                              .queue = pulse.beat.life == seat.state.life ? pulse.beat.queue : ThreadQueue{},
                               .obstacle = region_.pool->revocation_obstacle(seat.seat)});
     }
     const Revocation& revocation = seat.revocation;

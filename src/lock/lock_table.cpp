@@ -80,9 +80,31 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   return result;
 }
 
+namespace {
+
+bool queue_at(Gate& gate, Member& member, const Call& call) {
+  const QueuedThreads::Entry queued(member.queued_threads, member.platform.now());
+  return gate.enter(member.platform, call.deadline, call.cancel);
+}
+
+void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
+  for (const JobLock& held : member.job_locks) {
+    if (held.table != member.layout.salt() || held.domain != index || member.platform.expired(deadline))
+      continue;
+    const ScopedDeadline bounded(member.fabric, deadline);
+    if (read_record(member.fabric, member.layout, index).holder_epoch() == held.epoch) {
+      fail(Errc::invalid_argument,
+           "this process runs under a `fablock run` that holds the lock, so it would wait for itself");
+    }
+  }
+}
+
+}  // namespace
+
 Visit LockTable::visit(LocalLock& local, const Call& call) {
   const bool brief = call.manner == Manner::look && call.deadline < member_.platform.now() + kBriefLook;
-  if (!(brief ? local.gate.try_enter() : local.gate.enter(member_.platform, call.deadline, call.cancel))) {
+  if (!member_.job_locks.empty()) refuse_wait_for_own_job(member_, local.index, call.deadline);
+  if (!local.gate.try_enter() && (brief || !queue_at(local.gate, member_, call))) {
     member_.require_alive();
     return {.contended = true};
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "membership/job_ender.hpp"
 #include "membership/silence.hpp"
 
 namespace fablock::detail {
@@ -40,6 +41,7 @@ class Evictor {
   Fabric& observer_;
   const Occupant me_;
   std::map<Seat, std::unique_ptr<Suspect>> suspects_;
+  JobEnder jobs_{platform_, observer_, layout_};
   Duration interval_{};
 };
 

@@ -19,7 +19,8 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const Time began = member_.platform.now();
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
   member_.beat_unanswered_ = true;
-  post_beat(fabric, member_.layout, member_.seat, {member_.life, ++member_.beats, member_.lease, grace});
+  post_beat(fabric, member_.layout, member_.seat,
+            {member_.life, ++member_.beats, member_.lease, grace, member_.queued_threads.look(began)});
   fabric.fence();
 
   member_.request_roster_bell();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
 #include "platform/courtesy.hpp"
@@ -60,6 +61,8 @@ class Member {
   const Seat seat;
   const Life life;
   const std::chrono::milliseconds lease;
+  const std::vector<JobLock> job_locks = platform.job_locks();
+  QueuedThreads queued_threads;
   Roster roster;
   RepairLives repair_lives{*this};
   Courtesy courtesy{platform};

@@ -45,7 +45,7 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 }
 
 // The pulse needs no check, since a watcher asks only whether it has changed.
-enum BeatWord { kPulse, kLife, kLease, kGrace };
+enum BeatWord { kPulse, kLife, kLease, kGrace, kQueuedThreads, kLongestWait };
 
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
@@ -55,7 +55,9 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const auto lease = get(line, layout, address, kLease);
   const auto grace = get(line, layout, address, kGrace);
   if (!life || !lease || !grace) return {.count = count, .damaged = true};
-  return {*life, count, milliseconds(*lease), milliseconds(*grace)};
+  const ThreadQueue queue{get(line, layout, address, kQueuedThreads).value_or(0),
+                          milliseconds(get(line, layout, address, kLongestWait).value_or(0))};
+  return {*life, count, milliseconds(*lease), milliseconds(*grace), queue};
 }
 
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
@@ -116,6 +118,9 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kLife, beat.life);
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
+  put(line, layout, address, kQueuedThreads, beat.queue.threads);
+  put(line, layout, address, kLongestWait,
+      std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));
   post_line(fabric, address, line);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/lives.hpp"
+#include "membership/queued_threads.hpp"
 #include "membership/roster.hpp"
 #include "region/layout.hpp"
 
@@ -27,6 +28,7 @@ struct Beat {
   std::uint32_t count = 0;            // Wraps.
   std::chrono::milliseconds lease{};  // Nobody revokes the life for a shorter silence.
   std::chrono::milliseconds grace{};  // The same, for a stall that the life sees coming.
+  ThreadQueue queue{};                // For people.
   bool damaged = false;               // Then only the count means anything.
 
   bool operator==(const Beat&) const = default;

@@ -74,11 +74,14 @@ Duration SilenceWatch::next_look() const {
 
 // Dozens may be dead at once, and this thread must go on beating. So it waits only for the last.
 void SilenceWatch::revoke_the_dead() {
-  auto left = std::ranges::count_if(silences_, [](const auto& watched) { return watched.second.dead(); });
+  std::vector<SeatedLife> dead;
   for (const auto& [seat, silence] : silences_) {
-    if (!silence.dead()) continue;
+    if (silence.dead()) dead.push_back({seat, silence.life()});
+  }
+  dead = jobs_.clear(dead);
+  for (std::size_t left = dead.size(); const auto& [seat, life] : dead) {
     member_.platform.mark("watch.revoking", seat);
-    const Revocation revocation{silence.life(), member_.seat, Cause::silent};
+    const Revocation revocation{life, member_.seat, Cause::silent};
     if (--left > 0) {
       member_.pool.post_revocation(seat, revocation);
     } else {

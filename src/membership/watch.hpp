@@ -33,6 +33,7 @@ class SilenceWatch {
   std::size_t width_ = kLeastWidth;
   std::map<Seat, Silence> silences_;
   std::map<Seat, Life> repair_lives_;  // Of the late, as they were when they became so.
+  JobEnder jobs_{member_.platform, member_.fabric, member_.layout};
 };
 
 // Has the kernel report the exit of the next peer in the ring that is another process of the same host.

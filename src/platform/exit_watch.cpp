@@ -9,6 +9,7 @@
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 
 namespace fablock::detail {
@@ -63,10 +64,15 @@ class LifelineWatch : public Activity {
 
 class ProcessWatch : public Activity {
  public:
-  ProcessWatch(Platform& platform, Descriptor process, const std::function<void()>& on_exit)
+  ProcessWatch(Platform& platform, Descriptor process, std::optional<JobName> job,
+               const std::function<void()>& on_exit)
       : process_(std::move(process)),
+        job_(job),
         thread_(platform.start_thread(kThreadName, [this, on_exit] { watch(on_exit); })) {}
-  ~ProcessWatch() override { eventfd_write(stop_.get(), 1); }
+  ~ProcessWatch() override {
+    stopping_ = true;
+    eventfd_write(stop_.get(), 1);
+  }
 
  private:
   static Descriptor new_event() {
@@ -77,11 +83,15 @@ class ProcessWatch : public Activity {
 
   void watch(const std::function<void()>& on_exit) const {
     std::array<pollfd, 2> events{{{process_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
-    while (poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
-    if (events[0].revents != 0) on_exit();
+    while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
+    if (process_ && events[0].revents == 0) return;
+    if (job_) job_->end(stopping_);
+    if (!stopping_) on_exit();
   }
 
   const Descriptor process_;
+  const std::optional<JobName> job_;
+  std::atomic<bool> stopping_{false};
   const Descriptor stop_ = new_event();
   const std::unique_ptr<Activity> thread_;
 };
@@ -90,11 +100,18 @@ class ProcessWatch : public Activity {
 
 std::unique_ptr<Activity> start_exit_watch(Platform& platform, ProcessId process, std::uint32_t lifeline,
                                            const std::function<void()>& on_exit) {
+  const std::optional<JobName> job = JobName::of_peer(process, lifeline);
+  if (job) {
+    // A keeper that has gone already leaves no handle, and the watch then starts with the job.
+    Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, job->keeper(), 0))};
+    if (!handle && errno != ESRCH) return std::make_unique<Activity>();
+    return std::make_unique<ProcessWatch>(platform, std::move(handle), job, on_exit);
+  }
   if (std::optional<Lifeline> found = Lifeline::find(process, lifeline)) {
     return std::make_unique<LifelineWatch>(platform, *std::move(found), on_exit);
   }
   if (Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, process.number, 0))}) {
-    return std::make_unique<ProcessWatch>(platform, std::move(handle), on_exit);
+    return std::make_unique<ProcessWatch>(platform, std::move(handle), std::nullopt, on_exit);
   }
   if (errno == ESRCH) on_exit();
   return std::make_unique<Activity>();

@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "platform/locals.hpp"
 
@@ -30,6 +31,13 @@ struct ProcessId {
   std::uint32_t number = 0;
 
   bool operator==(const ProcessId&) const = default;
+};
+
+// A lock that a `fablock run` holds for the job to which this process belongs.
+struct JobLock {
+  std::uint64_t table = 0;
+  std::uint64_t domain = 0;
+  std::uint64_t epoch = 0;
 };
 
 class Platform {
@@ -66,6 +74,14 @@ class Platform {
   // gave `lifeline` has ended. `on_exit` must not block.
   virtual std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
                                                std::function<void()> on_exit) = 0;
+
+  // Null unless that peer is a `fablock run` of this kernel. Then it kills the job, and calls `on_ended` as
+  // above. See job.hpp.
+  virtual std::unique_ptr<Activity> end_job(ProcessId /*process*/, std::uint32_t /*lifeline*/,
+                                            const std::function<void()>& /*on_ended*/) {
+    return nullptr;
+  }
+  virtual std::vector<JobLock> job_locks() { return {}; }
 
   // Calls `before` and `after` on the thread that forks this process, around each fork. The child calls
   // neither.

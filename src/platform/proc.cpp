@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
+#include <filesystem>
+#include <map>
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
@@ -43,10 +46,35 @@ std::optional<ProcessStat> read_stat(pid_t id) {
     const char* const value = &line[++at];
     if (field == 3) stat.state = *value;
     if (field == 4) std::from_chars(value, end, stat.parent);
+    if (field == 20) std::from_chars(value, end, stat.threads);
     if (field == 22) std::from_chars(value, end, stat.started);
     if (field == 39) std::from_chars(value, end, stat.processor);
   }
   return stat;
+}
+
+std::vector<pid_t> every_process() {
+  std::vector<pid_t> all;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (pid_t id = 0; std::from_chars(name.data(), name.data() + name.size(), id).ec == std::errc())
+      all.push_back(id);
+  }
+  return all;
+}
+
+std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared) {
+  if (roots.empty()) return {};
+  std::vector<Process> found;
+  std::map<pid_t, std::vector<Process>> children;
+  for (const pid_t id : every_process()) {
+    const auto stat = spared.contains(id) ? std::nullopt : read_stat(id);
+    if (stat) (std::ranges::count(roots, id) != 0 ? found : children[stat->parent]).push_back({id, *stat});
+  }
+  for (std::size_t next = 0; next < found.size(); ++next)
+    std::ranges::copy(std::exchange(children[found[next].id], {}), std::back_inserter(found));
+  return found;
 }
 
 }  // namespace fablock::detail

@@ -17,6 +17,7 @@
 #include "platform/fork_watch.hpp"
 #include "platform/hash.hpp"
 #include "platform/interruption.hpp"
+#include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/no_cancel.hpp"
 #include "platform/tasks.hpp"
@@ -141,6 +142,13 @@ std::unique_ptr<Activity> SystemPlatform::watch_exit(ProcessId process, std::uin
   if (watch) return *std::move(watch);
   return std::make_unique<Activity>();
 }
+
+std::unique_ptr<Activity> SystemPlatform::end_job(ProcessId process, std::uint32_t lifeline,
+                                                  const std::function<void()>& on_ended) {
+  return start_ending_job(*this, process, lifeline, on_ended);
+}
+
+std::vector<JobLock> SystemPlatform::job_locks() { return inherited_job_locks(); }
 
 std::unique_ptr<Activity> SystemPlatform::watch_forks(const std::function<void()>& before,
                                                       const std::function<void()>& after) {

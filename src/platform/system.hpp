@@ -23,6 +23,9 @@ class SystemPlatform : public Platform {
   std::uint32_t lifeline() override;
   std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
                                        std::function<void()> on_exit) override;
+  std::unique_ptr<Activity> end_job(ProcessId process, std::uint32_t lifeline,
+                                    const std::function<void()>& on_ended) override;
+  std::vector<JobLock> job_locks() override;
   std::unique_ptr<Activity> watch_forks(const std::function<void()>& before,
                                         const std::function<void()>& after) override;
   ProcessId process() override;

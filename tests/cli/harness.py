@@ -74,9 +74,9 @@ class Region:
             process.kill()
             process.wait()
 
-    def hold(self, domain, script="echo $$; exec cat", **options):
+    def hold(self, domain, script="echo $$; exec cat", lease=120, **options):
         """Starts `run`, and returns once its script has printed a line of numbers, which become `numbers`."""
-        process = self.start("run", self, domain, "--", "sh", "-c", script, **options)
+        process = self.start("run", "--lease", lease, self, domain, "--", "sh", "-c", script, **options)
         process.numbers = [int(word) for word in process.stdout.readline().split()]
         assert process.numbers, process.stderr.read()
         return process

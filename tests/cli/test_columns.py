@@ -1,6 +1,7 @@
 """append, settle, cat, truncate and rm."""
 import base64
 import json
+import os
 import random
 import re
 import signal
@@ -8,7 +9,8 @@ import subprocess
 
 import pytest
 
-from harness import EX_CANTCREAT, EX_NOINPUT, EX_OSERR, EX_TEMPFAIL, EX_USAGE, FABLOCK, PATIENCE, fablock
+from harness import (EX_CANTCREAT, EX_NOINPUT, EX_OSERR, EX_TEMPFAIL, EX_USAGE, FABLOCK, PATIENCE, eventually,
+                     fablock, state)
 from relay import Relay
 
 
@@ -176,3 +178,12 @@ def test_a_file_too_large_for_a_row_is_refused_without_being_read(region, tmp_pa
         assert b"at most" in appender.communicate(timeout=PATIENCE)[1]
         assert (appender.returncode, huge.tell()) == (EX_USAGE, 0)
     (tmp_path / "huge").unlink()
+
+
+def test_a_non_blocking_input_and_output_are_waited_for(regions):
+    region, row = regions(), b"x" * (1 << 20)
+    writer = region.start("append", region, "rows", preexec_fn=lambda: os.set_blocking(0, False))
+    eventually(lambda: state(writer.pid) in ("S", "Z"))
+    assert writer.communicate(row) == (b"", b"")
+    reader = region.start("cat", region, "rows", preexec_fn=lambda: os.set_blocking(1, False))
+    assert reader.communicate() == (row, b"")

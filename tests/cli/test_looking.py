@@ -246,3 +246,12 @@ def test_check_finds_nothing_among_peers_that_work_and_crash(regions, served):
             fablock("check", region)
             fablock("revoke", "--of-host", socket.gethostname(), region, status=None)
         lines.kill()
+
+
+def test_a_host_with_a_long_name_can_be_revoked_by_it(regions):
+    region, host = regions(), "worker-" + "0123456789" * 5
+    writer = region.start("append", "--lines", "--json", "--host", host, region, "rows")
+    writer.stdin.write(b"row\n")
+    writer.stdout.readline()
+    fablock("revoke", "--of-host", host + "0", region, status=EX_NOINPUT)
+    assert b"revoked" in fablock("revoke", "--of-host", host, region).stdout

@@ -2,6 +2,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -47,7 +48,9 @@ def test_a_program_that_cannot_be_executed_leaves_the_domain_as_it_was(region):
 
 @pytest.mark.parametrize("options, status", [
     (["-n"], 1), (["-w", "0"], 1), (["-w", ".05"], 1), (["-n", "-E", "99"], 99),
-    (["-w", "0.05", "-E", "0"], 0), (["--nonblock", "--conflict-exit-code", "7"], 7), (["-nE7"], 7)])
+    (["-w", "0.05", "-E", "0"], 0), (["--nonblock", "--conflict-exit-code", "7"], 7), (["-nE7"], 7),
+    (["--nonblocking", "-x"], 1), (["--non", "--conflict=+5"], 5), (["-nn", "-E", "3", "-E", "4"], 4),
+    (["-w", "500", "--time=0.05"], 1)])
 def test_giving_up_is_silent_and_has_the_status_of_flock(region, options, status):
     holder = region.hold("job")
     done = fablock("run", *options, region, "job", "--", "echo", "ran", status=status)
@@ -87,6 +90,51 @@ def test_signals_reach_the_command_which_keeps_the_lock(region, name):
     fablock("run", "-n", region, "job", "--", "true", status=1)
     holder.communicate()
     assert holder.returncode == 0 and not region.dirty("job")
+
+
+# Counts one signal, until a real-time one that is sent after it.
+COUNTER = """
+import os, signal, sys
+counted = int(sys.argv[1])
+signal.pthread_sigmask(signal.SIG_BLOCK, [counted, signal.SIGRTMAX])
+if sys.argv[2] == "leaves its group":
+    os.setpgid(0, 0)
+print(flush=True)
+signal.sigwait([counted])
+print(flush=True)
+count = 1
+while signal.sigwait([counted, signal.SIGRTMAX]) == counted:
+    count += 1
+print(count)
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGPIPE, signal.SIGSEGV, signal.SIGRTMIN])
+@pytest.mark.parametrize("send, habit", [(os.kill, ""), (os.killpg, ""), (os.killpg, "leaves its group")])
+def test_a_signal_reaches_the_command_exactly_once(regions, number, send, habit):
+    region = regions()
+    job = region.start("run", region, "job", "--", sys.executable, "-c", COUNTER, int(number), habit,
+                       start_new_session=True)
+    job.stdout.readline()
+    send(job.pid, number)
+    job.stdout.readline()
+    job.send_signal(signal.SIGRTMAX)
+    assert job.communicate(timeout=PATIENCE)[0] == b"1\n"
+
+
+@pytest.mark.parametrize("words", [["run", "job", "--", "true"], ["append", "job"], ["rm", "job"]])
+def test_a_command_that_would_wait_for_its_own_lock_is_refused(region, words):
+    inner = [FABLOCK, words[0], region, *words[1:]]
+    nested = [FABLOCK, "run", region, "other", "--", *inner]
+    for command in inner, nested:
+        done = fablock("run", region, "job", "--", *command, stdin=b"row", status=EX_USAGE)
+        assert b"wait for itself" in done.stderr
+
+
+def test_trying_ones_own_lock_is_a_conflict_and_a_past_hold_is_none(region, monkeypatch):
+    fablock("run", region, "job", "--", FABLOCK, "run", "-n", "-E", 9, region, "job", "--", "true", status=9)
+    monkeypatch.setenv("FABLOCK_HELD", fablock("run", region, "job", "--", "printenv", "FABLOCK_HELD").stdout.decode())
+    region.grant("job")
 
 
 @pytest.mark.parametrize("blow", [signal.SIGTERM, signal.SIGKILL])

@@ -2,16 +2,17 @@
 import os
 import select
 import signal
+import subprocess
 
 import pytest
 
-from harness import EX_TEMPFAIL, PATIENCE, eventually, fablock, gone, process_field, state
+from harness import EX_OSERR, EX_TEMPFAIL, FABLOCK, PATIENCE, eventually, fablock, gone, process_field, state
 
 # A command with a child, and with a daemon that has left its session and lost its parent. All ignore SIGTERM.
 FAMILY = """trap '' TERM HUP; sleep 600 & child=$!
 daemon=$(setsid sleep 600 >/dev/null 2>&1 & echo $!); echo $$ $child $daemon; wait"""
-# Prints the dirty notice, then those of its arguments that are processes.
-SURVIVORS = 'echo $FABLOCK_DIRTY; for pid; do test ! -e /proc/$pid || echo $pid; done'
+# Prints the dirty notice, then the state of each of its arguments that is a living process.
+SURVIVORS = 'echo $FABLOCK_DIRTY; for pid; do grep -s "^State:.[^ZX]" /proc/$pid/status; done; true'
 
 
 def keeper_of(holder):
@@ -43,11 +44,16 @@ def stop_both(holder):
     return keeper
 
 
+def kill_both(holder):
+    os.kill(stop_both(holder), signal.SIGKILL)
+    holder.kill()
+
+
 def stop_process_group(holder):
     os.killpg(holder.pid, signal.SIGSTOP)
 
 
-@pytest.mark.parametrize("blow", [kill_run, kill_process_group, kill_keeper])
+@pytest.mark.parametrize("blow", [kill_run, kill_process_group, kill_keeper, kill_both])
 def test_after_a_kill_every_process_is_gone_before_the_next_grant(region, blow):
     holder = region.hold("job", FAMILY, start_new_session=True)
     heir = region.queue("job", "sh", "-c", SURVIVORS, "sh", *holder.numbers)
@@ -56,15 +62,41 @@ def test_after_a_kill_every_process_is_gone_before_the_next_grant(region, blow):
     assert holder.wait(PATIENCE) == (EX_TEMPFAIL if blow is kill_keeper else -signal.SIGKILL)
 
 
-@pytest.mark.parametrize("blow", [stop_run, stop_process_group])
+@pytest.mark.parametrize("blow", [stop_run, stop_process_group, stop_both])
 def test_after_a_long_stop_every_process_is_gone_before_the_next_grant(regions, served, blow):
     region = regions(served, dead_after_ms=1000)
-    holder = region.hold("job", FAMILY, start_new_session=True)
+    holder = region.hold("job", FAMILY, lease=1, start_new_session=True)
     blow(holder)
     assert fablock("run", region, "job", "--", "sh", "-c", SURVIVORS, "sh", *holder.numbers).stdout == b"1\n"
     holder.send_signal(signal.SIGCONT)
     assert b"lost the lock on job" in holder.communicate(timeout=PATIENCE)[1]
     assert holder.returncode == EX_TEMPFAIL
+
+
+def test_a_newcomer_ends_what_is_left_of_a_job_even_if_it_has_dropped_its_environment(region):
+    holder = region.hold("job", "(env -i setsid sleep 600 >/dev/null 2>&1 & echo $$ $!); sleep 600")
+    kill_both(holder)
+    assert b'"dirty":true' in fablock("append", "--json", region, "job", stdin=b"row").stdout
+    assert all(map(gone, holder.numbers))
+
+
+def test_a_job_outlasts_a_pause_of_many_times_the_regions_dead_after(regions, served):
+    region = regions(served, dead_after_ms=50)
+    holder = region.start("run", region, "job", "--", "sh", "-c", "echo $$; exec cat")
+    holder.numbers = [int(holder.stdout.readline())]
+    stop_both(holder)
+    fablock("run", "-w", "0.5", region, "job", "--", "true", status=1)
+    holder.send_signal(signal.SIGCONT)
+    assert holder.communicate(b"alive", timeout=PATIENCE)[0] == b"alive"
+    assert holder.returncode == 0
+
+
+def test_it_refuses_to_run_with_the_proc_of_another_pid_namespace(regions):
+    inside = ["unshare", "--user", "--map-root-user", "--pid", "--fork"]
+    if subprocess.run([*inside, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this system allows no PID namespace")
+    done = subprocess.run([*inside, FABLOCK, "run", str(regions()), "job", "--", "true"], capture_output=True)
+    assert done.returncode == EX_OSERR and b"/proc" in done.stderr
 
 
 def test_a_short_stop_costs_nothing(region):
@@ -96,7 +128,7 @@ def test_a_revocation_waits_for_a_slow_keeper_to_end_every_process_before_the_ne
     holder = region.hold("job", FAMILY)
     heir = region.start("append", "--lines", "--json", region, "job")
     heir.stdin.write(b"row\n")
-    eventually(lambda: region.domain("job")["waiters"])
+    eventually(lambda: len(region.status()["peers"]) == 2)
     keeper = stop_both(holder)
     revoker = region.start("revoke", "--grace", PATIENCE, "--pid", holder.pid, region)
     assert not select.select([heir.stdout], [], [], 0.5)[0]
@@ -110,6 +142,7 @@ def test_a_keeper_that_does_not_answer_is_revoked_after_the_grace(region):
     holder = region.hold("job", FAMILY)
     stop_both(holder)
     fablock("revoke", "--grace", "0.05", "--pid", holder.pid, region)
+    assert all(map(gone, holder.numbers))
     assert region.dirty("job")
     holder.send_signal(signal.SIGCONT)
     assert holder.wait(PATIENCE) == EX_TEMPFAIL
@@ -144,7 +177,7 @@ def test_a_command_that_keeps_forking_leaves_nothing_behind(region):
 
 def test_the_command_is_frozen_while_the_server_does_not_answer(regions):
     region = regions(served=True, dead_after_ms=1000)
-    holder = region.hold("job", "exec 3<&0; cat <&3 & echo $$ $!; wait")
+    holder = region.hold("job", "exec 3<&0; cat <&3 & echo $$ $!; wait", lease=2)
     region.server.send_signal(signal.SIGSTOP)
     eventually(lambda: all(state(pid) == "T" for pid in holder.numbers))
     region.server.send_signal(signal.SIGCONT)
@@ -152,10 +185,13 @@ def test_the_command_is_frozen_while_the_server_does_not_answer(regions):
     assert holder.returncode == 0 and not region.dirty("job")
 
 
-def test_the_command_is_ended_when_the_server_stays_away(regions):
-    region = regions(served=True, dead_after_ms=1000)
-    holder = region.hold("job", FAMILY)
+def test_a_command_that_is_frozen_for_a_server_that_stays_away_can_be_ended(regions):
+    region = regions(served=True)
+    holder = region.hold("job", FAMILY, lease=2)
     region.server.kill()
+    assert b"frozen" in holder.stderr.readline()
+    eventually(lambda: all(state(pid) == "T" for pid in holder.numbers))
+    holder.terminate()
     assert b"lost the lock on job" in holder.communicate(timeout=PATIENCE)[1]
     assert holder.returncode == EX_TEMPFAIL
     assert all(map(gone, holder.numbers))

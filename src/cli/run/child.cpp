@@ -12,24 +12,21 @@
 #include "cli/output.hpp"
 #include "cli/run/process_tree.hpp"
 #include "platform/fail.hpp"
+#include "platform/job.hpp"
 
 namespace fablock::cli {
 namespace {
-
-struct Start {
-  std::uint64_t epoch;
-  std::uint64_t dirty;
-};
 
 [[noreturn]] void execute_when_started(int socket, std::span<char* const> words, const sigset_t& mask) {
   const pid_t keeper = getppid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
-  Start start{};
+  Child::Start start{};
   if (recv(socket, &start, sizeof start, 0) != sizeof start || getppid() != keeper) _exit(EX_SOFTWARE);
 
-  setenv("FABLOCK_EPOCH", std::to_string(start.epoch).c_str(), 1);
+  setenv("FABLOCK_EPOCH", std::to_string(start.lock.epoch).c_str(), 1);
   setenv("FABLOCK_DIRTY", std::to_string(start.dirty).c_str(), 1);
+  detail::hand_down_job_lock(start.lock);
   execvp(words[0], words.data());
 
   const int reason = errno;
@@ -53,10 +50,7 @@ Child::Child(std::span<char* const> words, const sigset_t& mask) {
   execute_when_started(childs_end.get(), words, mask);
 }
 
-void Child::start(std::uint64_t epoch, bool dirty) const {
-  const Start start{epoch, dirty ? 1U : 0U};
-  send(socket_.get(), &start, sizeof start, MSG_NOSIGNAL);
-}
+void Child::start(const Start& start) const { send(socket_.get(), &start, sizeof start, MSG_NOSIGNAL); }
 
 void Child::signal(int signal) const {
   if (!status_) kill(id_, signal);

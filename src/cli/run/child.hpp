@@ -8,15 +8,24 @@
 #include <span>
 
 #include "platform/descriptor.hpp"
+#include "platform/platform.hpp"
 
 namespace fablock::cli {
 
 class Child {
  public:
+  // What the command is told of its lock.
+  struct Start {
+    detail::JobLock lock;
+    std::uint64_t dirty;
+  };
+
   // `words` ends before a null pointer, as argv does. The command runs with the signals of `mask` blocked.
   Child(std::span<char* const> words, const sigset_t& mask);
 
-  void start(std::uint64_t epoch, bool dirty) const;
+  pid_t id() const { return id_; }
+  bool is_in_group(pid_t group) const { return getpgid(id_) == group; }
+  void start(const Start& start) const;
   void signal(int signal) const;
   // Collects every child of this process that has exited. True if none is left.
   bool reap();

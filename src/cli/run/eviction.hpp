@@ -11,12 +11,6 @@
 
 namespace fablock::cli {
 
-// A keeper's seat shows a kernel that no process has, and whose upper half is this.
-inline constexpr std::uint64_t kKeeperKernel = 0x6b656570;  // "keep"
-
-inline std::uint64_t keeper_kernel(std::uint64_t random) { return kKeeperKernel << 32 | random >> 32; }
-inline bool is_keeper(detail::ProcessId process) { return process.kernel >> 32 == kKeeperKernel; }
-
 inline std::uint64_t eviction_word(const detail::Layout& layout, detail::Life life) {
   return detail::hash(std::span(&life, 1), layout.salt());
 }

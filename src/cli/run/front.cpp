@@ -1,57 +1,65 @@
-// The front: the process that the user started. job.hpp tells how the three work together.
+// The front: the process that the user started. job.hpp tells how the processes work together.
 #include <fcntl.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 
-#include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
 #include "cli/run/process_tree.hpp"
+#include "cli/run/witness.hpp"
 #include "cli/signals.hpp"
 #include "platform/fail.hpp"
+#include "platform/proc.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::cli {
 namespace {
-
-// A terminal signals the whole process group, but on hanging up it tells only the session's leader.
-bool command_had_it_too(const siginfo_t& signal) {
-  return signal.si_code == SI_KERNEL && signal.si_signo != SIGHUP && signal.si_signo != SIGALRM;
-}
 
 struct KeeperEnd {
   int wait_status = 0;
   bool interrupted = false;  // This process was sent SIGINT.
 };
 
-KeeperEnd relay_signals(pid_t keeper, int notices) {
-  const sigset_t relayed = signal_set({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM,
-                                       SIGWINCH, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT});
+// A stop and SIGCONT each cancel the other while it is pending, in the witness too.
+bool is_cancelled(int signal) {
+  if (signal == SIGCONT) return is_pending(SIGTSTP) || is_pending(SIGTTIN) || is_pending(SIGTTOU);
+  return is_job_control_stop(signal) && is_pending(SIGCONT);
+}
+
+KeeperEnd relay_signals(const Job& job, pid_t keeper, int notices) {
+  const Witness witness(job.words);
+  const sigset_t relayed = every_signal();
   for (KeeperEnd end;;) {
     siginfo_t signal;
     if (sigwaitinfo(&relayed, &signal) < 0) continue;
     if (signal.si_signo == SIGCHLD) {
-      if (waitpid(keeper, &end.wait_status, WNOHANG | WUNTRACED) != keeper) continue;
-      if (!WIFSTOPPED(end.wait_status)) return end;
-      kill(keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
-      continue;
+      if (waitpid(keeper, &end.wait_status, WNOHANG | WUNTRACED) == keeper) {
+        if (!WIFSTOPPED(end.wait_status)) return end;
+        kill(keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
+      }
+      if (signal.si_code != SI_USER) continue;
     }
     end.interrupted |= signal.si_signo == SIGINT;
-    const Notice notice{.signal = signal.si_signo, .forward = !command_had_it_too(signal)};
+    const Notice notice{.signal = signal.si_signo, .to_group = witness.had(signal.si_signo)};
+    if (is_cancelled(notice.signal)) continue;
+    // The witness has taken any repeats for one.
+    if (notice.to_group && notice.signal < SIGRTMIN && notice.signal != SIGCHLD)
+      take_if_pending(notice.signal);
     std::ignore = write(notices, &notice, sizeof notice);
-    if (is_job_control_stop(signal.si_signo)) suffer(signal.si_signo);
+    if (is_job_control_stop(notice.signal)) suffer(notice.signal);
   }
 }
 
 }  // namespace
 
 int run_front(const Job& job) {
+  detail::require_own_proc("`fablock run`, to find all that its command starts,");
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) detail::fail_errno("pipe");
   detail::Descriptor notices(ends[1]);
-  const Front front{
-      .process = {keeper_kernel(detail::system_platform().random()), static_cast<std::uint32_t>(getpid())},
-      .notices = detail::Descriptor(ends[0]),
-      .original_mask = detail::block_signals()};
+  const Front front{.process = detail::system_platform().process(),
+                    .group = getpgrp(),
+                    .notices = detail::Descriptor(ends[0]),
+                    .original_mask = block_every_signal()};
   std::signal(SIGCHLD, SIG_DFL);  // If it came ignored, exit statuses would be thrown away.
   adopt_orphans();
   ProcessTree tree = ProcessTree::of_future_children();
@@ -63,7 +71,7 @@ int run_front(const Job& job) {
     return run_keeper(job, front);
   }
 
-  const KeeperEnd end = relay_signals(keeper, notices.get());
+  const KeeperEnd end = relay_signals(job, keeper, notices.get());
   if (WIFSIGNALED(end.wait_status)) {
     tree.kill();
     give_up_seat(job, front.process, detail::Cause::exited);

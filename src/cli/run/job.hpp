@@ -1,4 +1,4 @@
-// `fablock run` is three processes, so that the lock's holder can outlast any one blow and end the command
+// `fablock run` is several processes, so that the lock's holder can outlast any one blow and end the command
 // before anybody else is granted the lock:
 //
 //   front    the process that the user started. It passes signals on, and exits with the keeper's status.
@@ -6,8 +6,8 @@
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
-// keeper is killed, the front ends the command and only then revokes the keeper's life. `fablock revoke` asks
-// the keeper to do the same: see eviction.hpp.
+// keeper is killed, the front ends the command and only then revokes the keeper's life. If both are struck, a
+// revoker on this host ends it: see platform/job.hpp. One on another host asks the keeper: see eviction.hpp.
 #pragma once
 
 #include <csignal>
@@ -27,12 +27,14 @@ struct Job {
   Patience patience;
   int conflict_status = 1;
   bool mark_clean = false;
+
+  detail::Duration lease() const { return region.options.lease; }
 };
 
 // What the front tells the keeper, through a pipe whose end says that the front has gone.
 struct Notice {
   int signal = 0;
-  bool forward = false;  // The command has not had this signal.
+  bool to_group = false;  // It went to the front's whole process group.
 };
 
 inline bool is_job_control_stop(int signal) {
@@ -41,9 +43,8 @@ inline bool is_job_control_stop(int signal) {
 
 // What the keeper knows of the front.
 struct Front {
-  // The seat shows the front's number, which is the one that users know. The kernel is a random one, so that
-  // no neighbour watches that process and revokes the life on its exit, while the command still runs.
-  detail::ProcessId process;
+  detail::ProcessId process;  // The seat shows it, since its number is the one that users know.
+  pid_t group;
   detail::Descriptor notices;
   sigset_t original_mask;
 };

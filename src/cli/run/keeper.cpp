@@ -10,6 +10,8 @@
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
 #include "platform/interruption.hpp"
+#include "platform/job.hpp"
+#include "platform/proc.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
 #include "table/open_domain.hpp"
@@ -19,33 +21,43 @@ namespace {
 
 using Clock = Deadline::Clock;
 
-// A holder that was revoked while it ran needs a moment to notice, and to kill its command.
-constexpr detail::Duration kLongestHandOverPause = std::chrono::milliseconds(50);
 // Somebody creating another domain is no conflict, so even -n waits a little for the catalogue.
 constexpr std::chrono::seconds kLeastWaitToCreate{5};
 // A wait with no deadline could not be interrupted.
 constexpr std::chrono::years kLongestWait{100};
+constexpr std::chrono::seconds kLongestConfirmation{2};
 constexpr std::chrono::milliseconds kRetryPause{20};
 
-// Makes the peer go by the front's process number.
+detail::JobName name_job(const Front& front) {
+  const std::uint64_t started = detail::read_stat(getpid()).value_or(detail::ProcessStat{}).started;
+  return {static_cast<pid_t>(front.process.number), getpid(), started};
+}
+
+// Makes the peer go by the front's process number, and show that it runs a job.
 class KeeperPlatform : public detail::SystemPlatform {
  public:
-  explicit KeeperPlatform(detail::ProcessId process) : process_(process) {}
+  explicit KeeperPlatform(const Front& front) : process_(front.process), job_(name_job(front)) {}
+
+  const detail::JobName& job() const { return job_; }
   detail::ProcessId process() override { return process_; }
+  std::uint32_t lifeline() override { return job_.lifeline(); }
 
  private:
   detail::ProcessId process_;
+  detail::JobName job_;
 };
 
 // One life's try at the job.
 class Keeper {
  public:
-  Keeper(const Job& job, const Front& front, Supervisor& supervisor, detail::Time deadline)
+  Keeper(const Job& job, const Front& front, const Child& child, Supervisor& supervisor,
+         detail::Time deadline)
       : job_(job),
         front_(front),
+        child_(child),
         supervisor_(supervisor),
         deadline_(deadline),
-        platform_(front.process),
+        platform_(front),
         table_(detail::open_table(platform_, detail::open_pool(job.region.path, job.region.options),
                                   detail::default_protocol(), joining_by(job.region, deadline))) {}
 
@@ -53,16 +65,27 @@ class Keeper {
   int run() {
     Result<Guard> guard = acquire();
     if (guard.is(Errc::timeout) || guard.is(Errc::busy)) return job_.conflict_status;
-    confirm(*guard).value();
-    supervisor_.start(guard->epoch(), guard->dirty(), dead_after());
+    start(*guard);
     for (;;) {
-      if (const std::optional<Ending> ending = supervisor_.wait_for_ending()) return release(*guard, *ending);
+      const std::optional<Ending> ending = supervisor_.wait_for_ending();
+      // A command that was killed may have been killed by a revoker.
+      if (ending && ending->status != 128 + SIGKILL) return release(*guard, *ending);
       if (const Result<> held = confirm(*guard); !held) return lost(*guard, held.error());
+      if (ending) return release(*guard, *ending);
     }
   }
 
  private:
-  detail::Duration dead_after() const { return detail::Access::peer(table_).layout().geometry().dead_after; }
+  void start(Guard& guard) {
+    const detail::Holding& holding = *detail::Access::holding(guard);
+    const Child::Start start{{holding.tenure().member->layout.salt(), holding.entry().index, guard.epoch()},
+                             guard.dirty() ? 1U : 0U};
+    platform_.job().enlist(child_.id());
+    for (confirm(guard).value(); !supervisor_.start(start) && !Supervisor::wait_is_called_off();) {
+      std::this_thread::sleep_for(kRetryPause);
+      confirm(guard).value();
+    }
+  }
 
   Result<Guard> acquire() {
     const Deadline to_create = std::max(deadline_, Clock::now() + kLeastWaitToCreate);
@@ -79,22 +102,25 @@ class Keeper {
   Result<Guard> lock(const Domain& domain) const {
     Result<Guard> at_once = domain.try_lock();
     if (!at_once.is(Errc::busy) || Clock::now() >= deadline_) return at_once;
-    Result<Guard> guard = domain.lock(deadline_);
-    if (guard && guard->dirty()) std::this_thread::sleep_for(std::min(dead_after(), kLongestHandOverPause));
-    return guard;
+    return domain.lock(deadline_);
   }
 
   bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.process.number)); }
 
+  // Fails only if the lock is lost. If the region does not answer, the supervisor is just not told.
   Result<> confirm(Guard& guard) {
-    const detail::Time asked = Clock::now();
     const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
-    const Result<bool> evicted =
-        detail::attempt([&] { return is_evicted(member.fabric, member.layout, member.seat, member.life); });
+    const detail::Time beat = member.unaccused_until() - member.lease;
+    const Result<bool> evicted = detail::attempt([&] {
+      member.require_alive();
+      const detail::ScopedDeadline bounded(member.fabric, Clock::now() + kLongestConfirmation);
+      return is_evicted(member.fabric, member.layout, member.seat, member.life);
+    });
+    if (evicted.is(Errc::timeout) || evicted.is(Errc::unavailable)) return {};
     if (!evicted) return evicted.error();
     evicted_ = *evicted;
     if (evicted_) return Error(Errc::revoked, "an operator revoked this peer");
-    supervisor_.confirm(asked);
+    supervisor_.confirm(beat_times_.place(beat, {}));
     return {};
   }
 
@@ -122,8 +148,10 @@ class Keeper {
 
   const Job& job_;
   const Front& front_;
+  const Child& child_;
   Supervisor& supervisor_;
   const detail::Time deadline_;
+  BeatTimes beat_times_{BeatTimes::Reading{}};
   KeeperPlatform platform_;
   const Table table_;
   bool evicted_ = false;
@@ -141,7 +169,7 @@ int run_keeper(const Job& job, const Front& front) {
       std::min(deadline_after(job.patience).from(Clock::now()), Clock::now() + kLongestWait);
   for (;;) {
     const Result<int> status =
-        detail::attempt([&] { return Keeper(job, front, supervisor, deadline).run(); });
+        detail::attempt([&] { return Keeper(job, front, child, supervisor, deadline).run(); });
     if (Supervisor::wait_is_called_off())
       return supervisor.wait_for_ending().value_or(Ending{EX_SOFTWARE}).status;
     const bool unseated = status.is(Errc::no_seat) || status.is(Errc::timeout);

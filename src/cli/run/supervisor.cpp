@@ -3,25 +3,37 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/signalfd.h>
+#include <sys/timerfd.h>
 #include <sysexits.h>
 
+#include "cli/output.hpp"
 #include "cli/signals.hpp"
 
 namespace fablock::cli {
 namespace {
 
 using detail::Cause;
-using detail::Time;
-using Clock = Time::clock;
+using detail::Duration;
 
 // How long processes that the command leaves behind have to finish, such as the `tee` of `> >(tee log)`.
 constexpr std::chrono::seconds kStragglersGrace{1};
-// How long a command stays frozen for a fabric that does not answer.
-constexpr std::chrono::seconds kLongestFreeze{10};
 // How long the other thread has to withdraw its request and leave, once its wait is called off.
 constexpr std::chrono::seconds kLongestWithdrawal{2};
+// Well within the time that `fablock revoke` gives a keeper.
+constexpr std::chrono::milliseconds kLongestUnconfirmed{250};
+constexpr int kLooksInALease = 8;
 
 std::atomic<bool> called_off = false;
+
+detail::Descriptor open_timer() {
+  detail::Descriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  if (!timer) detail::fail_errno("timerfd");
+  return timer;
+}
+
+bool asks_to_end(int signal) {
+  return signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+}
 
 }  // namespace
 
@@ -30,6 +42,7 @@ Supervisor::Supervisor(const Job& job, const Front& front, Child& child)
       front_(front),
       child_(child),
       exits_(open_signal_descriptor(signal_set({SIGCHLD}))),
+      timer_(open_timer()),
       thread_([this] { watch(); }) {}
 
 void Supervisor::dismiss() {
@@ -40,25 +53,32 @@ void Supervisor::dismiss() {
     kill_tree();
   }
   changed_.notify_all();
-  kill(getpid(), SIGCHLD);  // Wakes the thread from its poll.
+  wake();
   thread_.join();
 }
 
 bool Supervisor::wait_is_called_off() { return called_off; }
 
-void Supervisor::start(std::uint64_t epoch, bool dirty, detail::Duration dead_after) {
+void Supervisor::confirm(Time beat) {
   const std::scoped_lock lock(mutex_);
-  dead_after_ = dead_after;
-  front_ran_ = command_ran_ = Clock::now();
-  child_.start(epoch, dirty);
-  kill(getpid(), SIGCHLD);
+  freeze_at_ = beat + job_.lease() / 2;
+  if (tree_.frozen()) wake();
 }
 
-void Supervisor::confirm(Time time) { confirmed_ = time; }
+bool Supervisor::start(const Child::Start& start) {
+  const std::scoped_lock lock(mutex_);
+  front_ran_ = BootClock::now();
+  if (front_ran_ >= freeze_at_) return false;
+  started_ = true;
+  child_.start(start);
+  wake();
+  return true;
+}
 
 std::optional<Ending> Supervisor::wait_for_ending() {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, kTick, [this] { return ending_.has_value(); });
+  const Duration period = std::min<Duration>(job_.lease() / kLooksInALease, kLongestUnconfirmed);
+  changed_.wait_for(lock, period, [this] { return ending_.has_value(); });
   return ending_;
 }
 
@@ -66,15 +86,16 @@ void Supervisor::watch() {
   std::unique_lock lock(mutex_);
   while (!dismissed_) {
     read_notices();
-    check_command(Clock::now());
+    const Time now = BootClock::now();
+    check_command(now);
     if (ending_) break;
-    const bool started = dead_after_.has_value();
-    if (started) {
-      check_front(Clock::now());
-      check_lease(Clock::now());
+    if (started_) {
+      check_lease(now);
+      check_front(now);
     }
+    const std::optional<Time> until = started_ ? std::optional(next_look(now)) : std::nullopt;
     lock.unlock();
-    wait_for_event(started);
+    wait_for_event(until);
     lock.lock();
   }
   changed_.notify_all();
@@ -83,9 +104,24 @@ void Supervisor::watch() {
   }
 }
 
-void Supervisor::wait_for_event(bool ticking) const {
-  std::array<pollfd, 2> events{{{exits_.get(), POLLIN, 0}, {front_.notices.get(), POLLIN, 0}}};
-  poll(events.data(), events.size(), ticking ? static_cast<int>(kTick.count()) : -1);
+void Supervisor::wake() const { kill(getpid(), SIGCHLD); }
+
+Supervisor::Time Supervisor::next_look(Time now) const {
+  Time next = now + job_.lease() / kLooksInALease;
+  if (freeze_at_ > now) next = std::min(next, freeze_at_);
+  if (command_ended_) next = std::min(next, *command_ended_ + kStragglersGrace);
+  return next;
+}
+
+// The timer goes off as the machine resumes, if its time has passed in a suspend.
+void Supervisor::wait_for_event(std::optional<Time> until) const {
+  const auto nanoseconds = until.value_or(Time()).time_since_epoch().count();
+  const itimerspec alarm{.it_interval = {},
+                         .it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &alarm, nullptr);
+  std::array<pollfd, 3> events{
+      {{exits_.get(), POLLIN, 0}, {front_.notices.get(), POLLIN, 0}, {timer_.get(), POLLIN, 0}}};
+  poll(events.data(), events.size(), -1);
   signalfd_siginfo ignored{};
   std::ignore = read(exits_.get(), &ignored, sizeof ignored);
 }
@@ -94,22 +130,25 @@ void Supervisor::read_notices() {
   for (Notice notice;;) {
     const ssize_t size = read(front_.notices.get(), &notice, sizeof notice);
     if (size < 0) return;
-    if (size == 0 && !dead_after_) return call_off_wait(EX_TEMPFAIL);
+    if (size == 0 && !started_) return call_off_wait(EX_TEMPFAIL);
     if (size == 0) abandon(Cause::exited, EX_TEMPFAIL, {});
     if (is_job_control_stop(notice.signal)) suspended_ = true;
     if (notice.signal == SIGCONT) suspended_ = false;
-    if (notice.forward) child_.signal(notice.signal);
+    if (tree_.frozen() && asks_to_end(notice.signal))
+      abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
+    if (tree_.frozen() && notice.signal == SIGCONT) continue;
+    // Before the start, the signal may be older than the command's process.
+    if (!started_ || !notice.to_group || !child_.is_in_group(front_.group)) child_.signal(notice.signal);
   }
 }
 
 void Supervisor::check_command(Time now) {
   const bool all_gone = child_.reap();
   const std::optional<int> status = child_.status();
-  if (!status) {
-    command_ran_ = now;
-  } else if (!dead_after_) {
-    call_off_wait(*status);
-  } else if (all_gone || now - command_ran_ > kStragglersGrace) {
+  if (!status) return;
+  if (!started_) return call_off_wait(*status);
+  if (!command_ended_) command_ended_ = now;
+  if (all_gone || now - *command_ended_ >= kStragglersGrace) {
     kill_tree();
     ending_ = Ending{.status = *status, .executed = !child_.failed_to_execute(), .cut_short = !all_gone};
   }
@@ -118,20 +157,19 @@ void Supervisor::check_command(Time now) {
 // A stopped `fablock run` is a paused peer, and loses its lock like any other.
 void Supervisor::check_front(Time now) {
   if (suspended_ || !is_stopped(static_cast<pid_t>(front_.process.number))) front_ran_ = now;
-  if (now - front_ran_ > dead_after_) abandon(Cause::silent, EX_TEMPFAIL, "fablock run was stopped");
+  if (now - front_ran_ > job_.lease()) abandon(Cause::silent, EX_TEMPFAIL, "fablock run was stopped");
 }
 
-// Cut off from the fabric, this peer will be revoked after dead_after and cannot be told. The command must
+// Cut off from the fabric, this peer will be revoked when its lease ends and cannot be told. The command must
 // have stopped by then. But a slow fabric looks the same and takes nobody's lock, so stopping is not killing.
 void Supervisor::check_lease(Time now) {
-  const detail::Duration lease = dead_after_.value_or(detail::Duration()) / 2;
-  const detail::Duration doubt = now - confirmed_.load();
-  if (doubt > lease + kLongestFreeze) abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
-  if (doubt > lease) {
-    tree_.freeze();
-  } else {
-    tree_.thaw();
-  }
+  if (now < freeze_at_) return tree_.thaw();
+  const bool told = tree_.frozen();
+  tree_.freeze();
+  if (!told) tree_.freeze();
+  if (!told && tree_.frozen())
+    complain(fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed",
+                         job_.domain));
 }
 
 // Revoking the life would be quicker, but a grant that crossed the revocation would leave the domain dirty.

@@ -7,6 +7,7 @@
 
 #include "cli/run/child.hpp"
 #include "cli/run/job.hpp"
+#include "cli/run/lease.hpp"
 #include "cli/run/process_tree.hpp"
 
 namespace fablock::cli {
@@ -20,9 +21,6 @@ struct Ending {
 
 class Supervisor {
  public:
-  // How often the lock is confirmed, and the front looked at.
-  static constexpr std::chrono::milliseconds kTick{2};
-
   // If the front goes while the command runs, the supervisor ends this process.
   Supervisor(const Job& job, const Front& front, Child& child);
   ~Supervisor() { dismiss(); }
@@ -30,22 +28,26 @@ class Supervisor {
   // The front or the command went before the start, and there is an ending. A process has one supervisor.
   static bool wait_is_called_off();
 
-  // Lets the command run for as long as confirmations keep coming.
-  void start(std::uint64_t epoch, bool dirty, detail::Duration dead_after);
-  // The lock was still held at some moment after `time`.
-  void confirm(detail::Time time);
-  // Waits for at most a tick.
+  // The lock is still held, and its peer last beat at that time. The command is frozen half a lease later.
+  void confirm(BootClock::time_point beat);
+  // False, and nothing starts, if it would be frozen at once.
+  bool start(const Child::Start& start);
+  // Waits until the next confirmation is due, at the longest.
   std::optional<Ending> wait_for_ending();
   // Kills whatever still runs, and stops watching.
   void dismiss();
 
  private:
+  using Time = BootClock::time_point;
+
   void watch();
-  void wait_for_event(bool ticking) const;
+  void wake() const;
+  Time next_look(Time now) const;
+  void wait_for_event(std::optional<Time> until) const;
   void read_notices();
-  void check_command(detail::Time now);
-  void check_front(detail::Time now);
-  void check_lease(detail::Time now);
+  void check_command(Time now);
+  void check_front(Time now);
+  void check_lease(Time now);
   void call_off_wait(int status);
   void kill_tree();
   [[noreturn]] void abandon(detail::Cause cause, int status, std::string_view why);
@@ -55,14 +57,15 @@ class Supervisor {
   Child& child_;
   ProcessTree tree_;
   detail::Descriptor exits_;
+  detail::Descriptor timer_;
   bool suspended_ = false;  // By the terminal's job control, which keeps the lock as it would with flock(1).
-  detail::Time front_ran_;
-  detail::Time command_ran_;
-  std::atomic<detail::Time> confirmed_;
+  Time front_ran_;
+  std::optional<Time> command_ended_;
 
   std::mutex mutex_;  // Guards the rest. The thread holds it except while it sleeps.
   std::condition_variable changed_;
-  std::optional<detail::Duration> dead_after_;  // Set when the command starts.
+  Time freeze_at_;
+  bool started_ = false;
   std::optional<Ending> ending_;
   bool dismissed_ = false;
   std::thread thread_;

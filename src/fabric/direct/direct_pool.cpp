@@ -8,6 +8,7 @@
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
+#include "platform/job.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
@@ -237,6 +238,16 @@ void DirectPool::start_fencer() {
   });
 }
 
+// The host that asks cannot end what a `fablock run` has started here.
+void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
+  const Attachment occupant = board_.occupant(seat);
+  const ProcessName& keeper = occupant.process;
+  if (request.cause == Cause::left || vacated(seat, occupant, request.life) || taken_in_original(seat))
+    return;
+  if (keeper.kernel == this_process().kernel)
+    JobName(0, static_cast<pid_t>(keeper.number), keeper.started).end();
+}
+
 void DirectPool::serve_requests() {
   board_.beat_pulse();
   const auto [first, end] = board_.seats_of(board_.require_here());
@@ -245,7 +256,10 @@ void DirectPool::serve_requests() {
   board_.read(Stage::requested, first, requested);
   board_.read(Stage::completed, first, completed);
   for (Seat seat = first; seat < end; ++seat) {
-    if (requested[seat - first].life > completed[seat - first].life) revoke(seat, requested[seat - first]);
+    const Revocation& request = requested[seat - first];
+    if (request.life <= completed[seat - first].life) continue;
+    end_job_in(seat, request);
+    revoke(seat, request);
   }
 }
 

@@ -31,6 +31,7 @@ class DirectPool final : public FilePool {
   bool taken_in_original(Seat seat) const;
   bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
   void start_fencer();
+  void end_job_in(Seat seat, const Revocation& request) const;
   void serve_requests();
 
   HostBoard board_;

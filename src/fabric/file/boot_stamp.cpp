@@ -1,7 +1,5 @@
 #include "fabric/file/boot_stamp.hpp"
 
-#include <sys/uio.h>
-
 #include "fabric/fabric.hpp"
 #include "platform/system.hpp"
 
@@ -27,9 +25,8 @@ std::uint64_t get(const Medium& medium, Word word) {
   return value;
 }
 
-void put(const Medium& medium, Word word, std::uint64_t value, int flags = 0) {
-  const iovec bytes{&value, sizeof value};
-  if (pwritev2(medium.descriptor(), &bytes, 1, offset_of(word), flags) < 0) fail_errno(medium.path());
+void put(const Medium& medium, Word word, std::uint64_t value) {
+  if (pwrite(medium.descriptor(), &value, sizeof value, offset_of(word)) < 0) fail_errno(medium.path());
 }
 
 void stamp(const Medium& medium, std::uint64_t boot) {
@@ -38,7 +35,8 @@ void stamp(const Medium& medium, std::uint64_t boot) {
   put(medium, kVolume, medium.volume());
   put(medium, kBoot, boot);
   put(medium, kFile, file);
-  put(medium, kJoined, 1, RWF_DSYNC);
+  put(medium, kJoined, 1);
+  medium.sync();
   put(medium, kSyncedFile, file);
 }
 

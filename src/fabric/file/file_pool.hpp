@@ -11,6 +11,7 @@ class FilePool : public Pool {
   const PoolFile& file() const { return file_; }
   const PoolSpec& spec() const final { return file_.spec(); }
   AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
+  void persist() final { file_.medium().sync(); }
 
   // For a restore, while no other process has the file open. It mends a damaged control plane too.
   virtual void end_every_life() = 0;
