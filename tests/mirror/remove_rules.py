@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Removes each of the mirrors' rules from a copy of the source, and requires a scenario or the search to notice.
+"""Removes each of the mirrors' rules from a copy of the source, and requires a test or the search to notice.
 
 A rule is a line that ends in `// rule: NAME`. Build `mirror_tests` and `fablock-mirror-search` first.
 """
@@ -71,8 +71,8 @@ def catch(name: str, file: Path, build: Path, seeds: int) -> str | None:
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
-        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*", "--gtest_fail_fast"],
-                                   capture_output=True, text=True)
+        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*",
+                                    "--gtest_fail_fast"], capture_output=True, text=True)
         if scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
         search = subprocess.run([scratch / "fablock-mirror-search", "--seeds", str(seeds)],
@@ -98,7 +98,8 @@ def main() -> int:
     names = arguments.names or list(rules)
     survivors = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        catches = pool.map(lambda name: catch(name, rules[name], arguments.build.resolve(), arguments.seeds), names)
+        build = arguments.build.resolve()
+        catches = pool.map(lambda name: catch(name, rules[name], build, arguments.seeds), names)
         for name, caught in zip(names, catches):
             print(f"{name}: {caught or 'SURVIVED'}", flush=True)
             survivors += caught is None

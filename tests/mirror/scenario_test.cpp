@@ -117,6 +117,20 @@ TEST_F(Scenario, ALeaderWithAStalledDiskHoldsNobodyUp) {
   for (int second = 0; second < 10; ++second) EXPECT_TRUE(writes_within(2s)) << second;
 }
 
+TEST_F(Scenario, ThePreferredMirrorDoesNotAskToLeadWhileItsDiskIsSlow) {
+  begin();
+  stripe_->kill(0);
+  time_to_replace(0);
+  const Term before = term();
+  stripe_->start(0);
+  for (int write = 0; write < 50; ++write) {
+    host(0).process->stall_disk(400ms);
+    world_.run_for(402ms);
+  }
+  EXPECT_EQ(term(), before);
+  run_until([&] { return stripe_->leader() == 0U; });
+}
+
 TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
   begin();
   host(0).disk.set_capacity(host(0).disk.stored_bytes() + (1 << 20));

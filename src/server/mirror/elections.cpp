@@ -77,11 +77,15 @@ void Mirror::stop_leading() {
   leader_.reset();
   timer_.lose_leader();
   timer_.await_election();
-  // A mirror that keeps losing the lead asks for it ever less often.
-  bid_at_ = ticks_ + bid_wait_;
-  bid_wait_ = std::min(2 * bid_wait_, 128 * options_.tuning.bid);
+  bid_later();
   restorers_.clear();
   if (std::exchange(serving_, false)) listener_->on_deposed();
+}
+
+// A mirror that cannot get or keep the lead asks for it ever less often.
+void Mirror::bid_later() {
+  bid_at_ = ticks_ + bid_wait_;
+  bid_wait_ = std::min(2 * bid_wait_, 128 * options_.tuning.bid);
 }
 
 // More than one disk has gone back. Beginning a restore shuts everybody out, on every mirror and for good,

@@ -23,7 +23,7 @@ void Feed::go_to(Index next) {
 void Feed::hear(const Ack& ack) {
   using enum Ack::Verdict;
   const Tail& tail = replica_.tail();
-  if (ack.attempt != attempt_ || ack.verdict == wiping) return;
+  if (ack.attempt != attempt_ || ack.verdict == wiping || (copy_ && !copy_->announced)) return;
   if (copy_ && ack.verdict == copying) {
     if (!std::exchange(copy_->under_way, true)) next_ = replica_.applied() + 1;
     copy_->taken_bytes = std::max(copy_->taken_bytes, ack.taken);
@@ -46,8 +46,7 @@ bool Feed::send(Append news, bool may_wipe) {
   const Tail& tail = replica_.tail();
   if (emptied() && next_ <= tail.base().index) restart();
   next_ = std::max(next_, tail.base().index + 1);
-  if (copy_ && !copy_->announced && !may_wipe) copy_.reset();
-  const bool more = copy_ && send_copy(news.term);
+  const bool more = copy_ && send_copy(news.term, may_wipe);
   news.attempt = attempt_;
   if (!copy_) send_entries(news);
   if (std::exchange(round_sent_, news.round) != news.round) {
@@ -70,9 +69,10 @@ void Feed::send_entries(Append news) {
   }
 }
 
-bool Feed::send_copy(Term term) {
+bool Feed::send_copy(Term term, bool may_wipe) {
   using enum CopyPart::Content;
-  if (!std::exchange(copy_->announced, true)) {
+  if (may_wipe && !std::exchange(copy_->announced, true)) {
+    ever_wiped_ = true;
     links_.send(follower_, CopyBegin{term, replica_.tail().base(), attempt_});
   }
   if (!copy_->under_way) return false;

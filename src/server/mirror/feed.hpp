@@ -23,6 +23,7 @@ class Feed {
 
   // It has given up its log in this term, and has yet to get another.
   bool emptied() const { return copy_ && copy_->under_way; }
+  bool ever_wiped() const { return ever_wiped_; }
   bool ever_filled() const { return ever_filled_; }
 
   // Assumes nothing more about the follower: it may be another process now, with an older disk.
@@ -42,7 +43,7 @@ class Feed {
 
   void go_to(Index next);
   void send_entries(Append news);
-  bool send_copy(Term term);
+  bool send_copy(Term term, bool may_wipe);
   void send_part(CopyPart part, View body);
   void finish_copy(CopyPart part);
 
@@ -55,7 +56,7 @@ class Feed {
   std::uint64_t taken_bytes_ = 0;  // As Tail::bytes_to() counts.
   std::uint64_t round_sent_ = 0;
   std::optional<Copy> copy_;
-  bool ever_filled_ = false;
+  bool ever_wiped_ = false, ever_filled_ = false;
 };
 
 }  // namespace fablock::detail::server::mirror

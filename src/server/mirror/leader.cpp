@@ -86,15 +86,15 @@ bool Leader::has_the_only_log() {
   return both_emptied_ && !feeds_[0].ever_filled() && !feeds_[1].ever_filled();
 }
 
-// A stripe's first leader must fill both others. It takes them in turn, so that its file is never the only
-// one.
+// If both others need a copy, they give up their logs in turn, so that the leader's is never the only one.
 bool Leader::may_wipe(const Feed& feed) const {
-  const bool first = &feed == feeds_.data();
-  const Number other = feeds_[first ? 1 : 0].follower();
-  const auto has_log = [this](Number mirror) {
-    return heard_.report(mirror) && heard_.report(mirror)->last.index != 0;
+  const Feed& other = feeds_[&feed == feeds_.data() ? 1 : 0];
+  const auto has_log = [this](const Feed& its) {
+    const std::optional<Report>& report = heard_.report(its.follower());
+    return report && report->last.index != 0;
   };
-  return established() || !has_log(feed.follower()) || !links_.reaches(other) || (first && has_log(other));
+  return !has_log(feed) || !links_.reaches(other.follower()) || other.matched() != 0 ||
+         (has_log(other) && !other.ever_wiped());
 }
 
 bool Leader::send(Time now) {

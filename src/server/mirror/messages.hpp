@@ -64,8 +64,8 @@ struct Report {
   std::uint64_t region = 0;
   std::uint32_t stripe = 0;
   Number mirror = 0;
-  Starts starts{};  // The sender's own, and the others' that it has written down.
-  Term term = 0;
+  Starts starts{};   // The sender's own, and the others' that it has written down.
+  Term term = 0;     // It has acted in no later one.
   Position last;     // Zero if it has no log that it can trust.
   Position remains;  // What a restore could salvage from it.
   Standing standing = Standing::starting;

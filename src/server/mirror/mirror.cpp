@@ -160,8 +160,9 @@ void Mirror::on_message(Number from, Kind kind, word::Reader rest) {
     case Kind::vote:
       return hear(from, rest.take<Vote>());
     case Kind::take_over:
-      if (follow(from, rest.take<TakeOver>().term)) campaign(true);
-      return;
+      if (!follow(from, rest.take<TakeOver>().term)) return;
+      bid_later();
+      return campaign(true);
     case Kind::append:
       if (const auto append = rest.take<Append>(); follow(from, append.term)) {
         follower_->hear(*raft_, append, rest.rest());
@@ -193,8 +194,10 @@ void Mirror::tick() {
   if (!stopped_.empty()) return;
   loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
   announce();
-  replica_.check_space();
   ++ticks_;
+  replica_.tick();
+  if (replica_.disk_wait() > options_.tuning.slow_disk)
+    bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);
   const Ticks between_reports = startup_.whole() ? options_.tuning.report : options_.tuning.heartbeat;
   if (links_.tick() || ticks_ % between_reports == 0) send_report();
   if (leader_) {

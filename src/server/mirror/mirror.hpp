@@ -86,6 +86,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void hear(Number voter, const Vote& vote);
   void check_role();
   void stop_leading();
+  void bid_later();
   void salvage(Index above);
 
   // outlook.cpp

@@ -14,7 +14,7 @@ Report Mirror::report() const {
                 .stripe = store.stripe,
                 .mirror = self_,
                 .starts = replica_.saved().starts,
-                .term = raft_ ? raft_->term() : std::max(ballot_.term, replica_.remains().term),
+                .term = std::max(replica_.saved().ballot.term, replica_.remains().term),
                 .last = replica_.tail().last(),
                 .remains = replica_.remains()};
   report.starts[self_] = roster_.own();

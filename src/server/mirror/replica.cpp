@@ -91,6 +91,7 @@ void Replica::on_durable(Position last) {
     if (!pending.overwritten) stored_ = pending.position;
   });
   pending_.erase(pending_.begin(), found + 1);
+  disk_wait_ = 0;
   listener_.on_progress();
 }
 
@@ -108,6 +109,11 @@ bool Replica::trim(Index shared, std::size_t limit_bytes) {
     tail_.drop_first();
   }
   return tail_.base().index != before;
+}
+
+void Replica::tick() {
+  short_of_space_ = store_.short_of_space();
+  disk_wait_ = pending_.empty() ? 0 : disk_wait_ + 1;
 }
 
 void Replica::scrub(std::size_t bytes) {

@@ -4,6 +4,7 @@
 #include "server/core/store.hpp"
 #include "server/mirror/messages.hpp"
 #include "server/mirror/tail.hpp"
+#include "server/mirror/tuning.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -72,9 +73,12 @@ class Replica : private Store::Listener {
   void put(const CopyPart& part, View body);
   std::uint64_t copied_bytes() const { return copied_bytes_; }
 
-  // As of the last check.
+  // These two are as of the last tick.
+  void tick();
   bool short_of_space() const { return short_of_space_; }
-  void check_space() { short_of_space_ = store_.short_of_space(); }
+  // For how long an entry has waited, with none stored meanwhile.
+  Ticks disk_wait() const { return disk_wait_; }
+
   // Reads a little more of the file, until it has read it all, so that damage is found while the others are
   // sound.
   void scrub(std::size_t bytes);
@@ -107,6 +111,7 @@ class Replica : private Store::Listener {
   std::vector<Entry> stranded_;                // What a faulty one had yet to apply.
   std::optional<Address> scrubbed_ = 0;
   bool short_of_space_ = false;
+  Ticks disk_wait_ = 0;
   Bytes copied_state_;
   std::uint64_t copied_bytes_ = 0;
 };
