@@ -95,7 +95,8 @@ std::vector<bool> stripes_in_service(const MirrorReports& mirrors) {
 std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit) {
   MirrorReports shown = mirrors;
   if (shown.size() > limit) {
-    std::ranges::stable_partition(shown, [](const MirrorReport& mirror) { return !mirror.note.empty(); });
+    std::stable_partition(shown.begin(), shown.end(),
+                          [](const MirrorReport& mirror) { return !mirror.note.empty(); });
     shown.resize(limit);
   }
   std::vector<Cells> rows{{"STRIPE", "MIRROR", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", ""}};

@@ -38,6 +38,7 @@ std::string Cluster::log(Number mirror) const { return contents(file(mirror) + "
 std::unique_ptr<Child> Cluster::spawn(std::vector<std::string> arguments, const std::string& output) const {
   arguments.insert(arguments.begin(), FABLOCK_COMMAND);
   std::vector<char*> words;
+  words.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) words.push_back(argument.data());
   words.push_back(nullptr);
   return std::make_unique<Child>([&] {

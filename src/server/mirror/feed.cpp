@@ -37,7 +37,7 @@ void Feed::hear(const Ack& ack) {
     go_to(std::clamp(ack.taken, tail.base().index, tail.last().index) + 1);  // rule: going back
   } else {
     restart();
-    copy_.emplace();
+    copy_ = Copy{};
   }
 }
 

@@ -41,7 +41,7 @@ struct Start {
   std::uint64_t nonce = 0;
   std::uint64_t place = 0;  // A hash of its address.
 
-  auto operator<=>(const Start&) const = default;
+  auto operator<=>(const Start&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 using Starts = std::array<Start, kMirrors>;
 

@@ -5,8 +5,8 @@
 //   M2. A read is confirmed only if no later leader existed when it arrived.
 //   M3. If two mirrors are known to have lost their logs, nobody is elected until a restore.
 //
-// mirror.cpp has its life and its talk with the others, elections.cpp its changes of role, and outlook.cpp
-// what it tells clients and operators.
+// mirror.cpp turns messages and ticks into work. starting.cpp has its starts, elections.cpp its changes of
+// role, and outlook.cpp what it tells the others, clients and operators.
 #pragma once
 
 #include <random>
@@ -52,18 +52,11 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
 
  private:
   // mirror.cpp
-  void on_report(ConnectionId connection, const Report& report, View address) override;
   void on_message(Number from, Kind kind, word::Reader rest) override;
   void on_route(Number mirror) override;
   void on_drained() override { work_soon(); }
   void on_progress() override { work_soon(); }
-  void on_fault(const Fault& fault) override;
 
-  void ask(const Start& earlier);
-  void stand_aside();
-  void retire(std::string why);
-  void outranked(const Start& by);
-  void begin_if_answered();
   void rebuild_raft(Ballot ballot);
   void take_copy();
   void save(Step then);
@@ -75,6 +68,15 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void found();
   void apply();
   void lead();
+
+  // starting.cpp
+  void on_report(ConnectionId connection, const Report& report, View address) override;
+  void on_fault(const Fault& fault) override;
+  void ask(const Start& earlier);
+  void stand_aside();
+  void retire(std::string why);
+  void outranked(const Start& by);
+  void begin_if_answered();
 
   // elections.cpp
   bool in_term(Term term);
