@@ -15,7 +15,8 @@ void ContentCheck::add_call(const Event& call) {
   domain_ = call.domain;
   (call.epoch == 0 ? unplaced_ : claims_)
       .push_back({call.id, call.epoch, call.position, call.digest, call.bytes, call.op, call.answer,
-                  call.answer == Answer::done && call.part == 0, call.parts > 1});
+                  call.answer == Answer::done && call.part == 0 && !(call.settled && call.shared),
+                  call.parts > 1});
 }
 
 void ContentCheck::add_row(const Event& row, Findings& findings) {

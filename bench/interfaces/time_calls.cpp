@@ -1,8 +1,8 @@
 // Times a call through C++ and through C, in alternating batches. measure.py runs it.
 //
-//   time-calls REGION BATCHES CALLS ROW_BYTES
+//   time-calls REGION BATCHES CALLS ROW_BYTES lock|append|submit
 //
-// The call is an append, or with 0 bytes a lock and its unlock. Each line of output has one batch's
+// A lock is timed with its unlock, and a batch of submits with one flush. Each line of output has one batch's
 // nanoseconds a call: C++, then C.
 #include <iostream>
 
@@ -19,30 +19,36 @@ void check(int error) {
 
 // Each batch is made by a new peer, since the two interfaces cannot share one. So untimed ones go first,
 // to take the page faults of the new mapping.
-template <class Truncate, class Call>
-double time_batch(int calls, Truncate&& truncate, Call&& call) {
-  truncate();
-  for (int lap = 0; lap < 2; ++lap) {
-    for (int made = 0; made < calls; ++made) call();
+double time_batch(int calls, auto&& truncate, auto&& flush, auto&& call) {
+  std::chrono::duration<double, std::nano> took{};
+  for (int lap = 0; lap < 3; ++lap) {
     truncate();
+    const auto start = std::chrono::steady_clock::now();
+    for (int made = 0; made < calls; ++made) call();
+    flush();
+    took = std::chrono::steady_clock::now() - start;
   }
-  const auto start = std::chrono::steady_clock::now();
-  for (int made = 0; made < calls; ++made) call();
-  return std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count() / calls;
+  return took.count() / calls;
 }
 
-double through_cpp(const char* region, int calls, fablock::Bytes row) {
-  const auto domain = fablock::Table::open(region)->find("timed").value();
+double through_cpp(const char* region, int calls, fablock::Bytes row, std::string_view call) {
+  const auto table = fablock::Table::open(region).value();
+  const auto domain = table.find("timed").value();
   const fablock::Column column(domain);
   const auto truncate = [&] {
     fablock::Guard guard = domain.lock().value();
     fablock::truncate(guard).value();
   };
-  if (row.empty()) return time_batch(calls, truncate, [&] { domain.lock(1s)->unlock().value(); });
-  return time_batch(calls, truncate, [&] { column.append(row, 1s).value(); });
+  const auto time = [&](auto&& each) {
+    return time_batch(
+        calls, truncate, [&] { flush(table).value(); }, each);
+  };
+  if (call == "lock") return time([&] { domain.lock(1s)->unlock().value(); });
+  if (call == "append") return time([&] { column.append(row, 1s).value(); });
+  return time([&] { column.submit(row, {.room = 1s}).value(); });
 }
 
-double through_c(const char* region, int calls, fablock::Bytes row) {
+double through_c(const char* region, int calls, fablock::Bytes row, std::string_view call) {
   fablock_table* table = nullptr;
   fablock_domain* domain = nullptr;
   fablock_column* column = nullptr;
@@ -64,7 +70,12 @@ double through_c(const char* region, int calls, fablock::Bytes row) {
   const auto append = [&] {
     check(fablock_append(column, row.data(), row.size(), FABLOCK_SECOND, &receipt));
   };
-  const double each = row.empty() ? time_batch(calls, truncate, lock) : time_batch(calls, truncate, append);
+  const auto submit = [&] {
+    check(fablock_submit(column, row.data(), row.size(), FABLOCK_SECOND, nullptr, 0, nullptr));
+  };
+  const auto flush = [&] { check(fablock_flush(table, FABLOCK_FOREVER)); };
+  const auto time = [&](auto&& each) { return time_batch(calls, truncate, flush, each); };
+  const double each = call == "lock" ? time(lock) : call == "append" ? time(append) : time(submit);
   fablock_column_close(column);
   fablock_domain_close(domain);
   fablock_close(table);
@@ -74,14 +85,15 @@ double through_c(const char* region, int calls, fablock::Bytes row) {
 }  // namespace
 
 int main(int count, char** arguments) {
-  if (count != 5) {
-    std::cerr << "usage: time-calls REGION BATCHES CALLS ROW_BYTES\n";
+  if (count != 6) {
+    std::cerr << "usage: time-calls REGION BATCHES CALLS ROW_BYTES lock|append|submit\n";
     return 2;
   }
   const char* region = arguments[1];
   const int calls = std::stoi(arguments[3]);
   const std::vector<std::byte> row(std::stoul(arguments[4]), std::byte{'x'});
   for (int batch = std::stoi(arguments[2]); batch > 0; --batch) {
-    std::cout << through_cpp(region, calls, row) << ' ' << through_c(region, calls, row) << '\n';
+    std::cout << through_cpp(region, calls, row, arguments[5]) << ' '
+              << through_c(region, calls, row, arguments[5]) << '\n';
   }
 }

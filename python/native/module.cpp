@@ -1,4 +1,6 @@
 // fablock._native. Its signatures, and what they mean, are in fablock/_native.pyi.
+#include <pybind11/eval.h>
+
 #include "calls.hpp"
 
 namespace fablock::python {
@@ -12,9 +14,10 @@ void seal(const py::type& type) {
   type.attr("__reduce__") = py::cpp_function(refuse, py::is_method(type));
   auto* const raw = reinterpret_cast<PyTypeObject*>(type.ptr());
   if (!PyInstanceMethod_Check(PyDict_GetItemString(raw->tp_dict, "__init__"))) raw->tp_new = nullptr;
-#ifdef Py_TPFLAGS_IMMUTABLETYPE
-  raw->tp_flags |= Py_TPFLAGS_IMMUTABLETYPE;  // Or assigning __class__ would turn one handle into another.
-#endif
+  // Assigning it would turn one kind of handle into another.
+  const py::object read_only = py::eval("property(type)", py::dict());
+  if (PyDict_SetItemString(raw->tp_dict, "__class__", read_only.ptr()) != 0) throw py::error_already_set();
+  PyType_Modified(raw);
 }
 
 }  // namespace

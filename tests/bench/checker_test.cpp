@@ -237,6 +237,14 @@ TEST_F(History, InWhichAWaiterIsPassedMoreThanNTimesFails) {
   EXPECT_THAT(broken(), ElementsAre("bypass"));
 }
 
+TEST_F(History, InWhichAnOfferWasSettledAsCommittedNeedsTheRowButNoPosition) {
+  calls[5].shared = calls[5].settled = true;
+  calls[5].epoch = calls[5].position = 0;
+  EXPECT_THAT(broken(), IsEmpty());
+  rows.erase(rows.begin() + 5);
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
 TEST_F(History, ThatLostAnAcknowledgedRowFails) {
   rows.erase(rows.begin() + 5);
   EXPECT_THAT(broken(), ElementsAre("appends"));

@@ -72,7 +72,8 @@ def child(region):
             table = fablock.Table({region!r})
         """
         children.append(subprocess.Popen(
-            [sys.executable, "-c", textwrap.dedent(opening) + textwrap.dedent(code)],
+            [sys.executable, "-W", "ignore::DeprecationWarning",  # Python 3.12 warns of every fork.
+             "-c", textwrap.dedent(opening) + textwrap.dedent(code)],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
         return children[-1]
 

@@ -48,6 +48,16 @@ def test_a_buffer_of_pointers_is_refused(table, row):
         guard.write(0, row)
 
 
+def test_numpy_arrays_are_stored_unless_their_bytes_are_not_their_values(table):
+    numpy = pytest.importorskip("numpy")
+    column = table.column("a")
+    for wrong in numpy.array(["a", 1], dtype=object), numpy.zeros(1, "i8,O"), numpy.ma.array([1], mask=[1]):
+        with pytest.raises(TypeError):
+            column.append(wrong)
+    column.append(numpy.array([1j, 2j, 3j])[::2])
+    assert numpy.frombuffer(column.read(), complex).tolist() == [1j, 3j]
+
+
 def test_a_fields_name_is_not_taken_for_its_type(table):
     table.column("a").append(Prices(1.5, 2.5))
     assert table.column("a").read().view().cast("d").tolist() == [1.5, 2.5]
