@@ -131,6 +131,15 @@ TEST_F(Scenario, ThePreferredMirrorDoesNotAskToLeadWhileItsDiskIsSlow) {
   run_until([&] { return stripe_->leader() == 0U; });
 }
 
+TEST_F(Scenario, ALeaderThatOnlyTheClientsCannotReachHandsOver) {
+  begin();
+  const std::vector<Machine> machines = stripe_->machines();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) world_.cut(client, host(0).machine, 1h);
+  time_to_replace(0);
+  EXPECT_TRUE(writes_within(2s));
+  expect_recovery();
+}
+
 TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
   begin();
   host(0).disk.set_capacity(host(0).disk.stored_bytes() + (1 << 20));

@@ -35,8 +35,14 @@ std::optional<Time> Leader::next_entry() const {
 
 Index Leader::propose(Bytes payload, Time now) {
   proposed_at_ = now;
+  used_at_ = ticks_;
   raft_.submit();
   return append(Entry::kCommands, std::move(payload));
+}
+
+void Leader::confirm(Step confirmed) {
+  used_at_ = ticks_;
+  reads_.push_back({round_ + 1, std::move(confirmed)});
 }
 
 std::optional<Time> Leader::next_round() const {
@@ -66,16 +72,20 @@ void Leader::tick() {
   consider_handing_over();
 }
 
-// To the preferred mirror once it keeps up, or to either if this one's disk is full or holds everybody up.
+// To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, or
+// if clients can reach only the others.
 void Leader::consider_handing_over() {
   const bool blocked = replica_.store().crowded() || replica_.applied() < raft_.committed();
   held_up_ = blocked ? held_up_ + 1 : 0;
   if (hand_over_ && ticks_ > hand_over_->since + tuning_.election) hand_over_.reset();
+  if (!established()) used_at_ = ticks_;
   if (hand_over_ || ticks_ < next_hand_over_ || !established()) return;
   for (const Feed& candidate : feeds_) {
     const std::optional<Report>& report = heard_.report(candidate.follower());
     if (!report || !report->fit || candidate.matched() < raft_.committed()) continue;
-    if (!report->bids && held_up_ <= tuning_.election && !replica_.short_of_space()) continue;
+    const bool failing = held_up_ > tuning_.election || replica_.short_of_space();
+    const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
+    if (!report->bids && !failing && !shunned) continue;
     hand_over_ = {candidate.follower(), ticks_};
     next_hand_over_ = ticks_ + tuning_.bid;
   }

@@ -32,7 +32,7 @@ class Leader {
   Index propose(Bytes payload, Time now);
   // The leader is not established again until this entry is applied.
   void interpose(Bytes payload, Time now) { first_ = propose(std::move(payload), now); }
-  void confirm(Step confirmed) { reads_.push_back({round_ + 1, std::move(confirmed)}); }
+  void confirm(Step confirmed);
   // The same for the round that reads are waiting for.
   std::optional<Time> next_round() const;
 
@@ -67,7 +67,7 @@ class Leader {
   Time proposed_at_{}, round_at_{};
   std::uint64_t round_ = 1, answered_ = 0;
   std::deque<Read> reads_;
-  Ticks ticks_ = 0, held_up_ = 0, next_hand_over_ = 0;
+  Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, next_hand_over_ = 0;
   std::optional<HandOver> hand_over_;
   bool both_emptied_ = false;
 };

@@ -130,7 +130,8 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   std::vector<Step> restorers_;
 
   std::array<Ticks, kMirrors> heard_at_{};
-  Ticks hopeless_ = 0;  // For how long fresh reports have shown two logs lost.
+  mutable Ticks first_sought_ = 0, last_sought_ = 0;  // Of an unbroken series of clients turned away.
+  Ticks hopeless_ = 0;                                // For how long fresh reports have shown two logs lost.
   Ticks ticks_ = 0, bid_at_ = 0, bid_wait_;
   bool work_posted_ = false;
   Time wake_at_{};

@@ -28,6 +28,8 @@ Report Mirror::report() const {
   report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded() &&
                !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_;
+  report.sought = ticks_ <= last_sought_ + options_.tuning.shunned &&
+                  last_sought_ >= first_sought_ + options_.tuning.shunned;
   return report;
 }
 
@@ -99,6 +101,8 @@ std::string Mirror::waiting_for() const {
 }
 
 Bytes Mirror::turn_away() const {
+  if (ticks_ > last_sought_ + options_.tuning.shunned) first_sought_ = ticks_;
+  last_sought_ = ticks_;
   const Number chosen = restorer();
   if (chosen == self_) return word::refusal(Error(Errc::refused, waiting_for()));
   const Number leader = follower_ && !timer_.leader_silent() ? follower_->leader() : chosen;

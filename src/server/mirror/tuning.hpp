@@ -23,7 +23,9 @@ struct Tuning {
   Ticks stagger = 2;         // Between one candidate and the next, so that votes are seldom split.
   Ticks patience = 20;       // A leader that hears from nobody steps down.
   Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each try doubles it.
-  Ticks slow_disk = 8;       // It does not ask after a write has taken this long.
+  Ticks shunned =
+      20;  // A leader that no client has reached for so long hands over to a mirror that they try.
+  Ticks slow_disk = 8;  // It does not ask after a write has taken this long.
 
   Duration gap = std::chrono::microseconds(200);  // Between entries, and between rounds, while any is out.
   std::size_t depth = 64;                         // Of each.
