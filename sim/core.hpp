@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "fabric/shim/cache.hpp"
+#include "fabric/shim/cost.hpp"
 #include "lock/protocol.hpp"
 #include "sim/scheduler.hpp"
 #include "sim/timeline.hpp"
@@ -38,10 +39,8 @@ struct WorldOptions {
   std::optional<std::uint32_t> hazard_one_in{};
   std::uint32_t stall_one_in = 1700;  // Accesses that stall a further 2 to 20 us. 0 means none.
   Duration longest_revocation = std::chrono::microseconds(50);  // From the request until it is complete.
-  // What the pool tells the library that reads cost, to steer it onto the paths that it takes over a network.
+  // With this, shared memory declares itself a network, so that those paths meet the hazards of caches too.
   std::optional<detail::Latency> stated_latency{};
-  bool outboxes = false;  // Fenced writes wait to travel with the next load, as over a network.
-  Duration round_trip{};  // What sending an outbox takes, besides its accesses.
   std::optional<ServerOptions> servers{};  // With none, processes share the memory itself.
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.

@@ -11,7 +11,7 @@ using detail::WordMask;
 Device::Device(Core& core, const detail::PoolSpec& spec)
     : core_(core),
       spec_(spec),
-      memory_(spec.size(), core.chance.next()),
+      memory_(spec, core.chance.next(), core.options.servers.has_value()),
       revocations_(spec.seats),
       latest_requests_(spec.seats) {}
 

@@ -30,8 +30,8 @@ void copy_words(detail::WordMask words, const Line& from, Line& into) {
 
 }  // namespace
 
-Memory::Memory(std::uint64_t size, std::uint64_t seed)
-    : seed_(seed), folders_((size + kFolderBytes - 1) / kFolderBytes) {}
+Memory::Memory(const detail::PoolSpec& spec, std::uint64_t seed, bool sparse)
+    : spec_(spec), seed_(seed), sparse_(sparse), folders_((spec.size() + kFolderBytes - 1) / kFolderBytes) {}
 
 Line Memory::read(Address line) const {
   const Line* written = find(line);
@@ -79,7 +79,16 @@ void Memory::store(Address address, std::span<const std::byte> bytes) {
                  });
 }
 
+void Memory::discard(Address address, std::uint64_t size) {
+  for (const Address end = address + size; address < end;) {
+    const std::uint64_t piece = std::min(end - address, kPageBytes - address % kPageBytes);
+    if (!sparse_ || find(address) != nullptr) Fabric::discard(address, piece);
+    address += piece;
+  }
+}
+
 Line Memory::garbage(Address line) const {
+  if (sparse_ && !spec_.is_table(line)) return {};
   Line contents;
   for (std::uint64_t& word : contents) {
     word = (seed_ + ++line) * 0x9E3779B97F4A7C15;

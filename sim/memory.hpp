@@ -14,7 +14,8 @@ using detail::Line;
 // As a Fabric it has no cache, so it needs no flushes.
 class Memory final : public detail::Fabric {
  public:
-  Memory(std::uint64_t size, std::uint64_t seed);
+  // If it is `sparse`, as a server's file is, its data starts as zeros.
+  Memory(const detail::PoolSpec& spec, std::uint64_t seed, bool sparse);
 
   Line read(Address line) const;
   void read(Address line, detail::WordMask words, Line& into) const;
@@ -28,6 +29,7 @@ class Memory final : public detail::Fabric {
 
   void load(Address address, std::span<std::byte> into) override;
   void store(Address address, std::span<const std::byte> bytes) override;
+  void discard(Address address, std::uint64_t size) override;
   void flush(Address /*address*/, std::size_t /*size*/) override {}
   void invalidate(Address /*address*/, std::size_t /*size*/) override {}
   void fence() override {}
@@ -51,7 +53,9 @@ class Memory final : public detail::Fabric {
   Line garbage(Address line) const;
   Page& page_for_writing(Address address);
 
+  detail::PoolSpec spec_;
   std::uint64_t seed_;
+  bool sparse_;
   std::vector<std::unique_ptr<Folder>> folders_;
 };
 

@@ -1,7 +1,6 @@
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 #include "sim/device.hpp"
-#include "sim/outbox.hpp"
 #include "sim/path.hpp"
 
 namespace fablock::sim {
@@ -15,15 +14,17 @@ class SimulatedPool final : public detail::Pool {
   SimulatedPool(Core& core, Process& process) : core_(core), device_(*core.device), process_(process) {}
 
   const detail::PoolSpec& spec() const override { return device_.spec(); }
-  detail::Latency latency() const override {
-    return process_.stated_latency().value_or(detail::latency_of(spec().profile));
+  detail::Costs costs() const override {
+    detail::Costs costs =
+        detail::costs_of(process_.stated_latency().value_or(detail::latency_of(spec().profile)));
+    costs.network = process_.stated_latency().has_value();
+    return costs;
   }
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call(one_line(), [&] { process_.attached({seat, life}); });
     if (seat < core_.options.foreign_seats) return nullptr;
-    auto fabric = make_fabric(core_, process_, Role::peer, {seat, life});
-    return core_.options.outboxes ? with_outbox(core_, std::move(fabric)) : std::move(fabric);
+    return make_fabric(core_, process_, Role::peer, {seat, life});
   }
   std::unique_ptr<Fabric> observe() override { return make_fabric(core_, process_, Role::observer); }
   std::unique_ptr<Fabric> administer() override { return make_fabric(core_, process_, Role::administrator); }

@@ -17,7 +17,7 @@ Process::Process(Core& core, std::uint32_t number, std::uint32_t host)
 
 void Process::state_latency(std::optional<detail::Latency> latency) {
   stated_latency_ = latency;
-  ever_remote_ |= latency && latency->over_network();
+  ever_remote_ |= latency.has_value();
 }
 
 std::shared_ptr<detail::Pool> Process::pool() {

@@ -105,7 +105,7 @@ void World::revoke(Seat seat, Life life) { core_.revoke(seat, life); }
 
 Life World::revoked_through(Seat seat) const { return device().revocation(seat).life; }
 
-detail::Fabric& World::memory() { return device().memory(); }
+detail::Fabric& World::memory() { return core_.servers ? core_.servers->memory() : device().memory(); }
 
 void World::discard(Address address, std::uint64_t size) { device().memory().forget(address, size); }
 

@@ -60,8 +60,8 @@ class World {
   // Past a thread's deadline, so many of its calls that wait for the pool time out, as over a network.
   void time_out_late_calls(std::uint32_t one_in) { core_.late_timeout_one_in = one_in; }
 
-  // The memory itself: no cache, no cost and no step. Any thread may use it at any time. With servers it is
-  // a copy of what they have committed, and only for reading.
+  // The memory itself: no cache, no cost and no step. Any thread may use it at any time. With servers, a
+  // store takes time.
   detail::Fabric& memory();
   // For a tool that only looks, and must not wait for servers.
   std::shared_ptr<detail::Pool> committed_pool();

@@ -49,6 +49,7 @@ class ProbedFabric final : public detail::Fabric {
     fabric_->discard(address, size);
   }
   void shut() override { fabric_->shut(); }
+  std::string trouble() const override { return fabric_->trouble(); }
   void expedite() override { fabric_->expedite(); }
 
  private:

@@ -16,7 +16,6 @@ class ProbedPool final : public detail::Pool {
   detail::Life last_seen_revoked(detail::Seat seat) const { return seats_[seat].revoked; }
 
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
-  detail::Latency latency() const override { return pool_->latency(); }
   detail::Costs costs() const override { return pool_->costs(); }
   detail::Time recovered_at() const override { return pool_->recovered_at(); }
   detail::AddressRange next_written(detail::AddressRange within) override {

@@ -91,7 +91,7 @@ void Checker::announced(DomainIndex index) {
   if (waiter == ledger.waiters.end() || waiter->announced_at != kNever) return;
   waiter->announced_at = world_.now();
   waiter->horizon = attendance_.heard_until();
-  if (world_.options().outboxes) return;  // There a thread also carries out the accesses of others.
+  if (world_.options().servers) return;  // There the cost is in round trips.
   extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
 }
 

@@ -62,8 +62,9 @@ class SimulatedNetwork final : public detail::Network {
 
 class SteppedFabric final : public Fabric {
  public:
-  SteppedFabric(Core& core, Process& process, std::unique_ptr<Fabric> fabric)
-      : core_(core), process_(process), fabric_(std::move(fabric)) {}
+  SteppedFabric(Core& core, Process& process, std::shared_ptr<detail::Pool> pool,
+                std::unique_ptr<Fabric> fabric)
+      : core_(core), process_(process), pool_(std::move(pool)), fabric_(std::move(fabric)) {}
   ~SteppedFabric() override {
     if (!process_.alive()) fabric_->shut();
   }
@@ -100,6 +101,7 @@ class SteppedFabric final : public Fabric {
   }
   void expedite() override { fabric_->expedite(); }
   void shut() override { fabric_->shut(); }
+  std::string trouble() const override { return fabric_->trouble(); }
 
  private:
   static constexpr std::size_t kLineBytes = detail::kLineBytes;
@@ -125,17 +127,17 @@ class SteppedFabric final : public Fabric {
 
   Core& core_;
   Process& process_;
+  const std::shared_ptr<detail::Pool> pool_;  // As with shared memory, a test need not keep it.
   const std::unique_ptr<Fabric> fabric_;
 };
 
-class SteppedPool final : public detail::Pool {
+class SteppedPool final : public detail::Pool, public std::enable_shared_from_this<SteppedPool> {
  public:
   SteppedPool(Core& core, Process& process) : core_(core), process_(process), network_(core, process) {
     call([&] { pool_ = detail::word::open_pool(process.platform(), network_, core.servers->url(), {}); });
   }
 
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
-  detail::Latency latency() const override { return pool_->latency(); }
   detail::Costs costs() const override { return pool_->costs(); }
   Time recovered_at() const override { return pool_->recovered_at(); }
 
@@ -163,7 +165,7 @@ class SteppedPool final : public detail::Pool {
 
  private:
   std::unique_ptr<Fabric> stepped(std::unique_ptr<Fabric> fabric) {
-    return std::make_unique<SteppedFabric>(core_, process_, std::move(fabric));
+    return std::make_unique<SteppedFabric>(core_, process_, shared_from_this(), std::move(fabric));
   }
 
   template <class Call>

@@ -3,6 +3,7 @@
 #include "fabric/word/url.hpp"
 #include "server/core/commands.hpp"
 #include "server/core/lone.hpp"
+#include "server/mirror/mirror.hpp"
 #include "sim/device.hpp"
 #include "sim/process.hpp"
 
@@ -20,7 +21,38 @@ std::string address_of(std::uint32_t stripe, std::uint32_t mirror) {
   return detail::text("stripe", stripe, "mirror", mirror, ":1");
 }
 
+detail::Label label_for(Core& core) {
+  const std::uint32_t mirrors = core.options.servers->mirrors;
+  if (mirrors != 1 && mirrors != server::mirror::kMirrors)
+    throw std::invalid_argument("a stripe has 1 server or 3");
+  detail::Label label{core.device->spec(), core.chance.next() | 1, true};
+  label.mirrored = mirrors > 1;
+  return label;
+}
+
 }  // namespace
+
+class Servers::Memory final : public detail::Fabric {
+ public:
+  explicit Memory(Servers& servers) : servers_(servers) {}
+
+  void load(Address address, std::span<std::byte> into) override {
+    servers_.core_.device->memory().load(address, into);
+  }
+  void store(Address address, std::span<const std::byte> bytes) override {
+    const std::shared_ptr<detail::Pool> pool = servers_.operator_process().pool();
+    const std::unique_ptr<Fabric> fabric = pool->administer();
+    fabric->store(address, bytes);
+    fabric->complete();
+  }
+  void flush(Address /*address*/, std::size_t /*size*/) override {}
+  void invalidate(Address /*address*/, std::size_t /*size*/) override {}
+  void fence() override {}
+  void complete() override {}
+
+ private:
+  Servers& servers_;
+};
 
 Server::Server(Servers& servers, std::uint32_t stripe, std::uint32_t mirror)
     : servers_(servers),
@@ -40,7 +72,16 @@ void Server::start() {
   Core& core = servers_.core_;
   core.timeline.add(Timeline::kNoProcess, address_of(stripe_, mirror_) + " STARTS");
   process_ = std::make_shared<ServerProcess>(core, servers_.wires_, machine_, address_of(stripe_, mirror_));
-  consensus_ = std::make_unique<server::Lone>(*process_, disk_, store_options());
+  if (servers_.label_.mirrored) {
+    server::mirror::MirrorOptions options{
+        .self = static_cast<server::mirror::Number>(mirror_), .addresses = {}, .seed = core.chance.next()};
+    for (std::uint32_t other = 0; other < options.addresses.size(); ++other)
+      options.addresses.at(other) = address_of(stripe_, other);
+    consensus_ = std::make_unique<server::mirror::Mirror>(*process_, *process_, disk_, store_options(),
+                                                          std::move(options));
+  } else {
+    consensus_ = std::make_unique<server::Lone>(*process_, disk_, store_options());
+  }
   front_end_.emplace(*process_, *process_, *consensus_,
                      server::FrontEndOptions{servers_.label_.spec, stripe_});
 }
@@ -78,10 +119,11 @@ void Server::reset_connections() { servers_.wires_.reset(machine_); }
 
 Servers::Servers(Core& core)
     : core_(core),
-      label_{core.device->spec(), core.chance.next() | 1, true},
+      label_(label_for(core)),
       wires_(core, core.options.servers->round_trip),
       url_(word::kScheme),
-      stripes_(label_.spec.stripes) {
+      stripes_(label_.spec.stripes),
+      memory_(std::make_unique<Memory>(*this)) {
   for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
     for (std::uint32_t mirror = 0; mirror < core.options.servers->mirrors; ++mirror) {
       url_ += detail::text(mirror > 0 ? "+" : stripe > 0 ? "," : "", address_of(stripe, mirror));
@@ -103,11 +145,29 @@ Server& Servers::server(std::uint32_t stripe, std::uint32_t mirror) {
   return servers_.at(stripe * core_.options.servers->mirrors + mirror);
 }
 
-void Servers::revoke(Seat seat, const detail::Revocation& revocation) {
+Server& Servers::strike_at_random(Duration length) {
+  Chance& chance = core_.chance;
+  Server& victim =
+      chance.one_in(2) ? leader(chance.below(stripes_.size())) : servers_[chance.below(servers_.size())];
+  const std::array<std::function<void()>, 6> faults{[&] { victim.kill(); },
+                                                    [&] { victim.cut_power(); },
+                                                    [&] { victim.pause_for(length); },
+                                                    [&] { victim.cut_off_for(length); },
+                                                    [&] { victim.stall_disk_for(length); },
+                                                    [&] { victim.reset_connections(); }};
+  faults.at(chance.below(faults.size()))();
+  return victim;
+}
+
+Process& Servers::operator_process() {
   if (operators_.empty() || !operators_.back()->alive()) {
     operators_.push_back(std::make_unique<Process>(core_, Timeline::kNoProcess, Timeline::kNoProcess));
   }
-  Process& process = *operators_.back();
+  return *operators_.back();
+}
+
+void Servers::revoke(Seat seat, const detail::Revocation& revocation) {
+  Process& process = operator_process();
   process.spawn("operator", [&process, seat, revocation, &device = *core_.device] {
     for (std::shared_ptr<detail::Pool> pool; device.revocation(seat).life < revocation.life;
          process.sleep_for(1ms)) {

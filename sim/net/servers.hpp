@@ -55,10 +55,15 @@ class Servers {
   ~Servers();
 
   const std::string& url() const { return url_; }
+  // It loads what is committed, at once. A store goes through the servers, and waits for them.
+  detail::Fabric& memory() { return *memory_; }
   Wires& wires() { return wires_; }
   Server& server(std::uint32_t stripe, std::uint32_t mirror = 0);
   // The one that was first to apply the stripe's newest entry.
   Server& leader(std::uint32_t stripe) { return server(stripe, stripes_.at(stripe).leader); }
+
+  // Some fault of that length for some server, most often a leader. It may need start() afterwards.
+  Server& strike_at_random(Duration length);
 
   // As an operator would, who keeps trying until shut_down().
   void revoke(Seat seat, const detail::Revocation& revocation);
@@ -68,11 +73,13 @@ class Servers {
 
  private:
   friend Server;
+  class Memory;
   struct Stripe {
     detail::server::Index applied = 0;
     std::uint32_t leader = 0;
   };
 
+  Process& operator_process();
   void fill_disks();
   void note_applied(const Server& server, const detail::server::Entry& entry);
 
@@ -81,6 +88,7 @@ class Servers {
   Wires wires_;
   std::string url_;
   std::vector<Stripe> stripes_;
+  const std::unique_ptr<detail::Fabric> memory_;
   std::deque<Server> servers_;
   std::deque<std::unique_ptr<Process>> operators_;
 };

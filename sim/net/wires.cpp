@@ -116,7 +116,7 @@ void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
          kByteTime * static_cast<Duration::rep>(bytes.size());
-  const Duration way = core_.chance.between(round_trip_ * 9 / 20, round_trip_ * 11 / 20);
+  const Duration way = core_.chance.between(round_trip_ / 2, round_trip_ * 11 / 20);
   from.leaving_.push_back({kind,
                            sent + way + (kind == End::Packet::open ? round_trip_ : Duration{}),
                            {bytes.begin(), bytes.end()}});

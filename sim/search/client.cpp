@@ -16,6 +16,7 @@ using std::chrono::milliseconds;
 constexpr std::uint64_t kIdleAccesses = 8;
 constexpr int kTries = 8;
 constexpr milliseconds kLatestTimeout{20};  // After its deadline. A repair's scan of 256 slots must fit.
+constexpr milliseconds kPatienceWithServers{250};  // A wait for one may run so far past its deadline.
 
 }  // namespace
 
@@ -114,7 +115,9 @@ std::optional<Guard> Client::take(const Domain& domain, Deadline deadline) {
   if (succeeded(guard, {Errc::timeout, Errc::deleted})) return *std::move(guard);
   if (guard.is(Errc::deleted)) stage_.names.found_deleted(domain);
   const bool early = world_.now() < until;
-  if (guard.is(Errc::timeout) && (early || world_.now() - kLatestTimeout > std::max(until, held_up_until_))) {
+  const Duration latest =
+      kLatestTimeout + (world_.options().servers ? kPatienceWithServers : milliseconds(0));
+  if (guard.is(Errc::timeout) && (early || world_.now() - latest > std::max(until, held_up_until_))) {
     stage_.checker.fail(fmt::format("p{} timed out too {}", process_.number(), early ? "early" : "late"));
   }
   return std::nullopt;

@@ -4,11 +4,14 @@
 
 #include "catalogue/catalogue.hpp"
 
+#include "sim/net/servers.hpp"
+
 namespace fablock::sim {
 namespace {
 
 using std::chrono::microseconds;
 
+constexpr Duration kLongestElection = std::chrono::milliseconds(500);
 // Far more than any wait once faults have stopped: detection, the 250 ms for reclaiming, and a rejoin.
 constexpr Duration kProgressLimit = std::chrono::seconds(1);
 
@@ -131,6 +134,17 @@ void Stage::inject(Process& process, Fault fault) {
         process.wait(nullptr, end);
     }
   }
+}
+
+void Stage::strike_a_server() {
+  if (world.now() < servers_whole_at_) return;
+  ++tally_.faults;
+  const Duration length = microseconds(1) + Duration(world.random(400'000'000 >> world.random(12)));
+  Server& server = world.servers().strike_at_random(length);
+  world.at(world.now() + length, [&server] { server.start(); });
+  servers_whole_at_ = world.now() + length + kLongestElection;
+  faults_until_ = std::max(faults_until_, servers_whole_at_);
+  checker.disturbed_until(faults_until_);
 }
 
 void Stage::hold_up(Process& process, Duration length) {

@@ -56,6 +56,8 @@ class Stage {
 
   // A delay must be injected on a thread of that process.
   void inject(Process& process, Fault fault);
+  // It strikes no peer, so it must end no life. It does nothing while the last such fault lasts.
+  void strike_a_server();
 
   // The calm after the faults: every orphan is reclaimed, every peer is served and the data is all there.
   // Gives the report of the first violation, if there was one.
@@ -78,7 +80,7 @@ class Stage {
   std::deque<Client> clients_;  // By process number.
   std::vector<Client*> peers_;
   std::vector<Thread*> threads_;
-  Time faults_until_{};
+  Time faults_until_{}, servers_whole_at_{};
   bool calm_ = false;
 };
 

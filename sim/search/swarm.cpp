@@ -28,8 +28,12 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.format.profile = one_of(chance, {Profile::serial, Profile::serial, Profile::overlapped});
   if (chance.one_in(trial.scenario == "network" ? 1 : 3)) {
     setting.remote = one_of(chance, {Remote::all, Remote::all, Remote::odd, Remote::even});
-    setting.world.outboxes = chance.one_in(2);
-    setting.world.round_trip = one_of(chance, {Duration(200), kRemote.first_line / 2, kRemote.first_line});
+    if (chance.one_in(2)) {
+      setting.remote = Remote::all;
+      setting.world.servers = {.round_trip = one_of<Duration>(chance, {2us, 8us, 50us}),
+                               .mirrors = one_of(chance, {1U, 1U, 3U}),
+                               .sync_time = one_of<Duration>(chance, {2us, 20us})};
+    }
   }
   if (chance.one_in(6)) setting.world.longest_yield = one_of<Duration>(chance, {20us, 20us, 2ms});
   setting.format.stripes = one_of(chance, {1U, 1U, 2U, 3U});
@@ -139,7 +143,7 @@ class Swarm {
   void on_step(Process& process, const Step& step) {
     const bool counts = aim_ == Aim::at_any_step || (aim_ == Aim::at_write && step.kind != Step::read);
     if (counts && steps_to_wait_-- == 0) strike(process);
-    // The library measures a network's latency, so a peer may change paths at any step.
+    // Costs steer no safety, so a peer may change paths at any step.
     if (calls_left_ > 0 && chance_.one_in(wavering_odds_)) {
       process.state_latency(process.stated_latency() ? std::nullopt : std::optional(kRemote));
     }
@@ -163,6 +167,7 @@ class Swarm {
 
   void strike(Process& process) {
     aim_ = chance_.one_in(2) ? Aim::at_mark : Aim::nowhere;  // At the recovery.
+    if (stage_.setting.world.servers && chance_.one_in(8)) return stage_.strike_a_server();
     stage_.inject(process, faults_[chance_.below(faults_.size())]);
   }
 

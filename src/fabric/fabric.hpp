@@ -91,6 +91,8 @@ class Fabric {
   virtual void expedite() {}
   // Ends the attachment: every wait on it, now or later, throws Errc::revoked. Only a network has such waits.
   virtual void shut() {}
+  // Names a server that has kept this life waiting for longer than is usual, if one has. It never waits.
+  virtual std::string trouble() const { return {}; }
 };
 
 // Fixed when a pool is made. The region is `stripes` equal address ranges, each starting with `table_bytes`
@@ -111,14 +113,6 @@ struct PoolSpec {
     }
   }
   bool operator==(const PoolSpec&) const = default;
-};
-
-// What reads cost at present. It steers waiting and fast paths, never safety.
-struct Latency {
-  Duration first_line{600};
-  Duration next_line{600};  // Each further line of a batch.
-
-  bool over_network() const { return first_line > std::chrono::microseconds(5); }
 };
 
 // What a back end declares about itself. It steers waiting and fast paths, never safety.
@@ -154,12 +148,7 @@ class Pool {
   virtual ~Pool() = default;
 
   virtual const PoolSpec& spec() const = 0;
-  virtual Latency latency() const = 0;
-  virtual Costs costs() const {
-    const Latency now = latency();
-    return {now.over_network(), now.next_line * 4 <= now.first_line, kLineBytes, now.first_line,
-            now.next_line};
-  }
+  virtual Costs costs() const = 0;
   // When this process last found the memory again, after a failover, a server's restart or a broken
   // connection. Every peer was cut off with it, so silence before kRecoverySpread past this accuses nobody.
   // It reads no memory and never waits.

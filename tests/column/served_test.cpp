@@ -5,7 +5,7 @@
 #include "server/server.hpp"
 #include "tests/column/scene.hpp"
 #include "tests/server/proxy.hpp"
-#include "tests/support/child.hpp"
+#include "tests/server/served.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::test {
@@ -13,8 +13,9 @@ namespace {
 
 using testing::ElementsAre;
 
-// Loses the link while a commit or its reply is on the way. Returns what the token then says.
-Outcome settle_after_losing(Proxy::Direction direction) {
+// Loses the link while a commit or its reply is on the way, and perhaps the life. Returns the outcome, for
+// which only the end of the life makes it ask the token.
+Outcome outcome_after_losing(Proxy::Direction direction, bool life_too) {
   const TemporaryRegion region;
   const detail::word::Server server({.region = region.path(), .memory = true, .threads = 2});
   const ColumnReader reader = [&] {
@@ -25,24 +26,31 @@ Outcome settle_after_losing(Proxy::Direction direction) {
   const Table table = Table::open(proxy.url()).value();
   Guard guard = table.domain("x")->lock().value();
   Draft draft(guard, bytes("row"));
+  const Identity life = table.identity();
   proxy.cut(direction);
   auto commit = std::async(std::launch::async, [&] { return draft.commit(); });
   EXPECT_TRUE(eventually(
       [&] { return direction == Proxy::kToServer ? proxy.holding() : reader.bounds()->tail != 0; }));
+  if (life_too) revoke_fully(*detail::open_pool(server.url(), {}), life.seat, life.life);
   proxy.reset();
   const Receipt receipt = commit.get();
-  EXPECT_EQ(receipt.outcome, Outcome::unknown);
-  const Outcome outcome = settle(table, receipt.token).value();
+  EXPECT_EQ(receipt.outcome, life_too ? Outcome::unknown : Outcome::committed);
+  const Outcome outcome = life_too ? settle(table, receipt.token).value() : receipt.outcome;
   EXPECT_EQ(rows_unlocked(reader), outcome == Outcome::committed ? Texts{"row"} : Texts{});
   return outcome;
 }
 
+TEST(ServedColumn, ALostRequestOrReplyLeavesNoRowInDoubtWhileTheLifeLasts) {
+  EXPECT_EQ(outcome_after_losing(Proxy::kToServer, false), Outcome::committed);
+  EXPECT_EQ(outcome_after_losing(Proxy::kToClient, false), Outcome::committed);
+}
+
 TEST(ServedColumn, ALostReplySettlesAsCommitted) {
-  EXPECT_EQ(settle_after_losing(Proxy::kToClient), Outcome::committed);
+  EXPECT_EQ(outcome_after_losing(Proxy::kToClient, true), Outcome::committed);
 }
 
 TEST(ServedColumn, ALostRequestSettlesAsNotCommitted) {
-  EXPECT_EQ(settle_after_losing(Proxy::kToServer), Outcome::not_committed);
+  EXPECT_EQ(outcome_after_losing(Proxy::kToServer, true), Outcome::not_committed);
 }
 
 TEST(ServedColumn, ARowSpansStripesAndTravelsWithItsCommit) {

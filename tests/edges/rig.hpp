@@ -89,7 +89,6 @@ class Rig : public detail::SystemPlatform {
     HookedPool(Rig& rig, const std::string& region) : rig_(rig), inner_(detail::open_pool(region, {})) {}
 
     const detail::PoolSpec& spec() const override { return inner_->spec(); }
-    detail::Latency latency() const override { return inner_->latency(); }
     detail::Costs costs() const override { return inner_->costs(); }
     detail::Time recovered_at() const override { return inner_->recovered_at(); }
     std::unique_ptr<Fabric> attach(detail::Seat seat, detail::Life life) override {

@@ -222,7 +222,7 @@ TEST(Chain, ADeletionThatADeathCutShortIsFinishedByAPeerThatKnewTheDomain) {
 // The repairer's list of seats is older than its writes, which wait to travel with its first read. The
 // door stands for any reason to repair a domain that can still be entered, such as a dead claimer's slot.
 TEST(Chain, ARepairerDoesNotMissAJoinerThatEnteredBeforeItsWritesLanded) {
-  Cluster cluster({.world = {.hazard_one_in = 0, .outboxes = true}});
+  Cluster cluster({.world = served()});
   const Peer& repairer = cluster.join();
   const Address door = cluster.lines().door();
   const std::uint64_t open = detail::read_word(cluster.world.memory(), door);

@@ -6,13 +6,8 @@ namespace fablock::test {
 namespace {
 
 ClusterOptions across(Duration round_trip, std::uint32_t seats, std::uint64_t seed = 1) {
-  return {.seats = seats,
-          .dead_after = 400ms,
-          .profile = Profile::overlapped,
-          .world = {.seed = seed,
-                    .stated_latency = detail::Latency{round_trip, 30ns},
-                    .outboxes = true,
-                    .round_trip = round_trip}};
+  return {
+      .seats = seats, .dead_after = 400ms, .profile = Profile::overlapped, .world = served(round_trip, seed)};
 }
 
 void await_reclaim_from(Cluster& cluster, const Peer& victim) {

@@ -1,7 +1,7 @@
 // An announced waiter is passed at most once for each peer (I5). The checker counts.
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
-#include "tests/faults/cluster.hpp"
+#include "tests/faults/trio.hpp"
 
 namespace fablock::test {
 namespace {
@@ -76,7 +76,7 @@ TEST(Fairness, HoldsForAStalledWaiterWhoseRingADeadHolderErased) {
 }
 
 TEST(Fairness, HoldsForAJoinerWhoseRingALateClearingErased) {
-  Cluster cluster({.world = {.outboxes = true}});
+  Cluster cluster({.world = served()});
   const Peer& holder = cluster.join();
   Guard held = holder.lock();
   detail::write_line(cluster.world.memory(), cluster.lines().bell(), {1});
@@ -105,7 +105,7 @@ TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {
 
 // A remote heir reads the next slots ahead, with the record that names it.
 TEST(Fairness, GivesItsTurnToAWaiterThatAnnouncedBeforeThePreviousGrant) {
-  Cluster cluster({.world = {.stated_latency = detail::Latency{100us, 30ns}, .outboxes = true}});
+  Cluster cluster({.world = served()});
   const std::vector<Peer*> peers = cluster.join_many(4);
   Guard held = peers[0]->lock();
   append(held, {}).value();  // So that the record shows the waiters an owner.

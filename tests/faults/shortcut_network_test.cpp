@@ -9,13 +9,7 @@ constexpr Duration kRoundTrip = 100us;
 
 class ShortcutOverANetwork : public testing::Test, public Trio {
  protected:
-  ShortcutOverANetwork()
-      : Trio({.world = {.cache_lines = 4096,
-                        .hazard_one_in = 0,
-                        .stall_one_in = 0,
-                        .stated_latency = detail::Latency{kRoundTrip, 30ns},
-                        .outboxes = true,
-                        .round_trip = kRoundTrip}}) {}
+  ShortcutOverANetwork() : Trio({.world = served(kRoundTrip)}) {}
 
   std::vector<Guard> lock_three() const {
     std::vector<Domain> domains{ann.domain};

@@ -40,7 +40,7 @@ TEST(ShortcutOut, ARingIsAnsweredThoughItComesWhileTheCursorsSlotIsRead) {
 }
 
 TEST(ShortcutOut, AJoinerInTheMiddleOfARoundCostsNoSecondRead) {
-  Trio trio({.world = {.cache_lines = 4096, .hazard_one_in = 0, .outboxes = true}});
+  Trio trio({.world = served()});
   Guard held = trio.hand_to(trio.ann, trio.eve);
   ASSERT_EQ(trio.record().cursor, trio.ann.seat() + 1) << kSceneNotSet;
   const Asking waiting = trio.queue(trio.bob);
@@ -74,7 +74,7 @@ TEST(ShortcutOut, AWaiterKnownToBeDeadIsPassedOver) {
 }
 
 TEST(ShortcutOut, ARingIsSentBeforeItsWaiterCountsAsWaiting) {
-  Trio trio({.world = {.hazard_one_in = 0, .outboxes = true}});
+  Trio trio({.world = served()});
   Guard held = trio.ann.lock();
   trio.bob.process.at_mark("lock.announced", [&] {
     held.unlock().value();

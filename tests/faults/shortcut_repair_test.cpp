@@ -108,7 +108,7 @@ TEST(ShortcutPastRepair, AGrantToAWithdrawnRequestIsNotTakenForALaterOnes) {
 }
 
 TEST(ShortcutPastRepair, ASweepsWritesDoNotWaitForTheNextBeat) {
-  Trio trio({.world = {.hazard_one_in = 0, .outboxes = true}});
+  Trio trio({.world = served()});
   trio.stall_sweeper(trio.ann);
   const Guard dead = trio.eve.lock();
   trio.crash(trio.eve);

@@ -13,6 +13,11 @@ inline constexpr sim::WorldOptions kSteady{.cache_lines = 4096, .hazard_one_in =
 inline constexpr sim::WorldOptions kSteadyNetwork{
     .cache_lines = 4096, .hazard_one_in = 0, .stall_one_in = 0, .stated_latency = detail::Latency{8us, 30ns}};
 
+// The real word client and server.
+constexpr sim::WorldOptions served(Duration round_trip = 100us, std::uint64_t seed = 1) {
+  return {.seed = seed, .servers = {{.round_trip = round_trip, .memory = true}}};
+}
+
 // Counts one process's reads and writes of each line, from now on.
 class Meter {
  public:

@@ -134,6 +134,7 @@ TEST_F(WordClient, AReadThatTimedOutDoesNotHoldUpOtherStripes) {
   EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0, 0)); }),
               fails_with(Errc::timeout, first.address()));
   EXPECT_TRUE(reached("word.timeout"));
+  EXPECT_TRUE(eventually([&] { return fabric->trouble().find(first.address()) != std::string::npos; }));
   fabric->set_deadline(kNever);
   publish(*fabric, line(0, 1), 2);
   EXPECT_EQ(truth(line(0, 1)), 2);

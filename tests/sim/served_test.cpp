@@ -55,8 +55,8 @@ TEST(ServedWorld, AThousandTasksTakeAsLongAsOne) {
 class Outages {
  public:
   Outages(std::uint64_t seed, std::uint32_t mirrors)
-      : world_({.seed = seed, .servers = {{.round_trip = Duration(50'000 << seed % 6), .mirrors = mirrors}}}),
-        mirrors_(mirrors) {
+      : world_(
+            {.seed = seed, .servers = {{.round_trip = Duration(100'000 << seed % 5), .mirrors = mirrors}}}) {
     for (int peer = 0; peer < 3; ++peer) {
       Process& process = world_.start_process();
       const Table table = process.open().value();
@@ -69,32 +69,9 @@ class Outages {
   }
 
   void strike() {
-    const auto stripe = static_cast<std::uint32_t>(world_.random(2));
-    Server& server = world_.random(2) == 0 ? world_.servers().leader(stripe)
-                                           : world_.servers().server(stripe, world_.random(mirrors_));
     const Duration length = 1ms * (1 << world_.random(10));
-    switch (world_.random(7)) {
-      case 0:
-        server.kill();
-        break;
-      case 1:
-        server.cut_power();
-        break;
-      case 2:
-        server.pause_for(length);
-        break;
-      case 3:
-        server.cut_off_for(length);
-        break;
-      case 4:
-        server.stall_disk_for(length);
-        break;
-      case 5:
-        server.reset_connections();
-        break;
-      default:
-        world_.process(world_.random(3)).cut_link();
-    }
+    Server& server = world_.servers().strike_at_random(length);
+    if (world_.random(4) == 0) world_.process(world_.random(3)).cut_link();
     world_.run_for(length);
     server.start();
     const std::size_t before = appended_;
@@ -116,18 +93,50 @@ class Outages {
  private:
   World world_;
   Checker checker_{world_, {.peers = 4, .domains = 4, .size = 64 << 20, .dead_after = 200ms, .stripes = 2}};
-  const std::uint32_t mirrors_;
   bool stopping_ = false;
   std::size_t appended_ = 0;
   std::vector<Task<void>> writers_;
 };
 
 TEST(ServedWorld, OutagesOfLoneServersEndNoLifeAndLoseNoRow) {
-  for (std::uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Outages outages(seed, 1);
     for (int fault = 0; fault < 10; ++fault) outages.strike();
     outages.expect_no_loss();
+  }
+}
+
+TEST(ServedWorld, OutagesOfMirrorsEndNoLifeAndLoseNoRow) {
+  for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Outages outages(seed, 3);
+    for (int fault = 0; fault < 10; ++fault) outages.strike();
+    outages.expect_no_loss();
+  }
+}
+
+TEST(ServedWorld, ASilentLeaderCostsItsClientsOnlyTheElection) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    World world({.seed = seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}});
+    world.make_pool(kSpec);
+    const auto pool = world.start_process().pool();
+    const auto fabric = pool->attach(0, 1);
+    write_word(*fabric, 0, 1);
+    fabric->complete();
+    world.run_for(1s);
+    Time elected = kNever;
+    world.servers().leader(0).cut_off_for(1h);
+    const Server* const lost = &world.servers().leader(0);
+    auto watcher = world.start_process().async([&] {
+      world.run_until([&] { return &world.servers().leader(0) != lost; });
+      elected = world.now();
+    });
+    write_word(*fabric, 0, 2);
+    fabric->complete();
+    watcher.get();
+    EXPECT_LT(world.now() - elected, 25ms) << "seed " << seed;
+    EXPECT_GT(pool->recovered_at(), elected - 25ms);
   }
 }
 

@@ -73,7 +73,7 @@ DirectPool::~DirectPool() {
 }
 
 // That profile follows published measurements of real fabric memory.
-Latency DirectPool::latency() const { return latency_of(Profile::overlapped); }
+Costs DirectPool::costs() const { return costs_of(latency_of(Profile::overlapped)); }
 
 std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);

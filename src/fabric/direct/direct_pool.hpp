@@ -11,7 +11,7 @@ class DirectPool final : public FilePool {
   DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use = Use::shared);
   ~DirectPool() override;
 
-  Latency latency() const override;
+  Costs costs() const override;
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;

@@ -13,7 +13,7 @@ constexpr std::chrono::milliseconds kPunchPatience{2};
 
 }  // namespace
 
-Latency MappedPool::latency() const { return latency_of(spec().profile); }
+Costs MappedPool::costs() const { return costs_of(latency_of(spec().profile)); }
 
 std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);

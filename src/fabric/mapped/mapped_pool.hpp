@@ -11,7 +11,7 @@ class MappedPool final : public FilePool {
   MappedPool(Medium medium, const Label& label, Use use = Use::shared)
       : FilePool(std::move(medium), label, use), control_(file_) {}
 
-  Latency latency() const override;
+  Costs costs() const override;
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;

@@ -13,6 +13,12 @@ Latency latency_of(Profile profile) {
   return {kFirstLine, profile == Profile::serial ? kFirstLine : kStreamedLine};
 }
 
+Costs costs_of(Latency latency) {
+  return {.cheap_batches = 4 * latency.next_line <= latency.first_line,
+          .access = latency.first_line,
+          .next_line = latency.next_line};
+}
+
 Duration revocation_read_cost(Profile profile, std::size_t seats) {
   if (seats == 0) return Duration::zero();
   const Latency latency = latency_of(profile);

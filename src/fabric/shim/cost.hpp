@@ -11,7 +11,14 @@ namespace fablock::detail {
 inline constexpr Duration kFirstLine{600};
 inline constexpr Duration kStreamedLine{30};
 
+struct Latency {
+  Duration first_line{600};
+  Duration next_line{600};  // Each further line of a batch.
+};
+
 Latency latency_of(Profile profile);
+// Of memory with that latency.
+Costs costs_of(Latency latency);
 // Reading the control plane costs what a table line does, for every eight seats.
 Duration revocation_read_cost(Profile profile, std::size_t seats);
 

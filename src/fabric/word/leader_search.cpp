@@ -67,6 +67,7 @@ LeaderSearch::Target& LeaderSearch::target_at(const std::string& address, Time n
 // Each call tries the host's next address, and earlier ones go on beside it.
 void LeaderSearch::dial(Target& target, Time now) try {
   target.calls.remove_if([&](const Call& call) { return now - call.asked > kLongestCall; });
+  target.dialled = true;
   const Route route{target.address, target.choice++};
   ask(target, target.calls.emplace_back(Call{remote_.connect(route, ready_), route.choice, now}), now);
 } catch (const Error& error) {
@@ -110,6 +111,7 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
     target.trouble = redirect.reason;
     target.next_dial = kNever;
     call.again = now + pause(now);
+    end_head_start(now);
     // A mirror may have moved since the URL was written.
     if (!redirect.leader.empty() && targets_.size() < 2 * kMaxMirrors) target_at(redirect.leader, now);
     return true;
@@ -126,10 +128,17 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
 void LeaderSearch::failed(Target& target, const Error& error, Time now) {
   target.trouble = error.what();
   target.next_dial = now + pause(now);
+  end_head_start(now);
   target.foreign = target.trusted && error.code() == Errc::refused;
   const auto foreign = static_cast<std::size_t>(std::ranges::count_if(targets_, &Target::foreign));
   if (2 * foreign > remote_.mirrors(attach_.stripe).size()) {
     refusal_.emplace(Errc::refused, text("word server ", target.address, ": ", error.what()));
+  }
+}
+
+void LeaderSearch::end_head_start(Time now) {
+  for (Target& target : targets_) {
+    if (!target.dialled) target.next_dial = std::min(target.next_dial, now);
   }
 }
 

@@ -43,6 +43,7 @@ class LeaderSearch {
     std::size_t choice = 0;
     std::list<Call> calls{};
     std::string trouble{};
+    bool dialled = false;
     bool foreign = false;  // It speaks another protocol, or has another secret.
   };
 
@@ -53,6 +54,7 @@ class LeaderSearch {
   bool listen(Target& target, Call& call, Time now);
   bool take_reply(Target& target, Call& call, const Reply& reply, Time now);
   void failed(Target& target, const Error& error, Time now);
+  void end_head_start(Time now);
   Duration pause(Time now) const;
 
   Remote& remote_;

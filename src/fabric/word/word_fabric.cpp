@@ -147,6 +147,12 @@ void WordFabric::expedite() {
   mine.urgent = true;
 }
 
+std::string WordFabric::trouble() const {
+  const auto silent = [&](const auto& link) { return link->silence() >= remote_.patience(); };
+  const auto found = std::ranges::find_if(links_, silent);
+  return found == links_.end() ? "" : (*found)->trouble();
+}
+
 Accesses& WordFabric::accesses() {
   std::list<Accesses>& all = this_caller(platform_).fabrics;
   for (Accesses& mine : all) {

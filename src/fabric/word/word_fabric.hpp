@@ -31,6 +31,7 @@ class WordFabric final : public Fabric {
   void secure(Address /*line*/) override {}
   void expedite() override;
   void shut() override { end({Errc::revoked, "the attachment was closed"}); }
+  std::string trouble() const override;
 
  private:
   Accesses& accesses();

@@ -53,7 +53,7 @@ WordPool::~WordPool() {
   for (std::uint32_t stripe = remote_.stripes(); stripe-- > 0;) links_[stripe]->stop();
 }
 
-Latency WordPool::latency() const { return {remote_.round_trip(), 100ns}; }
+Costs WordPool::costs() const { return {true, true, kWordBytes, remote_.round_trip(), 100ns}; }
 
 std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   spec_.require_seats(seat);

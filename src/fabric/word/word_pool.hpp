@@ -17,8 +17,7 @@ class WordPool : public Pool {
   ~WordPool() override;
 
   const PoolSpec& spec() const override { return spec_; }
-  Latency latency() const override;
-  Costs costs() const override { return {true, true, kWordBytes, latency().first_line, latency().next_line}; }
+  Costs costs() const override;
   Time recovered_at() const override { return remote_.recovered_at(); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
