@@ -13,6 +13,7 @@ constexpr Duration kEagerFor = 1s;
 constexpr Duration kHeadStart = 30ms;     // Of the known leader over the other mirrors.
 constexpr Duration kSilentPause = 100ms;  // Before a second call to a server that says nothing.
 constexpr Duration kLongestCall = 3s;
+constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in case it is only slow.
 
 }  // namespace
 
@@ -67,6 +68,7 @@ LeaderSearch::Target& LeaderSearch::target_at(const std::string& address, Time n
 // Each call tries the host's next address, and earlier ones go on beside it.
 void LeaderSearch::dial(Target& target, Time now) try {
   target.calls.remove_if([&](const Call& call) { return now - call.asked > kLongestCall; });
+  if (target.calls.size() == kMostCalls) target.calls.erase(std::next(target.calls.begin()));
   target.dialled = true;
   const Route route{target.address, target.choice++};
   ask(target, target.calls.emplace_back(Call{remote_.connect(route, ready_), route.choice, now}), now);
@@ -78,8 +80,8 @@ void LeaderSearch::ask(Target& target, Call& call, Time now) {
   call.connection->send(message(Verb::attach, remote_.introduce(attach_)));
   call.asked = now;
   call.again = kNever;
-  target.next_dial = now + kSilentPause * (1 << std::min<std::size_t>(target.calls.size() - 1, 3)) +
-                     4 * remote_.round_trip();
+  target.next_dial =
+      now + (target.calls.size() == 1 ? 1 : 2) * kSilentPause + 4 * remote_.shortest_round_trip();
 }
 
 bool LeaderSearch::listen(Target& target, Call& call, Time now) try {

@@ -273,7 +273,11 @@ void Link::adopt(LeaderSearch::Found found) {
   const bool moved = connection_ != nullptr;
   search_.reset();
   if (moved) hang_up({});
-  if (std::exchange(lost_, false)) remote_.recovered();
+  const Duration settling =
+      std::exchange(lost_, false)
+          ? kRecoverySpread
+          : std::min<Duration>(std::chrono::microseconds(found.welcome.settling_us), kRecoverySpread);
+  if (settling > 0ns) remote_.recovered(platform_.now() + settling - kRecoverySpread);
   {
     const Lock wire(wire_mutex_), lock(mutex_);
     connection_ = std::move(found.connection);

@@ -8,6 +8,13 @@
 
 namespace fablock::detail::word {
 
+// Raises `value` to at least `least`.
+template <class T>
+void raise_to(std::atomic<T>& value, T least) {
+  T known = value.load(std::memory_order_relaxed);
+  while (known < least && !value.compare_exchange_weak(known, least)) continue;
+}
+
 // Where a server was reached.
 struct Route {
   std::string address;
@@ -34,7 +41,7 @@ class Remote {
   Route leader(std::uint32_t stripe) const;
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
   void found_leader(std::uint32_t stripe, const Route& route, std::uint64_t term);
-  void recovered() { recovered_at_ = platform_.now(); }
+  void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
   void measured(Duration round_trip);
@@ -62,12 +69,5 @@ class Remote {
   std::atomic<Time> recovered_at_{Time::min()};
   std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()};
 };
-
-// Raises `value` to at least `least`.
-template <class T>
-void raise_to(std::atomic<T>& value, T least) {
-  T known = value.load(std::memory_order_relaxed);
-  while (known < least && !value.compare_exchange_weak(known, least)) continue;
-}
 
 }  // namespace fablock::detail::word

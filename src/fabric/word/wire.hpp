@@ -86,6 +86,8 @@ struct Welcome {
   std::uint64_t first_served = 0;  // Seconds since 1970.
   std::uint32_t seats = 0;
   std::uint32_t profile = 0;
+  // How much of kRecoverySpread is left since this server took over. Peers may still be looking for it.
+  std::uint64_t settling_us = 0;
 };
 
 struct Redirect {

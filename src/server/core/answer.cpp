@@ -51,7 +51,8 @@ bool has_seen_more(const word::Attach& client, const Store& store) {
          (client.region.restore == restore && client.seen > store.applied().index);
 }
 
-void answer(const word::Attach& client, const Request& request, const Store& store, Bytes& reply) {
+void answer(const word::Attach& client, const Request& request, const Store& store, Duration settling,
+            Bytes& reply) {
   const StateMachine& machine = store.machine();
   const State& state = machine.state();
   if (const std::optional<Error> objection = state.access.objection(client)) throw Error(*objection);
@@ -67,7 +68,8 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
   } else if (request.verb == Verb::attach) {
     const PoolSpec& spec = store.options().label.spec;
     word::put(reply, word::Welcome{client.region, store.applied().term, spec.stripe_bytes, spec.table_bytes,
-                                   state.first_served, spec.seats, static_cast<std::uint32_t>(spec.profile)});
+                                   state.first_served, spec.seats, static_cast<std::uint32_t>(spec.profile),
+                                   static_cast<std::uint64_t>(settling / std::chrono::microseconds(1))});
   }
 }
 

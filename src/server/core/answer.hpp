@@ -13,7 +13,8 @@ void identify(word::Attach& client, const Store& store);
 bool has_seen_more(const word::Attach& client, const Store& store);
 
 // Makes the whole reply. What the request logged, if anything, must have been applied. It fails if the client
-// has lost its access.
-void answer(const word::Attach& client, const Request& request, const Store& store, Bytes& reply);
+// has lost its access. `settling` is for a Welcome.
+void answer(const word::Attach& client, const Request& request, const Store& store, Duration settling,
+            Bytes& reply);
 
 }  // namespace fablock::detail::server

@@ -115,6 +115,7 @@ void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { client
 void FrontEnd::on_leading(Store& store) {
   store_ = &store;
   proposer_.emplace(store);
+  settled_at_ = loop_.now() + (store.machine().state().streams.empty() ? Duration{} : kRecoverySpread);
   store.machine().after_each_command([this] { after_command(); });
 }
 
@@ -273,7 +274,9 @@ void FrontEnd::make_reply(const Client& client) {
     consensus_.disk_is_old(client.attach->seen);
     fail(Errc::refused, "it has an old disk: this client has seen later state");
   }
-  answer(*client.attach, first.request, store, reply_);
+  answer(*client.attach, first.request, store,
+         first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
+         reply_);
 }
 
 void FrontEnd::pace(Client& client) {

@@ -18,6 +18,8 @@ class Streams {
   std::optional<std::uint64_t> newest(std::uint64_t stream) const;
   std::optional<View> answer(std::uint64_t stream, std::uint64_t number) const;
 
+  bool empty() const { return streams_.empty(); }
+
   void record(const RunCommand& run, View answer);
   void drop_lives(Seat seat, Life through);
 
