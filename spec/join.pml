@@ -1,9 +1,11 @@
-/* Taking a seat and being admitted: src/membership/join.cpp and heartbeat.cpp. Each statement or `atomic` block
- * is one access. Any life may be revoked at any time, and its process then joins again.
+/* Taking a seat, and being known to repairers: src/membership/join.cpp and member.cpp. Each statement or `atomic`
+ * block is one access. Any life may be revoked at any time, whatever its lease, and its process then joins again.
+ * Nobody waits for anybody, and no heartbeat ever reads the roster.
  *
  *   PROCESSES, SEATS
  *   KILLS      revocations
- *   BEATS      that a life makes. 0 checks only the contest for a life.
+ *   ACTS       that a life makes, each a claim or a repair. 0 checks only the contest for a life.
+ *   DAMAGE     times that a door becomes unreadable
  *   WITHOUT    a step to leave out
  */
 #define READING_THE_DOOR 1
@@ -13,41 +15,65 @@
 #define BEAT_BEFORE_RING 5
 #define FRESH_RING 6            /* Ring with the same value every time. */
 #define BELL_BEFORE_ROSTER 7
-#define SECOND_BEAT 8
+#define SIGNS_BEFORE_BELL 8
+#define HEEDING_DAMAGE 9        /* Take a damaged door for an open one. */
 #ifndef WITHOUT
 #define WITHOUT 0
+#endif
+#ifndef DAMAGE
+#define DAMAGE 0
 #endif
 #define KEEP(step) (WITHOUT != step)
 
 #define me _pid
 #define LIVE(p) (life[p] > revoked[seat[p]])
 #define KNOWS(p, q) (roster[(p) * SEATS + seat[q]] >= life[q])
-#define FIRST_LOOK 254
+#define DAMAGED 255
 
-/* The region, and the control plane. */
-byte claim[SEATS], door[SEATS], beat_life[SEATS], beat_count[SEATS], bell;
+/* The region, and the control plane. `signed_by` stands for a repairer's flag, door and claim on some domain. */
+byte claim[SEATS], door[SEATS], beat_life[SEATS], bell;
+bit signed_by[PROCESSES];
 byte revoked[SEATS];
-byte kills, rings;
+byte kills, damages, rings;
 
 /* Each process's own memory. It is global so that the assertions can see it. */
 byte seat[PROCESSES], life[PROCESSES];
 byte roster[PROCESSES * SEATS];
-bit won[PROCESSES], admitted[PROCESSES];
+bit won[PROCESSES];
+bit passed[PROCESSES * PROCESSES];  /* The first has claimed, and did not meet the second's signs. */
 hidden byte i;
 
 inline ring() { atomic { rings++; bell = (KEEP(RINGING) -> (KEEP(FRESH_RING) -> rings : 1) : bell) } }
-inline first_beat() { d_step { beat_life[seat[me]] = life[me]; beat_count[seat[me]] = 0 } }
+
+/* Member::meet_joiners() */
+inline answer_bell() {
+  bell_seen = bell;
+  if
+  :: bell_seen != bell_heard ->
+     do
+     :: atomic { other < SEATS -> roster[me * SEATS + other] = beat_life[other]; other++ }
+     :: atomic { other == SEATS -> other = 0; bell_heard = (KEEP(BELL_BEFORE_ROSTER) -> bell_seen : bell); break }
+     od
+  :: else
+  fi;
+  bell_seen = 0
+}
 
 active [PROCESSES] proctype process() {
-  byte other, count, bell_seen, bell_heard;
-  byte awaited_life[SEATS], first_count[SEATS];
+  byte other, acts, bell_seen, bell_heard;
 
 take_seat:
   atomic { select (other : 0 .. SEATS - 1); seat[me] = other; life[me] = revoked[other] + 1; other = 0 }
   {
     /* win_life(). The first look at the door only spares collisions, so it is left out. */
     claim[seat[me]] = me;
-    atomic { if :: door[seat[me]] == life[me] && KEEP(READING_THE_DOOR) -> goto end_lost :: else fi }
+    atomic {
+      if
+      :: door[seat[me]] == life[me] && KEEP(READING_THE_DOOR) -> goto end_lost
+      :: door[seat[me]] == DAMAGED && KEEP(HEEDING_DAMAGE) -> goto mend
+      :: else
+      fi
+    }
     door[seat[me]] = life[me];
     atomic {
       if :: claim[seat[me]] != me && KEEP(READING_THE_CLAIM) -> goto end_lost :: else fi;
@@ -56,70 +82,39 @@ take_seat:
         won[me] = 1
       }
     }
-    if :: KEEP(BEAT_BEFORE_RING) -> first_beat(); ring() :: else -> ring(); first_beat() fi;
+    if
+    :: KEEP(BEAT_BEFORE_RING) -> beat_life[seat[me]] = life[me]; ring()
+    :: else -> ring(); beat_life[seat[me]] = life[me]
+    fi;
 
-end_beat:
-    atomic { count < BEATS -> count++; beat_count[seat[me]] = count }
-    atomic { bell_seen = bell; if :: count > 1 && bell == bell_heard -> bell_seen = 0; goto admission :: else fi }
+end_act:
     do
-    :: atomic { other < SEATS -> roster[me * SEATS + other] = beat_life[other]; other++ }
-    :: atomic {
-         other == SEATS ->
-         d_step {
-           other = 0;
-           bell_heard = (KEEP(BELL_BEFORE_ROSTER) -> bell_seen : bell);
-           bell_seen = 0;
-           for (i : 0 .. SEATS - 1) {  /* The first roster says whom to wait for. */
-             if
-             :: count == 1 && i != seat[me] ->
-                awaited_life[i] = roster[me * SEATS + i]; first_count[i] = FIRST_LOOK
-             :: else
-             fi
-           }
-         }
-         goto admission
+    :: d_step {  /* A claim. */
+         acts < ACTS -> acts++;
+         for (i : 0 .. PROCESSES - 1) { passed[me * PROCESSES + i] = passed[me * PROCESSES + i] || !signed_by[i] }
+       }
+    :: atomic { acts < ACTS -> acts++ }  /* A repair. */
+       if
+       :: KEEP(SIGNS_BEFORE_BELL) -> signed_by[me] = 1; answer_bell()
+       :: else -> answer_bell(); signed_by[me] = 1
+       fi;
+       d_step {  /* It knows every peer that may be inside (I8). */
+         for (i : 0 .. PROCESSES - 1) { assert(i == me || !passed[i * PROCESSES + me] || !LIVE(i) || KNOWS(me, i)) }
+         signed_by[me] = 0
        }
     od;
 
-admission:  /* Admission::complete(), a seat at a time. */
-    do
-    :: atomic {
-         !admitted[me] && other < SEATS ->
-         if
-         :: awaited_life[other] <= revoked[other] -> awaited_life[other] = 0; first_count[other] = 0
-         :: awaited_life[other] > revoked[other] ->
-            first_count[other] = (first_count[other] == FIRST_LOOK -> beat_count[other] : first_count[other]);
-            if
-            :: beat_life[other] == awaited_life[other] &&
-               beat_count[other] > first_count[other] + KEEP(SECOND_BEAT) ->
-               awaited_life[other] = 0; first_count[other] = 0
-            :: else
-            fi
-         fi;
-         other++
-       }
-    :: atomic {
-         admitted[me] || other == SEATS ->
-         d_step {
-           other = 0;
-           admitted[me] = 1;
-           for (i : 0 .. SEATS - 1) { admitted[me] = admitted[me] && awaited_life[i] == 0 }
-           for (i : 0 .. PROCESSES - 1) {  /* Peers that may lock know of each other (I8). */
-             assert(!admitted[me] || !admitted[i] || !LIVE(i) || (KNOWS(me, i) && KNOWS(i, me)))
-           }
-         }
-         goto end_beat
-       }
-    od;
-
+mend:  /* Shut, since somebody may have won the life. */
+    door[seat[me]] = life[me];
 end_lost:  /* It tries another seat. One that it has lost stays shut until that life is revoked. */
     SEATS > 1 -> goto take_seat
 
   } unless atomic {
     !LIVE(me) && (KEEP(FENCING_LOSERS) || won[me]) ->
     d_step {
-      won[me] = 0; admitted[me] = 0; other = 0; count = 0; bell_seen = 0; bell_heard = 0;
-      for (i : 0 .. SEATS - 1) { roster[me * SEATS + i] = 0; awaited_life[i] = 0; first_count[i] = 0 }
+      won[me] = 0; signed_by[me] = 0; other = 0; acts = 0; bell_seen = 0; bell_heard = 0;
+      for (i : 0 .. SEATS - 1) { roster[me * SEATS + i] = 0 }
+      for (i : 0 .. PROCESSES - 1) { passed[me * PROCESSES + i] = 0 }
     }
     goto take_seat
   }
@@ -130,5 +125,6 @@ active proctype faults() {
 end:
   do
   :: atomic { kills < KILLS -> kills++; select (victim : 0 .. SEATS - 1); revoked[victim]++; victim = 0 }
+  :: atomic { damages < DAMAGE -> damages++; select (victim : 0 .. SEATS - 1); door[victim] = DAMAGED; victim = 0 }
   od
 }

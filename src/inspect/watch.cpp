@@ -29,7 +29,8 @@ void Watch::listen(Duration length) {
 Duration Watch::time_to_hear_all() const {
   Duration longest{};
   for (const SeatView& seat : seats_) {
-    if (seat.state.live()) longest = std::max(longest, beat_interval(seat.beat.lease));
+    if (seat.state.live())
+      longest = std::max<Duration>({longest, seat.beat.interval, beat_interval(seat.beat.lease)});
   }
   return 2 * longest;
 }

@@ -17,7 +17,8 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
     silence.observe(beats[i], now, pool_.recovered_at());
     interval_ = std::min(interval_, silence.interval());
     if (silence.beating()) beating.push_back({who, beats[i]});
-    if (silence.late() && !watched.exit_watch) watch_exit(who, watched);
+    if (silence.length() > Duration::zero() && !silence.beating() && !watched.exit_watch)
+      watch_exit(who, watched);
     if (watched.exited || (silence.dead() && !jobs_.clear({&who, 1}).empty())) {
       platform_.mark("join.evicting", who.seat);
       pool_.revoke(who.seat, {who.life, kNoSeat, watched.exited ? Cause::exited : Cause::silent});

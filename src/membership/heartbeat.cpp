@@ -10,6 +10,7 @@ namespace {
 // Every peer reads every seat after a ring. So while a crowd joins or leaves, each waits this long for each
 // seat and peer between two readings, and together they take a few cores at most.
 constexpr Duration kPauseBetweenReadings{150};
+constexpr std::chrono::seconds kRestfulLease{2};
 
 }  // namespace
 
@@ -19,8 +20,10 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const Time began = member_.platform.now();
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
   member_.beat_unanswered_ = true;
-  post_beat(fabric, member_.layout, member_.seat,
-            {member_.life, ++member_.beats, member_.lease, grace, member_.queued_threads.look(began)});
+  member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
+  post_beat(
+      fabric, member_.layout, member_.seat,
+      {member_.life, member_.beats, member_.lease, grace, announced_, member_.queued_threads.look(began)});
   fabric.fence();
 
   member_.request_roster_bell();
@@ -39,7 +42,17 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
 }
 
 Duration Heartbeat::interval() const {
-  return std::min({beat_interval(member_.lease), silence_watch_.next_look(), exit_watch_.next_look()});
+  if (own_interval() < announced_) return {};
+  return std::min({Duration(announced_), silence_watch_.next_look(), exit_watch_.next_look()});
+}
+
+// A peer that asked for seconds mostly sits idle. It is as prompt as the others only while a death is
+// unswept, so that it is soon missed if it stops in a repair.
+std::chrono::microseconds Heartbeat::own_interval() const {
+  const bool sweeping = member_.roster.lives_swept() != member_.roster.lives_revoked();
+  const bool restful = member_.lease >= kRestfulLease && member_.lease > member_.layout.geometry().dead_after;
+  return std::chrono::ceil<std::chrono::microseconds>(beat_interval(member_.lease) *
+                                                      (restful && !sweeping ? 4 : 1));
 }
 
 void Heartbeat::answer(std::uint64_t bell, Time asked_at) {

@@ -19,11 +19,13 @@ class Heartbeat {
   Duration interval() const;
 
  private:
+  std::chrono::microseconds own_interval() const;
   void answer(std::uint64_t bell, Time asked_at);
 
   Member& member_;
   SilenceWatch silence_watch_;
   ExitWatch exit_watch_;
+  std::chrono::microseconds announced_ = own_interval();  // In the last beat.
   std::uint64_t bell_answered_ = 0;
   Time next_reading_ = Time::min();
 };

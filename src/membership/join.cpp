@@ -134,9 +134,12 @@ std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
       const Seat seat = (first + i * stride) % seats;
       const Vacancy& vacancy = vacancies[seat];
       if (!vacancy.life || vacancy.door == vacancy.life) continue;
+      // In a crowd most have gone by now, and a look costs far less than attaching.
+      if (read_doors(*observer, applicant.layout, std::span(&seat, 1)).front().life != vacancy.door) continue;
       if (auto member = try_seat(applicant, seat, vacancy)) return member;
     }
     const std::vector<Vacancy> afterwards = read_vacancies(applicant, *observer);
+    if (!std::ranges::equal(afterwards, vacancies, {}, &Vacancy::life, &Vacancy::life)) continue;
     const std::vector<SeatedLife> taken = taken_seats(afterwards);
     if (evictor.look(taken).size() == taken.size() && afterwards == vacancies) {
       fail(Errc::no_seat, "none of the region's ", seats, " seats is free for this process");

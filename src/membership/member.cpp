@@ -37,7 +37,7 @@ void Member::keep_roster_recent() {
 // Over a network it is long enough that a peer's beats keep its roster recent, and no release pays a round
 // trip.
 Duration Member::notice() const {
-  const Duration beats = beat_interval(layout.geometry().dead_after) * 5 / 2;
+  const Duration beats = beat_interval(layout.geometry().dead_after) * 2;
   return pool.costs().network ? beats : std::min<Duration>(beats, milliseconds(2));
 }
 

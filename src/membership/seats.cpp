@@ -45,7 +45,7 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 }
 
 // The pulse needs no check, since a watcher asks only whether it has changed.
-enum BeatWord { kPulse, kLife, kLease, kGrace, kQueuedThreads, kLongestWait };
+enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait };
 
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
@@ -54,10 +54,12 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const auto life = get(line, layout, address, kLife);
   const auto lease = get(line, layout, address, kLease);
   const auto grace = get(line, layout, address, kGrace);
-  if (!life || !lease || !grace) return {.count = count, .damaged = true};
+  const auto interval = get(line, layout, address, kInterval);
+  if (!life || !lease || !grace || !interval) return {.count = count, .damaged = true};
   const ThreadQueue queue{get(line, layout, address, kQueuedThreads).value_or(0),
                           milliseconds(get(line, layout, address, kLongestWait).value_or(0))};
-  return {*life, count, milliseconds(*lease), milliseconds(*grace), queue};
+  return {*life, count, milliseconds(*lease), milliseconds(*grace), std::chrono::microseconds(*interval),
+          queue};
 }
 
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
@@ -110,7 +112,7 @@ std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<con
   return read_each(fabric, layout, seats, &SeatLines::door, load_door);
 }
 
-Duration beat_interval(Duration lease) { return std::min<Duration>(lease / 8, milliseconds(25)); }
+Duration beat_interval(Duration lease) { return std::min(lease / 4, Duration(milliseconds(25))); }
 
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat) {
   const Address address = Layout::seat(seat).beat();
@@ -118,6 +120,7 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kLife, beat.life);
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
+  put(line, layout, address, kInterval, beat.interval.count());
   put(line, layout, address, kQueuedThreads, beat.queue.threads);
   put(line, layout, address, kLongestWait,
       std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));

@@ -25,17 +25,18 @@ std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<con
 // Written by the seat's life alone.
 struct Beat {
   Life life = 0;
-  std::uint32_t count = 0;            // Wraps.
-  std::chrono::milliseconds lease{};  // Nobody revokes the life for a shorter silence.
-  std::chrono::milliseconds grace{};  // The same, for a stall that the life sees coming.
-  ThreadQueue queue{};                // For people.
-  bool damaged = false;               // Then only the count means anything.
+  std::uint32_t count = 0;               // Wraps.
+  std::chrono::milliseconds lease{};     // Nobody revokes the life for a shorter silence.
+  std::chrono::milliseconds grace{};     // The same, for a stall that the life sees coming.
+  std::chrono::microseconds interval{};  // Until its next beat.
+  ThreadQueue queue{};                   // For people.
+  bool damaged = false;                  // Then only the count means anything.
 
   bool operator==(const Beat&) const = default;
 };
 
-// The time between the beats of a life with that lease. A peer also hears of deaths as it beats, so promise 4
-// keeps it short even if the lease is long.
+// The usual time between the beats of a life with that lease, and the unit of their count. A peer also hears
+// of deaths as it beats, so promise 4 keeps it short even if the lease is long.
 Duration beat_interval(Duration lease);
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat);
 std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);

@@ -20,6 +20,7 @@ class Silence {
     if (beat.life == life_ && beat.lease > Duration::zero()) {
       lease_ = beat.lease;
       grace_ = beat.grace;
+      interval_ = beat.interval > Duration::zero() ? beat.interval : beat_interval(lease_);
     }
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
@@ -35,15 +36,17 @@ class Silence {
   Duration lease() const { return lease_; }
   Duration length() const { return length_; }
   // Between that life's beats. Once it is late, a slower observer must look this often.
-  Duration interval() const { return beat_interval(lease_); }
+  Duration interval() const { return interval_; }
   bool late() const { return length_ >= 2 * interval(); }
   bool beating() const { return heard_ && !late(); }
-  bool dead() const { return length_ >= std::max(lease_, grace_); }
+  Duration time_left() const { return std::max(lease_, grace_) - length_; }
+  bool dead() const { return time_left() <= Duration::zero(); }
 
  private:
   Life life_;
   Duration lease_;
   Duration grace_{};
+  Duration interval_ = beat_interval(lease_);
   std::optional<Beat> last_beat_;
   Time last_read_{};
   Duration length_{};

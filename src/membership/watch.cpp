@@ -67,7 +67,7 @@ Duration SilenceWatch::next_look() const {
   Duration soonest = Duration::max();
   for (const auto& [seat, silence] : silences_) {
     if (silence.late()) soonest = std::min(soonest, silence.interval());
-    if (silence.dead()) soonest = std::min(soonest, kWhileRevoking);
+    soonest = std::min(soonest, silence.dead() ? kWhileRevoking : silence.time_left());
   }
   return soonest;
 }

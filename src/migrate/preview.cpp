@@ -76,7 +76,7 @@ bool is_being_migrated(Platform& platform, Pool& pool, Fabric& observer, const L
   for (const SeatedLife& who : read_seats_in_use(observer, pool, layout).taken) seats.push_back(who.seat);
   if (seats.empty()) return false;
   const std::vector<Beat> before = read_beats(observer, layout, seats);
-  platform.sleep_until(platform.now() + 4 * beat_interval(layout.geometry().dead_after));
+  platform.sleep_until(platform.now() + 2 * beat_interval(layout.geometry().dead_after));
   const std::vector<Beat> after = read_beats(observer, layout, seats);
   if (read_header(observer, pool.spec()).format == Format::current) return false;
   for (std::size_t i = 0; i < seats.size(); ++i) {

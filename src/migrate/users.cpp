@@ -17,9 +17,11 @@ SeatsInUse read_seats_in_use(Fabric& observer, Pool& pool, const Layout& layout)
   return seats;
 }
 
-// A migrator's first beat may be caught half written, so an old one must also have been counted.
+// An old peer's beat fails this format's checks. So may a migrator's first, which is not counted, and any
+// that was read while it replaced an old one.
 void refuse_if_old(Fabric& observer, const Layout& layout, Seat seat, const Beat& beat) {
-  if (!beat.damaged || beat.count == 0) return;
+  const auto is_old = [](const Beat& seen) { return seen.damaged && seen.count != 0; };
+  if (!is_old(beat) || !is_old(read_beats(observer, layout, std::span(&seat, 1)).front())) return;
   const Occupant who = read_occupants(observer, layout, std::span(&seat, 1)).front().value_or(Occupant{});
   fail(Errc::bad_region, "the region has format version 1, and an older fablock is using it: process ",
        who.process.number, " on host ", who.host, ". Stop every such program first");

@@ -77,10 +77,6 @@ Layout Peer::current_layout(Deadline timeout) {
 }
 
 Peer::~Peer() {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Tenure> last = tenure_;
-  lock.unlock();
-  if (last) last->finish_service();
   leaving_ = true;
   wake_keeper_.raise();
   keeper_.reset();
@@ -188,7 +184,6 @@ void Peer::live_one_life() {
     if (std::exchange(tenure_, nullptr)) untold_ = identity_;
   }
   tenure->locks.shut();
-  tenure->stop_service();
   retire(*tenure->member, served && leaving_ ? Cause::left : Cause::link_lost);
   served.value();
 }
@@ -214,7 +209,6 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
     }
     wake_keeper_.wait(ticket, next_beat);
   }
-  tenure->stop_service();
   sweeper.reset();
   leave(*tenure);
 }

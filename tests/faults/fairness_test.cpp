@@ -127,6 +127,7 @@ TEST(Fairness, GivesItsTurnToAWaiterBetweenTheCursorAndARemoteHeir) {
   Cluster cluster({.world = {.cache_lines = 4096, .hazard_one_in = 0}});
   const std::vector<Peer*> peers = cluster.join_many(4);
   const Peer& remote = *peers[3];
+  cluster.world.run_for(50ms);  // The notice that joiners give on a network.
   remote.process.state_latency(detail::Latency{100us, 30ns});
   detail::write_word(cluster.world.memory(), cluster.lines().door(), 0);
   remote.domain.try_lock().value();  // By a repair, which leaves every slot in its cache.

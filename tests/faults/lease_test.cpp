@@ -1,0 +1,106 @@
+// Each life has its own lease, and a crash that a host can see waits for none.
+#include "table/open_domain.hpp"
+#include "tests/faults/trio.hpp"
+
+namespace fablock::test {
+namespace {
+
+class Leases : public testing::Test, protected Cluster {
+ protected:
+  explicit Leases(std::uint32_t seats = 6) : Cluster({.seats = seats, .dead_after = 50ms}) {}
+
+  Peer join_with(std::chrono::milliseconds lease, std::optional<std::uint32_t> host = {}) {
+    sim::Process& process = world.start_process(host);
+    const Table table = process.open({.lease = lease}).value();
+    return {process, table, table.domain(kDomainName).value()};
+  }
+
+  bool revoked(const Peer& peer) const {
+    return world.revoked_through(peer.seat()) >= peer.table.identity().life;
+  }
+};
+
+TEST_F(Leases, AreHonouredByWatchersWithAnyOther) {
+  for (const auto own : {10ms, 1000ms}) {
+    const Peer watcher = join_with(own);
+    for (const auto lease : {8ms, 50ms, 10'000ms}) {
+      const Peer silent = join_with(lease);
+      const Guard held = silent.lock();
+      world.run_for(100ms);
+      silent.process.pause();
+      world.run_until(detail::Access::holding(held)->tenure().member->unaccused_until());
+      EXPECT_FALSE(revoked(silent));
+      world.run_for(std::min(lease / 2, 300ms) + 3 * detail::beat_interval(own));
+      EXPECT_TRUE(revoked(silent));
+      silent.process.kill();
+    }
+  }
+}
+
+TEST_F(Leases, ThatAreOutOfRangeAreRefused) {
+  for (const auto lease : {-1ms, kLongestLease + 1ms})
+    EXPECT_THAT(world.start_process().open({.lease = lease}), FailsWith(Errc::invalid_argument));
+}
+
+TEST_F(Leases, DoNotDelayANewcomerOnTheHostOfACrash) {
+  const Peer holder = join_with(10s, 0), other = join_with(10s, 0);
+  const Guard dead = holder.lock();
+  world.kill_host(0);
+  const Peer newcomer = join_with(10s, 0);
+  EXPECT_TRUE(newcomer.domain.lock(10ms).value().dirty());
+  world.run_for(10ms);
+  EXPECT_TRUE(revoked(other));
+}
+
+class LeasesOfTheOnlySeat : public Leases {
+ protected:
+  LeasesOfTheOnlySeat() : Leases(1) {}
+};
+
+TEST_F(LeasesOfTheOnlySeat, AreHonouredByAJoinerUnlessItsHostSawTheExit) {
+  const Peer holder = join_with(10s, 0);
+  holder.process.kill();
+  EXPECT_FALSE(world.start_process(1).open({.join_timeout = 1s}));
+  const detail::Time start = world.now();
+  join_with(10s, 0);
+  EXPECT_LT(world.now() - start, 100ms);
+}
+
+TEST_F(Leases, CountNoSilenceWhileOthersMayStillBeLookingForTheServer) {
+  const detail::Time recovered = world.now();
+  detail::Silence silence(detail::kLifeStep, 50ms);
+  for (detail::Time now = recovered; now < recovered + detail::kRecoverySpread + 40ms; now += 5ms)
+    silence.observe({detail::kLifeStep, 1, 50ms}, now, recovered);
+  EXPECT_TRUE(silence.late());
+  EXPECT_FALSE(silence.dead());
+}
+
+TEST(SweptMark, WaitsForTheHigherLayerWhileTheDomainsDoNot) {
+  Cluster cluster;
+  bool settled = false;
+  sim::Process& process = cluster.world.start_process();
+  const auto survivor = detail::Peer::join(process.platform(), process.pool(), detail::default_protocol(), {},
+                                           [&](detail::Member&, Seat, detail::Life) { return settled; });
+  const Peer& victim = cluster.join();
+  const Guard dead = victim.lock();
+  cluster.crash(victim);
+  cluster.world.run_for(200ms);
+  EXPECT_TRUE(cluster.record().dirty);
+  EXPECT_EQ(cluster.marks("sweep.finished"), 0U);
+  settled = true;
+  cluster.await_mark("sweep.finished");
+}
+
+TEST(EndedLife, IsFreedThoughADomainThatItLockedIsNeverUsedAgain) {
+  Cluster cluster;
+  const Peer& peer = cluster.join();
+  peer.lock();
+  const std::weak_ptr<detail::Tenure> first = detail::Access::peer(peer.table).tenure(detail::kNever);
+  cluster.revoke(peer);
+  cluster.world.run_for(100ms);
+  while (peer.table.domain("another").is(Errc::revoked)) continue;
+  EXPECT_TRUE(first.expired());
+}
+
+}  // namespace
+}  // namespace fablock::test

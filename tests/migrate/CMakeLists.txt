@@ -1,0 +1,7 @@
+fablock_tests(migrate_tests fablock_sim)
+
+foreach(name v1 v1-striped)
+  file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/cli/regions/${name}.tar.gz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${name})
+endforeach()
+target_compile_definitions(migrate_tests PRIVATE OLD_REGIONS="${CMAKE_CURRENT_BINARY_DIR}")

@@ -1,0 +1,232 @@
+// Regions that version 1 wrote, copied into the simulator. tests/cli/regions/make says what is in them.
+#include <gmock/gmock.h>
+
+#include "catalogue/catalogue.hpp"
+#include "fablock/column.hpp"
+#include "fabric/access.hpp"
+#include "fabric/locate.hpp"
+#include "membership/check.hpp"
+#include "membership/seats.hpp"
+#include "migrate/preview.hpp"
+#include "region/header.hpp"
+#include "sim/world.hpp"
+#include "tests/support/every_step.hpp"
+
+namespace fablock::test {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace detail;
+using testing::HasSubstr;
+
+#ifdef FABLOCK_SANITIZED
+constexpr std::uint64_t kStride = 37;
+#else
+constexpr std::uint64_t kStride = 1;
+#endif
+
+struct Image {
+  explicit Image(const std::string& name)
+      : pool(open_pool(text(OLD_REGIONS, '/', name, "/region"), {})),
+        layout(read_header(*pool->observe(), pool->spec()).layout),
+        bytes(pool->spec().size()),
+        revocations(layout.seats()) {
+    pool->observe()->load(0, bytes);
+    pool->read_revocations(0, revocations);
+  }
+
+  std::shared_ptr<Pool> pool;
+  Layout layout;
+  std::vector<std::byte> bytes;
+  std::vector<Revocation> revocations;
+};
+
+class OldWorld : public sim::World {
+ public:
+  OldWorld(const Image& image, std::uint64_t seed)
+      : World({.seed = seed, .hazard_one_in = 4}), old(image.layout) {
+    const Geometry& geometry = old.geometry();
+    format({.peers = geometry.seats,
+            .domains = geometry.domains,
+            .size = geometry.size,
+            .stripes = geometry.stripes});
+    const auto copy = [&](Address address, std::uint64_t size) {
+      memory().store(address, std::span(image.bytes).subspan(address, size));
+    };
+    for (std::uint32_t stripe = 0; stripe < geometry.stripes; ++stripe) {
+      copy(stripe * old.stripe_bytes(), old.table_bytes());
+      const Extent data = old.data(stripe);
+      for (Address page = data.address; page < data.address + data.size; page += Layout::kPageBytes) {
+        const auto bytes = std::span(image.bytes).subspan(page, sizeof(std::uint64_t));
+        if (std::ranges::count(bytes, std::byte{0}) != std::ssize(bytes)) copy(page, Layout::kPageBytes);
+      }
+    }
+    for (Seat seat = 0; seat < geometry.seats; ++seat) revoke(seat, image.revocations[seat].life);
+    run_for(1ms);
+  }
+  ~OldWorld() { shut_down(); }
+
+  Format stored_format() { return read_header(memory(), onlooker.pool()->spec()).format; }
+
+  void expect_whole(const Table& table) {
+    const std::array<std::tuple<std::string, std::vector<std::string>, bool>, 3> domains{
+        {{"clean", {"first\n", "second\n"}, false},
+         {"dirty", {"kept\n"}, true},
+         {"owned", {"before\n"}, true}}};
+    for (const auto& [name, expected, dirty] : domains) {
+      Guard guard = table.find(name)->lock(1s).value();
+      EXPECT_EQ(guard.dirty(), dirty) << name;
+      EXPECT_GT(guard.epoch(), expected.size()) << name;
+      guard.unlock().value();
+      const Rows found = Column(table.find(name).value()).read().value();
+      std::vector<std::string> rows;
+      for (const Row& row : found.rows)
+        rows.emplace_back(reinterpret_cast<const char*>(&found.bytes[row.offset]), row.size);
+      EXPECT_EQ(rows, expected);
+    }
+    EXPECT_TRUE(table.find("deleted").is(Errc::not_found));
+    EXPECT_TRUE(table.domain("new", Layout::kPageBytes));
+    EXPECT_THAT(check_seats(memory(), *onlooker.pool(), old), testing::IsEmpty());
+    EXPECT_THAT(check_catalogue(memory(), old), testing::IsEmpty());
+  }
+
+  // A version 1 peer in a free seat. It has read the header, and writes as that version did.
+  std::function<Result<>()> attach_old_peer(sim::Process& process, Seat seat) {
+    const Life life = revoked_through(seat) + 1;
+    const std::shared_ptr<Pool> pool = process.pool();
+    const std::shared_ptr<Fabric> fabric = pool->attach(seat, life);
+    return [this, pool, fabric, seat, life, count = 0U]() mutable {
+      return attempt([&] {
+        write_word(*fabric, Layout::seat(seat).door(), life);
+        write_occupant(*fabric, old, seat, {.life = life, .process = {.number = 77}, .host = "elder"});
+        write_word(*fabric, Layout::seat(seat).beat(), std::uint64_t{life} << 32 | ++count);
+        fabric->complete();
+      });
+    };
+  }
+
+  Seat free_seat() {
+    const auto free = [&](Seat seat) {
+      return read_word(memory(), Layout::seat(seat).door()) <= revoked_through(seat);
+    };
+    return *std::ranges::find_if(seats_, free);
+  }
+
+  const Layout old;
+  sim::Process& onlooker = start_process();
+
+ private:
+  const std::vector<Seat> seats_ = every_seat(old);
+};
+
+class Migration : public testing::TestWithParam<std::string> {
+ protected:
+  // Runs `fault` before each step of the first joiner's migration, which then meets a second joiner.
+  void at_every_step_of_the_first(const std::function<void(OldWorld&, sim::Process&)>& fault) {
+    at_every_step([&](std::uint64_t step) {
+      OldWorld world(image, 1);
+      sim::Process& first = world.start_process();
+      bool struck = false;
+      const auto strike = [&] {
+        struck = world.stored_format() != Format::current;
+        if (struck) fault(world, first);
+      };
+      first.at_step(step * kStride, strike, "task");
+      auto joining = first.async([&] { return first.open(); });
+      world.run_until([&] { return struck || joining.done(); });
+      if (!struck) return false;
+
+      const Table second = world.start_process().open().value();
+      Guard held = second.domain("held", Layout::kPageBytes)->lock().value();
+      first.resume();
+      if (first.alive()) {
+        EXPECT_TRUE(joining.get().value().find("held")->try_lock().is(Errc::busy));
+      }
+      EXPECT_TRUE(held.unlock());
+      world.expect_whole(second);
+      return true;
+    });
+  }
+
+  const Image image{GetParam()};
+};
+
+TEST_P(Migration, SurvivesAKillAtAnyStep) {
+  std::size_t trial = 0;
+  at_every_step_of_the_first(
+      [&](OldWorld&, sim::Process& first) { first.kill(kFates.at(++trial % kFates.size())); });
+}
+
+TEST_P(Migration, SurvivesTheLossOfItsHostsPowerAtAnyStep) {
+  at_every_step_of_the_first([](OldWorld& world, sim::Process& first) { world.kill_host(first.host()); });
+}
+
+TEST_P(Migration, IsUnharmedByAMigratorThatStalledAtAnyStep) {
+  at_every_step_of_the_first([](OldWorld&, sim::Process& first) { first.pause(); });
+}
+
+TEST_P(Migration, LetsInEveryJoinerThatRacesForIt) {
+  for (std::uint64_t seed = 1; seed <= 100; seed += kStride) {
+    SCOPED_TRACE(text("seed ", seed));
+    OldWorld world(image, seed);
+    std::vector<sim::Task<Result<Table>>> joining;
+    for (int joiner = 0; joiner < 3; ++joiner) {
+      sim::Process& process = world.start_process();
+      joining.push_back(process.async([&process] { return process.open(); }));
+      world.run_for(Duration(world.random(std::uint64_t{1} << seed % 27)));
+    }
+    std::vector<Table> tables;
+    for (auto& task : joining) tables.push_back(task.get().value());
+    world.expect_whole(tables.back());
+  }
+}
+
+TEST_P(Migration, IsRefusedByNameWhileAnOldPeerIsAlive) {
+  OldWorld world(image, 1);
+  sim::Process& elder = world.start_process();
+  elder.spawn("old", [&, beat = world.attach_old_peer(elder, world.free_seat())] {
+    while (beat()) elder.sleep_for(3ms);
+  });
+  world.run_for(1ms);
+  sim::Process& joiner = world.start_process();
+  const Result<Table> refused = joiner.open();
+  ASSERT_TRUE(refused.is(Errc::bad_region));
+  EXPECT_THAT(refused.error().what(), HasSubstr("process 77 on host elder"));
+  const auto pool = joiner.pool();
+  EXPECT_THAT(attempt([&] { observe_as_current(joiner.platform(), *pool); }).error().what(),
+              HasSubstr("elder"));
+  EXPECT_EQ(world.stored_format(), Format::version_1);
+
+  elder.kill();
+  world.expect_whole(joiner.open().value());
+}
+
+TEST_P(Migration, FencesAnOldJoinerThatHadOnlyReadTheHeader) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {  // It decides whether they want the same seat.
+    OldWorld world(image, seed);
+    const auto beat = world.attach_old_peer(world.start_process(), world.free_seat());
+    const Table table = world.start_process().open().value();
+    EXPECT_TRUE(beat().is(Errc::revoked));
+    world.expect_whole(table);
+  }
+}
+
+TEST_P(Migration, IsNotBegunByALookWhichLastsThroughIt) {
+  OldWorld world(image, 1);
+  int landings = 0;
+  world.on_landing([&](const sim::Landing&) { ++landings; });
+  const auto pool = world.onlooker.pool();
+  const auto looking = observe_as_current(world.onlooker.platform(), *pool);
+  const Layout layout = read_layout(*looking, pool->spec());
+  EXPECT_TRUE(find_domain(*looking, layout, "clean"));
+  EXPECT_THAT(check_catalogue(*looking, layout), testing::IsEmpty());
+  EXPECT_EQ(landings, 0);
+
+  world.start_process().open()->domain("later", Layout::kPageBytes).value();
+  EXPECT_TRUE(find_domain(*looking, layout, "later"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped"));
+
+}  // namespace
+}  // namespace fablock::test
