@@ -128,7 +128,7 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
 
 struct Identity {
   std::uint32_t seat = 0;
-  std::uint32_t life = 0;  // Counts the peers that have held the seat.
+  std::uint32_t life = 0;  // Higher for each peer that holds the seat.
 };
 
 // One peer of a region. It leaves its seat when the last Table, Domain and Guard made from it is gone.
