@@ -140,8 +140,14 @@ def test_revoke_ends_only_the_life_that_was_asked_for(region):
 
 def test_revoke_rings_the_roster_bell_so_that_the_sweep_starts_at_once(region):
     def bell():
+        if region.server:  # It writes its pages as it stops.
+            region.server.terminate()
+            region.server.wait()
         with open(region.path, "rb") as file:
-            return os.pread(file.fileno(), 8, ROSTER_BELL_OFFSET)
+            word = os.pread(file.fileno(), 8, ROSTER_BELL_OFFSET)
+        if region.server:
+            region.serve()
+        return word
 
     victim = appender(region, "rows")
     victim.send_signal(signal.SIGSTOP)  # No peer is left to ring.

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "fabric/mapped/mapped_pool.hpp"
+#include "fabric/mapped/stopwatch.hpp"
 #include "fabric/mapped/switch_out.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
@@ -142,6 +143,16 @@ TEST_F(RevocationRace, ADiscardNeverLandsAfterwardsAndAStopDoesNotHoldUpTheRevoc
     victim.resume();
     ASSERT_EQ(victim.wait(), 0);
     ASSERT_EQ(read_word(*survivor_, kPages), kOursBit);
+  }
+}
+
+TEST(Stopwatch, NeverEndsAChargeEarly) {
+  Stopwatch stopwatch;
+  for (const Duration charge : {600ns, 30'000ns, 5'000'000ns}) {
+    const Time before = Time::clock::now();
+    stopwatch.start();
+    stopwatch.spin_until(charge);
+    EXPECT_GE(Time::clock::now() - before, charge);
   }
 }
 

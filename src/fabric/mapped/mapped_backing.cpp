@@ -15,13 +15,7 @@ namespace {
 constexpr Duration kTearGap{40};
 constexpr std::uint64_t kPageBytes = 4096;
 
-Time now() { return std::chrono::steady_clock::now(); }
-
 }  // namespace
-
-void spin_until(Time time) {
-  while (now() < time) continue;
-}
 
 MappedBacking::MappedBacking(const MappedAccess& access)
     : access_(access), map_(access.file.spec()), chance_(system_platform().random()) {}
@@ -67,26 +61,25 @@ void MappedBacking::check_access() {
 }
 
 void MappedBacking::interleave(bool mid_line) {
-  if (mid_line && paid_until_) spin_until(std::min(*paid_until_, now() + kTearGap));
+  if (mid_line && owed_ != Duration::zero()) stopwatch_.spin_for(kTearGap, owed_);
 }
 
 void MappedBacking::charge(Address /*line*/, Duration cost) {
   if (cost == Duration::zero()) return;
-  if (!paid_until_) {
-    paid_until_ = now() + cost;
-    return;
+  if (owed_ == Duration::zero()) {
+    stopwatch_.start();
+  } else if (cost >= kFirstLine) {
+    stopwatch_.spin_until(
+        owed_);  // A line that pays the full price starts only when those before it are done.
   }
-  // A line that pays the full price starts only when those before it are done.
-  if (cost >= kFirstLine) spin_until(*paid_until_);
-  *paid_until_ += cost;
+  owed_ += cost;
 }
 
 void MappedBacking::settle() {
   if (std::exchange(in_gate_, false)) access_.gate->leave();
   readable_page_ = kNoPage;
   publish_counts();
-  if (paid_until_) spin_until(*paid_until_);
-  paid_until_.reset();
+  if (owed_ != Duration::zero()) stopwatch_.spin_until(std::exchange(owed_, Duration::zero()));
 }
 
 // A linear congruential generator, of which only the top half is random enough.

@@ -1,7 +1,8 @@
-// The shim's backing in a real process: the mapped file, the steady clock and a small generator.
+// The shim's backing in a real process: the mapped file, a stopwatch and a small generator.
 #pragma once
 
 #include "fabric/mapped/control.hpp"
+#include "fabric/mapped/stopwatch.hpp"
 #include "fabric/shim/shim.hpp"
 
 namespace fablock::detail {
@@ -15,9 +16,6 @@ struct MappedAccess {
   std::optional<WriteGate> gate;  // Access with no seat has none.
   bool observer = false;
 };
-
-// Busy-waits, because a sleep cannot be as short as an access.
-void spin_until(Time time);
 
 class MappedBacking final : public Backing {
  public:
@@ -43,7 +41,9 @@ class MappedBacking final : public Backing {
   const MappedAccess& access_;
   TableMap map_;
   Address readable_page_ = kNoPage;  // Reserved since the last settle().
-  std::optional<Time> paid_until_;  // Set from a call's first charge, so that its own work hides in the cost.
+  // It starts at a call's first charge, so that the call's own work hides in the cost.
+  Stopwatch stopwatch_;
+  Duration owed_{};
   bool in_gate_ = false;
   std::uint64_t thread_ = 0;   // Set on entering the gate, since a later thread may take this backing over.
   bool refused_ = false;       // A write was, so the life is over whatever the seat's word says later.

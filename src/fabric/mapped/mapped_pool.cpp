@@ -47,13 +47,14 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
 
 void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
   spec().require_seats(first, into.size());
-  const Time paid = std::chrono::steady_clock::now() + revocation_read_cost(spec().profile, into.size());
+  Stopwatch stopwatch;
+  stopwatch.start();
   for (Seat seat = first; Revocation & revocation : into) {
     const SeatControl& control = control_.seats[seat++];
     revocation = file_.read(control.completed);
     if (file_.read(control.requested).life < revocation.life) file_.fail_damaged();
   }
-  spin_until(paid);
+  stopwatch.spin_until(revocation_read_cost(spec().profile, into.size()));
 }
 
 std::string MappedPool::revocation_obstacle(Seat seat) {

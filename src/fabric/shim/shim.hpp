@@ -32,7 +32,7 @@ class BasicShim final : public Fabric {
   static constexpr std::size_t kUsualBatch = 64;
   // A prefetcher runs only so far ahead. It also keeps a wide invalidation from touching every page.
   static constexpr std::size_t kPrefetchBytes = 4096;
-  static constexpr std::size_t kLookAhead = 8 * kLineBytes;
+  static constexpr std::size_t kLookAheadLines = 8;
 
   enum class Action : std::uint8_t { flush, invalidate };
   // Work that waits for the next fence.

@@ -20,7 +20,8 @@ void BasicShim<Base>::load(Address address, std::span<std::byte> into) {
   require_inside(region_bytes_, address, into.size());
   backing_.check_access();
   for_each_part<kLineBytes>(address, into, [&](Address line, std::size_t offset, std::span<std::byte> part) {
-    if (line + kLookAhead < address + into.size()) backing_.expect(line + kLookAhead);
+    const Address ahead = line + kLookAheadLines * kLineBytes;
+    if (line > address && ahead < address + into.size()) backing_.expect(ahead);
     const Line words = load_line(line, line > address);
     std::memcpy(part.data(), std::as_bytes(std::span(words)).subspan(offset).data(), part.size());
   });
@@ -48,7 +49,6 @@ void BasicShim<Base>::flush(Address address, std::size_t size) {
     const Duration cost = costs_.write(line);
     if (line == range.first || cache_.place(line).address == line) {
       pending_.emplace_back(line, Action::flush).cost = cost;
-      if (size > kLineBytes) backing_.expect(line);
     } else {
       *pending_.back().cost += cost;  // Keeps the list no longer than the cache, however wide the range.
     }
@@ -78,7 +78,14 @@ void BasicShim<Base>::fence() {
   if (pending_.empty()) return;
   maybe_reorder();
   // If this throws, the next fence does all the work again. Lines that have landed are clean by then.
-  for (const Pending& pending : pending_) carry_out(pending);
+  for (std::size_t next = 0, expected = 1; next < pending_.size(); ++next) {
+    const Pending& pending = pending_[next];
+    if (pending.cost) backing_.charge(pending.line, *pending.cost);
+    // After the charge, in which the wait for this machine's own memory can hide.
+    for (; expected < std::min(next + kLookAheadLines, pending_.size()); ++expected)
+      backing_.expect(pending_[expected].line);
+    carry_out(pending);
+  }
   pending_.clear();
   backing_.settle();
 }
@@ -167,7 +174,6 @@ void BasicShim<Base>::store_line(Address line, std::size_t offset, std::span<con
 
 template <class Base>
 void BasicShim<Base>::carry_out(const Pending& pending) {
-  if (pending.cost) backing_.charge(pending.line, *pending.cost);
   CachedLine& cached = cache_.place(pending.line);
   const bool flushing = pending.action == Action::flush;
   if (cached.address == pending.line && cached.dirty != 0) {
