@@ -93,8 +93,6 @@ void complete_servers(const CLI::App& app, Settings& settings) {
   if (shaped && settings.fabric != "tcp" && !settings.simulated()) {
     throw CLI::ValidationError("--servers and --mirrors need --fabric tcp or sim");
   }
-  if (settings.mirrors > 1 && settings.simulated())
-    throw CLI::ValidationError("--mirrors needs --fabric tcp");
   if (settings.round_trip != Duration{} && !settings.simulated()) {
     throw CLI::ValidationError("--round-trip-us needs --fabric sim");
   }

@@ -3,7 +3,7 @@
 #include "run/collector.hpp"
 #include "run/director.hpp"
 #include "run/run.hpp"
-#include "sim/world.hpp"
+#include "run/simulated_mirrors.hpp"
 #include "table/assemble.hpp"
 
 namespace fablock::bench {
@@ -145,7 +145,8 @@ Results run_simulated(const Plan& plan) {
       settings.networked() ? world.committed_pool() : world.start_process().pool();
   Collector collector(board, memory.get(), rules_for(plan), [&] { return world.now(); });
   SimulatedCluster cluster(world, board, collector, locks);
-  Director(board, cluster, nullptr).run_all();
+  std::optional<SimulatedMirrors> mirrors;
+  Director(board, cluster, settings.mirrors > 1 ? &mirrors.emplace(world, settings) : nullptr).run_all();
 
   Results results = collector.finish();
   results.add_pool(memory->spec(), world.hazards());

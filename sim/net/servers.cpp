@@ -3,6 +3,7 @@
 #include "fabric/word/url.hpp"
 #include "server/core/commands.hpp"
 #include "server/core/lone.hpp"
+#include "server/core/recovery.hpp"
 #include "server/mirror/mirror.hpp"
 #include "sim/device.hpp"
 #include "sim/process.hpp"
@@ -65,6 +66,22 @@ server::StoreOptions Server::store_options() {
   server::StoreOptions options{servers_.label_, stripe_, servers_.core_.options.servers->memory, boot_};
   options.note_apply = [this](const server::Entry& entry) { servers_.note_applied(*this, entry); };
   return options;
+}
+
+void Server::empty_disk() {
+  disk_ = server::MemoryDisk(servers_.core_.chance.next());
+  server::Store::create(disk_, store_options(), kLogBytes, server::blank_state(servers_.label_),
+                        server::Fault::Kind::empty);
+}
+
+bool Server::whole() const {
+  const auto* const mirror = dynamic_cast<const server::mirror::Mirror*>(consensus_.get());
+  return mirror != nullptr && mirror->status().numbers.whole != 0;
+}
+
+bool Server::serving() const {
+  const auto* const mirror = dynamic_cast<const server::mirror::Mirror*>(consensus_.get());
+  return mirror != nullptr && mirror->status().numbers.serving != 0;
 }
 
 void Server::start() {

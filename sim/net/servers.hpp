@@ -22,6 +22,11 @@ class Server {
   bool running() const { return process_ != nullptr; }
   // Change it only while the server is not running.
   detail::server::MemoryDisk& disk() { return disk_; }
+  // The same. A mirror fills it from the others.
+  void empty_disk();
+  // Of a mirror: whether it has caught up, and whether it answers clients.
+  bool whole() const;
+  bool serving() const;
 
   // Each does nothing if it makes no sense at the time.
   void start();

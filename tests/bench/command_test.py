@@ -43,6 +43,17 @@ def test_the_real_word_servers_run_in_virtual_time(bench, api):
     assert report["commit_p50_us"] > 1000
 
 
+@pytest.mark.parametrize("flags", ["", "--durable"])
+def test_every_fault_of_a_mirror_costs_only_time(bench, flags):
+    report = bench.report(f"--peers 4 --domains 8 --rate 500 --seconds 5 --api submit --mirrors 3 {flags} "
+                          "--round-trip-us 1000 --faults server")
+    assert report["appends_verified"] == report["requests"] > 2000
+    for fault in "leader_killed", "leader_paused", "follower_killed", "old_disk", "empty_disk":
+        assert report["faults"][fault] > 0
+    assert (report["revocations"], report["dirty_grants"]) == (0, 0)
+    assert report["commit_max_us"] < 1e6
+
+
 def test_a_broken_lock_is_caught_by_the_submitted_rows_that_it_loses(bench):
     report = bench.report(SMALL, "--lock", "broken", "--api", "submit", status=1)
     assert report["promises"]["appends"]["broken"] > 0
