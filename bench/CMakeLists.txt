@@ -20,6 +20,8 @@ add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwa
 target_link_libraries(fablock-reclaim PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_executable(fablock-scatter word/scatter.cpp)
 target_link_libraries(fablock-scatter PRIVATE fablock_internal CLI11::CLI11 fmt::fmt)
+add_executable(fablock-client-cost word/client_cost.cpp)
+target_link_libraries(fablock-client-cost PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_subdirectory(command)
 add_subdirectory(growth)
 add_subdirectory(valkey)

@@ -3,6 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
+#include <pthread.h>
+
+#include <mutex>
 
 namespace fablock::detail::word {
 namespace {
@@ -15,6 +18,12 @@ constexpr std::array<unsigned char, 2> kSuiteId{0x13, 0x01};
 const unsigned char* raw(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
+
+// A handshake takes locks that all of OpenSSL shares, and a child forked meanwhile would find them taken for
+// ever. So fork() waits for this one.
+constinit std::mutex setting_up;
+[[maybe_unused]] const int made_at_load =
+    pthread_atfork([] { setting_up.lock(); }, [] { setting_up.unlock(); }, [] { setting_up.unlock(); });
 
 std::string take_reason() {
   const char* const reason = ERR_reason_error_string(ERR_get_error());
@@ -67,6 +76,7 @@ SSL_CTX* shared_context() {
 }  // namespace
 
 Key Tls::derive_key(std::string_view secret) {
+  const std::lock_guard lock(setting_up);
   shared_context();
   Key key;
   require(HMAC(EVP_sha256(), kKeyLabel.data(), kKeyLabel.size(), raw(secret), secret.size(), key.data(),
@@ -74,7 +84,9 @@ Key Tls::derive_key(std::string_view secret) {
   return key;
 }
 
-Tls::Tls(Side side, const Key& key) : key_(key), ssl_(SSL_new(shared_context()), SSL_free) {
+Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, SSL_free) {
+  const std::lock_guard lock(setting_up);
+  ssl_.reset(SSL_new(shared_context()));
   require(ssl_ != nullptr);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   require(SSL_get_rbio(ssl_.get()) != nullptr && SSL_get_wbio(ssl_.get()) != nullptr &&
@@ -87,6 +99,7 @@ Tls::Tls(Side side, const Key& key) : key_(key), ssl_(SSL_new(shared_context()),
 
 Tls::~Tls() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
+// The caller holds `setting_up`.
 void Tls::shake_hands() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
@@ -101,7 +114,10 @@ void Tls::decrypt(View sealed, Bytes& plain) {
   std::size_t size = 0;
   BIO* const arrived = SSL_get_rbio(ssl_.get());
   require(BIO_write_ex(arrived, sealed.data(), sealed.size(), &size) == 1);
-  if (!ready_) shake_hands();
+  if (!ready_) {
+    const std::lock_guard lock(setting_up);
+    shake_hands();
+  }
   std::array<std::byte, SSL3_RT_MAX_PLAIN_LENGTH> record;
   while (ready_ && BIO_ctrl_pending(arrived) > 0) {
     ERR_clear_error();
