@@ -9,6 +9,8 @@ constexpr std::size_t kBlockBytes = 64 * kWordBytes;
 constexpr std::size_t kFirstPieces = 16;
 // Recent runs are always kept. Older ones are kept only for words that nobody has loaded yet, within limits.
 constexpr std::size_t kRecentRuns = 16, kMostRuns = 256;
+// With more pieces than this, only two runs count as recent, so that the table stays in the processor's cache.
+constexpr std::size_t kFewPieces = 256;
 constexpr std::size_t kMostBytes = 16 << 20;
 
 Address block_of(Address address) { return address - address % kBlockBytes; }
@@ -92,7 +94,7 @@ void Fetched::push(const Piece& fresh) {
   if (end_ - first_ == pieces_.size()) {
     const std::vector<Piece> old =
         std::exchange(pieces_, std::vector<Piece>(std::max(kFirstPieces, 2 * pieces_.size())));
-    newest_.assign(pieces_.size(), 0);
+    newest_.assign(4 * pieces_.size(), 0);
     for (Serial serial = first_; serial < end_; ++serial) place(serial, old[serial & (old.size() - 1)]);
   }
   place(end_++, fresh);
@@ -113,7 +115,7 @@ Fetched::Run& Fetched::keep(const Ticket& run) {
 bool Fetched::evict_oldest_run() {
   const Run& oldest = runs_.front();
   const bool over = runs_.size() >= kMostRuns || bytes_ > kMostBytes;
-  if (!over && runs_.size() < kRecentRuns) {
+  if (!over && runs_.size() < (end_ - first_ > kFewPieces ? 2 : kRecentRuns)) {
     while (first_ < end_ && piece(first_).words == 0) ++first_;
     if (first_ <= oldest.last_piece) return false;
   }
