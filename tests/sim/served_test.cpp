@@ -29,6 +29,29 @@ TEST(ServedWorld, AReadTakesARoundTripAndAWriteASyncMore) {
   EXPECT_EQ(read_word(world.memory(), 0), 7);
 }
 
+TEST(ServedWorld, ALateReadWaitsForNoDiskAndComesBeforeAWriteThoughItsRunHasLeft) {
+  World world({.servers = {{.round_trip = 2ms, .sync_time = 50ms}}});
+  world.make_pool(kSpec);
+  Process& process = world.start_process();
+  const auto fabric = process.pool()->attach(0, 1);
+  write_word(*fabric, 0, 1);
+  fabric->complete();
+  const Time start = world.now();
+  EXPECT_EQ(fabric->read_later(0)()[0], 1);
+  EXPECT_LT(world.now() - start, 3ms);
+
+  // Another thread sends the read, and its answer is lost, so the server makes it a second time.
+  world.servers().wires().cut(world.servers().server(0).machine(), kAnyMachine, 1s);
+  const LateLine late = fabric->read_later(0);
+  auto other = process.async([&] { fabric->complete(); });
+  world.run_for(5ms);
+  write_word(*fabric, 0, 2);
+  fabric->complete();
+  other.get();
+  EXPECT_EQ(late()[0], 1);
+  EXPECT_EQ(read_word(*fabric, 0), 2);
+}
+
 TEST(ServedWorld, AThousandTasksTakeAsLongAsOne) {
   World world({.servers = {{.round_trip = 20ms}}});
   world.make_pool(kSpec);

@@ -16,8 +16,9 @@ struct Accesses {
 
   // The newest runs that hold its accesses to one stripe.
   struct Runs {
-    Ticket any, write;
+    Ticket any, write;  // A late read counts as a write: it too is ordered.
     Ticket fenced_write;
+    std::vector<LateRead> late_reads;  // With no write after them yet.
   };
 
   std::weak_ptr<const void> owner;

@@ -9,7 +9,8 @@ constexpr std::size_t kBlockBytes = 64 * kWordBytes;
 constexpr std::size_t kFirstPieces = 16;
 // Recent runs are always kept. Older ones are kept only for words that nobody has loaded yet, within limits.
 constexpr std::size_t kRecentRuns = 16, kMostRuns = 256;
-// With more pieces than this, only two runs count as recent, so that the table stays in the processor's cache.
+// With more pieces than this, only two runs count as recent, so that the table stays in the processor's
+// cache.
 constexpr std::size_t kFewPieces = 256;
 constexpr std::size_t kMostBytes = 16 << 20;
 

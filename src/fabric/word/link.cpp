@@ -44,6 +44,18 @@ std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
   return place;
 }
 
+LateRead Link::add_late_read(Address line) {
+  const Lock lock(mutex_);
+  require_open();
+  return stream_.add_late_read(line);
+}
+
+void Link::pin(const LateRead& read) {
+  const Lock lock(mutex_);
+  require_open();
+  stream_.pin(read);
+}
+
 Ticket Link::open_run() {
   const Lock lock(mutex_);
   require_open();

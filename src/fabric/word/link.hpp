@@ -23,6 +23,8 @@ class Link {
 
   // Sets `run` to the one that took the access, and gives the place of a read's bytes in its answer.
   std::size_t add(const Access& access, bool joins, Ticket& run);
+  LateRead add_late_read(Address line);
+  void pin(const LateRead& read);
   // A run that has yet to leave.
   Ticket open_run();
   void hold_back(const std::vector<Ticket>& requests);

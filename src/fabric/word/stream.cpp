@@ -41,6 +41,23 @@ std::size_t Stream::add(const Access& access, bool joins) {
   return std::exchange(run.read_bytes, run.read_bytes + read);
 }
 
+LateRead Stream::add_late_read(Address line) {
+  const Access access{Operation::pinned_read, line, kLineBytes};
+  open_ = open_ && fits(*requests_.back(), access);
+  const Ticket& run = open_run();
+  const bool recorded = run->recorded;
+  LateRead read{run, run->body.size(), add(access, false)};
+  AccessWriter::set_pinned(run->body, read.head, false);
+  run->recorded = recorded;
+  return read;
+}
+
+void Stream::pin(const LateRead& read) {
+  if (read.run->numbered) return hold_back({read.run});
+  AccessWriter::set_pinned(read.run->body, read.head, true);
+  read.run->recorded = true;
+}
+
 void Stream::hold_back(const std::vector<Ticket>& requests) {
   if (open_ && requests_.back()->after == requests) return;
   open_ = false;

@@ -39,6 +39,14 @@ struct Request {
   Time sent;
 };
 
+// A read that must come before its caller's later writes. A pinned one goes through the servers' log, so it
+// stays plain unless such a write comes.
+struct LateRead {
+  Ticket run;
+  std::size_t head;    // In the run's body.
+  std::size_t offset;  // In its answer.
+};
+
 class Stream {
  public:
   // The run that takes the next accesses. It has not left yet.
@@ -46,6 +54,9 @@ class Stream {
   // Adds the access to open_run(), and gives the place of a read's bytes in that run's answer.
   // `joins` is as for AccessWriter.
   std::size_t add(const Access& access, bool joins);
+  LateRead add_late_read(Address line);
+  // If it has left already, later accesses wait for its answer instead.
+  void pin(const LateRead& read);
   // Later accesses will leave only once those requests, of other streams, have succeeded.
   void hold_back(const std::vector<Ticket>& requests);
   const Ticket& add_call(Bytes request);

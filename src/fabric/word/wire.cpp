@@ -65,6 +65,11 @@ void AccessWriter::put(Bytes& run, const Access& access, bool joins) {
   if (access.operation == Operation::write) put_bytes(run, {access.written, access.size});
 }
 
+void AccessWriter::set_pinned(Bytes& run, std::size_t at, bool pinned) {
+  run[at] =
+      (run[at] & ~std::byte{3}) | static_cast<std::byte>(pinned ? Operation::pinned_read : Operation::read);
+}
+
 Bytes refusal(const Error& error) {
   const Status status = error.code() == Errc::revoked    ? Status::revoked
                         : error.code() == Errc::no_space ? Status::no_space

@@ -7,7 +7,7 @@
 // W2. A run is *recorded* if it has anything but plain reads. Those are numbered from 1, and the newest
 //     number is part of the stripe's state. A number that was seen before writes nothing.
 // W3. However often a run is sent, its pinned reads give the bytes of the first time. Plain reads are made
-//     afresh.
+//     afresh, in order, and may see later writes.
 // W4. Status::ok says that the run and all before it are durable, and that the life had access after them.
 #pragma once
 
@@ -139,6 +139,8 @@ class AccessWriter {
  public:
   // With `joins`, a read or write that goes on where the last one ended becomes part of that one.
   void put(Bytes& run, const Access& access, bool joins = false);
+  // Changes the read that begins there, and that nothing has joined, to the other kind or back.
+  static void set_pinned(Bytes& run, std::size_t at, bool pinned);
 
  private:
   Access last_{Operation::discard};

@@ -33,6 +33,15 @@ std::size_t backlog_allowed(std::uint64_t size, const Remote& remote) {
   return std::clamp<std::size_t>(remote.shortest_round_trip() / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
 }
 
+void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
+  mine.last_stripe = stripe;
+  mine.unsent |= bit(stripe);
+  mine.owes_trip |= operation == Operation::read || operation == Operation::pinned_read;
+  if (operation == Operation::read) return;
+  if (Accesses::Runs& runs = mine.runs[stripe]; runs.write != runs.any) runs.write = runs.any;
+  mine.unfenced |= bit(stripe);
+}
+
 }  // namespace
 
 WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach,
@@ -124,11 +133,14 @@ LateLine WordFabric::read_later(Address line) {
   check(mine, line, kLineBytes);
   const std::uint32_t stripe = stripe_of(line);
   if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, kMaxBacklogBytes)) time_out(mine);
-  const std::size_t offset = queue(mine, stripe, {Operation::pinned_read, line, kLineBytes});
-  const Ticket run = mine.runs[stripe].any;
-  mine.fetched.remember(line, kLineBytes, run, offset);
+  Accesses::Runs& runs = mine.runs[stripe];
+  std::erase_if(runs.late_reads, [](const LateRead& old) { return old.run->finished(); });
+  const LateRead& read = runs.late_reads.emplace_back(link_of(mine, stripe).add_late_read(line));
+  runs.any = read.run;
+  note_queued(mine, stripe, Operation::pinned_read);
+  mine.fetched.remember(line, kLineBytes, read.run, read.offset);
   fence();
-  return [this, line, run, offset] {
+  return [this, line, run = read.run, offset = read.offset] {
     Line found;
     Accesses& later = accesses();
     later.unsent |= run->finished() ? 0 : bit(stripe_of(line));
@@ -255,14 +267,12 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
   Accesses::Runs& runs = mine.runs[stripe];
   // The words of one access have no order.
   const bool joins = !std::exchange(mine.just_fenced, false) && stripe == mine.last_stripe;
-  const std::size_t offset = link_of(mine, stripe).add(access, joins, runs.any);
-  mine.last_stripe = stripe;
-  mine.unsent |= bit(stripe);
-  mine.owes_trip |= access.reads();
-  if (access.operation != Operation::read) {
-    if (runs.write != runs.any) runs.write = runs.any;
-    mine.unfenced |= bit(stripe);
+  Link& link = link_of(mine, stripe);
+  for (; !access.reads() && !runs.late_reads.empty(); runs.late_reads.pop_back()) {
+    if (!runs.late_reads.back().run->finished()) link.pin(runs.late_reads.back());
   }
+  const std::size_t offset = link.add(access, joins, runs.any);
+  note_queued(mine, stripe, access.operation);
   return offset;
 }
 
