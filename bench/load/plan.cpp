@@ -1,6 +1,7 @@
 #include "load/plan.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -39,6 +40,12 @@ void Plan::generate() {
     weights.push_back(std::pow(domain + 1, -settings_.zipf));
   }
   std::partial_sum(weights.begin(), weights.end(), std::back_inserter(popularity_));
+  guide_.resize(std::bit_ceil(settings_.domains));  // So that the steps are exact.
+  for (std::size_t step = 0; step < guide_.size(); ++step) {
+    const double reached =
+        static_cast<double>(step) / static_cast<double>(guide_.size()) * popularity_.back();
+    guide_[step] = std::ranges::lower_bound(popularity_, reached) - popularity_.begin();
+  }
 
   const auto row = static_cast<double>(Column::footprint(settings_.bytes));
   for (const double weight : weights) {
@@ -50,6 +57,12 @@ void Plan::generate() {
                               : std::min(all, rate * kSecondsInAColumn);
     size_column(enough * row, wanted * row, row);
   }
+}
+
+std::uint32_t Plan::domain_at(double fraction) const {
+  std::uint32_t domain = guide_[static_cast<std::size_t>(fraction * static_cast<double>(guide_.size()))];
+  while (popularity_[domain] < fraction * popularity_.back()) ++domain;
+  return domain;
 }
 
 void Plan::replay() {
@@ -151,11 +164,9 @@ std::optional<Request> Arrivals::next_generated() {
     const double at = static_cast<double>(second_) + std::min(within_second_, 1.0);
     if (at >= settings.seconds) return std::nullopt;
     if (within_second_ < 1) {
-      const std::vector<double>& popularity = plan_.popularity_;
-      const auto drawn = std::ranges::lower_bound(popularity, random_.fraction() * popularity.back());
       return Request{.at = from_seconds(at),
                      .peer = peer_,
-                     .first_domain = static_cast<std::uint32_t>(drawn - popularity.begin()),
+                     .first_domain = plan_.domain_at(random_.fraction()),
                      .bytes = settings.bytes};
     }
     begin_second(second_ + 1);

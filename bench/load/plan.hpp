@@ -38,11 +38,14 @@ class Plan {
 
   void generate();
   void replay();
+  // The domain at that fraction of all the traffic.
+  std::uint32_t domain_at(double fraction) const;
   void size_column(double enough_bytes, double wanted_bytes, std::uint64_t widest_row);
 
   Settings settings_;
-  Trace trace_;                                       // A generated run has one too, with no requests.
-  std::vector<double> popularity_;                    // Cumulative.
+  Trace trace_;                       // A generated run has one too, with no requests.
+  std::vector<double> popularity_;    // Cumulative.
+  std::vector<std::uint32_t> guide_;  // Where to start looking in that, for each equal step of the fraction.
   std::vector<std::vector<std::uint32_t>> assigned_;  // Each worker's requests in the trace.
   std::vector<std::uint64_t> column_bytes_;
   std::vector<bool> lasts_;
