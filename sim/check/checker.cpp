@@ -36,6 +36,7 @@ Checker::Checker(World& world, const FormatOptions& options, const detail::Proto
   world.format(options, *reporting_lock_);
   world.on_mark([this](Process&, std::string_view branch, std::uint64_t subject) {
     if (branch == "lock.announced") announced(static_cast<DomainIndex>(subject));
+    if (branch == "lock.left_queue") withdrew(static_cast<DomainIndex>(subject));
   });
   world.on_revoked([this](Seat seat, const detail::Revocation& ended) { note_revocation(seat, ended); });
   world.on_landing([this](const Landing& landing) { note_landing(landing); });
@@ -56,6 +57,20 @@ void Checker::seated(const Party& party) {
     fail(fmt::format("{} and {} won the same life", occupant, party));
   }
   if (party.life > occupant.life) occupant = party;
+  std::vector<Party>& lives = lives_[party.process];
+  if (lives.empty() || !same_life(lives.back(), party)) lives.push_back(party);
+}
+
+void Checker::visited(const Party& party, DomainIndex index, detail::Manner manner,
+                      const detail::Visit& visit) {
+  if (!patient_visitors_ || !party.process->alive()) return;
+  Epoch& missed = ledgers_[index].missed[{party.seat, party.life}];
+  const bool looked = manner == detail::Manner::look;
+  if (looked && missed >= detail::kGrantsPastALook)
+    fail(fmt::format("{} only looked at domain {} again, after {} grants had passed it", party, index,
+                     missed));
+  const bool got_on = !looked || visit.grant || (visit.record && visit.record->serving());
+  missed = got_on ? 0 : missed + visit.passed;
 }
 
 const Process* Checker::process_of(Seat seat, Life life) const {
@@ -93,6 +108,12 @@ void Checker::announced(DomainIndex index) {
   waiter->horizon = attendance_.heard_until();
   if (world_.options().servers) return;  // There the cost is in round trips.
   extremes_.merge({.accesses_to_announce = world_.thread_accesses() - waiter->accesses_at_call});
+}
+
+void Checker::withdrew(DomainIndex index) {
+  for (Waiter& waiter : ledgers_[index].waiters) {
+    if (waiter.thread == &world_.scheduler().current()) waiter.deadline = world_.now();
+  }
 }
 
 void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant) {

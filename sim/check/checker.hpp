@@ -52,6 +52,10 @@ class Checker {
   // Says that the test has wrecked this domain's lines, so that nothing more is expected of it.
   void expect_damage(DomainIndex index) { ledgers_.erase(index); }
 
+  // Says that no look ends at its caller's deadline, so a peer that has been passed by four grants must
+  // queue.
+  void expect_patient_visitors() { patient_visitors_ = true; }
+
   // The process that has used locks as this life, if one has.
   const Process* process_of(Seat seat, Life life) const;
   // Whether a life with access holds any domain.
@@ -66,7 +70,9 @@ class Checker {
     Seat seat;
     Life life;
   };
+  const std::vector<Party>& lives_of(const Process& process) { return lives_[&process]; }
   void seated(const Party& party);
+  void visited(const Party& party, DomainIndex index, detail::Manner manner, const detail::Visit& visit);
   void created(DomainIndex index, const detail::Record& record);
   void called(const Party& party, DomainIndex index, Time deadline);
   void returned(const Party& party, DomainIndex index, const std::optional<detail::Grant>& grant);
@@ -100,11 +106,14 @@ class Checker {
     std::vector<detail::Cargo> cargoes;  // The durable one, then those in doubt.
     std::vector<Section> history;        // In order of epoch.
     std::vector<Waiter> waiters;
+    std::map<std::pair<Seat, Life>, Epoch>
+        missed;  // Grants that have passed its looks, since it last got on.
   };
 
   bool revoked(const Party& party) const { return world_.revoked_through(party.seat) >= party.life; }
   bool speaks_for(const Ledger& ledger, const Party& party) const;
   void announced(DomainIndex index);
+  void withdrew(DomainIndex index);
   void count_bypasses(DomainIndex index, const Waiter& winner);
   void check_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
   void check_overtaken_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
@@ -122,6 +131,8 @@ class Checker {
   std::map<Seat, Party> occupants_;         // The latest life to open a lock in each seat.
   std::map<Address, DomainIndex> orphans_;  // By the address of the record.
   std::set<Seat> lost_seats_;               // Their latest revocation was not a departure.
+  std::map<const Process*, std::vector<Party>> lives_;
+  bool patient_visitors_ = false;
   Time calm_from_{};
   bool any_life_ended_ = false;
   std::uint64_t grants_ = 0;

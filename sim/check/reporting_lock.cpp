@@ -22,7 +22,9 @@ class ReportingLock final : public DomainLock {
   }
 
   Visit visit(const detail::Call& call) override {
-    return report(call.deadline, [&] { return lock_->visit(call); });
+    const Visit visit = report(call.deadline, [&] { return lock_->visit(call); });
+    checker_.visited(party_, index_, call.manner, visit);
+    return visit;
   }
 
   void commit(detail::Cargo cargo) override {

@@ -6,8 +6,8 @@
 
 namespace fablock::sim {
 
-RowBook::RowId RowBook::begin(std::vector<ColumnId> columns) {
-  attempts_.push_back({std::move(columns)});
+RowBook::RowId RowBook::begin(std::vector<ColumnId> columns, std::optional<Sender> sender, bool follows) {
+  attempts_.push_back({std::move(columns), sender, follows});
   return attempts_.size() - 1;
 }
 
@@ -22,7 +22,7 @@ std::vector<std::byte> RowBook::contents(RowId row) {
 
 void RowBook::acknowledge(RowId row, const Receipt& receipt) {
   settle(row, receipt.outcome);
-  if (receipt) place(row, attempts_[row].columns.front(), receipt.position);
+  if (receipt) place(row, attempts_[row].columns.front(), receipt.position, receipt.epoch);
 }
 
 void RowBook::settle(RowId row, Outcome outcome) {
@@ -52,12 +52,12 @@ void RowBook::observe(ColumnId column, const Rows& rows, Position known_tail) {
       return checker_.fail(
           fmt::format("nobody appended the row at {} of column {}", rows.rows[i].position, column));
     }
-    place(row, column, rows.rows[i].position);
+    place(row, column, rows.rows[i].position, rows.rows[i].epoch);
     attempts_[row].read_in.insert(column);
   }
 }
 
-void RowBook::place(RowId row, ColumnId column, Position position) {
+void RowBook::place(RowId row, ColumnId column, Position position, Epoch epoch) {
   Attempt& attempt = attempts_[row];
   const auto broken = [&](std::string_view what) {
     checker_.fail(fmt::format("row {} is at {} of column {}, but {}", row, position, column, what));
@@ -65,13 +65,41 @@ void RowBook::place(RowId row, ColumnId column, Position position) {
   if (attempt.outcome == Outcome::not_committed) broken("was reported as not committed");
   if (std::ranges::find(attempt.columns, column) == attempt.columns.end()) broken("was for another");
   if (attempt.places.try_emplace(column, position).first->second != position) broken("is elsewhere too");
+  if (attempt.epochs.try_emplace(column, epoch).first->second != epoch) broken("has another epoch too");
   const RowId first = columns_[column].try_emplace(position, row).first->second;
   if (first != row) broken(fmt::format("row {} was there before", first));
 }
 
+void RowBook::audit_order(ColumnId column, const std::map<Position, RowId>& rows) {
+  std::map<Sender, RowId> newest;
+  Epoch epoch = 0;
+  std::optional<RowId> before;
+  for (const auto& [position, row] : rows) {
+    const Attempt& attempt = attempts_[row];
+    const auto broken = [&, position = position, row = row](std::string_view what) {
+      checker_.fail(fmt::format("row {} is at {} of column {}, {}", row, position, column, what));
+    };
+    if (std::exchange(epoch, attempt.epochs.at(column)) > attempt.epochs.at(column))
+      broken("after a later epoch's");
+    if (std::exchange(before, row) != row - 1 && attempt.follows) broken("apart from its submission");
+    if (!attempt.sender) continue;
+    if (guarded_.contains({column, epoch})) broken("inside another owner's hold");
+    RowId& later = newest[*attempt.sender];
+    if (later >= attempt.precedes) broken(fmt::format("after row {}, which its peer gave later", later));
+    later = std::max(later, row);
+    // The next owner finishes a row for several columns.
+    const auto last_chance = last_chances_.find({attempt.sender->process, column});
+    if (last_chance != last_chances_.end() && position >= last_chance->second && attempt.columns.size() == 1)
+      broken("and was committed after its peer was swept");
+  }
+}
+
 void RowBook::audit() {
+  for (const auto& [column, rows] : columns_) audit_order(column, rows);
   for (RowId row = 0; row < attempts_.size(); ++row) {
     const Attempt& attempt = attempts_[row];
+    if (attempt.follows && attempt.read_in != attempts_[row - 1].read_in)
+      checker_.fail(fmt::format("the submission of row {} was committed in part", row));
     if (attempt.read_in.size() == attempt.columns.size()) continue;
     if (attempt.outcome != Outcome::committed && attempt.read_in.empty()) continue;
     checker_.fail(fmt::format("row {} was appended to columns [{}], but is in [{}]", row,

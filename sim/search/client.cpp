@@ -38,7 +38,8 @@ std::shared_ptr<Client::Session> Client::session() {
       if (table && stage_.setting.remote != Remote::none && stage_.setting.remote != Remote::all)
         process_.sleep_for(3 * detail::beat_interval(stage_.setting.format.dead_after));
       joining_ = false;
-      if (succeeded(table, {Errc::no_seat})) return session_ = std::make_shared<Session>(Session{*table, {}});
+      if (succeeded(table, {Errc::no_seat}))
+        return session_ = std::make_shared<Session>(Session{*table, {}, ++sessions_});
     }
     process_.sleep_for(Duration(stage_.setting.format.dead_after) / 8);
   }
@@ -54,6 +55,7 @@ std::vector<Domain> Client::open(const std::vector<std::string>& names) {
       if (succeeded(domain)) mine->domains.emplace(name, *domain);
     }
     domains.push_back(mine->domains.at(name));
+    stage_.note_opened(domains.back());
   }
   return domains;
 }
@@ -72,8 +74,11 @@ std::string Client::pick_plain() {
   return Stage::plain_name(world_.random(1 + world_.random(stage_.setting.plain_domains)));
 }
 
+Client::ColumnId Client::pick_column() { return world_.random(1 + world_.random(stage_.setting.columns)); }
+
 Deadline Client::pick_deadline() {
-  return world_.random(4) == 0 ? Deadline(Duration(world_.random(40'000))) : Deadline::never();
+  return !stage_.setting.patient && world_.random(4) == 0 ? Deadline(Duration(world_.random(40'000)))
+                                                          : Deadline::never();
 }
 
 void Client::join() {

@@ -2,6 +2,7 @@
 // An act gives up at an error that faults can explain, and reports any other.
 #pragma once
 
+#include "fablock/submit.hpp"
 #include "sim/search/oracles.hpp"
 
 namespace fablock::sim {
@@ -53,6 +54,14 @@ class Client {
   void append_under_lock();
   void truncate();
   void read_unlocked();
+  void hold_column();  // For a while, and writes nothing.
+
+  // Submissions.
+  void submit();
+  void submit_several();
+  void collect();  // Their receipts.
+  void flush();
+  void await_submissions();  // With no call of the library.
 
   // After the faults: is served everywhere, and reads everything.
   void try_all();  // While nobody else is asking.
@@ -63,6 +72,11 @@ class Client {
   struct Session {
     Table table;
     std::map<std::string, Domain> domains;
+    std::uint32_t number;
+  };
+  struct Pending {
+    std::vector<RowBook::RowId> rows;
+    Submission submission;
   };
   using ColumnId = RowBook::ColumnId;
   static constexpr std::uint64_t kDomainBytes = 4096;
@@ -73,6 +87,7 @@ class Client {
   Domain open(const std::string& name) { return open(std::vector{name}).front(); }
   std::vector<Domain> open_columns(const std::vector<ColumnId>& numbers);
   std::vector<std::uint32_t> pick_several(std::uint32_t count);
+  ColumnId pick_column();
   std::string pick_plain();
   std::string pick_passing();
   Deadline pick_deadline();
@@ -91,6 +106,8 @@ class Client {
   Guard take_surely(const Domain& domain);
   void use(const Domain& domain, Guard& guard);
   void use_and_unlock(const Domain& domain, std::optional<Guard> guard, Duration hold = {});
+  RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }
+  void keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission);
   void conclude(RowBook::RowId row, const Receipt& receipt);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
 
@@ -101,6 +118,8 @@ class Client {
   bool joining_ = false;
   bool ever_left_ = false;
   std::shared_ptr<Session> session_;
+  std::uint32_t sessions_ = 0;
+  std::vector<Pending> pending_;
   std::vector<Guard> kept_;
   std::unique_ptr<detail::Fabric> observer_;
 };

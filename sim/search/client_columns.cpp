@@ -19,11 +19,14 @@ void Client::conclude(RowBook::RowId row, const Receipt& receipt) {
 }
 
 void Client::append() {
-  const auto number = static_cast<ColumnId>(world_.random(stage_.setting.columns));
+  const ColumnId number = pick_column();
+  const std::shared_ptr<Session> mine = session();
   const Column column(open(Stage::column_name(number)),
                       world_.random(2) == 0 ? OnDirty::keep : OnDirty::mark_clean);
-  const RowBook::RowId row = stage_.rows.begin({number});
-  conclude(row, column.append(RowBook::contents(row), pick_deadline()));
+  const RowBook::RowId row = stage_.rows.begin({number}, sender(*mine));
+  const Receipt receipt = column.append(RowBook::contents(row), pick_deadline());
+  stage_.rows.handed_over(row);
+  conclude(row, receipt);
 }
 
 void Client::append_several() {
@@ -39,7 +42,10 @@ void Client::append_under_lock() {
   const std::vector<ColumnId> numbers = pick_several(stage_.setting.columns);
   Result<std::vector<Guard>> guards = lock_all(open_columns(numbers));
   if (!succeeded(guards)) return;
-  for (Guard& guard : *guards) guard.mark_clean();
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    guards->at(i).mark_clean();
+    stage_.rows.held(numbers[i], guards->at(i).epoch());
+  }
   std::vector<std::pair<RowBook::RowId, Receipt>> receipts;
   for (std::uint64_t left = world_.random(3); left > 0; --left) {
     const RowBook::RowId row = stage_.rows.begin(numbers);
@@ -64,6 +70,7 @@ std::vector<Domain> Client::open_columns(const std::vector<ColumnId>& numbers) {
 }
 
 std::optional<Rows> Client::read_all(ColumnId column, Guard& guard) {
+  stage_.rows.held(column, guard.epoch());
   const Position known_tail = stage_.rows.known_tail(column);
   Result<Rows> rows = read_rows(guard);
   if (!succeeded(rows)) return std::nullopt;

@@ -19,6 +19,7 @@ void Client::create() {
   const Result<Domain> domain = world_.random(4) == 0 && stage_.setting.passing_names > 1
                                     ? mine->table.find(name)
                                     : mine->table.domain(name, size, pick_deadline());
+  if (domain.is(Errc::invalid_argument) && size > kDomainBytes) return;  // It exists, and is smaller.
   if (!succeeded(domain, {Errc::timeout, Errc::table_full, Errc::not_found})) return;
   mine->domains.insert_or_assign(name, *domain);
   use_and_unlock(*domain, take(*domain, pick_deadline()));

@@ -34,8 +34,7 @@ void declare(CLI::App& app, Arguments& arguments) {
   swarm.add_option("--runs", arguments.swarm.runs, "How many seeds");
   swarm.add_option("--peers", arguments.swarm.peers, "0 draws 2 to 16")->check(CLI::Range(0U, kMaxPeers));
   swarm.add_option("--calls", arguments.swarm.calls, "Calls of the library in each run");
-  swarm.add_option("--mix", arguments.swarm.mix, "Which calls")
-      ->check(CLI::IsMember({"all", "locks", "network"}));
+  swarm.add_option("--mix", arguments.swarm.mix, "Which calls")->check(CLI::IsMember(kMixes));
 
   CLI::App& steps = *app.add_subcommand("steps", "Each fault at each step of each operation");
   steps.add_option("--seed", arguments.steps.seed, "Decides the timing and the cache's behaviour");

@@ -45,9 +45,27 @@ class RowBook {
   using RowId = std::uint64_t;
   using ColumnId = std::uint32_t;
 
+  // One Table::open call, whose submits and appends keep their order.
+  struct Sender {
+    std::uint32_t process = 0;
+    std::uint32_t session = 0;
+
+    auto operator<=>(const Sender&) const = default;
+  };
+
   explicit RowBook(Checker& checker) : checker_(checker) {}
 
-  RowId begin(std::vector<ColumnId> columns);
+  // There is a sender if the row goes through its peer's queue. One that `follows` is submitted with the
+  // last.
+  RowId begin(std::vector<ColumnId> columns, std::optional<Sender> sender = {}, bool follows = false);
+  // Its call has returned, so it must come before every row that its sender begins from now on.
+  void handed_over(RowId row) { attempts_[row].precedes = attempts_.size(); }
+  // A caller has a guard of that epoch, so no queued row may be committed in it.
+  void held(ColumnId column, Epoch epoch) { guarded_.emplace(column, epoch); }
+  // Every life of the process was swept when the column had this tail. Only the first such call counts.
+  void swept(std::uint32_t process, ColumnId column, Position tail) {
+    last_chances_.try_emplace({process, column}, tail);
+  }
   static std::vector<std::byte> contents(RowId row);
   void acknowledge(RowId row, const Receipt& receipt);
   void settle(RowId row, Outcome outcome);
@@ -61,16 +79,23 @@ class RowBook {
  private:
   struct Attempt {
     std::vector<ColumnId> columns;
+    std::optional<Sender> sender;
+    bool follows;
+    RowId precedes = ~RowId{0};
     Outcome outcome = Outcome::unknown;
     std::map<ColumnId, Position> places{};
+    std::map<ColumnId, Epoch> epochs{};
     std::set<ColumnId> read_in{};
   };
 
-  void place(RowId row, ColumnId column, Position position);
+  void place(RowId row, ColumnId column, Position position, Epoch epoch);
+  void audit_order(ColumnId column, const std::map<Position, RowId>& rows);
 
   Checker& checker_;
   std::vector<Attempt> attempts_;
   std::map<ColumnId, std::map<Position, RowId>> columns_;
+  std::set<std::pair<ColumnId, Epoch>> guarded_;
+  std::map<std::pair<std::uint32_t, ColumnId>, Position> last_chances_;
 };
 
 // Which domain each name stands for. It may change only through a removal.

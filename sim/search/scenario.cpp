@@ -43,6 +43,17 @@ const std::vector<Scenario>& step_scenarios() {
       {"drop_by", {seated({&C::die_and_drop_by}, {&C::keep_all})}, 8},
       {"damage", {seated({&C::idle}), seated({&C::die}, {&C::keep, &C::damage})}},
       {"append", {seated({&C::append, &C::append}), seated({&C::append}), seated({&C::read_unlocked})}, 1, 1},
+      // A peer that has met a holder serves the others.
+      {"serve",
+       {seated({&C::append, &C::append}), seated({&C::linger, &C::submit, &C::submit, &C::collect}),
+        seated({&C::hold_column, &C::append})},
+       1,
+       1},
+      {"offer",
+       {seated({&C::linger, &C::submit, &C::submit, &C::append}), seated({&C::append, &C::append}),
+        seated({&C::hold_column, &C::append, &C::truncate})},
+       1,
+       1},
       {"append_all",
        {seated({&C::append_several}), seated({&C::append, &C::read_unlocked}), seated({&C::append_several})},
        1,
@@ -85,6 +96,7 @@ const Scenario& find_scenario(const std::vector<Scenario>& scenarios, const std:
 // The seed's low bits choose shared caches, cheap batches, the remote peers and stripes.
 Setting Scenario::setting(const Trial& trial) const {
   const auto peers = static_cast<std::uint32_t>(parts.size());
+  const auto remote = static_cast<Remote>(trial.seed / 4 % 4);
   return {.world = {.seed = trial.seed,
                     .cache_lines = 512,  // In a small one, conflicts would write dirty lines back early.
                     .hazard_one_in = 8,
@@ -96,7 +108,7 @@ Setting Scenario::setting(const Trial& trial) const {
                      .stripes = (trial.seed & 16U) != 0 ? 2U : 1U},
           .peers = peers,
           .peers_per_host = 1 + static_cast<std::uint32_t>(trial.seed % 2),
-          .remote = static_cast<Remote>(trial.seed / 4 % 4),
+          .remote = columns != 0 && remote != Remote::none ? Remote::all : remote,
           .plain_domains = plain_domains,
           .columns = columns,
           .passing_names = passing_names};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "sim/search/tally.hpp"
 
@@ -50,9 +51,10 @@ struct SwarmOptions {
   std::uint64_t runs = 1000;
   std::uint32_t peers = 0;  // 0 means 2 to 16, by the seed.
   std::uint64_t calls = 1000;
-  std::string mix =
-      "all";  // Or "locks", for plain locks alone, or "network", for those on a network's paths.
+  std::string mix = "all";
 };
+// Every kind of call; plain locks alone; those on a network's paths; mostly submits and appends.
+inline const std::set<std::string> kMixes{"all", "locks", "network", "offers"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

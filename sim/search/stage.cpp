@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "catalogue/catalogue.hpp"
+#include "column/ring.hpp"
+#include "membership/seats.hpp"
 
 #include "sim/net/servers.hpp"
 
@@ -34,7 +36,30 @@ Stage::Stage(const Setting& setting, Tally& tally)
       peers_(setting.peers) {
   world.on_mark([&tally](Process&, std::string_view branch, std::uint64_t) { tally.count_mark(branch); });
   world.on_revoked([this](Seat seat, const detail::Revocation& ended) { check_revocation(seat, ended); });
+  world.on_landing([this](const Landing& landing) {
+    const Address offset = landing.line - detail::Layout::seat(0).swept();
+    const Address stride = detail::Layout::seat(1).swept() - detail::Layout::seat(0).swept();
+    if (offset % stride == 0 && offset / stride < world.layout().seats()) note_sweeps();
+  });
+  if (setting.patient) checker.expect_patient_visitors();
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) restart(peer);
+}
+
+void Stage::note_sweeps() {
+  if (setting.columns == 0) return;
+  const detail::Layout& layout = world.layout();
+  const auto swept = detail::read_swept(world.memory(), layout, detail::every_seat(layout));
+  const auto is_swept = [&](const Checker::Party& party) { return swept[party.seat] >= party.life; };
+  for (const Client& client : clients_) {
+    const Process& process = client.process();
+    if (process.alive() || !std::ranges::all_of(checker.lives_of(process), is_swept)) continue;
+    for (std::uint32_t column = 0; column < setting.columns; ++column) {
+      const auto index = indexes_.find(column_name(column));
+      if (index == indexes_.end()) continue;
+      const detail::Record record = detail::read_record(world.memory(), layout, index->second);
+      rows.swept(process.number(), column, detail::tail_of(record.cargo));
+    }
+  }
 }
 
 // A needless revocation breaks no promise, so nothing else would notice that heartbeats had stopped working.
@@ -163,7 +188,8 @@ void Stage::calm_down() {
   if (std::ranges::any_of(peers_, seated)) checker.await_reclaim();
 
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) {
-    start(client(peer).process().alive() ? client(peer) : restart(peer), {&Client::join});
+    start(client(peer).process().alive() ? client(peer) : restart(peer),
+          {&Client::join, &Client::await_submissions, &Client::collect});
   }
   if (!await_threads()) return;
   checker.disturbed_until(world.now());

@@ -18,6 +18,7 @@ struct Setting {
   std::uint32_t plain_domains = 1;
   std::uint32_t columns = 0;
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.
+  bool patient = false;             // No append has a deadline.
 };
 
 // Slow enough for the library to count as a network.
@@ -44,6 +45,8 @@ class Stage {
 
   static std::string plain_name(std::uint32_t number) { return "plain" + std::to_string(number); }
   static std::string column_name(std::uint32_t number) { return "column" + std::to_string(number); }
+
+  void note_opened(const Domain& domain) { indexes_.try_emplace(domain.name(), id_of(domain).first); }
 
   // A peer's present process.
   Client& client(std::uint32_t peer) { return *peers_.at(peer); }
@@ -74,11 +77,13 @@ class Stage {
  private:
   void hold_up(Process& process, Duration length);
   void check_revocation(Seat seat, const detail::Revocation& revocation);
+  void note_sweeps();
   void calm_down();
 
   Tally& tally_;
   std::deque<Client> clients_;  // By process number.
   std::vector<Client*> peers_;
+  std::map<std::string, DomainIndex> indexes_;
   std::vector<Thread*> threads_;
   Time faults_until_{}, servers_whole_at_{};
   bool calm_ = false;

@@ -40,29 +40,41 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});
   setting.plain_domains = one_of(chance, {1U, 2U, 4U, std::min(2 * peers, 64U)});
+  if (trial.scenario == "offers") {
+    setting.plain_domains = 1;
+    setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
+    setting.patient = chance.one_in(3);
+  }
   if (trial.scenario == "all") {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
     setting.passing_names = one_of(chance, {0U, 0U, 1U, 3U});
   }
+  // The costs of a region decide where its mailboxes lie, so its peers must agree on them.
+  if (setting.columns != 0 && setting.remote != Remote::none) setting.remote = Remote::all;
   return setting;
 }
 
 // An act is there once for each unit of its weight.
-Script draw_acts(Chance& chance, const Setting& setting, unsigned threads) {
+Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool mostly_rows) {
   Script acts{&Client::lock};
   const auto maybe = [&](std::initializer_list<Act> candidates, std::size_t weight) {
     for (const Act act : candidates)
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 4}) * weight, act);
   };
-  maybe({&Client::lock, &Client::lock_briefly, &Client::try_lock, &Client::lock_several}, 40);
+  maybe({&Client::lock, &Client::lock_briefly, &Client::try_lock, &Client::lock_several},
+        mostly_rows ? 1 : 40);
   maybe({&Client::lock_for_long, &Client::lock_and_throw}, 2);
   // With more threads, one could wait for a new seat while its handles keep the old one taken.
   if (threads == 1 && chance.one_in(2)) acts.push_back(&Client::leave);
   if (setting.passing_names != 0)
     maybe({&Client::create, &Client::remove, &Client::use_old_handle, &Client::list}, 10);
   if (setting.columns != 0) {
-    maybe({&Client::append, &Client::append_several, &Client::append_under_lock}, 40);
-    maybe({&Client::truncate, &Client::read_unlocked}, 10);
+    if (mostly_rows)
+      acts.insert(acts.end(), 40, one_of<Act>(chance, {&Client::submit, &Client::submit, &Client::append}));
+    maybe({&Client::append, &Client::submit}, 40);
+    maybe({&Client::append_several, &Client::append_under_lock}, mostly_rows ? 2 : 40);
+    maybe({&Client::truncate, &Client::read_unlocked, &Client::collect}, mostly_rows ? 4 : 10);
+    maybe({&Client::submit_several, &Client::flush, &Client::hold_column}, 2);
   }
   return acts;
 }
@@ -84,12 +96,13 @@ class Swarm {
         calls_left_(trial.numbers.at(1)),
         stage_(draw_setting(chance_, trial, static_cast<std::uint32_t>(trial.numbers.at(0))), tally),
         threads_(one_of(chance_, {1U, 1U, 2U, 3U})),
-        acts_(draw_acts(chance_, stage_.setting, threads_)),
+        acts_(draw_acts(chance_, stage_.setting, threads_, trial.scenario == "offers")),
         faults_(draw_faults(chance_)),
         longest_rest_(one_of<Duration>(chance_, {0us, 4us, 20us, 100us}) * stage_.setting.peers),
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),
         wavering_odds_(stage_.setting.remote == Remote::even ? one_of(chance_, {0U, 8U, 200U}) : 0),
-        calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) * (trial.scenario == "all" ? 1 : 5)) {
+        calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) *
+                         (trial.scenario == "all" || trial.scenario == "offers" ? 1 : 5)) {
     stage_.world.on_step([this](Process& process, const Step& step) { on_step(process, step); });
     stage_.world.on_mark(
         [this](Process& process, std::string_view branch, std::uint64_t) { on_mark(process, branch); });
@@ -189,7 +202,7 @@ class Swarm {
 }  // namespace
 
 void run_swarm(const Trial& trial, Tally& tally) {
-  if (trial.scenario != "all" && trial.scenario != "locks" && trial.scenario != "network") {
+  if (!kMixes.contains(trial.scenario)) {
     throw std::invalid_argument("there is no mix named '" + trial.scenario + "'");
   }
   if (trial.numbers.size() != 2 || trial.numbers[0] == 0 || trial.numbers[0] > kMaxPeers) {

@@ -70,7 +70,10 @@ bool HandoverLock::lock(const Call& call) {
   const bool queues = call.manner != Manner::look;
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
-    if (call.manner != Manner::wait && served_by_the_living()) return false;
+    if (call.manner != Manner::wait && served_by_the_living()) {
+      if (queues) view_.mark("lock.left_queue");
+      return false;
+    }
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
     if (pace.expired()) return queues && last_try();
 
