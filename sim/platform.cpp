@@ -46,6 +46,12 @@ class SimulatedPlatform final : public detail::Platform {
   SimulatedPlatform(Core& core, Process& process) : core_(core), process_(process) {}
 
   Time now() override { return core_.scheduler.now(); }
+  // A dead process waits for nothing that has a limit, such as its submissions as it closes.
+  bool expired(Time deadline) override {
+    if (process_.alive() || deadline == kNever) return now() >= deadline;
+    process_.wait(nullptr, now() + std::chrono::microseconds(100));
+    return true;
+  }
   void sleep_until(Time time) override {
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
     do process_.wait(nullptr, time);

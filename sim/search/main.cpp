@@ -126,13 +126,14 @@ int run(const CLI::App& app, const Arguments& arguments) try {
 
 int main(int count, char** words) try {
   using namespace fablock::sim;
+  std::cerr.rdbuf(nullptr);  // The library writes there when a killed process closes its table.
   CLI::App app("Looks for a run of the library that breaks a promise", "fablock-search");
   Arguments arguments;
   declare(app, arguments);
   try {
     app.parse(count, words);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kMisuse;
+    return app.exit(error, std::cout, std::clog) == 0 ? 0 : kMisuse;
   }
   name_the_trial_at_a_crash();
   return run(app, arguments);
