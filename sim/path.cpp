@@ -155,6 +155,8 @@ class SimulatedFabric final : public detail::Fabric {
   }
   void complete() override {
     fence();
+    // A task that waits for a network lets the others run.
+    if (process_.stated_latency() && core_.scheduler.current().core != nullptr) process_.wait(nullptr, {});
     core_.maybe_time_out();
     lane().check_access();
   }
