@@ -55,7 +55,6 @@ void Client::collect() {
       stage_.checker.fail(fmt::format("row {} was given up: {}", pending.rows.front(),
                                       receipt->error ? receipt->error->what() : "for no cause"));
     }
-    if (erased) receipt->error.reset();
     for (const RowBook::RowId row : pending.rows) {
       conclude(row, *receipt);
       receipt->position += Column::footprint(RowBook::contents(row).size()) / detail::kLineBytes;

@@ -102,7 +102,7 @@ void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
 }  // namespace
 
 Visit LockTable::visit(LocalLock& local, const Call& call) {
-  const bool brief = call.manner == Manner::look && call.deadline < member_.platform.now() + kBriefLook;
+  const bool brief = call.brief(member_.platform.now());
   if (!member_.job_locks.empty()) refuse_wait_for_own_job(member_, local.index, call.deadline);
   if (!local.gate.try_enter() && (brief || !queue_at(local.gate, member_, call))) {
     member_.require_alive();

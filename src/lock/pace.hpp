@@ -17,7 +17,7 @@ class Pace {
       : member_(member),
         deadline_(call.deadline),
         cancel_(call.cancel),
-        only_spin_(call.manner == Manner::look && call.deadline < member.platform.now() + kBriefLook) {}
+        only_spin_(call.brief(member.platform.now())) {}
 
   bool expired() const { return member_.platform.expired(deadline_) || (cancel_ != nullptr && *cancel_); }
   bool dozing() const { return false; }

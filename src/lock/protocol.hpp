@@ -19,8 +19,6 @@ struct Grant {
 
 // A visitor that only looks goes away once this many grants have passed it.
 inline constexpr Epoch kGrantsPastALook = 4;
-// A look with less time than this keeps its thread: it does not yield, sleep or wait behind another thread.
-inline constexpr Duration kBriefLook = std::chrono::microseconds(100);
 
 // How a caller asks for a domain. All but `wait` return as soon as a live holder is seen to be serving.
 enum class Manner {
@@ -33,6 +31,12 @@ struct Call {
   Manner manner = Manner::wait;
   Time deadline = kNever;
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
+
+  // A look with so little time, which nobody needs to cancel, keeps its thread: it does not yield, sleep or
+  // wait behind another thread.
+  bool brief(Time now) const {
+    return manner == Manner::look && cancel == nullptr && deadline < now + std::chrono::microseconds(100);
+  }
 };
 
 // What came of a call.

@@ -35,8 +35,9 @@ void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std:
   Jobs ended;
   for (auto next = jobs.begin(); next != jobs.end();) {
     const auto job = next++;
-    const bool goes_on = token ? !(*job)->blocking : revoked && (*job)->tied_to == 0;
-    if ((*job)->receipt.error || !goes_on) ended.splice(ended.end(), jobs, job);
+    const bool goes_on =
+        token ? !(*job)->blocking && !(*job)->receipt.error : revoked && (*job)->tied_to == 0;
+    if (!goes_on) ended.splice(ended.end(), jobs, job);
   }
   if (token) backlog.doubt(lock, ended, *token, error);
   if (!token) backlog.refuse(lock, ended, error);
