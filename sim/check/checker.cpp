@@ -70,7 +70,7 @@ void Checker::visited(const Party& party, DomainIndex index, detail::Manner mann
     fail(fmt::format("{} only looked at domain {} again, after {} grants had passed it", party, index,
                      missed));
   const bool got_on = !looked || visit.grant || (visit.record && visit.record->serving());
-  missed = got_on ? 0 : missed + visit.passed;
+  missed = got_on ? 0 : missed + (visit.record ? visit.passed : 0);
 }
 
 const Process* Checker::process_of(Seat seat, Life life) const {
