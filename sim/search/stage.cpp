@@ -154,9 +154,9 @@ void Stage::inject(Process& process, Fault fault) {
       const Duration length = up_to(2 * dead_after);
       hold_up(process, length);
       if (world.keeps_timeline()) world.note(fmt::format("p{} is DELAYED on this thread", process.number()));
-      // Through the process, so that a kill cuts it short.
+      // In pieces, so that a kill cuts it short. A task holds up the others of its thread.
       for (const Time end = world.now() + length; process.alive() && world.now() < end;)
-        process.wait(nullptr, end);
+        process.spend(std::min<Duration>(end - world.now(), microseconds(100)));
     }
   }
 }
