@@ -37,6 +37,7 @@ struct Accesses {
 struct Caller {
   Time deadline = kNever;
   std::uint64_t round_trips = 0;
+  bool beats = false;  // It has called expedite().
   std::list<Accesses> fabrics;
 };
 

@@ -156,7 +156,7 @@ void WordFabric::expedite() {
   // Accesses on the new links must not overtake those on the old.
   const auto under_way = [](const Accesses::Runs& runs) { return runs.any && !runs.any->finished(); };
   if (std::ranges::any_of(mine.runs, under_way)) complete();
-  mine.urgent = true;
+  mine.urgent = this_caller(platform_).beats = true;
 }
 
 std::string WordFabric::trouble() const {

@@ -83,8 +83,11 @@ AddressRange WordPool::next_written(AddressRange within) {
 
 void WordPool::revoke(Seat seat, Revocation revocation) {
   if (!start_revoking(seat, revocation)) return;
-  // A short wait saves most callers a second call. A long one would hold up a heartbeat.
-  const Time until = platform_.now() + 5ms + 4 * remote_.round_trip();
+  // A short wait saves most callers a second call. But a heartbeat that waited for a stalled stripe would
+  // have its own life taken for dead.
+  Duration wait = (this_caller(platform_).beats ? 0ms : 5ms) + 4 * remote_.round_trip();
+  for (const auto& link : links_) wait = link->silence() > wait ? 0ns : wait;
+  const Time until = platform_.now() + wait;
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     std::unique_lock lock(mutex_);
     const Ticket ticket = revoking_[seat].asked[stripe];
