@@ -15,10 +15,11 @@ These were weighed by counting accesses, not built.
 | A high-water mark | Four peers in seats 0, 1, 2 and 63 could be passed 63 times |
 | Read a shared roster at each release of a round | One more access in each hand-over of 4.7 |
 | Read it once a round | A newcomer can wait 2N |
-| **A joiner waits until everyone has seen it** | Nothing on any lock path. A join takes two beats of the slowest peer, and a paused peer holds it up until it is revoked |
+| A joiner waits for two beats of every peer | Built first. Nothing on any lock path. But a paused peer holds a joiner up for its whole lease, an unfenceable one for ever, and 1,024 peers took 31 s |
+| **A repairer reads the roster bell, and a releaser does if it has not for 2 ms** | One more access in a repair, and at most one in 2 ms of releases. A joiner waits those 2 ms and for nobody |
 
-The acknowledgement needs no version numbers. A peer reads the roster bell between any two beats, so two beats after the
-ring mean that it has looked. The beat interval is therefore capped at 3.125 ms even when `dead_after` is long.
+Only fairness rests on the 2 ms. At first a releaser that heard a ring read all the seats with the lock held: 24 waiters behind a
+death took 1.27 ms in the simulator, against a limit of 1. It now reads only the seats where it knows of nobody.
 
 A dead seat stays on the roster until it is swept, because its slots may be the only proof that a domain is dirty.
 
@@ -36,8 +37,21 @@ If every survivor went over every domain, each death would cost each peer 5 ms o
 does its share, and the full pass is taken in turns until one marks the life as swept. The case that this misses is a
 stalled releaser that grants to the victim after the pass. That releaser knows whom it granted to, so it checks.
 
-**A joiner waited for three beats, not two.** Timing `fablock run -- true` beside 32 peers showed it. The joiner looked
-at the others' counts on its own beat, at their pace, so its third look came just before somebody's second beat
-nearly every time. It now waits an eighth longer between looks. Opening a table beside 32 peers with a `dead_after` of
-10 s, as medians of 41 on a busy machine, went from 10.1 to 8.0 ms mapped and from 41 to 33 ms over loopback. Timing
-the whole command there had shown nothing but noise.
+## What a beat costs
+
+The figures here are from a 32-core AMD EPYC virtual machine that was shared, at load averages of 30 to 400. There a thread that only
+sleeps and wakes costs 67 us a time, which is most of a beat. So the number of beats is all that matters. At eight to a lease of
+50 ms an idle peer took 1.0% of a core on memory; at four, 0.8 to 1.0% under more load, of which the wake-ups alone were 0.5%.
+With a lease of 10 s, beats 25 ms apart took 0.33% on memory and 0.72% over loopback, and 100 ms apart 0.16% and 0.34%.
+
+Beats 100 ms apart for every long lease broke promise 4 in the simulator (263 ms for a lone survivor). So only a peer that asks for
+more than the region's `dead_after` beats that slowly, and not while a death is unswept.
+
+## A crowd that revoked itself
+
+1,024 peers with leases of 10 s joined in 1.1 s on 16 cores. With the default lease they went through 3,095 lives in 4 s. A profile
+showed the loop: colliding joiners left lives that nobody had won, each was swept, each sweep rang, every peer read 1,024 seats at each
+ring and polled the baton every 3 ms, and the load made beats late, which brought more sweeps.
+
+Now a joiner marks such lives itself, readings are spaced even for deaths, and a sweeper sleeps through another's turn. A peer whose
+own beat was half a lease late also stretches its lease and its patience for 2 s. The same run then used 1,118 lives.

@@ -1,6 +1,16 @@
 #include "membership/evictor.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Joiners that collide leave a life that nobody won, which is nothing for an operator to see. On `direct`
+// they cannot collide.
+Cause cause_of_silence(const Pool& pool, SeatedLife who, const Beat& beat) {
+  const bool never_began = !beat.damaged && beat.life != who.life && pool.spec().backend != Backend::direct;
+  return never_began ? Cause::left : Cause::silent;
+}
+
+}  // namespace
 
 std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) {
   std::vector<Seat> seats;
@@ -21,7 +31,8 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
       watch_exit(who, watched);
     if (watched.exited || (silence.dead() && !jobs_.clear({&who, 1}).empty())) {
       platform_.mark("join.evicting", who.seat);
-      pool_.revoke(who.seat, {who.life, kNoSeat, watched.exited ? Cause::exited : Cause::silent});
+      pool_.revoke(who.seat, {who.life, kNoSeat,
+                              watched.exited ? Cause::exited : cause_of_silence(pool_, who, beats[i])});
     }
   }
   return beating;

@@ -9,7 +9,7 @@ namespace {
 
 // Every peer reads every seat after a ring. So while a crowd joins or leaves, each waits this long for each
 // seat and peer between two readings, and together they take a few cores at most.
-constexpr Duration kPauseBetweenReadings{150};
+constexpr Duration kPauseBetweenReadings{120};
 constexpr std::chrono::seconds kRestfulLease{2};
 
 }  // namespace
@@ -20,6 +20,8 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const Time began = member_.platform.now();
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
   member_.beat_unanswered_ = true;
+  strain_grace_ = strain_.note(began, announced_, member_.lease);
+  grace = std::max(grace, strain_grace_);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
   post_beat(
       fabric, member_.layout, member_.seat,
@@ -27,7 +29,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   fabric.fence();
 
   member_.request_roster_bell();
-  silence_watch_.look();
+  silence_watch_.look(strain_grace_);
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   answer(bell, began);
@@ -51,17 +53,20 @@ Duration Heartbeat::interval() const {
 std::chrono::microseconds Heartbeat::own_interval() const {
   const bool sweeping = member_.roster.lives_swept() != member_.roster.lives_revoked();
   const bool restful = member_.lease >= kRestfulLease && member_.lease > member_.layout.geometry().dead_after;
-  return std::chrono::ceil<std::chrono::microseconds>(beat_interval(member_.lease) *
+  return std::chrono::ceil<std::chrono::microseconds>(beat_interval(std::max(member_.lease, strain_grace_)) *
                                                       (restful && !sweeping ? 4 : 1));
 }
 
 void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
   if (has_rung(bell, bell_answered_)) {
-    if (is_routine(bell) && asked_at < next_reading_) return;
+    // Joiners never put off the news of a death. Only another death does.
+    Time& not_before = is_routine(bell) ? next_reading_ : next_urgent_reading_;
+    if (asked_at < not_before) return;
     secure_roster_bell(member_.fabric);
     member_.read_roster();
     member_.bell_heard_ = bell_answered_ = bell;
-    next_reading_ = asked_at + member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
+    not_before = next_reading_ =
+        asked_at + member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
   }
   member_.heard_at_ = asked_at;
   if (bell == 0) ring_roster_bell(member_.platform, member_.fabric);

@@ -1,6 +1,7 @@
 // What a life does every few milliseconds: say that it is alive, keep its roster fresh, and watch others.
 #pragma once
 
+#include "membership/strain.hpp"
 #include "membership/watch.hpp"
 
 namespace fablock::detail {
@@ -25,9 +26,12 @@ class Heartbeat {
   Member& member_;
   SilenceWatch silence_watch_;
   ExitWatch exit_watch_;
+  std::chrono::milliseconds strain_grace_{};
   std::chrono::microseconds announced_ = own_interval();  // In the last beat.
   std::uint64_t bell_answered_ = 0;
   Time next_reading_ = Time::min();
+  Time next_urgent_reading_ = Time::min();
+  Strain strain_;
 };
 
 }  // namespace fablock::detail

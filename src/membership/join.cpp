@@ -5,6 +5,7 @@
 #include "fabric/access.hpp"
 #include "membership/evictor.hpp"
 #include "membership/patience.hpp"
+#include "membership/swept.hpp"
 #include "platform/fail.hpp"
 #include "region/header.hpp"
 
@@ -26,6 +27,18 @@ bool win_life(Member& member, const std::function<bool(const Door&)>& is_open) {
   post_door(fabric, member.layout, member.seat, member.life);
   fabric.fence();
   return read_word(fabric, claim) == me;
+}
+
+// They held nothing, so a crowd's collisions need cost no sweeps. A long gap is a restore's, which may have
+// lost the beats of lives that did begin.
+void mark_lives_that_nobody_won(Member& member) {
+  constexpr Life kLongestGap = 64 * kLifeStep;
+  const std::span seat(&member.seat, 1);
+  const std::optional<Life> swept = read_swept(member.fabric, member.layout, seat).front();
+  const Life previous = member.life - kLifeStep;
+  if (!swept || *swept >= previous || previous - *swept > kLongestGap) return;
+  const Beat last = read_beats(member.fabric, member.layout, seat).front();
+  if (!last.damaged && last.life <= *swept) mark_swept(member, member.seat, previous, {});
 }
 
 // Or it would keep the seat until it was found silent.
@@ -110,6 +123,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
     return nullptr;
   }
   or_give_up(*member, [&] {
+    mark_lives_that_nobody_won(*member);
     Occupant me = applicant.who;
     me.life = life;
     write_occupant(member->fabric, applicant.layout, seat, me);

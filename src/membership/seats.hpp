@@ -71,8 +71,8 @@ std::vector<std::optional<Life>> read_swept(Fabric& fabric, const Layout& layout
                                             std::span<const Seat> seats);
 
 enum class News {
-  urgent,  // A death, or the end of its sweep.
-  routine  // A peer has joined or left.
+  urgent,  // A death.
+  routine  // A peer has joined or left, or a sweep has ended.
 };
 
 // Tells every peer to read the seats again. No value is written twice, so no ring can hide another.

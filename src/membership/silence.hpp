@@ -17,6 +17,7 @@ class Silence {
 
   // `recovered_at` is the pool's.
   void observe(const Beat& beat, Time now, Time recovered_at) {
+    grace_ = {};
     if (beat.life == life_ && beat.lease > Duration::zero()) {
       lease_ = beat.lease;
       grace_ = beat.grace;
@@ -31,6 +32,9 @@ class Silence {
     last_beat_ = beat;
     last_read_ = now;
   }
+
+  // Until the next beat that it observes.
+  void allow(Duration grace) { grace_ = std::max(grace_, grace); }
 
   Life life() const { return life_; }
   Duration lease() const { return lease_; }

@@ -40,7 +40,7 @@ std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
   return seats;
 }
 
-void SilenceWatch::look() {
+void SilenceWatch::look(Duration grace) {
   const std::vector<Seat> next = next_seats();
   const std::vector<Seat> seats = with_the_silent(next);
   const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
@@ -54,6 +54,7 @@ void SilenceWatch::look() {
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
     silence.observe(beats[i], now, member_.pool.recovered_at());
+    silence.allow(grace);
     silences.emplace(seats[i], silence);
   }
   silences_ = std::move(silences);

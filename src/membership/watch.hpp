@@ -14,8 +14,9 @@ class SilenceWatch {
  public:
   explicit SilenceWatch(Member& member) : member_(member) {}
 
-  // Reads the watched beats in one batch, which ends any reads that the caller has requested too.
-  void look();
+  // Reads the watched beats in one batch, which ends any reads that the caller has requested too. It allows
+  // every life at least `grace`.
+  void look(Duration grace);
   // How soon a life that is late needs another look.
   Duration next_look() const;
 

@@ -39,7 +39,8 @@ bool Baton::held() {
   if (std::exchange(last_bid_, bid) != bid) unchanged_since_ = now;
   const bool stands = bid.lives_revoked > member_.roster.lives_swept();
   if (stands && bid.seat == member_.seat) return true;
-  if (stands && now - unchanged_since_ < kTurnLength) return false;
+  turn_ends_ = stands ? unchanged_since_ + kTurnLength : now;
+  if (now < turn_ends_) return false;
 
   if (stands) member_.platform.mark("sweep.taking_over", member_.seat);
   post_bid(member_.fabric, member_.layout, {member_.roster.lives_revoked(), member_.seat});
@@ -47,10 +48,11 @@ bool Baton::held() {
   return false;
 }
 
-// Long enough for the bids of peers that heard of the same death to have landed.
-Duration Baton::interval() const {
+// A bidder waits for the bids of peers that heard of the same death, and the others for the end of the turn.
+Time Baton::next_look() const {
   const std::chrono::milliseconds longest(member_.pool.costs().network ? 12 : 3);
-  return std::min<Duration>(beat_interval(member_.lease), longest);
+  return std::max(turn_ends_,
+                  member_.platform.now() + std::min<Duration>(beat_interval(member_.lease), longest));
 }
 
 }  // namespace fablock::detail

@@ -25,15 +25,16 @@ class Baton {
  public:
   explicit Baton(Member& member) : member_(member) {}
 
-  // Whether this peer has it. If nobody has, or the holder's turn is over, it bids: ask again after the
-  // interval.
+  // Whether this peer has it. If nobody has, or the holder's turn is over, it bids: ask again at
+  // next_look().
   bool held();
-  Duration interval() const;
+  Time next_look() const;
 
  private:
   Member& member_;
   Bid last_bid_;
   Time unchanged_since_{};
+  Time turn_ends_{};
 };
 
 }  // namespace fablock::detail

@@ -43,7 +43,7 @@ Time Sweep::advance() {
   if (needs_a_pass() && baton_.held()) pass_over_all();
   const Time due = clear && leftovers().empty() ? kNever : back_off();
   if (!needs_a_pass()) return due;
-  return std::min(due, member_.platform.now() + baton_.interval());
+  return std::min(due, baton_.next_look());
 }
 
 // True if there are new ones.

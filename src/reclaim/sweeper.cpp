@@ -88,7 +88,7 @@ bool Sweeper::record_swept() {
     member_.roster.update(seat, {life, life, life});
     member_.platform.mark("sweep.finished", seat);
   }
-  if (recorded) ring_roster_bell(member_.platform, member_.fabric);
+  if (recorded) ring_roster_bell(member_.platform, member_.fabric, News::routine);
   return all;
 }
 

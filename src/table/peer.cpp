@@ -143,7 +143,7 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
     std::shared_ptr<Peer> table;
     std::shared_ptr<OpenDomain> domain;
   };
-  const auto handle = std::make_shared<Handle>(handle_.lock(), known);
+  const auto handle = std::make_shared<Handle>(Handle{handle_.lock(), known});
   if (!known || known->entry().generation != entry.generation) {
     handle->domain = maker_.own(new OpenDomain(shared_from_this(), entry));
     domains_[entry.index] = handle->domain;

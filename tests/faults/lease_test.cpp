@@ -37,6 +37,22 @@ TEST_F(Leases, AreHonouredByWatchersWithAnyOther) {
   }
 }
 
+TEST_F(Leases, AreStretchedForAWhileAfterANarrowEscape) {
+  const Peer watcher = join_with(50ms);
+  const Peer starved = join_with(50ms);
+  const auto survives = [&](Duration stall) {
+    const detail::Life life = starved.table.identity().life;
+    starved.process.before_read(detail::Layout::roster_bell(),
+                                [&starved, stall] { starved.process.pause_for(stall); });
+    world.run_for(stall + 30ms);
+    return world.revoked_through(starved.seat()) < life;
+  };
+  EXPECT_TRUE(survives(40ms));
+  EXPECT_TRUE(survives(200ms));
+  world.run_for(3s);
+  EXPECT_FALSE(survives(80ms));
+}
+
 TEST_F(Leases, ThatAreOutOfRangeAreRefused) {
   for (const auto lease : {-1ms, kLongestLease + 1ms})
     EXPECT_THAT(world.start_process().open({.lease = lease}), FailsWith(Errc::invalid_argument));

@@ -18,6 +18,23 @@ TEST(Seats, GoToOneJoinerEachHoweverTheyRace) {
   EXPECT_GT(lost, 0U);
 }
 
+TEST(Seats, GoToACrowdThatFillsThemAllAtOnceWithNoPeerRevoked) {
+  constexpr std::uint32_t kSeats = kSanitized ? 32 : 256;
+  Cluster cluster({.seats = kSeats, .dead_after = 50ms});
+  cluster.world.on_revoked(
+      [](Seat, const detail::Revocation& revocation) { EXPECT_EQ(revocation.cause, detail::Cause::left); });
+  const detail::Time start = cluster.world.now();
+  std::vector<sim::Task<Result<Table>>> joining;
+  while (joining.size() < kSeats) {
+    sim::Process& process = cluster.world.start_process();
+    joining.push_back(process.async([&process] { return process.open(); }));
+  }
+  std::vector<Table> tables;
+  for (auto& task : joining) tables.push_back(task.get().value());
+  EXPECT_LT(cluster.world.now() - start, 1s);
+  RecordProperty("join_ms", static_cast<int>((cluster.world.now() - start) / 1ms));
+}
+
 TEST(Seats, AreUntouchedByAJoinerThatStalledInAnEarlierLife) {
   at_every_step([&](std::uint64_t step) {
     Cluster cluster({.seats = 1, .dead_after = 2ms});
