@@ -40,13 +40,23 @@ std::string_view name(Errc code) noexcept;
 
 class Error : public std::exception {
  public:
-  Error(Errc code, std::string message) : code_(code), message_(std::move(message)) {}
+  Error(Errc code, std::string message) : Error(code, std::move(message), is_transient(code)) {}
+  Error(Errc code, std::string message, bool transient)
+      : code_(code), transient_(transient), message_(std::move(message)) {}
 
   Errc code() const noexcept { return code_; }
+  // Whether the same call may succeed later with nobody stepping in. If not, something must change first.
+  bool transient() const noexcept { return transient_; }
   const char* what() const noexcept override { return message_.c_str(); }
 
  private:
+  static constexpr bool is_transient(Errc code) {
+    return code == Errc::timeout || code == Errc::busy || code == Errc::revoked || code == Errc::no_seat ||
+           code == Errc::unavailable;
+  }
+
   Errc code_;
+  bool transient_;
   std::string message_;
 };
 

@@ -21,7 +21,7 @@ class Gate;
 }  // namespace detail
 
 // Any number of threads may share one. The lock calls throw Error for every failure but a busy domain or a
-// passed deadline, and hold nothing then.
+// passed deadline, and hold nothing then. A thread that holds it already is refused at once: lock() throws.
 class Mutex {
  public:
   // Runs with the lock held, before any lock call on a dirty domain succeeds. The domain stays dirty unless

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ struct FormatOptions {
   bool overwrite = false;     // Replace what is there, revoking its peers.
   // Direct only: the hosts that share the seats equally, by OpenOptions::host. None means this machine.
   std::vector<std::string> hosts{};
+  // With `overwrite`, epochs go on above the old region's, and above this. It is needed if those cannot be
+  // read.
+  std::optional<std::uint64_t> epochs_above{};
 };
 
 struct OpenOptions {

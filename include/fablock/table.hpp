@@ -6,7 +6,9 @@
 // Revocation. A peer that stays silent for the region's `dead_after` is revoked. Calls in progress, or else
 // the next call, fail with Errc::revoked, and its guards fail for ever. The Table rejoins by itself as a new
 // life, and its Domain handles keep working. A life that is revoked while it is still joining goes
-// unreported.
+// unreported. A thread that has not let go of every guard that it locked in an ended life cannot append,
+// submit, truncate or remove: those fail with Errc::revoked. So does its next lock(), unless it has been told
+// already.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once
@@ -30,6 +32,8 @@ struct Access;
 class Holding;
 class OpenDomain;
 class Peer;
+struct GuardCount;
+struct Pin;
 }  // namespace detail
 
 // When a call gives up: a duration from the start of the call, or a point on the steady clock. It bounds
@@ -83,6 +87,14 @@ class Guard {
   void mark_clean() noexcept { dirty_ = false; }
   void mark_dirty() noexcept { dirty_ = true; }
 
+  // Promises that only the calling thread will unlock it. That thread's waits for the domain, which could
+  // never end, then fail at once with Errc::invalid_argument. A Mutex does this.
+  void pin();
+
+  // The next four give up on a word server that has been silent for 2.5 s, with Errc::unavailable. The guard
+  // stays as it was, and a write or an unlock that was on its way still lands, in order, unless the life
+  // ends.
+
   // Copies from the domain's extent, never from a stale cache. Bytes that no owner has written are zeros.
   Result<> read(std::uint64_t offset, std::span<std::byte> into);
   // Copies into the domain's extent. On success the bytes are in the pool, for every later owner to see.
@@ -98,6 +110,8 @@ class Guard {
   friend struct detail::Access;
 
   std::shared_ptr<detail::Holding> holding_;
+  std::shared_ptr<detail::GuardCount> count_;
+  std::shared_ptr<detail::Pin> pin_;
   std::uint64_t epoch_ = 0;
   bool dirty_ = false;
   int exceptions_at_lock_ = 0;

@@ -82,6 +82,10 @@ Action declare_init(CLI::App& command) {
       ->allow_extra_args(false)
       ->type_name("HOST,...");
   command.add_flag("--force", options.overwrite, "Replace what is there, revoking its peers");
+  command
+      .add_option("--above", options.epochs_above, "An epoch known to have been granted; new ones are higher")
+      ->transform(whole_number())
+      ->type_name("EPOCH");
   add_examples(command, {"fablock init /dev/shm/pool",
                          "fablock init /dev/shm/pool --peers 64 --domains 4096 --size 2T",
                          "fablock init /dev/dax0.0 --fabric direct --size 2T --hosts alpha,beta"});

@@ -44,7 +44,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
   // Here, since a draft's own repair has no deadline.
   for (Guard& guard : *guards) {
     if (const Result<> repaired = as_owner(
-            guard, [](Owner&) {}, until);
+            guard, [&](Owner&) { require_no_revoked_guard(holding_of(guard)); }, until);
         !repaired)
       return {.error = repaired.error()};
   }

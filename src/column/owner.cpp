@@ -83,6 +83,11 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
   }
 }
 
+void require_no_revoked_guard(Holding& holding) {
+  ThreadGuards::mine(holding.peer().platform())
+      .require_none_revoked(holding.peer(), *holding.tenure().member);
+}
+
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
                          const std::function<void(std::span<Guard>, Time)>& body) {
   if (columns.empty()) return {};

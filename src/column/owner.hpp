@@ -72,6 +72,9 @@ auto as_owner(Guard& guard, Body&& body, Time deadline = kNever)
   });
 }
 
+// For a call that has taken this lock by itself. See ThreadGuards.
+void require_no_revoked_guard(Holding& holding);
+
 // Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
                          const std::function<void(std::span<Guard>, Time)>& body);

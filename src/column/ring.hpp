@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalogue/column_lines.hpp"
+#include "column/record.hpp"
 #include "fablock/column.hpp"
 
 namespace fablock::detail {
@@ -38,7 +39,7 @@ struct Ring {
   Position read_head() const;
   HeadLine read_head_line() const;
   Position read_promise() const;
-  Cargo read_cargo() const { return read_record(fabric, layout, entry.index).cargo; }
+  Cargo read_cargo() const { return read_undamaged_record(fabric, layout, entry.index).cargo; }
   bool exists() const { return still_exists(fabric, layout, entry); }
 
   // For the owner. It fences.

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "column/record.hpp"
 #include "inspect/batches.hpp"
 #include "inspect/columns.hpp"
 #include "inspect/report.hpp"
@@ -96,6 +97,11 @@ class Checker {
   // True if there is a domain, and its record can be trusted for the tail of its column.
   bool check_lock(const DomainEntry& entry, const Census& census) {
     for (const std::string& damage : census.damage) add("lock", title(entry), damage);
+    if (census.torn && census.damage.empty()) {
+      const Result<Record> record =
+          attempt([&] { return read_undamaged_record(fabric_, layout_, entry.index); });
+      if (record.is(Errc::corrupt)) return add("lock", title(entry), record.error().what()), false;
+    }
     if (entry.name.empty() || !census.damage.empty()) return false;
     if (census.record.cargo.stamp == entry.stamp()) return true;
     if (still_there(region_, entry)) add("lock", entry.name, "its record belongs to another domain");

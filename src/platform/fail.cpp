@@ -17,12 +17,17 @@ std::string_view name(Errc code) noexcept {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+bool detail::is_shortage(int number) {
+  return number == EAGAIN || number == ENOMEM || number == EMFILE || number == ENFILE || number == ENOBUFS ||
+         number == EINTR;
+}
+
 void detail::fail_errno(std::string_view what) {
   const int number = errno;
   Errc code = Errc::system;
   if (number == ENOENT) code = Errc::not_found;
   if (number == ENOSPC || number == EDQUOT) code = Errc::no_space;
-  fail(code, what, ": ", std::generic_category().message(number));
+  throw Error(code, text(what, ": ", std::generic_category().message(number)), is_shortage(number));
 }
 
 }  // namespace fablock

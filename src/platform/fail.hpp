@@ -21,6 +21,8 @@ template <class... Parts>
   throw Error(code, text(parts...));
 }
 
+// Whether that errno tells of something that may pass by itself.
+bool is_shortage(int number);
 // Fails with `what` and the reason in errno.
 [[noreturn]] void fail_errno(std::string_view what);
 
@@ -37,7 +39,7 @@ auto attempt(Body&& body) -> Result<std::invoke_result_t<Body>> {
   } catch (Error& error) {
     return std::move(error);
   } catch (const std::system_error& error) {  // From Asio or the standard library.
-    return Error(Errc::system, error.what());
+    return Error(Errc::system, error.what(), is_shortage(error.code().value()));
   }
 }
 

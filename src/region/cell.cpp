@@ -100,6 +100,13 @@ Cell::Payload Cell::read(Fabric& fabric) {
 
 bool Cell::torn() const { return !Tags(image_).agree; }
 
+bool Cell::torn_repeatedly() const {
+  const Tag newest = Tags(image_).newest;
+  const auto before = static_cast<Tag>((newest - 2) ^ 1);
+  return std::ranges::any_of(
+      image_, [&](std::uint64_t word) { return tag_of(word) != newest && tag_of(word) != before; });
+}
+
 void Cell::post(Fabric& fabric, const Payload& payload) {
   const Tags tags(image_);
   const unsigned kept = tags.current_half();

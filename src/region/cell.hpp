@@ -34,6 +34,8 @@ class Cell {
   Payload read(Fabric& fabric);
   // Whether the last look found a write that had not finished.
   bool torn() const;
+  // Whether it found a mix of tags that one write alone cannot leave.
+  bool torn_repeatedly() const;
 
   // Starts a write, which a fence finishes.
   void post(Fabric& fabric, const Payload& payload);

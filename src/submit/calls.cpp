@@ -31,8 +31,8 @@ std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column) {
   auto job = std::make_shared<Job>();
   job->part = part_for(submitter, column);
   // Offered or retried, the row could land after the guard's domain has gone to another owner.
-  if (const Member* life = nullptr) {
-    job->tied_to = life_id(*life);
+  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
+    job->tied_to = life_id(guards->seat, guards->life);
     job->may_offer = false;
   }
   return job;
@@ -53,6 +53,8 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
 Receipt Column::append(Bytes row, Deadline deadline) const {
   Result<Receipt> receipt = peer_of(*this).call([&] {
     Submitter& submitter = Submitter::of(peer_of(*this));
+    ThreadGuards::mine(peer_of(*this).platform())
+        .require_not_pinned(peer_of(*this), Access::open(domain_)->entry());
     const std::shared_ptr<Job> job = job_for(submitter, *this);
     if (row.size() <= kMaxCopiedBytes) {
       add_rows(*job, {&row, 1});

@@ -13,7 +13,8 @@ struct ColumnQueue;
 
 // Tells one life of a peer from its others. 0 is none.
 using LifeId = std::uint64_t;
-inline LifeId life_id(const Member& member) { return std::uint64_t{member.seat} << 32 | member.life; }
+inline LifeId life_id(Seat seat, Life life) { return std::uint64_t{seat} << 32 | life; }
+inline LifeId life_id(const Member& member) { return life_id(member.seat, member.life); }
 
 struct Job {
   enum State : std::uint32_t { kWaiting, kLeading, kDone };

@@ -29,14 +29,14 @@ PoolSpec pool_spec(const Layout& layout, const FormatOptions& options) {
           .table_bytes = layout.table_bytes()};
 }
 
-void format_table(Pool& pool, const Layout& layout, const Protocol& protocol) {
+void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, const Floors& floors) {
   const std::unique_ptr<Fabric> fabric = pool.administer();
   erase_header(*fabric);
   for (Address line = Layout::roster_bell(); line < layout.entry(0); line += kLineBytes)
     post_line(*fabric, line, {});
   post_new_seats(*fabric, layout);
   post_new_baton(*fabric, layout);
-  format_catalogue(*fabric, layout, {});
+  format_catalogue(*fabric, layout, floors);
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
   fabric->complete();
   write_header(*fabric, layout.geometry());

@@ -2,6 +2,7 @@
 // and the benchmark choose others.
 #pragma once
 
+#include "catalogue/floors.hpp"
 #include "fablock/table.hpp"
 #include "lock/protocol.hpp"
 
@@ -12,7 +13,7 @@ Layout plan_layout(Platform& platform, const FormatOptions& options, const Proto
 PoolSpec pool_spec(const Layout& layout, const FormatOptions& options);
 
 // Writes an empty table over whatever the pool holds. An interrupted one is refused as half formatted.
-void format_table(Pool& pool, const Layout& layout, const Protocol& protocol);
+void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, const Floors& floors = {});
 
 // `platform` and `protocol` must outlive the table.
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,

@@ -11,11 +11,28 @@ using detail::Time;
 
 namespace {
 
+// A thread with a dead guard hears of the revocation itself, even if another thread has been told.
+std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
+  detail::Peer& peer = domain.peer();
+  const auto& guards = detail::ThreadGuards::mine(peer.platform());
+  if (waits) guards.require_not_pinned(peer, domain.entry());
+  detail::GuardCount* const earliest = guards.earliest(peer);
+  if (earliest == nullptr || earliest->told) return domain.acquire(deadline);
+  auto holding = detail::attempt([&] { return domain.acquire(deadline); });
+  if (holding.is(Errc::revoked)) earliest->told = true;
+  if (holding && *holding && !earliest->is_of(*(*holding)->tenure().member)) {
+    (*holding)->give_back(deadline);
+    earliest->told = true;
+    detail::fail(Errc::revoked, "this peer was revoked and has lost its locks; it carries on as a new life");
+  }
+  return std::move(holding).value();
+}
+
 Result<Guard> lock_by(OpenDomain& domain, Time deadline, Errc if_taken) {
-  auto holding = domain.peer().call([&] { return domain.acquire(deadline); });
+  auto holding = domain.peer().call([&] { return acquire(domain, deadline, if_taken != Errc::busy); });
   if (holding.is(Errc::timeout)) return Error(if_taken, holding.error().what());
   if (!holding) return holding.error();
-  if (!*holding) return Error(if_taken, "domain '" + domain.entry().name + "' is held by another owner");
+  if (!*holding) return Error(if_taken, domain.not_granted());
   return Access::guard(*std::move(holding));
 }
 

@@ -14,10 +14,24 @@ namespace {
 
 Error not_held() { return {Errc::not_held, "the guard holds no lock"}; }
 
-// A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
-std::shared_ptr<Holding> take(std::shared_ptr<Holding>& holding) {
-  if (holding->peer().forked()) std::ignore = new std::shared_ptr<Holding>(holding);
-  return std::exchange(holding, nullptr);
+constexpr std::chrono::milliseconds kPatience{2500};
+
+// Runs `body`, which must not outwait a silent server. A slow one that keeps answering is waited for.
+template <class Body>
+void patiently(Holding& holding, Body&& body) {
+  if (!holding.tenure().member->pool.costs().network) return body();
+  const detail::ScopedDeadline bounded(holding.fabric(), holding.peer().platform().now() + kPatience);
+  const Result<> done = detail::attempt(body);
+  if (done.is(Errc::timeout)) detail::fail(Errc::unavailable, done.error().what());
+  done.value();
+}
+
+template <class Body>
+Result<> use(Holding& holding, detail::GuardCount& count, Body&& body) {
+  Result<> done = holding.call([&] { patiently(holding, body); });
+  if (!done.is(Errc::revoked)) return done;
+  count.told = true;
+  return Error(Errc::revoked, done.error().what(), false);
 }
 
 Address locate(const Holding& holding, std::uint64_t offset, std::size_t size) {
@@ -42,36 +56,48 @@ std::size_t in_use(Holding& holding, std::uint64_t offset, std::size_t size) {
 
 }  // namespace
 
+// A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
+std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
+  if (guard.holding_->peer().forked()) std::ignore = new std::shared_ptr<Holding>(guard.holding_);
+  --std::exchange(guard.count_, nullptr)->held;
+  if (guard.pin_) std::exchange(guard.pin_, nullptr)->held = false;
+  return std::exchange(guard.holding_, nullptr);
+}
+
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
   Guard guard;
   guard.epoch_ = holding->hold().grant().epoch;
   guard.dirty_ = holding->hold().grant().dirty;
   guard.exceptions_at_lock_ = std::uncaught_exceptions();
   if (guard.exceptions_at_lock_ != 0) holding->locked_by = std::this_thread::get_id();
+  guard.count_ =
+      ThreadGuards::mine(holding->peer().platform()).add(holding->peer(), *holding->tenure().member);
   guard.holding_ = std::move(holding);
   return guard;
 }
 
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
   if (!guard.holding_) return not_held();
-  const std::shared_ptr<Holding> holding = take(guard.holding_);
+  const std::shared_ptr<Holding> holding = take(guard);
   return holding->call([&] { holding->release({guard.epoch_, guard.dirty_, cargo}); });
 }
 
 bool detail::Access::release_unheard(Guard& guard, std::optional<Cargo> cargo) {
-  const std::shared_ptr<Holding> holding = take(guard.holding_);
+  const std::shared_ptr<Holding> holding = take(guard);
   return bool(holding->peer().call([&] {
-    holding->release({guard.epoch_, guard.dirty_, cargo.value_or(holding->hold().grant().cargo)});
+    patiently(*holding, [&] {
+      holding->release({guard.epoch_, guard.dirty_, cargo.value_or(holding->hold().grant().cargo)});
+    });
   }));
 }
 
 bool detail::Access::post_release(Guard& guard, Cargo cargo) {
-  const std::shared_ptr<Holding> holding = take(guard.holding_);
+  const std::shared_ptr<Holding> holding = take(guard);
   return bool(holding->peer().call([&] { holding->post_release({guard.epoch_, guard.dirty_, cargo}); }));
 }
 
 void detail::Access::give_back(Guard& guard, Time deadline) {
-  const std::shared_ptr<Holding> holding = take(guard.holding_);
+  const std::shared_ptr<Holding> holding = take(guard);
   std::ignore = holding->peer().call([&] { holding->give_back(deadline); });
 }
 
@@ -80,6 +106,8 @@ Guard::Guard(Guard&& other) noexcept = default;
 Guard& Guard::operator=(Guard&& other) noexcept {
   Guard old(std::move(other));
   std::swap(holding_, old.holding_);
+  std::swap(count_, old.count_);
+  std::swap(pin_, old.pin_);
   std::swap(epoch_, old.epoch_);
   std::swap(dirty_, old.dirty_);
   std::swap(exceptions_at_lock_, old.exceptions_at_lock_);
@@ -94,9 +122,14 @@ Guard::~Guard() {
   detail::Access::release_unheard(*this);
 }
 
+void Guard::pin() {
+  if (!holding_ || pin_) return;
+  pin_ = detail::ThreadGuards::mine(holding_->peer().platform()).pin(holding_->peer(), holding_->entry());
+}
+
 Result<> Guard::read(std::uint64_t offset, std::span<std::byte> into) {
   if (!holding_) return not_held();
-  return holding_->call([&] {
+  return use(*holding_, *count_, [&] {
     const Address address = locate(*holding_, offset, into.size());
     if (into.empty()) return;
     Fabric& fabric = holding_->fabric();
@@ -113,7 +146,7 @@ Result<> Guard::read(std::uint64_t offset, std::span<std::byte> into) {
 
 Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
   if (!holding_) return not_held();
-  return holding_->call([&] {
+  return use(*holding_, *count_, [&] {
     const Address address = locate(*holding_, offset, bytes.size());
     if (bytes.empty()) return;
     if (row_bytes(*holding_) != 0) {
@@ -141,12 +174,14 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
 
 Result<> Guard::check() {
   if (!holding_) return not_held();
-  return holding_->call([&] { holding_->fabric().complete(); });
+  return use(*holding_, *count_, [&] { holding_->fabric().complete(); });
 }
 
 Result<> Guard::unlock() {
   if (!holding_) return not_held();
-  return detail::Access::release(*this, holding_->hold().grant().cargo);
+  const std::shared_ptr<detail::GuardCount> count = count_;
+  const std::shared_ptr<Holding> holding = detail::Access::take(*this);
+  return use(*holding, *count, [&] { holding->release({epoch_, dirty_, holding->hold().grant().cargo}); });
 }
 
 }  // namespace fablock

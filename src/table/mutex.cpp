@@ -73,7 +73,9 @@ void Mutex::unlock() noexcept {
 
 bool Mutex::lock_by(Deadline deadline) {
   const detail::Time until = deadline.from(platform_of(domain_).now());
-  return adopt(domain_.lock(until), until);
+  Result<Guard> locked = domain_.lock(until);
+  const bool held_by_this_thread = locked.is(Errc::invalid_argument) && until != detail::kNever;
+  return !held_by_this_thread && adopt(std::move(locked), until);
 }
 
 bool Mutex::adopt(Result<Guard> locked, detail::Time deadline) {
@@ -81,6 +83,7 @@ bool Mutex::adopt(Result<Guard> locked, detail::Time deadline) {
   Guard guard = std::move(locked).value();
   if (!gate_->enter(platform_of(domain_), deadline)) return false;
   guard_ = std::move(guard);
+  guard_.pin();
   try {
     if (guard_.dirty()) recover_(guard_);
   } catch (...) {

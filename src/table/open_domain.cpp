@@ -111,4 +111,6 @@ std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
   });
 }
 
+std::string OpenDomain::not_granted() { return text("domain '", entry_->name, "' is held by another owner"); }
+
 }  // namespace fablock::detail

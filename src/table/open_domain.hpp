@@ -7,6 +7,7 @@
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
 #include "table/peer.hpp"
+#include "table/thread_guards.hpp"
 
 namespace fablock::detail {
 
@@ -77,6 +78,8 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   // Null if the deadline passes. Fails with Errc::deleted if the domain is gone. Allocates nothing once
   // bound.
   std::shared_ptr<Holding> acquire(Time deadline);
+  // Why the deadline has passed.
+  std::string not_granted();
 
   Attachment attachment;
 
@@ -104,6 +107,8 @@ struct Access {
   // The same, as Hold::post_release().
   static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
+  // Empties the guard.
+  static std::shared_ptr<Holding> take(Guard& guard);
 };
 
 }  // namespace fablock::detail

@@ -94,8 +94,10 @@ std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
     {
       std::unique_lock lock(mutex_);
       if (std::exchange(untold_, std::nullopt)) {
-        fail(Errc::revoked, "this peer was revoked and has lost its locks",
-             rejoin_ ? "; it carries on as a new life" : "");
+        throw Error(Errc::revoked,
+                    text("this peer was revoked and has lost its locks",
+                         rejoin_ ? "; it carries on as a new life" : ""),
+                    rejoin_);
       }
       if (std::shared_ptr<Tenure> present = tenure_) {
         const bool renewed = std::exchange(bound_to_ended_lives_, false);
@@ -157,7 +159,8 @@ void Peer::keep() {
     if (life || (life.is(Errc::revoked) && rejoin_)) continue;
     // The first join fails where a rejoin would wait, since its caller is there to be told.
     const bool rejoining = rejoin_ && identity().life != 0;
-    if (!rejoining || !wait_out(life.error())) return tell_callers(life.error());
+    if (!rejoining || !wait_out(life.error()))
+      return tell_callers(Error(life.error().code(), life.error().what(), false));
   }
 }
 

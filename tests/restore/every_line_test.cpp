@@ -184,6 +184,17 @@ TEST_P(EveryLine, FlippedOrZeroedGivesPeersRightAnswersOrANamedErrorAndCanBeRest
   }
 }
 
+TEST(ARecord, WithAnyBitFlippedNeverShowsReadersTheRowsOfAnEarlierCommit) {
+  const Furnished rig;
+  const Address line = rig.layout.domain(rig.entry("a").index).record();
+  for (unsigned bit = 0; bit < 512; ++bit) {
+    SCOPED_TRACE(bit);
+    rig.flip(line, bit);
+    look(rig, Judge(!rig.faults().empty()));
+    rig.flip(line, bit);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Share, EveryLine, testing::Range(0, 4));
 
 }  // namespace

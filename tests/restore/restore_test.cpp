@@ -30,6 +30,23 @@ TEST(Restoring, OneBackupTwiceRepeatsNoEpochOrPosition) {
   }
 }
 
+TEST(FormattingAgain, RepeatsNoEpochOrPositionAndAsksIfItCannotReadThem) {
+  const Rig rig;
+  const Receipt old = rig.column("x").append(bytes("old"));
+  FormatOptions options = Rig::shape();
+  options.overwrite = true;
+  Table::format(rig.path(), options).value();
+  const Receipt next = rig.column("x").append(bytes("new"));
+  EXPECT_GT(next.epoch, old.epoch);
+  EXPECT_GT(next.position, old.position);
+
+  rig.flip(detail::Layout::header(), 200);
+  EXPECT_THAT(Table::format(rig.path(), options).error().what(), HasSubstr("--above"));
+  options.epochs_above = next.epoch;
+  Table::format(rig.path(), options).value();
+  EXPECT_GT(rig.column("x").append(bytes("newer")).epoch, next.epoch);
+}
+
 TEST(Restoring, WithNowhereToKeepItsNoteNeedsTheHighestEpoch) {
   Rig rig;
   rig.notes.works = false;

@@ -79,6 +79,14 @@ TEST_F(Offers, ARowThatDoesNotFitEndsTheHoldAndItsSenderLearnsWhy) {
   EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "small"));
 }
 
+TEST_F(Offers, ARowFromAThreadWithAGuardIsNotOffered) {
+  const Guard leadership = cast.sender.table.domain("leader")->lock().value();
+  const Submission tied = cast.sent.submit(bytes("tied")).value();
+  cast.resume();
+  EXPECT_TRUE(tied.wait().value());
+  EXPECT_EQ(append_counts(cast.sender.table).offered, 0U);
+}
+
 TEST_F(Offers, ADamagedParcelIsNeverCommittedAndItsRowGoesAnotherWay) {
   const Submission submission = cast.offer("offered");
   detail::Line line = detail::read_line(scene.world.memory(), ring());

@@ -159,6 +159,18 @@ TEST_F(Submits, RowsForADeletedColumnSaySo) {
   EXPECT_THAT(rows_unlocked(successor), ElementsAre("new"));
 }
 
+TEST_F(Submits, ARowFromAThreadWithAGuardNeverLandsInALaterLife) {
+  Guard blocker = bob.column("x").domain().lock().value();
+  const Submission free = column.submit(bytes("free")).value();
+  Guard leadership = ann.table.domain("leader")->lock().value();
+  const Submission tied = column.submit(bytes("tied")).value();
+  scene.revoke(ann);
+  blocker.unlock().value();
+  EXPECT_TRUE(tied.wait()->is(Errc::revoked));
+  EXPECT_TRUE(free.wait().value());
+  EXPECT_THAT(rows_unlocked(bob.column("x")), ElementsAre("free"));
+}
+
 TEST_F(Submits, ClosingATableWaitsForItsRows) {
   sim::Process& process = scene.world.start_process();
   Guard blocker = column.domain().lock().value();
