@@ -26,16 +26,17 @@ class Overwritten final : public OldPool {
   explicit Overwritten(std::shared_ptr<FilePool> pool) : pool_(std::move(pool)) {}
 
   void empty() override {
-    std::vector<Life> lives = revoked_lives();
-    for (Life& life : lives) life += life == kRetiredLife ? 0 : 1;
+    std::vector<Life> lives(pool_->spec().seats);
+    for (Seat seat = 0; seat < lives.size(); ++seat) lives[seat] = pool_->last_attached(seat);
     revoke(lives);
   }
   void retire() override { revoke(std::vector(pool_->spec().seats, kRetiredLife)); }
 
-  std::vector<Life> revoked_lives() const {
-    std::vector<Life> lives(pool_->spec().seats);
-    for (Seat seat = 0; seat < lives.size(); ++seat) lives[seat] = pool_->revoked_through(seat);
-    return lives;
+  void require_sound_revocations() const {
+    for (Seat seat = 0; seat < pool_->spec().seats; ++seat) {
+      pool_->last_attached(seat);
+      pool_->revocation_obstacle(seat);
+    }
   }
 
  private:
@@ -64,7 +65,7 @@ std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
   }
   auto old = attempt([&] {
     auto pool = std::make_unique<Overwritten>(pool_in(std::move(medium), label, {}));
-    pool->revoked_lives();
+    pool->require_sound_revocations();
     return pool;
   });
   // No peer can work with a control plane that is damaged.

@@ -78,6 +78,10 @@ def test_the_systemd_unit_is_sandboxed_and_leaves_its_folder_where_it_is(prefix,
     assert re.search("^User=(.*)", unit.read_text(), re.MULTILINE)[1] in made
 
 
+def test_lintian_finds_no_error_in_the_debian_package(tmp_path):
+    run(f"cpack --config '{CHECKOUT}/build/CPackConfig.cmake' -B . && lintian --fail-on error ./*.deb", tmp_path)
+
+
 @pytest.fixture
 def debian_package(tmp_path):
     present = subprocess.run(["dpkg", "--status", "fablock"], capture_output=True).returncode == 0

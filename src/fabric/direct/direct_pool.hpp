@@ -20,6 +20,7 @@ class DirectPool final : public FilePool {
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
+  Life last_attached(Seat seat) override { return board_.occupant(seat).life; }
   void end_every_life() override;
 
  private:

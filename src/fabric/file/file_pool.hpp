@@ -13,6 +13,8 @@ class FilePool : public Pool {
   AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
   void persist() final { file_.medium().sync(); }
 
+  // The newest life that can have attached to the seat, if the back end keeps that.
+  virtual Life last_attached(Seat seat) { return revoked_through(seat); }
   // For a restore, while no other process has the file open. It mends a damaged control plane too.
   virtual void end_every_life() = 0;
 

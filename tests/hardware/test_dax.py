@@ -1,0 +1,137 @@
+"""The direct back end on a DAX device, which two QEMU guests share.
+
+That memory is coherent. So this tests the mapping, the hosts and their fences, and no flush.
+"""
+import pathlib
+import re
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+
+import pytest
+from conftest import CHECKOUT, SCRATCH, shell, unpack
+
+DAX = "/dev/dax0.0"
+PATIENCE = 600  # Seconds. Only a hang reaches it.
+MODULES = "libnvdimm nfit nd_btt nd_pmem dax_pmem device_dax"
+# Emulation is slow, and nobody here is to be revoked for silence.
+INIT = f"fablock init {DAX} --fabric direct --size 64M --peers 8 --domains 16 --hosts alpha,beta --dead-after-ms 600000"
+
+
+@pytest.fixture(scope="module")
+def kernel() -> pathlib.Path:
+    """Also makes the guests' file system, with the command as it has just been built."""
+    root = unpack("amd64", "linux-image-amd64", "busybox-static", "ndctl", "libndctl6", "libdaxctl1", "libjson-c5",
+                  "libiniparser1", "libkmod2", "libkeyutils1")
+    shell(f"""
+        rm -rf guest; version=$(ls {root}/lib/modules)
+        mkdir -p guest/{{bin,dev,etc,proc,sys,tmp,lib/modules/$version}}
+        for module in {MODULES}; do find {root}/lib/modules -name $module.ko -exec cp {{}} guest/lib/modules/$version ';'; done
+        {root}/bin/busybox depmod -b guest $version
+        cp {CHECKOUT}/tests/hardware/guest-init guest/init
+        cc -o guest/bin/without-huge-pages {CHECKOUT}/tests/hardware/without_huge_pages.c
+        cp {root}/bin/busybox {root}/usr/bin/ndctl {CHECKOUT}/build/bin/fablock guest/bin
+        LD_LIBRARY_PATH={root}/usr/lib/x86_64-linux-gnu:{root}/lib/x86_64-linux-gnu ldd guest/bin/{{ndctl,fablock}} |
+          awk '/=>/ {{ print $3 }}' | sort -u | xargs cp -t guest/lib
+        install -D /lib64/ld-linux-x86-64.so.2 guest/lib64/ld-linux-x86-64.so.2
+        cd guest; find . | {root}/bin/busybox cpio -o -H newc >../initrd""", SCRATCH)
+    return next(root.glob("boot/vmlinuz-*"))
+
+
+class Guest:
+    def __init__(self, name: str, kernel: pathlib.Path, memory: pathlib.Path) -> None:
+        self.machine = subprocess.Popen(
+            f"qemu-system-x86_64 -accel tcg -cpu max -machine pc,nvdimm=on -m 512M,slots=1,maxmem=2G -nodefaults "
+            f"-nic none -display none -serial stdio -no-reboot -kernel {kernel} -initrd {SCRATCH}/initrd "
+            f"-object memory-backend-file,id=pool,share=on,size=256M,align=128M,mem-path={memory} "
+            f"-device nvdimm,memdev=pool -append".split() + [f"console=ttyS0 loglevel=0 panic=-1 name={name}"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, errors="replace", bufsize=1)
+        self.watchdog = threading.Timer(PATIENCE, self.machine.kill)
+        self.watchdog.start()
+        self.answer()
+
+    def answer(self) -> tuple[int, str]:
+        assert self.machine.stdout
+        said = ""
+        for line in self.machine.stdout:
+            if found := re.search(r"status (\d+)$", line):
+                return int(found[1]), (said + line[:found.start()]).strip()
+            said += line
+        raise AssertionError("the guest has stopped: " + said)
+
+    def run(self, command: str, status: int = 0) -> str:
+        print(command)  # For the report of a failure.
+        print(command, file=self.machine.stdin)
+        found, said = self.answer()
+        assert found == status, said
+        return said
+
+    def hold(self, domain: str) -> None:
+        self.run(f"fablock run --lease 3600 {DAX} {domain} -- sh -c 'touch /tmp/{domain}; sleep 3600' & "
+                 f"until [ -e /tmp/{domain} ]; do sleep 0.1; done")
+
+    def power_off(self) -> None:
+        self.watchdog.cancel()
+        self.machine.kill()
+        self.machine.communicate()
+
+
+Boot = Callable[[str], Guest]
+
+
+@pytest.fixture
+def boot(kernel: pathlib.Path, tmp_path: pathlib.Path) -> Iterator[Boot]:
+    guests: list[Guest] = []
+
+    def start(name: str) -> Guest:
+        guests.append(Guest(name, kernel, tmp_path / "memory"))
+        return guests[-1]
+
+    yield start
+    for guest in guests:
+        if guest.machine.returncode is None:
+            guest.power_off()
+    (tmp_path / "memory").unlink()
+
+
+def grant(guest: Guest, domain: str) -> str:
+    return guest.run(f"fablock run {DAX} {domain} -- sh -c 'echo dirty $FABLOCK_DIRTY'")
+
+
+def test_a_host_that_is_powered_off_keeps_its_domains_until_it_is_fenced_or_back(boot: Boot) -> None:
+    alpha = boot("alpha")
+    assert "no device" in alpha.run("fablock init /dev/dax1.0 --fabric direct", status=66)
+    alpha.run(INIT)
+    assert "huge pages" in alpha.run(f"without-huge-pages fablock status {DAX}", status=71)
+    beta = boot("beta")
+    for guest in alpha, beta, alpha:
+        guest.run(f"hostname | fablock append {DAX} rows")
+    assert beta.run(f"fablock cat {DAX} rows").split() == ["alpha", "beta", "alpha"]
+
+    beta.hold("job")
+    beta.power_off()
+    assert "no confirmed fence" in alpha.run(f"fablock revoke -w 1 --grace 0 --of-host beta {DAX}", status=75)
+    alpha.run(f"fablock run -w 1 {DAX} job -- true", status=1)
+    alpha.run(f"fablock revoke -w 600 --grace 0 --of-host beta --fence-command true {DAX}")
+    assert grant(alpha, "job") == "dirty 1"
+
+    alpha.hold("other")
+    assert "another machine" in boot("alpha").run(f"fablock run {DAX} rows -- true", status=64)
+    alpha.power_off()
+    alpha = boot("alpha")
+    alpha.run(f"fablock revoke -w 600 --grace 0 --of-host alpha {DAX}")
+    assert grant(alpha, "other") == "dirty 1"
+    alpha.run(f"fablock check {DAX}")
+
+
+def test_a_format_that_cannot_fence_a_host_leaves_the_region_working(boot: Boot) -> None:
+    alpha = boot("alpha")
+    alpha.run(f"{INIT} && echo kept | fablock append {DAX} rows")
+    beta = boot("beta")
+    beta.hold("job")
+    beta.power_off()
+    assert "cannot revoke" in alpha.run(INIT + " --force", status=73)
+    alpha.run(f"echo more | fablock append {DAX} rows")
+    assert alpha.run(f"fablock cat {DAX} rows").split() == ["kept", "more"]
+    alpha.run(f"FABLOCK_FENCE_COMMAND=true {INIT} --force")
+    assert grant(alpha, "job") == "dirty 0"
