@@ -29,9 +29,21 @@ decides only when the command starts, never whether a revocation is complete.
 ## Stores
 
 An exit does not flush a cache, so an ordinary store by a killed process could land after its domain had moved on.
-All stores are non-temporal. Each is also fenced before the process counts it as finished, which is what lets a
+At first we relied on non-temporal stores. But on an AMD EPYC, one to a line that is already cached stays in the cache,
+and Arm has none. Flushing right after the store only narrows the gap. Having the revoker flush all that the victim held
+would take seconds for a large domain, and the fabric knows nothing of domains. So each store is noted in a line of the
+seat's, and the revoker flushes what is noted.
+
+Each is also fenced before the process counts it as finished, which is what lets a
 peer leave without being killed. That gives up overlapping the writes of a batch. Whether it matters is the first
 thing to measure on real memory.
+
+## Start times and boots
+
+A start time in `/proc` is shifted by the reader's time namespace, so a reader in another one took a stopped holder for a
+later process, and completed its revocation. The name now includes that namespace. "Another boot of the same machine"
+had the same flaw, for a container with a made-up boot id and for a cloned machine. It now counts as an exit only on a
+device, and a joiner that relies on it first listens for the host's pulse.
 
 ## Can the self-test fail?
 

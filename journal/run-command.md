@@ -22,9 +22,7 @@ so nothing leaves the tree.
 
 Details that took thought:
 
-- The seat shows the front's process number, because that is what `$!` gives. That alone would have made
-  neighbours watch the front and revoke on its exit, the very race to be avoided. So the seat pairs the number
-  with a random kernel identity, and nobody watches it.
+- The seat shows the front's process number, because that is what `$!` gives. Neighbours watch the keeper.
 - The command's process is forked before the region is opened and waits on a socket. It inherits no mapping,
   and whether a signal cancels the wait needs no table: it does if the waiting child dies of it.
 - A stopped front could have kept its lock, as with flock(1). But a paused holder is revoked everywhere else in
@@ -64,6 +62,35 @@ trials before, and 0 after.
 A keeper that does not answer in a second is revoked anyway, since ending a stuck peer is what `revoke` is for. That,
 and a keeper starved for the dead-after time, is what remains, and only the epoch can fence it. A keeper that is still
 waiting for its lock does not read the request, so revoking one takes the whole second.
+
+## A lease, and a mark on the job
+
+With the region's 50 ms, a throttled container lost its lock in every trial, and at half a processor its command wrote
+beside the next owner. So `run` takes 10 s, checks four times a second, and no longer pauses before a dirty start.
+
+That leaves the blows that strike both processes. The revoker must then find a tree whose parents are gone:
+
+| Mark, on paper | Why not |
+|---|---|
+| A third watchdog process | Whatever strikes two strikes three |
+| A cgroup or a PID namespace | Needs privilege |
+| A variable in the environment | `env -i` and many daemons drop it |
+| An inherited descriptor | Most programs that start others close it |
+| The soft `RLIMIT_LOCKS` | Chosen. The kernel ignores it, hands it down, and shows it for one system call |
+
+With it, `overlap.py` found no overlap in 30 trials of each of its six blows and both next owners, at a load average over
+100. Of 200 `run ... sleep 2` on 8 cores, none was killed.
+
+A waiting `run` used 3.9% of a core in the lock's naps of 1 ms. The keeper now stretches them a hundredfold, which adds
+about a tenth of the last hold, and at most 100 ms, to a hand-over. On that crowded VM a `run` then takes 0.17% idle and
+0.19% waiting, and over loopback 0.4% and 0.8%. Most of that is the heartbeat.
+
+## One signal, once
+
+A signal to the process group reached the command twice, directly and through the front. Nothing in `siginfo_t` says that
+a group was meant. A group of its own for the command would cost it the terminal in a pipeline. So an idle process stands
+in the group, and the front asks whether it has had the signal too. It has another name, or `killall fablock` would pass
+for a signal to the group and never reach the command.
 
 ## What the tests found
 

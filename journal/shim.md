@@ -31,6 +31,22 @@ one that is charged. Starting the clock at the store would hide some of it, but 
 whenever its caller computes before the fence. We left the shim too slow rather than too kind. In real time it
 overcharges `overlapped` batches most: eight reads took 1.6 us against a charge of 0.81 in the first version.
 
+A second round, once the shim stood in the way of the highest rate. The best of `fablock-shim-costs`, with the three
+builds running side by side on the same busy VM:
+
+| Access | Charge | Before | Inlined, with runs of words | And the processor's counter |
+|---|---|---|---|---|
+| Write a line | 600 ns | 718 ns | 702 ns | 660 ns |
+| Read a line | 600 ns | 735 ns | 699 ns | 659 ns |
+| Write 4 KB | 2.5 us | 4.4 us | 3.7 us | 3.4 us |
+| Write 64 KB | 31.3 us | 82 us | 53 us | 47 us |
+| Read 64 KB | 31.3 us | 51 us | 43 us | 36 us |
+
+Prefetching a range's lines at the flush looked free in that loop. In the main job, where each row goes to a cold page,
+it took 3% of all processor time, outside any charge: the prefetch waits for its page walk. It now comes after the charge
+has begun. Carrying a spin's overshoot over to the next access would have hidden the rest, and made single accesses
+cheaper than their price, so we did not.
+
 ## Garbage without touching pages
 
 A sparse file reads as zeros, which would hide a format that forgets a line. Writing garbage would cost the whole
@@ -58,7 +74,26 @@ median to 1.60 us, with no page used that was not touched, so populating ahead w
 
 ## Overwriting
 
-Formatting in place would shrink the file under peers that have it mapped. So an overwrite revokes them for good
-and replaces the file. At first `Table::format` also erased the old header, before the pool's own checks: a format
-that was then refused had already destroyed the table. We noticed it by reading, and a test of the direct back end
-then failed in the same code. Revoking now happens in one place, after the checks.
+Formatting in place would shrink the file under peers that have it mapped, so an overwrite replaces the file. At first it
+revoked the old peers for good and then unlinked. Where the unlink was refused, as for a bind-mounted file, nobody could
+ever join again. Now the new file is built aside and renamed, and the revocations come after the last step that can fail.
+
+## Holes that cannot land late
+
+A revoked life's discard would zero the next owner's rows, and `fallocate` cannot be part of a restartable sequence.
+
+| Design, on paper | Why not |
+|---|---|
+| Check, then punch | SIGSTOP can fall between the two |
+| Hold a lock over both, for which the revoker waits | A stop is delivered as the call returns, with the lock still held, so nearly every pause in a discard would hold up its revocation |
+| `process_madvise`, with a range in shared memory that the revoker empties | Nothing tells the revoker that a call which has started has ended |
+| The same lock, in a process that a stop of the peer does not reach | Chosen |
+
+A hole also undoes what other processes remember of their pages, and on a full disk they would get SIGBUS. So the memos
+are tied to shared counters, which a punch raises.
+
+## Checks in the control words
+
+The revocation word had eight unused bits, which format 1's programs ignore. So its check went there, and the upgrade can
+be cut short at any word. The gate used to compare "at least this life", which a flipped bit could reopen. It now goes on
+only while the word equals one that it has just checked.

@@ -21,19 +21,24 @@ def strike(blow: str, front: int, keeper: int) -> None:
         subprocess.run(["fablock", "revoke", "--pid", str(front), "pool"], stdout=subprocess.DEVNULL)
     elif blow == "stop":
         os.kill(front, signal.SIGSTOP)
+    elif blow.endswith("both"):
+        for number in [signal.SIGSTOP] + [signal.SIGKILL] * blow.startswith("kill"):
+            os.kill(front, number)
+            os.kill(keeper, number)
     else:
         os.kill(keeper if blow == "kill keeper" else front, signal.SIGKILL)
 
 
 def someone_waits() -> bool:
     report = subprocess.check_output(["fablock", "status", "--json", "--sample", "0", "pool"])
-    return bool(json.loads(report)["totals"]["waiters"])
+    return len(json.loads(report)["peers"]) > 1
 
 
 def overlaps(blow: str, heir_words: list[str]) -> bool:
     log = pathlib.Path("log")
     log.write_bytes(b"")
-    holder = subprocess.Popen(["fablock", "run", "pool", "job", "--", "sh", "-c", WRITER, log],
+    run = ["fablock", "run", "--lease", "0.3", "pool", "job", "--"]
+    holder = subprocess.Popen([*run, "sh", "-c", WRITER, log],
                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     assert holder.stdout is not None
     keeper = int(holder.stdout.readline())
@@ -47,7 +52,7 @@ def overlaps(blow: str, heir_words: list[str]) -> bool:
     if heir.poll() is None:
         strike(blow, holder.pid, keeper)
     heir.wait()
-    holder.kill()
+    holder.send_signal(signal.SIGCONT)
     holder.communicate()
     return log.read_bytes().endswith(b"old\n")
 
@@ -57,7 +62,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
         subprocess.run(["fablock", "init", "pool"], check=True)
-        for blow in ["kill", "stop", "kill keeper", "revoke"]:
+        for blow in ["kill", "stop", "kill keeper", "kill both", "stop both", "revoke"]:
             counts = {heir: sum(overlaps(blow, HEIRS[heir]) for _ in range(trials)) for heir in HEIRS}
             print(f"{blow:12} overlaps in {trials} trials, by next owner: {counts}", flush=True)
 

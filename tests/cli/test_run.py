@@ -133,7 +133,8 @@ def test_a_command_that_would_wait_for_its_own_lock_is_refused(region, words):
 
 def test_trying_ones_own_lock_is_a_conflict_and_a_past_hold_is_none(region, monkeypatch):
     fablock("run", region, "job", "--", FABLOCK, "run", "-n", "-E", 9, region, "job", "--", "true", status=9)
-    monkeypatch.setenv("FABLOCK_HELD", fablock("run", region, "job", "--", "printenv", "FABLOCK_HELD").stdout.decode())
+    held = fablock("run", region, "job", "--", "printenv", "FABLOCK_HELD").stdout.decode()
+    monkeypatch.setenv("FABLOCK_HELD", held)
     region.grant("job")
 
 

@@ -15,24 +15,26 @@ DAX = "/dev/dax0.0"
 PATIENCE = 600  # Seconds. Only a hang reaches it.
 MODULES = "libnvdimm nfit nd_btt nd_pmem dax_pmem device_dax"
 # Emulation is slow, and nobody here is to be revoked for silence.
-INIT = f"fablock init {DAX} --fabric direct --size 64M --peers 8 --domains 16 --hosts alpha,beta --dead-after-ms 600000"
+INIT = f"fablock init {DAX} --fabric direct --size 64M --domains 16 --hosts alpha,beta --dead-after-ms 600000"
 
 
 @pytest.fixture(scope="module")
 def kernel() -> pathlib.Path:
     """Also makes the guests' file system, with the command as it has just been built."""
-    root = unpack("amd64", "linux-image-amd64", "busybox-static", "ndctl", "libndctl6", "libdaxctl1", "libjson-c5",
-                  "libiniparser1", "libkmod2", "libkeyutils1")
+    root = unpack("amd64", "linux-image-amd64", "busybox-static", "ndctl", "libndctl6", "libdaxctl1",
+                  "libjson-c5", "libiniparser1", "libkmod2", "libkeyutils1")
     shell(f"""
         rm -rf guest; version=$(ls {root}/lib/modules)
         mkdir -p guest/{{bin,dev,etc,proc,sys,tmp,lib/modules/$version}}
-        for module in {MODULES}; do find {root}/lib/modules -name $module.ko -exec cp {{}} guest/lib/modules/$version ';'; done
+        for module in {MODULES}; do
+          cp "$(find {root}/lib/modules -name $module.ko)" guest/lib/modules/$version
+        done
         {root}/bin/busybox depmod -b guest $version
         cp {CHECKOUT}/tests/hardware/guest-init guest/init
         cc -o guest/bin/without-huge-pages {CHECKOUT}/tests/hardware/without_huge_pages.c
         cp {root}/bin/busybox {root}/usr/bin/ndctl {CHECKOUT}/build/bin/fablock guest/bin
-        LD_LIBRARY_PATH={root}/usr/lib/x86_64-linux-gnu:{root}/lib/x86_64-linux-gnu ldd guest/bin/{{ndctl,fablock}} |
-          awk '/=>/ {{ print $3 }}' | sort -u | xargs cp -t guest/lib
+        export LD_LIBRARY_PATH={root}/usr/lib/x86_64-linux-gnu:{root}/lib/x86_64-linux-gnu
+        ldd guest/bin/{{ndctl,fablock}} | awk '/=>/ {{ print $3 }}' | sort -u | xargs cp -t guest/lib
         install -D /lib64/ld-linux-x86-64.so.2 guest/lib64/ld-linux-x86-64.so.2
         cd guest; find . | {root}/bin/busybox cpio -o -H newc >../initrd""", SCRATCH)
     return next(root.glob("boot/vmlinuz-*"))
@@ -41,10 +43,11 @@ def kernel() -> pathlib.Path:
 class Guest:
     def __init__(self, name: str, kernel: pathlib.Path, memory: pathlib.Path) -> None:
         self.machine = subprocess.Popen(
-            f"qemu-system-x86_64 -accel tcg -cpu max -machine pc,nvdimm=on -m 512M,slots=1,maxmem=2G -nodefaults "
-            f"-nic none -display none -serial stdio -no-reboot -kernel {kernel} -initrd {SCRATCH}/initrd "
+            f"qemu-system-x86_64 -accel tcg -cpu max -machine pc,nvdimm=on -m 512M,slots=1,maxmem=2G "
             f"-object memory-backend-file,id=pool,share=on,size=256M,align=128M,mem-path={memory} "
-            f"-device nvdimm,memdev=pool -append".split() + [f"console=ttyS0 loglevel=0 panic=-1 name={name}"],
+            f"-device nvdimm,memdev=pool -nodefaults -nic none -display none -serial stdio -no-reboot "
+            f"-kernel {kernel} -initrd {SCRATCH}/initrd -append".split()
+            + [f"console=ttyS0 loglevel=0 panic=-1 name={name}"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, errors="replace", bufsize=1)
         self.watchdog = threading.Timer(PATIENCE, self.machine.kill)
         self.watchdog.start()

@@ -36,15 +36,31 @@ detail::JobName name_job(const Front& front) {
 // Makes the peer go by the front's process number, and show that it runs a job.
 class KeeperPlatform : public detail::SystemPlatform {
  public:
-  explicit KeeperPlatform(const Front& front) : process_(front.process), job_(name_job(front)) {}
+  KeeperPlatform(const Front& front, detail::Time deadline)
+      : process_(front.process), job_(name_job(front)), deadline_(deadline) {}
 
   const detail::JobName& job() const { return job_; }
   detail::ProcessId process() override { return process_; }
   std::uint32_t lifeline() override { return job_.lifeline(); }
 
+  // The lock's naps suit holds of microseconds. A job may wait for hours, and should cost nothing meanwhile.
+  void sleep_until(detail::Time time) override {
+    if (std::this_thread::get_id() == waiter_) {
+      const detail::Time start = now();
+      const auto nap = std::min<detail::Duration>(time - start, kLongestNap / kNapFactor) * kNapFactor;
+      time = std::max(time, std::min(start + nap, deadline_));
+    }
+    SystemPlatform::sleep_until(time);
+  }
+
  private:
+  static constexpr int kNapFactor = 100;
+  static constexpr std::chrono::milliseconds kLongestNap{100};
+
+  const std::thread::id waiter_ = std::this_thread::get_id();
   detail::ProcessId process_;
   detail::JobName job_;
+  detail::Time deadline_;
 };
 
 // One life's try at the job.
@@ -57,7 +73,7 @@ class Keeper {
         child_(child),
         supervisor_(supervisor),
         deadline_(deadline),
-        platform_(front),
+        platform_(front, deadline),
         table_(detail::open_table(platform_, detail::open_pool(job.region.path, job.region.options),
                                   detail::default_protocol(), joining_by(job.region, deadline))) {}
 
