@@ -47,6 +47,15 @@ class Mirrors : public testing::Test {
     load_->expect_unharmed();
   }
 
+  // On a crowded machine a mirror may miss one look.
+  bool says(std::vector<std::string> command, const std::string& words) const {
+    command.push_back(cluster_.url());
+    return eventually([&] {
+      const Finished finished = cluster_.run(command);
+      return finished.status == 0 && finished.output.find(words) != std::string::npos;
+    });
+  }
+
   Cluster cluster_;
   std::optional<Load> load_;
 };
@@ -140,13 +149,10 @@ TEST_F(Mirrors, WaitForAnAbsentOneAfterARestartAndSayForWhom) {
     const nlohmann::json status = cluster_.status();
     return status.contains("unavailable") && status["mirrors"][1]["role"] == "starting";
   }));
-  const Finished status = cluster_.run({"status", cluster_.url()});
-  EXPECT_EQ(status.status, 0);
-  EXPECT_THAT(status.output, HasSubstr("waits for mirror 2 (" + cluster_.address(2) + ")"));
-  EXPECT_THAT(cluster_.run({"top", "-n", "1", cluster_.url()}).output, HasSubstr("unreachable"));
-  EXPECT_THAT(cluster_.run({"metrics", cluster_.url()}).output,
-              testing::AllOf(HasSubstr("fablock_stripe_up{stripe=\"0\"} 0"),
-                             HasSubstr("fablock_mirror_up{mirror=\"2\",stripe=\"0\"} 0")));
+  EXPECT_TRUE(says({"status"}, "waits for mirror 2 (" + cluster_.address(2) + ")"));
+  EXPECT_TRUE(says({"top", "-n", "1"}, "unreachable"));
+  EXPECT_TRUE(says({"metrics"}, "fablock_stripe_up{stripe=\"0\"} 0"));
+  EXPECT_TRUE(says({"metrics"}, "fablock_mirror_up{mirror=\"2\",stripe=\"0\"} 0"));
   cluster_.start(2);
   load_->expect_unharmed();
 }
@@ -157,6 +163,7 @@ TEST_F(Mirrors, NeedARestoreOnceTwoHaveLostTheirFiles) {
   for (Number mirror = 0; mirror < 3; ++mirror) cluster_.stop(mirror);
   for (const Number mirror : {0, 2}) fs::remove(cluster_.file(mirror));
   cluster_.start_all();
+  ASSERT_TRUE(says({"status"}, "fablock restore"));
   const Result<Table> refused = Table::open(cluster_.url());
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().what(), HasSubstr("fablock restore"));

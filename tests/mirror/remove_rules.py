@@ -67,13 +67,13 @@ def build_without(name: str, file: Path, build: Path, scratch: Path) -> None:
                        cwd=build, check=True)
 
 
-def catch(name: str, file: Path, build: Path, seeds: int) -> str | None:
+def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str | None:
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
         scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*",
                                     "--gtest_fail_fast"], capture_output=True, text=True)
-        if scenarios.returncode != 0:
+        if scripted and scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
         search = subprocess.run([scratch / "fablock-mirror-search", "--seeds", str(seeds)],
                                 capture_output=True, text=True)
@@ -86,6 +86,7 @@ def main() -> int:
     parser.add_argument("--build", type=Path, default=SOURCE.parents[2] / "build")
     parser.add_argument("--seeds", type=int, default=300, help="the most to search for each")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--search-only", action="store_true", help="count only what the search finds")
     parser.add_argument("--list", action="store_true", help="only check that every rule has a removal")
     arguments = parser.parse_args()
 
@@ -98,8 +99,8 @@ def main() -> int:
     names = arguments.names or list(rules)
     survivors = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        build = arguments.build.resolve()
-        catches = pool.map(lambda name: catch(name, rules[name], build, arguments.seeds), names)
+        build, scripted = arguments.build.resolve(), not arguments.search_only
+        catches = pool.map(lambda name: catch(name, rules[name], build, arguments.seeds, scripted), names)
         for name, caught in zip(names, catches):
             print(f"{name}: {caught or 'SURVIVED'}", flush=True)
             survivors += caught is None
