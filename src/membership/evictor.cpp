@@ -41,7 +41,7 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
 Evictor::Suspect& Evictor::suspect(SeatedLife who) {
   std::unique_ptr<Suspect>& known = suspects_[who.seat];
   if (!known || known->silence.life() != who.life)
-    known.reset(new Suspect{Silence(who.life, layout_.geometry().dead_after)});
+    known = std::make_unique<Suspect>(Silence(who.life, layout_.geometry().dead_after));
   return *known;
 }
 

@@ -27,6 +27,8 @@ class Evictor {
 
  private:
   struct Suspect {
+    explicit Suspect(const Silence& silence) : silence(silence) {}
+
     Silence silence;
     std::atomic<bool> exited{false};
     std::unique_ptr<Activity> exit_watch{};

@@ -16,7 +16,10 @@ struct SeatedLife {
   Seat seat = 0;
   Life life = 0;
 
-  auto operator<=>(const SeatedLife&) const = default;
+  bool operator==(const SeatedLife&) const = default;
+  bool operator<(const SeatedLife& other) const {
+    return seat != other.seat ? seat < other.seat : life < other.life;
+  }
 };
 
 // The life of the first peer that `revoked` has not ended. Empty once the seat has run out of numbers.

@@ -26,7 +26,7 @@ std::shared_ptr<RepairLife> RepairLives::present() {
   if (attached.is(Errc::revoked) || attached.is(Errc::unavailable)) return nullptr;
   std::unique_ptr<Fabric> attachment = std::move(attached).value();
   Fabric& fabric = attachment ? *attachment : member_.fabric;
-  const auto fresh = std::make_shared<RepairLife>(
+  auto fresh = std::make_shared<RepairLife>(
       RepairLife{attachment ? life : member_.life, fabric, std::move(attachment)});
   lock.lock();
   last = std::exchange(present_, fresh);

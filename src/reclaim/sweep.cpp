@@ -143,9 +143,11 @@ void Sweep::fence_slow_repairers(const Suspects& found) {
       if (now - since >= patience && last_ended(repairer.life) != repairer.life) slow.insert(repairer);
     }
   }
-  for (const auto& [seat, life] : slow) {
-    const Result<> asked = attempt([&] { member_.pool.revoke(seat, {life, member_.seat, Cause::silent}); });
-    if (asked && member_.roster.ask_revoked(seat, life)) ring_roster_bell(member_.platform, member_.fabric);
+  for (const SeatedLife& who : slow) {
+    const Revocation revocation{who.life, member_.seat, Cause::silent};
+    if (attempt([&] { member_.pool.revoke(who.seat, revocation); }) &&
+        member_.roster.ask_revoked(who.seat, who.life))
+      ring_roster_bell(member_.platform, member_.fabric);
   }
 }
 

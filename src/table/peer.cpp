@@ -59,7 +59,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   while (first.is(Errc::revoked) && options.rejoin)
     first = attempt([&] { return peer->tenure(peer->join_by_); });
   first.value();
-  const std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
+  std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
     if (!peer->forked() && peer->on_close) peer->on_close();
     peer.reset();
   });

@@ -30,6 +30,7 @@ TEST(Seats, GoToACrowdThatFillsThemAllAtOnceWithNoPeerRevoked) {
     joining.push_back(process.async([&process] { return process.open(); }));
   }
   std::vector<Table> tables;
+  tables.reserve(kSeats);
   for (auto& task : joining) tables.push_back(task.get().value());
   EXPECT_LT(cluster.world.now() - start, 1s);
   RecordProperty("join_ms", static_cast<int>((cluster.world.now() - start) / 1ms));

@@ -176,6 +176,7 @@ TEST_P(Migration, LetsInEveryJoinerThatRacesForIt) {
       world.run_for(Duration(world.random(std::uint64_t{1} << seed % 27)));
     }
     std::vector<Table> tables;
+    tables.reserve(joining.size());
     for (auto& task : joining) tables.push_back(task.get().value());
     world.expect_whole(tables.back());
   }
