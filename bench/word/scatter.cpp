@@ -126,6 +126,7 @@ int main(int count, char** arguments) {
   app.add_option("--clients", settings.clients, "Processes, each in a seat of its own")
       ->check(CLI::Range(1, 1024));
   app.add_option("--rows", settings.rows, "In a batch. Each is four accesses")->check(CLI::Range(1, 10000));
+  app.add_option("--columns", settings.columns, "In all")->check(CLI::Range(1024, 65536));
   app.add_option("--rate", settings.rate, "Accesses a second, in all. 0 is as many as it takes");
   app.add_option("--seconds", settings.seconds, "Length of the load")->check(CLI::Range(0.1, 3600.0));
   CLI11_PARSE(app, count, arguments);
