@@ -125,7 +125,9 @@ Action declare_serve(CLI::App& command) {
       ->type_name("URL")
       ->needs(mirror);
   mirror->needs("--cluster");
-  command.add_option("--threads", "Ignored: a stripe has three")->group("");
+  command.add_option("--threads", options.threads, "A stripe's threads for sockets (default: up to 8)")
+      ->transform(whole_number())
+      ->check(CLI::Range(1, 1024));
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 3")
       ->transform(whole_number())
       ->check(CLI::PositiveNumber.description(""))

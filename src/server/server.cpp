@@ -1,6 +1,7 @@
 #include "server/server.hpp"
 
 #include <future>
+#include <thread>
 
 #include "fabric/word/url.hpp"
 #include "server/core/front_end.hpp"
@@ -47,6 +48,8 @@ class Server::Parts {
   explicit Parts(const ServerOptions& options)
       : options_(options),
         secret_(read_secret(options.secret_file)),
+        loop_(options.threads != 0 ? options.threads
+                                   : std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)),
         sockets_(loop_, allowed_address(options, secret_), secret_,
                  [this](const tcp::socket& socket) {
                    if (!secret_) server::require_local_access(socket, file_->medium());

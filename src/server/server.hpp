@@ -1,6 +1,6 @@
 // A word server: memory that can be read and written over TCP, and nothing more. It knows nothing of locks.
 //
-//   core/    does no I/O, and runs on one thread
+//   core/    does no I/O, and runs one step at a time
 //     FrontEnd       takes requests, gathers them into entries and answers them
 //     Consensus      says when an entry is committed: Lone, or the mirrors
 //     Store          the Log, the StateMachine with its Pages, and their checkpoints
@@ -37,7 +37,7 @@ struct ServerOptions {
   bool moved = false;                  // The file is a copy, made after the original's last use.
   bool unmirrored = false;             // A lone server may listen beyond loopback.
   std::uint32_t stripe = 0;
-  unsigned threads = 0;
+  unsigned threads = 0;  // For sockets. 0 means one for every two cores, up to 8.
   std::size_t max_connections = 4096;
   std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
   std::size_t cache_bytes = std::size_t{256} << 20;

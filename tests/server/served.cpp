@@ -26,6 +26,7 @@ std::string private_address() {
 
 Served::Served(const FormatOptions& format, ServerOptions options)
     : region_(format), options_(std::move(options)), servers_(format.stripes) {
+  options_.threads = 2;
   options_.log_bytes = 4 << 20;
   for (std::uint32_t stripe = 0; stripe < format.stripes; ++stripe) {
     addresses_.push_back(private_address());

@@ -1,11 +1,7 @@
 #include "server/io/sockets.hpp"
 
 #include <fcntl.h>
-#include <netinet/tcp.h>
 
-#include <asio/connect.hpp>
-
-#include "fabric/word/framing.hpp"
 #include "fabric/word/url.hpp"
 
 namespace fablock::detail::server {
@@ -15,31 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatrolEvery = 250ms;
 constexpr Duration kAcceptRetry = 10ms;
-// A connection whose other end has acknowledged no packet for this long is dropped. The kernel of a paused
-// process still acknowledges, but only until its buffer is full.
-constexpr std::chrono::milliseconds kLinkTimeout = 3s;
-constexpr std::size_t kSmallReadBytes = 4 << 10, kLargeReadBytes = 256 << 10;
 constexpr std::size_t kMaxMirrorMessageBytes = 8 << 20;
-// A handler that has queued this much may be waiting to hear that it has gone.
-constexpr std::size_t kBacklogBytes = 64 << 10;
-
-void configure(tcp::socket& socket) {
-  const auto set = [&](int level, int option, int value) {
-    setsockopt(socket.native_handle(), level, option, &value, sizeof value);
-  };
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kLinkTimeout.count()));
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-}
-
-// Asio's own messages cannot be had while the process exits.
-Error broken(const std::error_code& code) {
-  return {Errc::unavailable, code == asio::error::eof ? "the connection was closed"
-                                                      : std::system_category().message(code.value())};
-}
+// Up to here, writing takes the core less time than waking the sockets' threads.
+constexpr std::size_t kFewConnections = 2, kFewBytes = 16 << 10;
 
 tcp::acceptor bind(asio::io_context& context, const tcp::endpoint& address) {
   try {
@@ -65,41 +39,38 @@ tcp::endpoint resolve(const std::string& address) {
   return *results.begin();
 }
 
-struct Sockets::Connection {
-  Connection(ConnectionId id, tcp::socket socket, word::Side side, const word::Secret& secret,
-             Handler& handler)
-      : id(id), socket(std::move(socket)), framing(side, secret), handler(&handler) {}
-
-  // What the socket takes at once.
-  std::error_code write_some() {
-    const View output = framing.output();
-    if (output.empty() || !connected) return {};
-    const ssize_t size =
-        ::send(socket.native_handle(), output.data(), output.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (size < 0) return {errno == EAGAIN ? 0 : errno, std::system_category()};
-    framing.sent(size);
-    return {};
-  }
-
-  const ConnectionId id;
-  tcp::socket socket;
-  word::Framing framing;
-  Handler* handler;
-  Bytes input = Bytes(kSmallReadBytes);
-  bool connected = false, closed = false, stranger = false, paused = false;
-  bool reading = false, awaiting_room = false, flush_due = false, backlogged = false;
-};
-
-Sockets::Sockets(ThreadedLoop& loop, const tcp::endpoint& address, const word::Secret& secret, Screen screen)
-    : loop_(loop), secret_(secret), screen_(std::move(screen)), acceptor_(bind(loop.context(), address)) {}
+Sockets::Sockets(ThreadedLoop& loop, const tcp::endpoint& address, const word::Secret& secret,
+                 Channel::Screen screen)
+    : loop_(loop),
+      secret_(secret),
+      screen_(std::move(screen)),
+      acceptor_(bind(loop.own_context(), address)) {}
 
 Sockets::~Sockets() {
-  while (!connections_.empty()) close(connections_.begin()->first);
+  for (const auto& [id, connection] : connections_) connection.channel->close_here();
 }
 
 Sockets::Connection* Sockets::find(ConnectionId connection) {
   const auto found = connections_.find(connection);
-  return found == connections_.end() ? nullptr : found->second.get();
+  return found == connections_.end() ? nullptr : &found->second;
+}
+
+ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler) {
+  const ConnectionId id = ++last_id_;
+  const auto drained = [this, id] {
+    if (const Connection* const found = find(id)) found->handler->on_drained(id);
+  };
+  Channel::Events events{
+      [this, id] { loop_.dispatch([this, id] { deliver(id); }); }, [this, drained] { loop_.post(drained); },
+      [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); }};
+  connections_[id] = {std::make_shared<Channel>(std::move(socket), side, secret_, std::move(events)),
+                      &handler};
+  return id;
+}
+
+// Scattered, since each peer's connections come in the same order and only one of them is busy.
+asio::io_context& Sockets::next_context() {
+  return loop_.socket_context(last_id_ * 0x9E3779B97F4A7C15 >> 40);
 }
 
 void Sockets::listen(Handler& handler) {
@@ -109,22 +80,22 @@ void Sockets::listen(Handler& handler) {
 }
 
 void Sockets::accept() {
-  acceptor_.async_accept([this](const std::error_code& code, tcp::socket socket) {
-    if (code) {
+  acceptor_.async_accept(next_context(), [this](const std::error_code& code, tcp::socket socket) {
+    loop_.dispatch([this, code, accepted = std::make_shared<tcp::socket>(std::move(socket))] {
+      if (!code) return take_in(std::move(*accepted));
       // The usual cause is a lack of descriptors.
       drop_strangers(loop_.now() - kPatrolEvery);
-      return loop_.post_at(loop_.now() + kAcceptRetry, [this] { accept(); });
-    }
-    if (strangers_.size() >= kMaxStrangers) close(strangers_.begin()->first);
-    const ConnectionId id = ++last_id_;
-    const auto connection =
-        std::make_shared<Connection>(id, std::move(socket), word::Side::server, secret_, *listener_);
-    connection->stranger = true;
-    connections_[id] = connection;
-    strangers_[id] = loop_.now();
-    begin(connection);
-    accept();
+      loop_.post_at(loop_.now() + kAcceptRetry, [this] { accept(); });
+    });
   });
+}
+
+void Sockets::take_in(tcp::socket socket) {
+  if (strangers_.size() >= kMaxStrangers) close(strangers_.begin()->first);
+  const ConnectionId id = add(std::move(socket), word::Side::server, *listener_);
+  strangers_[id] = loop_.now();
+  find(id)->channel->accept(screen_);
+  accept();
 }
 
 void Sockets::patrol() {
@@ -137,152 +108,75 @@ void Sockets::drop_strangers(Time arrived_before) {
 }
 
 ConnectionId Sockets::connect(const std::string& address, Handler& handler) {
-  const ConnectionId id = ++last_id_;
-  const auto connection =
-      std::make_shared<Connection>(id, tcp::socket(loop_.context()), word::Side::client, secret_, handler);
-  connection->framing.set_limit(kMaxMirrorMessageBytes);
-  connections_[id] = connection;
-  const auto connected = [this, connection](const std::error_code& code, const tcp::endpoint& theirs) {
-    if (connection->closed) return;
-    if (code) return broke(*connection, broken(code));
-    std::error_code ignored;
-    if (connection->socket.local_endpoint(ignored) != theirs) return begin(connection);
-    broke(*connection, {Errc::unavailable, "nobody listens there"});
-  };
-  const Result<> begun = attempt([&] {
-    const auto [host, port] = word::split_address(address);
-    const auto resolver = std::make_shared<tcp::resolver>(loop_.context());
-    resolver->async_resolve(
-        host, port, tcp::resolver::numeric_service,
-        [this, resolver, connection, connected, host = host](const std::error_code& code, const auto& found) {
-          if (connection->closed) return;
-          if (code) return broke(*connection, {Errc::unavailable, "cannot find the host " + host});
-          asio::async_connect(connection->socket, found, connected);
-        });
-  });
-  if (!begun) loop_.post([this, connection, begun] { broke(*connection, begun.error()); });
+  const ConnectionId id = add(tcp::socket(next_context()), word::Side::client, handler);
+  Channel& channel = *find(id)->channel;
+  channel.let_in(kMaxMirrorMessageBytes);
+  if (const Result<> begun = attempt([&] { channel.connect(address); }); !begun) {
+    loop_.post([this, id, begun] { broke(id, begun.error()); });
+  }
   return id;
-}
-
-void Sockets::begin(const Shared& connection) {
-  configure(connection->socket);
-  connection->connected = true;
-  flush_soon(*connection);
-  read(connection);
 }
 
 void Sockets::hand_over(ConnectionId connection, Handler& handler) {
   if (Connection* const found = find(connection)) {
     found->handler = &handler;
-    found->framing.set_limit(kMaxMirrorMessageBytes);
+    found->max_message_bytes = kMaxMirrorMessageBytes;
+    found->channel->let_in(kMaxMirrorMessageBytes);
   }
 }
 
-void Sockets::read(const Shared& connection) {
-  if (connection->closed || connection->paused || !connection->connected ||
-      std::exchange(connection->reading, true))
-    return;
-  Bytes& input = connection->input;
-  connection->socket.async_read_some(
-      asio::buffer(input.data(), input.size()),
-      [this, connection, &input](const std::error_code& code, std::size_t size) {
-        connection->reading = false;
-        if (connection->closed) return;
-        if (code) return broke(*connection, broken(code));
-        const Result<> received = attempt([&] { connection->framing.receive(View(input).first(size)); });
-        if (!received) return refuse(*connection, received.error());
-        if (size == input.size() && !connection->stranger) input.resize(std::min(4 * size, kLargeReadBytes));
-        // The handshake may have something to say.
-        if (secret_ && !connection->framing.output().empty()) flush_soon(*connection);
-        deliver(connection);
-      });
-}
-
-void Sockets::deliver(const Shared& connection) {
-  while (!connection->closed && !connection->paused && take_message(*connection)) continue;
-  read(connection);
-}
-
-bool Sockets::take_message(Connection& connection) {
-  const Result<std::optional<View>> message = attempt([&] {
-    const std::optional<View> taken = connection.framing.take_message();
-    if (taken && connection.stranger) screen_(connection.socket);
-    return taken;
-  });
-  if (!message) refuse(connection, message.error());
-  if (!message || !*message) return false;
-  if (std::exchange(connection.stranger, false)) strangers_.erase(connection.id);
-  connection.handler->on_message(connection.id, **message);
-  return true;
+void Sockets::deliver(ConnectionId connection) {
+  for (Connection* found = find(connection); found != nullptr && !found->paused;) {
+    const std::optional<Bytes> message = found->channel->take_message();
+    if (!message) return;
+    const bool first = strangers_.erase(connection) > 0;
+    found->handler->on_message(connection, *message);
+    found = find(connection);
+    if (first && found != nullptr) found->channel->let_in(found->max_message_bytes);
+  }
 }
 
 void Sockets::set_paused(ConnectionId connection, bool paused) {
   Connection* const found = find(connection);
   if (found == nullptr || std::exchange(found->paused, paused) == paused || paused) return;
-  loop_.post([this, shared = connections_.at(connection)] { deliver(shared); });
+  loop_.post([this, connection] { deliver(connection); });
 }
 
+// What one round of the loop has for a connection goes in one write.
 void Sockets::send(ConnectionId connection, View head, View body) {
-  if (Connection* const found = find(connection)) {
-    found->framing.send(head, body);
-    flush_soon(*found);
+  Connection* const found = find(connection);
+  if (found == nullptr) return;
+  found->channel->send(head, body);
+  if (std::exchange(found->flush_due, true)) return;
+  unflushed_.push_back(connection);
+  if (unflushed_.size() == 1) loop_.post([this] { flush(); });
+}
+
+void Sockets::flush() {
+  for (const ConnectionId connection : unflushed_) {
+    Connection* const found = find(connection);
+    if (found == nullptr) continue;
+    found->flush_due = false;
+    Channel& channel = *found->channel;
+    unflushed_.size() <= kFewConnections&& channel.unsent_bytes() <= kFewBytes ? channel.flush_here()
+                                                                               : channel.flush();
   }
+  unflushed_.clear();
 }
 
 std::size_t Sockets::unsent_bytes(ConnectionId connection) {
   const Connection* const found = find(connection);
-  return found != nullptr ? found->framing.unsent_bytes() : 0;
-}
-
-// What one turn of the loop has for a connection goes in one write.
-void Sockets::flush_soon(Connection& connection) {
-  if (connection.awaiting_room || std::exchange(connection.flush_due, true)) return;
-  unflushed_.push_back(connections_.at(connection.id));
-  if (unflushed_.size() > 1) return;
-  loop_.post([this] {
-    for (const Shared& due : std::exchange(unflushed_, {})) flush(due);
-  });
-}
-
-void Sockets::flush(const Shared& connection) {
-  connection->flush_due = false;
-  if (connection->closed) return;
-  connection->backlogged |= connection->framing.unsent_bytes() >= kBacklogBytes || !connection->connected;
-  if (!connection->connected) return;
-  if (const std::error_code code = connection->write_some()) return broke(*connection, broken(code));
-  if (!connection->framing.output().empty()) {
-    connection->awaiting_room = connection->backlogged = true;
-    return connection->socket.async_wait(tcp::socket::wait_write, [this, connection](const std::error_code&) {
-      connection->awaiting_room = false;
-      flush(connection);
-    });
-  }
-  if (connection->framing.unsent_bytes() == 0 && std::exchange(connection->backlogged, false)) {
-    connection->handler->on_drained(connection->id);
-  }
+  return found != nullptr ? found->channel->unsent_bytes() : 0;
 }
 
 void Sockets::close(ConnectionId connection) {
-  const auto taken = connections_.extract(connection);
-  if (!taken) return;
+  if (const auto taken = connections_.extract(connection)) taken.mapped().channel->close();
   strangers_.erase(connection);
-  Connection& closing = *taken.mapped();
-  closing.closed = true;
-  closing.write_some();
-  std::error_code ignored;
-  closing.socket.close(ignored);
 }
 
-// Any other error is a passing one, and the client tries again.
-void Sockets::refuse(Connection& connection, const Error& error) {
-  if (error.code() == Errc::refused) connection.framing.send(word::refusal(error));
-  broke(connection, error);
-}
-
-void Sockets::broke(Connection& connection, const Error& error) {
-  if (connection.closed) return;
-  close(connection.id);
-  if (!connection.stranger) connection.handler->on_closed(connection.id, error);
+void Sockets::broke(ConnectionId connection, const Error& error) {
+  const auto taken = connections_.extract(connection);
+  if (taken && strangers_.erase(connection) == 0) taken.mapped().handler->on_closed(connection, error);
 }
 
 }  // namespace fablock::detail::server

@@ -4,16 +4,13 @@
 // cannot keep a real client out, and never costs one its place.
 #pragma once
 
-#include <asio/ip/tcp.hpp>
 #include <map>
 #include <unordered_map>
 
-#include "fabric/word/secret.hpp"
+#include "server/io/channel.hpp"
 #include "server/io/threaded_loop.hpp"
 
 namespace fablock::detail::server {
-
-using asio::ip::tcp;
 
 // Takes HOST:PORT, and blocks. IPv4 comes first.
 tcp::endpoint resolve(const std::string& address);
@@ -23,11 +20,9 @@ class Sockets : public Network {
   static constexpr std::size_t kMaxStrangers = 512;
   static constexpr std::chrono::seconds kStrangerTimeout{5};
 
-  // Called at an incoming connection's first message. It refuses by throwing.
-  using Screen = std::function<void(const tcp::socket&)>;
-
   // Binds the address at once.
-  Sockets(ThreadedLoop& loop, const tcp::endpoint& address, const word::Secret& secret, Screen screen);
+  Sockets(ThreadedLoop& loop, const tcp::endpoint& address, const word::Secret& secret,
+          Channel::Screen screen);
   ~Sockets() override;
 
   tcp::endpoint address() const { return acceptor_.local_endpoint(); }
@@ -41,30 +36,32 @@ class Sockets : public Network {
   void close(ConnectionId connection) override;
 
  private:
-  struct Connection;
-  using Shared = std::shared_ptr<Connection>;
+  struct Connection {
+    std::shared_ptr<Channel> channel;
+    Handler* handler = nullptr;
+    bool paused = false, flush_due = false;
+    std::size_t max_message_bytes = word::kMaxMessageBytes;
+  };
 
   Connection* find(ConnectionId connection);
+  ConnectionId add(tcp::socket socket, word::Side side, Handler& handler);
+  asio::io_context& next_context();
   void accept();
+  void take_in(tcp::socket socket);
   void patrol();
   void drop_strangers(Time arrived_before);
-  void begin(const Shared& connection);
-  void deliver(const Shared& connection);
-  bool take_message(Connection& connection);
-  void read(const Shared& connection);
-  void flush(const Shared& connection);
-  void flush_soon(Connection& connection);
-  void refuse(Connection& connection, const Error& error);
-  void broke(Connection& connection, const Error& error);
+  void deliver(ConnectionId connection);
+  void flush();
+  void broke(ConnectionId connection, const Error& error);
 
   ThreadedLoop& loop_;
   const word::Secret secret_;
-  const Screen screen_;
+  const Channel::Screen screen_;
   tcp::acceptor acceptor_;
   Handler* listener_ = nullptr;
-  std::unordered_map<ConnectionId, Shared> connections_;
+  std::unordered_map<ConnectionId, Connection> connections_;
   std::map<ConnectionId, Time> strangers_;
-  std::vector<Shared> unflushed_;
+  std::vector<ConnectionId> unflushed_;
   ConnectionId last_id_ = 0;
 };
 

@@ -1,10 +1,17 @@
 #include "server/io/threaded_loop.hpp"
 
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "platform/system.hpp"
 
 namespace fablock::detail::server {
+namespace {
+
+// Enough to take a request, log it in memory, apply it and send the reply.
+constexpr int kRoundsAtOnce = 4;
+
+}  // namespace
 
 void ThreadedLoop::start() {
   const auto run = [](Thread& thread, std::string_view name) {
@@ -12,22 +19,53 @@ void ThreadedLoop::start() {
   };
   run(log_, "fablock-log");
   run(checkpoint_, "fablock-ckpt");
+  for (Thread& thread : sockets_) run(thread, "fablock-net");
   run(core_, "fablock-server");
 }
 
 void ThreadedLoop::stop() {
-  for (Thread* thread : {&core_, &log_, &checkpoint_}) {
-    thread->context.stop();
-    thread->activity.reset();
-  }
+  const auto end = [](Thread& thread) {
+    thread.context.stop();
+    thread.activity.reset();
+  };
+  for (Thread& thread : sockets_) end(thread);
+  for (Thread* thread : {&core_, &log_, &checkpoint_}) end(*thread);
 }
 
-void ThreadedLoop::post(Step step) { asio::post(core_.context, std::move(step)); }
+bool ThreadedLoop::enqueue(Step step) {
+  const std::lock_guard lock(mutex_);
+  queue_.push_back(std::move(step));
+  return !std::exchange(busy_, true);
+}
+
+void ThreadedLoop::post(Step step) {
+  if (enqueue(std::move(step))) asio::post(core_.context, [this] { run_rounds(); });
+}
+
+void ThreadedLoop::dispatch(Step step) {
+  if (enqueue(std::move(step))) run_rounds();
+}
+
+void ThreadedLoop::run_rounds() {
+  for (int rounds = 0;; ++rounds) {
+    {
+      const std::lock_guard lock(mutex_);
+      busy_ = !queue_.empty();
+      if (!busy_) return;
+      if (rounds == kRoundsAtOnce) break;
+      round_.swap(queue_);
+    }
+    for (const Step& step : round_) step();
+    round_.clear();
+  }
+  asio::post(core_.context, [this] { run_rounds(); });
+}
 
 void ThreadedLoop::post_at(Time time, Step step) {
   auto timer = std::make_unique<asio::steady_timer>(core_.context, time);
   asio::steady_timer& waiting = *timer;
-  waiting.async_wait([timer = std::move(timer), step = std::move(step)](const std::error_code&) { step(); });
+  waiting.async_wait([this, timer = std::move(timer),
+                      step = std::move(step)](const std::error_code&) mutable { dispatch(std::move(step)); });
 }
 
 void ThreadedLoop::offload(Worker worker, Step job, Step done) {

@@ -1,9 +1,14 @@
-// The real EventLoop: a thread for the core and its sockets, and one for each worker.
+// The real EventLoop, and all of a server's threads.
+//
+// The core's steps run one at a time, but not always on one thread. Waking a thread takes longer than most
+// requests do, so a socket's thread that finds the core idle runs it for a moment. Once there is more to do,
+// the core's own thread takes over.
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
-#include <asio/steady_timer.hpp>
+#include <deque>
+#include <mutex>
 
 #include "server/core/environment.hpp"
 
@@ -11,6 +16,7 @@ namespace fablock::detail::server {
 
 class ThreadedLoop : public EventLoop {
  public:
+  explicit ThreadedLoop(unsigned socket_threads) : sockets_(socket_threads) {}
   ~ThreadedLoop() override { stop(); }
 
   // Nothing runs before this. Every thread is made here, so that a later shortage cannot stop the server.
@@ -18,10 +24,16 @@ class ThreadedLoop : public EventLoop {
   // Returns once no step or job is running, and none will.
   void stop();
 
-  asio::io_context& context() { return core_.context; }
+  // For waits that are rare. A handler reaches the core only by post() or dispatch(), as one of a socket
+  // does.
+  asio::io_context& own_context() { return core_.context; }
+  asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
+
+  // Any thread may call these two. The second may run the step, and a few more, before it returns.
+  void post(Step step) override;
+  void dispatch(Step step);
 
   Time now() override { return std::chrono::steady_clock::now(); }
-  void post(Step step) override;  // From any thread.
   void post_at(Time time, Step step) override;
   void offload(Worker worker, Step job, Step done) override;
 
@@ -32,7 +44,16 @@ class ThreadedLoop : public EventLoop {
     std::unique_ptr<Activity> activity;
   };
 
+  // Says whether the caller must now see that the queue is run.
+  bool enqueue(Step step);
+  void run_rounds();
+
+  std::deque<Thread> sockets_;  // They outlive whatever may hold one of their sockets.
   Thread core_, log_, checkpoint_;
+  std::mutex mutex_;
+  std::vector<Step> queue_;
+  bool busy_ = false;  // Some thread runs the queue, or is about to.
+  std::vector<Step> round_;
 };
 
 }  // namespace fablock::detail::server

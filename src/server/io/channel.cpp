@@ -1,0 +1,220 @@
+#include "server/io/channel.hpp"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+
+#include "fabric/word/url.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+// A connection whose other end has acknowledged no packet for this long is dropped. The kernel of a paused
+// process still acknowledges, but only until its buffer is full.
+constexpr std::chrono::milliseconds kLinkTimeout{3000};
+constexpr std::size_t kSmallReadBytes = 4 << 10, kLargeReadBytes = 256 << 10;
+constexpr std::size_t kMaxInboxWeight = 512 << 10;
+// A sender that has queued this much may be waiting to hear that it has gone.
+constexpr std::size_t kBacklogBytes = 64 << 10;
+
+std::size_t weight(View message) { return message.size() + 64; }
+
+void configure(tcp::socket& socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket.native_handle(), level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kLinkTimeout.count()));
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+// Asio's own messages cannot be had while the process exits.
+Error broken(const std::error_code& code) {
+  return {Errc::unavailable, code == asio::error::eof ? "the connection was closed"
+                                                      : std::system_category().message(code.value())};
+}
+
+}  // namespace
+
+void Channel::on_own_thread(void (Channel::*step)()) {
+  asio::post(socket_.get_executor(), [self = shared_from_this(), step] { (*self.*step)(); });
+}
+
+void Channel::accept(Screen screen) {
+  screen_ = std::move(screen);
+  on_own_thread(&Channel::begin);
+}
+
+void Channel::connect(const std::string& address) {
+  const auto connected = [self = shared_from_this()](const std::error_code& code,
+                                                     const tcp::endpoint& theirs) {
+    std::error_code ignored;
+    if (code) return self->end(broken(code));
+    if (self->socket_.local_endpoint(ignored) != theirs) return self->begin();
+    self->end({Errc::unavailable, "nobody listens there"});
+  };
+  const auto [host, port] = word::split_address(address);
+  const auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+  resolver->async_resolve(host, port, tcp::resolver::numeric_service,
+                          [self = shared_from_this(), resolver, connected, host = host](
+                              const std::error_code& code, const auto& found) {
+                            if (self->closed_) return;
+                            if (code) return self->end({Errc::unavailable, "cannot find the host " + host});
+                            asio::async_connect(self->socket_, found, connected);
+                          });
+}
+
+void Channel::begin() {
+  if (!socket_.is_open()) return;
+  configure(socket_);
+  input_.resize(kSmallReadBytes);
+  {
+    const std::lock_guard lock(wire_mutex_);
+    open_ = true;
+  }
+  write();
+  read();
+}
+
+void Channel::read() {
+  socket_.async_read_some(asio::buffer(input_.data(), input_.size()),
+                          [self = shared_from_this()](const std::error_code& code, std::size_t size) {
+                            code ? self->end(broken(code)) : self->receive(View(self->input_).first(size));
+                          });
+}
+
+void Channel::receive(View bytes) {
+  const Result<bool> has_output = attempt([&] {
+    const std::lock_guard lock(wire_mutex_);
+    framing_.receive(bytes);
+    return !framing_.output().empty();
+  });
+  if (!has_output) return end(has_output.error());
+  if (bytes.size() == input_.size() && !screen_) input_.resize(std::min(4 * input_.size(), kLargeReadBytes));
+  if (*has_output) write();  // The handshake's.
+  parse();
+}
+
+void Channel::parse() {
+  bool arrived = false, stalled = false;
+  const Result<> parsed = attempt([&] {
+    const std::lock_guard wire_lock(wire_mutex_);
+    std::unique_lock lock(mutex_);
+    if (max_message_bytes_ != 0) framing_.set_limit(max_message_bytes_);
+    while (const std::optional<View> message = framing_.take_message()) {
+      lock.unlock();
+      if (screen_) std::exchange(screen_, {})(socket_);
+      Bytes copy(message->begin(), message->end());
+      lock.lock();
+      inbox_weight_ += weight(copy);
+      inbox_.push_back(std::move(copy));
+      arrived = true;
+      stalled = stalled_ = max_message_bytes_ == 0 || inbox_weight_ >= kMaxInboxWeight;
+      if (stalled) break;
+    }
+  });
+  if (arrived) events_.arrived();
+  if (!parsed) return end(parsed.error());
+  if (!stalled) read();
+}
+
+std::optional<Bytes> Channel::take_message() {
+  const std::lock_guard lock(mutex_);
+  if (inbox_.empty()) return std::nullopt;
+  Bytes message = std::move(inbox_.front());
+  inbox_.pop_front();
+  inbox_weight_ -= weight(message);
+  if (max_message_bytes_ != 0 && inbox_weight_ < kMaxInboxWeight / 2 && std::exchange(stalled_, false)) {
+    on_own_thread(&Channel::parse);
+  }
+  return message;
+}
+
+void Channel::let_in(std::size_t max_message_bytes) {
+  const std::lock_guard lock(mutex_);
+  max_message_bytes_ = max_message_bytes;
+  if (std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
+}
+
+void Channel::send(View head, View body) {
+  Bytes message;
+  message.reserve(head.size() + body.size());
+  for (const View part : {head, body}) word::put_bytes(message, part);
+  const std::lock_guard lock(mutex_);
+  outbox_bytes_ += message.size();
+  outbox_.push_back(std::move(message));
+  backlogged_ |= outbox_bytes_ + framed_bytes_ >= kBacklogBytes;
+}
+
+std::size_t Channel::unsent_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return outbox_bytes_ + framed_bytes_;
+}
+
+void Channel::flush_here() {
+  if (const Result<bool> done = write_some(); !done || !*done) flush();
+}
+
+void Channel::flush() { on_own_thread(&Channel::write); }
+
+void Channel::write() {
+  if (awaiting_room_) return;
+  const Result<bool> done = write_some();
+  if (!done) return end(done.error());
+  if (*done) return;
+  awaiting_room_ = true;
+  socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](const std::error_code&) {
+    self->awaiting_room_ = false;
+    self->write();
+  });
+}
+
+Result<bool> Channel::write_some() {
+  bool drained = false;
+  Result<bool> done = attempt([&] {
+    const std::lock_guard wire_lock(wire_mutex_);
+    std::unique_lock lock(mutex_);
+    const std::vector<Bytes> messages = std::exchange(outbox_, {});
+    framed_bytes_ += std::exchange(outbox_bytes_, 0);
+    lock.unlock();
+    for (const Bytes& message : messages) framing_.send(message);
+    const View output = open_ ? framing_.output() : View();
+    const ssize_t size = output.empty() ? 0
+                                        : ::send(socket_.native_handle(), output.data(), output.size(),
+                                                 MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (size < 0 && errno != EAGAIN) throw broken({errno, std::system_category()});
+    if (size > 0) framing_.sent(size);
+    lock.lock();
+    framed_bytes_ = framing_.unsent_bytes();
+    drained = framed_bytes_ == 0 && backlogged_;
+    backlogged_ = framed_bytes_ > 0;
+    return size == std::ssize(output);
+  });
+  if (drained) events_.drained();
+  return done;
+}
+
+// Any error but a refusal is a passing one, after which the client tries again.
+void Channel::end(const Error& error) {
+  if (error.code() == Errc::refused) send(word::refusal(error), {});
+  close_here();
+  events_.broke(error);
+}
+
+void Channel::close() { on_own_thread(&Channel::close_here); }
+
+void Channel::close_here() {
+  std::ignore = write_some();
+  const std::lock_guard lock(wire_mutex_);
+  open_ = false;
+  closed_ = true;
+  std::error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace fablock::detail::server

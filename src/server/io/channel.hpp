@@ -1,0 +1,81 @@
+// One TCP connection that carries messages. Its socket's thread does the system calls and the cryptography,
+// and any thread may make the public calls.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <deque>
+#include <mutex>
+
+#include "fabric/word/framing.hpp"
+#include "server/core/environment.hpp"
+
+namespace fablock::detail::server {
+
+using asio::ip::tcp;
+
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  // Sees an incoming connection at its first message, and refuses it by throwing.
+  using Screen = std::function<void(const tcp::socket&)>;
+
+  // They are called with no lock held, perhaps after close().
+  struct Events {
+    Step arrived;  // There are messages to take.
+    Step drained;  // A backlog has gone.
+    std::function<void(const Error&)> broke;
+  };
+
+  Channel(tcp::socket socket, word::Side side, const word::Secret& secret, Events events)
+      : events_(std::move(events)), socket_(std::move(socket)), framing_(side, secret) {}
+
+  // One of these comes first. The second takes HOST:PORT.
+  void accept(Screen screen);
+  void connect(const std::string& address);
+
+  // It reads on only as messages are taken, and past the first one only after let_in().
+  std::optional<Bytes> take_message();
+  void let_in(std::size_t max_message_bytes);
+
+  void send(View head, View body);
+  std::size_t unsent_bytes() const;
+  // Both write what send() has queued. The first does it on the caller's thread, as far as it can.
+  void flush_here();
+  void flush();
+
+  // What is queued still goes, if the socket takes it at once.
+  void close();
+  // The same, once the socket's thread has stopped.
+  void close_here();
+
+ private:
+  void on_own_thread(void (Channel::*step)());
+  void begin();
+  void read();
+  void receive(View bytes);
+  void parse();
+  void write();
+  // What the socket takes at once. True if that was all that it has to take for now.
+  Result<bool> write_some();
+  void end(const Error& error);
+
+  const Events events_;
+
+  // Only for the socket's thread.
+  Screen screen_;
+  Bytes input_;
+  bool awaiting_room_ = false, closed_ = false;
+
+  std::mutex wire_mutex_;  // For these, and held across system calls.
+  tcp::socket socket_;
+  word::Framing framing_;
+  bool open_ = false;
+
+  mutable std::mutex mutex_;  // For the rest. It is taken second.
+  std::deque<Bytes> inbox_;
+  std::vector<Bytes> outbox_;
+  std::size_t inbox_weight_ = 0, outbox_bytes_ = 0, framed_bytes_ = 0;
+  std::size_t max_message_bytes_ = 0;  // 0 until it is let in.
+  bool stalled_ = false, backlogged_ = false;
+};
+
+}  // namespace fablock::detail::server
