@@ -286,6 +286,21 @@ TEST_F(WordClient, ASilentOrForeignMirrorIsPassedOver) {
   std::filesystem::remove(secret);
 }
 
+TEST_F(WordClient, AHostWhoseFirstAddressIsSilentIsReachedAtItsSecond) {
+  struct TwoAddresses : Network {
+    std::array<std::string, 2> addresses;
+    std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) override {
+      return system_network().connect(
+          address.host == "twin" ? word::split_address(addresses.at(choice % 2)) : address, 0, ready);
+    }
+  } network;
+  network.addresses = {first.address(), served.address(0)};
+  first.cut(Proxy::kBoth);
+  const auto named = word::open_pool(system_platform(), network, "tcp://twin:1," + served.address(1), {});
+  publish(*named->attach(1, 1), line(0), 4);
+  EXPECT_EQ(truth(line(0)), 4);
+}
+
 TEST_F(WordClient, ShuttingAFabricEndsItsWaits) {
   first.cut(Proxy::kBoth);
   auto waiter =

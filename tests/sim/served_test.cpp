@@ -163,6 +163,56 @@ TEST(ServedWorld, ASilentLeaderCostsItsClientsOnlyTheElection) {
   }
 }
 
+TEST(ServedWorld, AStalledStripeHoldsUpARevocationAndNoHeartbeat) {
+  World world({.servers = {{.round_trip = 10us, .sync_time = 10us}}});
+  world.format({.peers = 4, .domains = 2, .size = 64 << 20, .dead_after = 2ms, .stripes = 2});
+  std::vector<Table> tables;
+  for (int peer = 0; peer < 4; ++peer) tables.push_back(world.start_process().open().value());
+  world.servers().server(1).pause_for(100ms);
+  world.process(0).kill();
+  world.run_for(200ms);
+  for (std::uint32_t peer = 0; peer < 4; ++peer) {
+    const Identity life = world.process(peer).identity();
+    EXPECT_EQ(world.revoked_through(life.seat) >= life.life, peer == 0) << peer;
+    EXPECT_EQ(world.revoked_through(life.seat) > 0, peer == 0) << peer;
+  }
+}
+
+TEST(ServedWorld, ANewcomerHearsThatAServerHasJustRestarted) {
+  World world({.servers = {{}}});
+  world.format({.peers = 2, .domains = 2, .size = 64 << 20});
+  const Table table = world.start_process().open().value();
+  EXPECT_EQ(world.start_process().pool()->recovered_at(), Time::min());
+  world.servers().server(0).kill();
+  world.servers().server(0).start();
+  const Time restarted = world.now();
+  world.run_for(20ms);
+  EXPECT_THAT(world.start_process().pool()->recovered_at(),
+              testing::AllOf(testing::Ge(restarted), testing::Lt(restarted + 5ms)));
+}
+
+TEST(ServedWorld, AFullDiskFailsAnAppendByNameAndCostsItAtMostOneLife) {
+  World world({.servers = {{}}});
+  world.format({.peers = 2, .domains = 2, .size = 256 << 20});
+  Process& process = world.start_process();
+  const Column column(process.open()->domain("x", 64 << 20).value());
+  server::MemoryDisk& disk = world.servers().server(0).disk();
+  disk.set_capacity(disk.stored_bytes() + (4 << 20));
+  const Identity first = process.identity();
+  const Receipt last = process
+                           .async([&] {
+                             const word::Bytes row(100'000, std::byte{1});
+                             for (;;) {
+                               Receipt receipt = column.append(row, 5s);
+                               if (!receipt) return receipt;
+                             }
+                           })
+                           .get(20s);
+  ASSERT_TRUE(last.error);
+  EXPECT_THAT(last.error->what(), testing::HasSubstr("full"));
+  EXPECT_LE(process.identity().life, 2 * first.life);
+}
+
 TEST(ServedWorld, APeerThatIsKilledOrCutOffLosesItsLock) {
   for (const bool killed : {true, false}) {
     World world({.servers = {{}}});
