@@ -1,7 +1,7 @@
 """The client's side of TLS 1.3 with a pre-shared key, which Python's own module cannot do before 3.13."""
 
 import ctypes
-from ctypes import POINTER, c_char_p, c_int, c_size_t, c_void_p
+from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_size_t, c_void_p
 from typing import Any
 
 TLS_1_3, AES_128_GCM_SHA256 = 0x0304, b"\x13\x01"
@@ -9,7 +9,7 @@ IDENTITY = b"fablock"
 WANT_READ = 2
 PIECE = 1 << 16
 
-OfferKey = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_char_p), POINTER(c_size_t), POINTER(c_void_p))
+OfferKey = CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_char_p), POINTER(c_size_t), POINTER(c_void_p))
 _library = ctypes.CDLL("libssl.so.3")
 
 

@@ -103,7 +103,8 @@ class Connection:
             self.socket.sendall(self._tls.seal())
             self._read_more()
         attach = struct.pack("<24x8sIIIIB7x", os.urandom(8), stripe, len(servers), *identity, role)
-        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", self.ask(ATTACH + attach), 24))
+        answer = self.ask(ATTACH + attach)
+        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", answer, 24))
 
     def close(self) -> None:
         self.socket.close()

@@ -64,7 +64,7 @@ def bad_requests_are_refused(drill: Drill) -> None:
         region = url([server.port])
         with closing(Connection(region, Role.OBSERVER)) as observer:
             word, end = last_word(observer), observer.stripe_bytes
-            for step, role, bad in [
+            cases: list[tuple[str, Role, list[Access] | None]] = [
                 ("an observer's write", Role.OBSERVER, []),
                 ("a write by the control plane", Role.CONTROL, []),
                 ("a write across the stripe's end", Role.PEER, [writing(end - 4, BLANK)]),
@@ -75,13 +75,15 @@ def bad_requests_are_refused(drill: Drill) -> None:
                 ("a discard of the lock table", Role.PEER, [Access(DISCARD, 0, 64)]),
                 ("an unknown request", Role.PEER, None),
                 ("an oversized frame", Role.PEER, [writing(word - LARGEST_FRAME, bytes(LARGEST_FRAME))]),
-            ]:
+            ]
+            for step, role, bad in cases:
                 with closing(Connection(region, role, identity=OURS)) as client:
                     request = b"\xff" if bad is None else client.run(writing(word, b"no trace"), *bad)
                     # A server that closes with bytes unread resets the connection, and its reply may be lost.
                     refusals = ["REFUSED"] + ["closed"] * (len(request) > LARGEST_FRAME)
                     drill.expect(step, answer_to(client, client.frame(request)), *refusals)
-                    drill.expect(f"{step}, afterwards", answer_to(client, client.frame(client.run())), "closed")
+                    afterwards = answer_to(client, client.frame(client.run()))
+                    drill.expect(f"{step}, afterwards", afterwards, "closed")
             drill.expect("what they left", read_word(observer, word).hex(), BLANK.hex())
         with fablock.Table(region) as table:
             drill.expect("others are served", visit(table, timeout=PATIENCE)[1], False)
@@ -163,7 +165,8 @@ def forged_frames_end_the_connection(drill: Drill) -> None:
             }
             for step, forge in forgeries.items():
                 with connect() as client:
-                    drill.expect("a true frame", answer_to(client, last := client.frame(client.run())), "DONE")
+                    last = client.frame(client.run())
+                    drill.expect("a true frame", answer_to(client, last), "DONE")
                     forged = forge(client, last, client.frame(write))
                     drill.expect(f"a frame that is {step}", answer_to(client, forged), "REFUSED", "closed")
             with connect() as client, connect() as stranger:

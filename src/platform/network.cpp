@@ -36,7 +36,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
         [self = shared_from_this(), choice](const std::error_code& code, const auto& results) {
           if (code) return self->break_off("its name cannot be looked up");
           std::vector<tcp::endpoint> found(results.begin(), results.end());
-          std::ranges::stable_partition(found, [](const auto& one) { return one.address().is_v4(); });
+          std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
           self->connect(found[choice % found.size()]);
         });
   }
