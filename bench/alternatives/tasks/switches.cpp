@@ -35,7 +35,7 @@ void time(const char* name, std::vector<Caller>& callers, Resume resume) {
 // A coroutine that runs when it is awaited, and then resumes its caller.
 class Call {
  public:
-  struct promise_type {
+  struct promise_type {  // NOLINT(readability-identifier-naming): the language names it.
     struct Return : std::suspend_always {
       static std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> done) noexcept {
         return done.promise().caller;

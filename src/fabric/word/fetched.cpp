@@ -70,7 +70,7 @@ std::optional<Fetched::Place> Fetched::take(Address address, std::size_t size) {
 }
 
 Fetched::Serial& Fetched::newest_of(Address block) {
-  return newest_[block * 0x9E3779B97F4A7C15 >> (std::countl_zero(newest_.size()) + 1)];
+  return newest_[block / kBlockBytes * 0x9E3779B97F4A7C15 >> (std::countl_zero(newest_.size()) + 1)];
 }
 
 template <class Cut>
