@@ -50,6 +50,7 @@ class ReportingLock final : public DomainLock {
     lock_->post_release(outcome);
   }
 
+  bool resumes_release() const override { return lock_->resumes_release(); }
   bool can_serve() const override { return lock_->can_serve(); }
   void serve() override { lock_->serve(); }
   void request_bell() override { lock_->request_bell(); }

@@ -45,7 +45,10 @@ void Client::use_old_handle() {
 // As an operator's tool would, with no seat and no lock.
 void Client::list() {
   join();
-  if (!observer_) observer_ = process_.pool()->observe();
+  if (!observer_) {
+    auto observer = process_.pool()->observe();  // Another thread may make one meanwhile.
+    if (!observer_) observer_ = std::move(observer);
+  }
   const auto entries = detail::attempt([&] { return detail::list_domains(*observer_, world_.layout()); });
   if (!succeeded(entries)) return;
   const auto lasting = [](const detail::DomainEntry& entry) {

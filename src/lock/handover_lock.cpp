@@ -60,13 +60,16 @@ Visit HandoverLock::visit(const Call& call) {
   hold_ = {.since = view_.now()};
   const Epoch epoch = record_.holder_epoch();
   streak_ = std::exchange(last_epoch_, epoch) + 1 == epoch ? streak_ + 1 : 1;
-  return {.grant = Grant{epoch, record_.dirty, record_.cargo}, .contended = attempt_.visit.contended};
+  attempt_.visit.record.reset();
+  attempt_.visit.grant = Grant{epoch, record_.dirty, record_.cargo};
+  return attempt_.visit;
 }
 
 bool HandoverLock::lock(const Call& call) {
   require_room();
   if (first_try(call)) return true;
   attempt_.visit.contended = true;
+  attempt_.visit.since = view_.now();
   const bool queues = call.manner != Manner::look;
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
@@ -79,7 +82,8 @@ bool HandoverLock::lock(const Call& call) {
 
     if (!queues || !announce(pace)) pace.pause();
     if (look() && enters()) return true;
-    pace.saw(record_.holder_epoch(), [&] { return queues ? view_.seats_ahead(record_.cursor) : 0; });
+    if (record_.holder_epoch() != pace.epoch())
+      pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
     if (!out_of_patience()) continue;
     if (view_.record_torn()) say_outside(true);
     if (stuck()) repair(pace);
@@ -303,25 +307,34 @@ bool HandoverLock::wanted() {
 void HandoverLock::release(const Grant& outcome) {
   // A dash has read the bell, unless a favourite's slot came after.
   const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.biased;
-  unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));
+  if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));
   view_.complete();
 }
 
 void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
-  const std::optional<Heir> heir = choose_heir(has_bell);
-  Record next{.epoch = outcome.epoch + (heir ? 1 : 0),
-              .seat = view_.me(),
-              .dirty = outcome.dirty,
-              .cursor = record_.cursor,
-              .cargo = outcome.cargo};
+  Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
+  const Seat cursor = record_.cursor;
+  std::optional<Heir> heir;
+  const Result<> chosen = attempt([&] {
+    heir = choose_heir(has_bell);
+    if (heir) view_.grant(next, *heir);
+  });
+  if (chosen.is(Errc::timeout)) {
+    // The next try starts where this one did, but the bell may have been cleared (I5).
+    record_.cursor = cursor;
+    view_.write_bell(Bell::knock(record_.holder_epoch()));
+  }
+  chosen.value();
+  next.cursor = record_.cursor;
   if (heir) {
-    view_.grant(next, *heir);
+    next.epoch += 1;
   } else {
     // The door goes first: once the record is free, this life has no right to open it (I1).
     if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));
     next.biased = splitter_.won_epoch(last_epoch_) && view_.tuning().favours(streak_);
   }
   record_ = next;
+  hold_.released = true;
   revoked_before_rings_ = member_.roster.lives_revoked();
   view_.write_record(next);
 

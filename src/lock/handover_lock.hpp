@@ -28,6 +28,7 @@ class HandoverLock final : public DomainLock {
   bool wanted() override;
 
   void release(const Grant& outcome) override;
+  bool resumes_release() const override { return true; }
   void post_release(const Grant& outcome) override { unlock(outcome, /*has_bell=*/true); }
   bool handed_to_the_dead() const override { return view_.handed_to_the_dead(); }
 
@@ -45,6 +46,7 @@ class HandoverLock final : public DomainLock {
   struct Tenancy {
     Time since{};
     bool serving = false;
+    bool released = false;
   };
   // It outlasts a call, so that a caller that comes often and briefly repairs too.
   struct Stillness {

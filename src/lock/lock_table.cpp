@@ -1,9 +1,32 @@
 #include "lock/lock_table.hpp"
 
+#include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+struct ThreadHolds {
+  std::shared_ptr<std::atomic<std::uint32_t>> count = std::make_shared<std::atomic<std::uint32_t>>(0);
+};
+
+// True if the thread that asked for this hold has others.
+bool end_count(LocalLock& local) {
+  const auto holds = std::exchange(local.holds, nullptr);
+  return !holds || --*holds != 0;
+}
+
+// This hold stands for the length of the others.
+std::optional<Convoy> convoy_behind(const LocalLock& local) {
+  if (local.passed == 0) return std::nullopt;
+  const Member& member = local.table->member();
+  const Duration held = member.platform.now() - local.granted_at;
+  if (!Tuning(member.pool.costs()).is_convoy(local.waited, local.passed, held)) return std::nullopt;
+  return Convoy{local.granted_at - local.waited, local.waited, member.roster.live_count()};
+}
+
+}  // namespace
 
 Hold::~Hold() {
   if (local_ == nullptr) return;
@@ -28,6 +51,7 @@ bool Hold::wanted() {
 void Hold::post_release(const Grant& outcome) {
   LocalLock& local = *std::exchange(local_, nullptr);
   Member& member = local.table->member();
+  end_count(local);
   const Passage passage(local.gate, member.platform);
   member.or_end([&] { local.lock->post_release(outcome); });
 }
@@ -35,19 +59,31 @@ void Hold::post_release(const Grant& outcome) {
 void Hold::release(const Grant& outcome) {
   LocalLock& local = *std::exchange(local_, nullptr);
   Member& member = local.table->member();
+  const std::optional<Convoy> convoy = convoy_behind(local);
+  const Duration waited = local.waited;
+  const bool holds_more = end_count(local);
   {
-    const Passage passage(local.gate, member.platform);
-    member.or_end([&] { local.lock->release(outcome); });
+    Passage passage(local.gate, member.platform);
+    const Result<> released = member.or_end([&] {
+      const Result<> result = attempt([&] { local.lock->release(outcome); });
+      if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
+      return result;
+    });
+    if (!released) {
+      passage.stay();
+      local.table->owe({&local, outcome});
+      released.value();
+    }
   }
-  member.courtesy.after_unlock();
+  if (holds_more || member.platform.in_task()) return;
+  convoy ? member.yield_policy.back_off(*convoy) : member.yield_policy.between_locks(waited);
 }
 
 void Hold::release_by(const Grant& outcome, Time deadline) {
   if (deadline == kNever) return release(outcome);
-  LockTable& table = *local_->table;
-  if (!table.try_release({std::exchange(local_, nullptr), outcome}, deadline)) {
-    table.member().roster.changed.raise();
-  }
+  LocalLock& local = *std::exchange(local_, nullptr);
+  local.passed = 0;  // The caller has no time to back off.
+  local.table->try_release({&local, outcome}, deadline);
 }
 
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
@@ -112,7 +148,15 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   member_.require_alive();
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
-  if (visit.grant) passage.stay();
+  if (!visit.grant) return visit;
+  passage.stay();
+  local.holds = member_.platform.locals().get<ThreadHolds>().count;
+  ++*local.holds;
+  local.owed = false;
+  const bool queued = visit.contended && call.manner == Manner::wait;
+  local.granted_at = queued ? member_.platform.now() : Time{};
+  local.waited = queued ? local.granted_at - visit.since : Duration{};
+  local.passed = queued ? visit.passed : 0;
   return visit;
 }
 
@@ -130,22 +174,27 @@ std::vector<DomainIndex> LockTable::handed_to_the_dead() {
   return domains;
 }
 
-// A release cannot stop halfway, so it starts only once the memory has answered a read.
-bool LockTable::try_release(const Owed& owed, Time deadline) {
-  const auto& [local, outcome] = owed;
-  const DomainIndex index = local->index;
+// Not every lock's release can stop halfway, so it starts only once the memory has answered a read.
+void LockTable::try_release(const Owed& owed, Time deadline) {
   const Result<> answered = attempt([&] {
     const ScopedDeadline bounded(member_.fabric, deadline);
-    read_line(member_.fabric, member_.layout.domain(index).record());
+    read_line(member_.fabric, member_.layout.domain(owed.first->index).record());
   });
-  if (answered.is(Errc::timeout)) {
+  if (answered.is(Errc::timeout)) return owe(owed);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
+  const Result<> released = attempt([&] { Hold(*owed.first, owed.second).release(owed.second); });
+  if (!released.is(Errc::timeout) || member_.over) released.value();
+}
+
+void LockTable::owe(const Owed& owed) {
+  // Only the first time, or the sweeper would wake itself without a pause.
+  const bool news = !std::exchange(owed.first->owed, true);
+  end_count(*owed.first);
+  {
     const std::lock_guard lock(mutex_);
     owed_.push_back(owed);
-    return false;
   }
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
-  Hold(*local, outcome).release(outcome);
-  return true;
+  if (news) member_.roster.changed.raise();
 }
 
 void LockTable::release_owed() {

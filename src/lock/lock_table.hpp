@@ -21,6 +21,13 @@ struct LocalLock {
   DomainIndex index;
   std::unique_ptr<DomainLock> lock;
   Gate gate;
+
+  // How the present hold came about.
+  std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
+  Time granted_at{};
+  Duration waited{};
+  Epoch passed = 0;
+  bool owed = false;  // Its release has been put off.
 };
 
 // A grant and the duty to give it back. If it is destroyed unreleased, it releases the domain as dirty, with
@@ -33,7 +40,8 @@ class Hold {
 
   const Grant& grant() const { return grant_; }
   void commit(Cargo cargo);
-  // The hold is over even if this throws, and then so is the life.
+  // The hold is over even if this throws. After a timeout the sweeper finishes it, and otherwise the life
+  // ends.
   void release(const Grant& outcome);
   // See DomainLock. If the Fabric::complete() after a posted write fails, the life must end.
   void post_commit(Cargo cargo);
@@ -83,8 +91,8 @@ class LockTable {
   friend class Hold;
   using Owed = std::pair<LocalLock*, Grant>;
 
-  // False if it is still owed.
-  bool try_release(const Owed& owed, Time deadline);
+  void try_release(const Owed& owed, Time deadline);
+  void owe(const Owed& owed);
 
   Member& member_;
   const Protocol& protocol_;

@@ -32,10 +32,10 @@ struct Call {
   Time deadline = kNever;
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
 
-  // A look with so little time, which nobody needs to cancel, keeps its thread: it does not yield, sleep or
+  // A visit with so little time, which nobody needs to cancel, keeps its thread: it does not yield, sleep or
   // wait behind another thread.
   bool brief(Time now) const {
-    return manner == Manner::look && cancel == nullptr && deadline < now + std::chrono::microseconds(100);
+    return manner != Manner::wait && cancel == nullptr && deadline < now + std::chrono::microseconds(100);
   }
 };
 
@@ -44,7 +44,8 @@ struct Visit {
   std::optional<Grant> grant{};
   std::optional<Record> record{};  // With no grant: the last that was seen whole, if any.
   bool contended = false;          // The first try failed.
-  Epoch passed = 0;                // With no grant: how far the epoch was seen to move.
+  Epoch passed = 0;                // How far the epoch was seen to move.
+  Time since{};                    // When the first try failed.
 };
 
 // One life's side of one domain's lock. One thread uses it at a time, and it holds at most one grant.
@@ -63,6 +64,8 @@ class DomainLock {
   // Makes `cargo` and `dirty` durable, and gives the lock up. The next epoch is above `epoch`, which is at
   // least the grant's.
   virtual void release(const Grant& outcome) = 0;
+  // Whether a release that fails with Errc::timeout can be finished by calling it again.
+  virtual bool resumes_release() const { return false; }
 
   // These let many domains share round trips. Each only fences its writes, and the calling thread's next
   // Fabric::complete() makes them durable. A posted release needs request_bell() and a fence shortly before.

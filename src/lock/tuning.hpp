@@ -38,6 +38,11 @@ class Tuning {
     return 8 * costs_.access + 2 * peers * costs_.next_line;
   }
 
+  // Whether a wait behind so many grants was far longer than holds of that length explain.
+  bool is_convoy(Duration waited, std::uint64_t grants, Duration hold) const {
+    return waited > std::chrono::microseconds(500) && waited / grants > 4 * (hold + 10 * costs_.access);
+  }
+
  private:
   Costs costs_;
 };

@@ -6,8 +6,8 @@
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
-#include "platform/courtesy.hpp"
 #include "platform/fail.hpp"
+#include "platform/yield_policy.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
@@ -65,7 +65,7 @@ class Member {
   QueuedThreads queued_threads;
   Roster roster;
   RepairLives repair_lives{*this};
-  Courtesy courtesy{platform};
+  YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<bool> over{false};
 

@@ -1,0 +1,83 @@
+#include "lock/pace.hpp"
+
+#include <algorithm>
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a busy machine takes to wake a thread, or one sleeping heir would put the queue to sleep.
+constexpr Duration kLongStillness = 8ms;
+
+// Short while the holder may be dead and about to be revoked. A hold that outlasts that costs little to
+// watch.
+Duration long_nap(Duration still) {
+  return std::clamp<Duration>(still / (still < 200ms ? 1024 : 64), 30us, 20ms);
+}
+
+}  // namespace
+
+// On memory the cursor passes one seat at each grant. Over a network it goes straight to the next waiter.
+void Pace::moved(Epoch epoch, std::uint32_t seats_ahead) {
+  moved();
+  const std::int64_t seats_passed = std::int64_t{std::exchange(seats_ahead_, seats_ahead)} - seats_ahead;
+  const auto grants = static_cast<std::int64_t>(epoch - std::exchange(epoch_, epoch));
+  grants_ahead_ = seats_ahead;
+  if (costs_.network)
+    grants_ahead_ = seats_passed > 0 ? seats_ahead * std::min(grants, seats_passed) / seats_passed : 0;
+}
+
+bool Pace::pause() {
+  if (expired()) return false;
+  if (call_.brief(began_)) return true;
+  const Time now = member_.platform.now();
+  const Duration still = now - still_since_.value_or(now);
+  still_since_ = now - still;
+  Duration nap{};
+  if (costs_.network) {
+    nap = pause_over_a_network(still);
+  } else {
+    nap = member_.yield_policy.crowded() ? pause_in_a_crowd(still, now) : pause_at_ease(still, now);
+  }
+  if (nap > 0ms) member_.platform.sleep_until(std::min(call_.deadline, now + nap));
+  return true;
+}
+
+// A look sleeps for its answer. But every look loads the server, so only those near their turn look at once.
+Duration Pace::pause_over_a_network(Duration still) {
+  constexpr int kNear = 2;
+  constexpr int kEagerRoundTrips = 32;
+  dozing_ = grants_ahead_ > kNear;
+  const Duration until_turn = (grants_ahead_ - kNear) * costs_.access;
+  return still < kEagerRoundTrips * costs_.access ? until_turn : std::max(until_turn, long_nap(still));
+}
+
+// A yield would lose the core for a whole slice. So it spins through a short stall, and after that sleeps
+// until about its turn, since a thread that has slept gets its core back soon.
+Duration Pace::pause_in_a_crowd(Duration still, Time now) {
+  constexpr Duration kShortStall = 500us;
+  constexpr Duration kLongestSpin = 1ms;
+  constexpr Duration kHeirsSpin = 300us;
+  constexpr Duration kHandOver = 18us;
+  // Its thread's other tasks must not wait for a spin.
+  const bool may_spin = !member_.platform.in_task();
+  if (may_spin && !dozing_ && still < kShortStall && now - began_ < kLongestSpin) return {};
+  if (may_spin && grants_ahead_ <= 1 && still < kHeirsSpin) return {};
+  dozing_ = still < kLongStillness;
+  return std::max({(grants_ahead_ - 1) * kHandOver, std::min<Duration>(still / 8, 1ms), long_nap(still)});
+}
+
+// It spins while the lock is moving, then offers its core, then sleeps.
+Duration Pace::pause_at_ease(Duration still, Time now) {
+  constexpr Duration kShortStall = 5us;
+  constexpr Duration kLongestSpin = 50us;
+  dozing_ = false;
+  if (still > kLongStillness) return long_nap(still);
+  if (still < kShortStall && now - spinning_since_ < kLongestSpin) return {};
+  member_.yield_policy.yield();
+  spinning_since_ = member_.platform.now();
+  return {};
+}
+
+}  // namespace fablock::detail

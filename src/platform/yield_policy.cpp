@@ -1,0 +1,64 @@
+#include "platform/yield_policy.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSomebodyRan = 2us;
+constexpr Duration kSharedFor = 2ms;
+constexpr Duration kSlowYield = 1ms;
+constexpr int kSlowYieldsOfACrowd = 2;  // One may be just a hiccup of the machine.
+constexpr Duration kCrowdedFor = 200ms;
+constexpr Duration kTurn = 1ms;  // Well short of a time slice, which could end inside a lock.
+// A convoy empties only if its members stay away for longer than it takes to serve them all.
+constexpr Duration kLongestBackoffPerPeer = 1ms;
+constexpr int kBackoffsRemembered = 4;
+
+}  // namespace
+
+void YieldPolicy::yield() {
+  const Time before = platform_.now();
+  platform_.yield();
+  const Time after = platform_.now();
+  last_yield_ = after;
+  const bool slow = after - before >= kSlowYield;
+  slow_yields_ = static_cast<std::uint16_t>(slow_yields_ << 1U | (slow ? 1U : 0U));
+  if (slow && std::popcount(slow_yields_.load()) >= kSlowYieldsOfACrowd) crowded_until_ = after + kCrowdedFor;
+  if (after - before >= kSomebodyRan) shared_until_ = after + kSharedFor;
+}
+
+// A thread that gives the core back at once may be an heir, and gets it every time. One that keeps it for a
+// slice gets it after each turn, and often enough besides to tell whether it is still there.
+void YieldPolicy::between_locks(Duration waited) {
+  const Time now = platform_.now();
+  if (now >= crowded_until_.load()) {
+    if (now < shared_until_.load()) yield();
+    return;
+  }
+  if (now - last_unlock_.exchange(now) - waited > kTurn) turn_began_ = now;
+  const Time yielded = last_yield_;
+  if (now - std::max(turn_began_.load(), yielded) > kTurn || now - yielded > kCrowdedFor / 5) yield();
+}
+
+// As on Ethernet: a pause of random length, which doubles each time that the caller comes back to a convoy.
+// The first costs nothing, so a caller that has other things to do never pauses.
+void YieldPolicy::back_off(const Convoy& convoy) {
+  const bool again = convoy.joined < backoff_until_.load();
+  const Duration backoff =
+      again ? std::min(std::max(2 * backoff_.load(), convoy.waited), convoy.peers * kLongestBackoffPerPeer)
+            : 0ms;
+  const Duration pause = backoff / 4 + Duration(platform_.random() % (1 + backoff.count() * 3 / 2));
+  const Time end = platform_.now() + pause;
+  backoff_ = backoff;
+  backoff_until_ = end + kBackoffsRemembered * std::max(backoff, convoy.waited);
+  if (!again) return between_locks(convoy.waited);
+  // A wait, unlike a sleep, ends when a binding wants to answer an interrupt.
+  const std::atomic<std::uint32_t> never{0};
+  while (!platform_.expired(end)) platform_.wait(never, 0, end);
+}
+
+}  // namespace fablock::detail
