@@ -10,18 +10,22 @@ ARCHIVES = sorted((pathlib.Path(__file__).parent / "regions").glob("*.tar.gz"))
 
 
 class OldRegion(Region):
-    def __init__(self, path, served):
+    def __init__(self, path, served, stripes):
         self.path = self.name = str(path)
         self.started = []
         if served:
-            self.serve()
+            self.name = "tcp://" + ",".join(self.serve_stripe(stripe) for stripe in range(stripes))
+
+    def serve_stripe(self, stripe):
+        self.serve("--stripe", stripe)
+        return self.name.removeprefix("tcp://")
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
 def old(request, served, tmp_path):
     with tarfile.open(request.param) as archive:
         (tmp_path / "region").write_bytes(archive.extractfile("region").read())
-    region = OldRegion(tmp_path / "region", served)
+    region = OldRegion(tmp_path / "region", served, 2 if "striped" in request.param.name else 1)
     yield region
     region.close()
 
