@@ -1,5 +1,7 @@
 # The word server's disk
 
+This is about version 0.1.0. [server-store.md](server-store.md) says what replaced its mapping and its witnesses.
+
 ## Log first, then memory
 
 A write may be acknowledged, and shown to readers, only once it is on disk. There were two ways, and we compared
