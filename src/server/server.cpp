@@ -76,6 +76,11 @@ class Server::Parts {
         server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections});
     loop_.start();
     running_ = true;
+    // A lone server serves once its first entry is on disk, and that job is ahead of this one.
+    const auto started = std::make_shared<std::promise<void>>();
+    loop_.offload(
+        server::Worker::log, [] {}, [started] { started->set_value(); });
+    started->get_future().wait();
   }
 
   Result<> stop() {

@@ -74,7 +74,8 @@ def test_the_systemd_unit_is_sandboxed_and_leaves_its_folder_where_it_is(prefix,
     unit = prefix / "lib/systemd/system/fablock-server.service"
     run(f"systemd-analyze security --offline=true --threshold=20 '{unit}'", tmp_path)
     assert "DynamicUser" not in unit.read_text()
-    made = run(f"systemd-sysusers --dry-run --root . '{prefix}/lib/sysusers.d/fablock.conf' 2>&1", tmp_path)
+    users = prefix / "lib/sysusers.d/fablock.conf"
+    made = run(f"mkdir etc && systemd-sysusers --dry-run --root '{tmp_path}' '{users}' 2>&1", tmp_path)
     assert re.search("^User=(.*)", unit.read_text(), re.MULTILINE)[1] in made
 
 
