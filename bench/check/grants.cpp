@@ -4,7 +4,6 @@ namespace fablock::bench {
 namespace {
 
 constexpr std::uint64_t kStreak = 8;
-constexpr std::uint64_t kGrantsOfAnOffer = 4;
 // A wait that is longer than this has only the grants of its last part counted.
 constexpr Duration kMemory = std::chrono::seconds(3);
 
@@ -54,9 +53,7 @@ void GrantCheck::check_bypass(const Event& call, const ClockView& view, const Ru
   if (call.announced == Duration{}) return;
   const std::uint64_t passed = passed_since(call.announced);
   verdict.max_bypass = std::max(verdict.max_bypass, passed);
-  // An append may leave the queue to offer its row, and have to join it again.
-  const std::uint64_t bound = call.shared ? 2 * rules.peers + kGrantsOfAnOffer : rules.peers;
-  verdict.expect(passed <= bound, Promise::bypass, call, "a waiter was passed ", passed, " times");
+  verdict.expect(passed <= rules.peers, Promise::bypass, call, "a waiter was passed ", passed, " times");
 }
 
 void GrantCheck::count_streak(const Event& call, Verdict& verdict) {

@@ -16,6 +16,10 @@ void Witness::on_mark(std::string_view branch, std::uint64_t subject) {
   if (branch == "lock.announced") {
     if (Announcements* mine = host_.announcements()) mine->emplace_back(subject, host_.now() - board_.origin);
     offer(Aim::waiter);
+  } else if (branch == "lock.left_queue") {
+    if (Announcements* mine = host_.announcements()) {
+      std::erase_if(*mine, [&](const auto& announcement) { return announcement.first == subject; });
+    }
   } else if (branch == "submit.granted") {
     offer(Aim::holder);
   } else if (branch == "repair.began") {

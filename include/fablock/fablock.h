@@ -26,6 +26,8 @@ extern "C" {
 
 // Why this thread's last failed call failed. The text lasts until its next one does.
 const char* fablock_error_message(void);
+// Whether that call may succeed later with nobody stepping in.
+bool fablock_error_transient(void);
 
 // ---- Tables and domains ----
 
@@ -46,6 +48,7 @@ typedef struct fablock_format_options {
   uint32_t stripes;
   bool overwrite;
   const char* const* hosts;  // Ends with NULL.
+  const uint64_t* epochs_above;
 } fablock_format_options;
 
 typedef struct fablock_open_options {
@@ -99,6 +102,10 @@ int fablock_consistent(fablock_guard* guard);
 int fablock_inconsistent(fablock_guard* guard);
 // Frees the guard and sets it to NULL, whatever it returns. A second unlock gives EPERM.
 int fablock_unlock(fablock_guard** guard);
+
+// Promises that only this thread will unlock it. Its waits for the domain, which could never end, then give
+// EINVAL.
+int fablock_pin(fablock_guard* guard);
 
 uint64_t fablock_epoch(const fablock_guard* guard);
 bool fablock_dirty(const fablock_guard* guard);

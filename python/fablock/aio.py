@@ -4,10 +4,14 @@ from __future__ import annotations
 
 import asyncio
 import itertools
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
 from typing import TYPE_CHECKING
 
-from fablock._native import Column, Peer, Receipt, Submission
-from fablock.errors import Timeout
+from fablock import _native
+from fablock._native import Column, Domain, Errand, Guard, Peer, Receipt, Submission
+from fablock.errors import Error, Timeout
+from fablock.table import Table
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -69,3 +73,44 @@ async def submit(column: Column, row: ReadableBuffer) -> Submission:
 async def append(column: Column, row: ReadableBuffer) -> Receipt:
     """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
     return await (await submit(column, row))
+
+
+async def _result_of(errand: Errand) -> list[Guard]:
+    loop, ended = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(errand, ended.set)
+    try:
+        await ended.wait()
+        return errand.take()
+    except asyncio.CancelledError:
+        errand.cancel()
+        await ended.wait()
+        raise
+    finally:
+        loop.remove_reader(errand)
+        errand.cancel()
+        errand.discard()
+
+
+@asynccontextmanager
+async def lock_all(domains: Iterable[Domain]) -> AsyncIterator[tuple[Guard, ...]]:
+    """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
+    guards = tuple(await _result_of(_native.start_locking(list(domains))))
+    try:
+        yield guards
+    except BaseException:
+        with suppress(Error):  # It must not hide the block's own exception.
+            await _result_of(_native.start_unlocking(guards, True))
+        raise
+    await _result_of(_native.start_unlocking(guards, False))
+
+
+@asynccontextmanager
+async def lock(domain: Domain) -> AsyncIterator[Guard]:
+    """The same for one."""
+    async with lock_all([domain]) as (guard,):
+        yield guard
+
+
+async def flush(table: Table) -> None:
+    """Table.flush()."""
+    await _result_of(_native.start_flushing(table._peer))

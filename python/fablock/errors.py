@@ -4,6 +4,9 @@
 class Error(Exception):
     """The base of all the others."""
 
+    transient = False
+    """Whether the same call may succeed later with nobody stepping in."""
+
 
 class UnknownOutcome(Error):
     """An append was cut short while it committed. Give `token` to Table.settle().

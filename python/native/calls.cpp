@@ -58,6 +58,12 @@ py::object message_of(const Error& error) {
   return checked(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
 }
 
+py::object exception_for(std::string_view code, const Error& error) {
+  py::object exception = error_class(code)(message_of(error));
+  exception.attr("transient") = error.transient();
+  return exception;
+}
+
 }  // namespace
 
 bool is_quick(const Domain& domain, std::size_t bytes) {
@@ -88,7 +94,7 @@ std::string path_of(py::handle path) {
 void prepare_errors() { errors_module = py::module_::import("fablock.errors").release(); }
 
 void set_error(std::string_view code, const Error& error) {
-  PyErr_SetObject(error_class(code).ptr(), message_of(error).ptr());
+  PyErr_SetObject(error_class(code).ptr(), exception_for(code, error).ptr());
 }
 
 void raise(std::string_view code, const Error& error) {
@@ -98,7 +104,7 @@ void raise(std::string_view code, const Error& error) {
 
 py::object exception_for(const Receipt& receipt) {
   const Error& error = receipt.error.value();
-  if (receipt.outcome != Outcome::unknown) return error_class(name(error.code()))(message_of(error));
+  if (receipt.outcome != Outcome::unknown) return exception_for(name(error.code()), error);
   return error_class("unknown_outcome")(message_of(error), receipt.token.to_string());
 }
 

@@ -70,7 +70,7 @@ Receipt committed(Receipt receipt);
 // The Guard of a Python object. Python can hand it to two threads, or drop it at any point.
 class SharedGuard {
  public:
-  explicit SharedGuard(Guard guard) : guard_(std::move(guard)) {}
+  explicit SharedGuard(Guard guard, bool waited = true) : guard_(std::move(guard)), waited_(waited) {}
   SharedGuard(SharedGuard&&) = default;
   ~SharedGuard();
 
@@ -89,6 +89,10 @@ class SharedGuard {
   auto use(std::size_t bytes, Body&& body) {
     return is_quick(get(), bytes) ? body(guard_) : use(body);
   }
+  // After a long queue, an unlock may sleep to let the queue dissolve.
+  Result<> unlock() {
+    return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
+  }
 
  private:
   struct InUse {
@@ -98,6 +102,7 @@ class SharedGuard {
   };
 
   Guard guard_;
+  bool waited_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 
@@ -115,15 +120,18 @@ struct SharedReceipts {
   std::vector<TaggedReceipt> taken;
 };
 
+class Errand;
+
 template <class T, class... Classes>
 concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
 concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
-                       SharedReceipts>;
+                       SharedReceipts, Errand>;
 
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);
+void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
 
 }  // namespace fablock::python

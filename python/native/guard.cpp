@@ -30,14 +30,14 @@ void write(SharedGuard& shared, std::uint64_t offset, py::handle data) {
 }
 
 py::handle enter(py::handle self) {
-  held(self.cast<SharedGuard&>());
+  held(self.cast<SharedGuard&>()).pin();
   return self;
 }
 
 void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::handle /*traceback*/) {
   if (!shared.get().held()) return;
   if (!exception.is_none()) shared.get().mark_dirty();
-  const Result<> unlocked = shared.use(0, std::mem_fn(&Guard::unlock));
+  const Result<> unlocked = shared.unlock();
   // A failed unlock must not hide the block's own exception, and a forked child has nothing to unlock.
   if (exception.is_none() && !unlocked.is(Errc::forked)) unlocked.value();
 }
@@ -63,7 +63,10 @@ py::object as_method(const py::cpp_function& function) {
 
 py::class_<SharedGuard> bind_guard(py::module_& module) {
   // A signal could interrupt methods that were written in Python, before they had unlocked anything.
-  module.attr("enter_all") = as_method(py::cpp_function([](py::tuple guards) { return guards; }));
+  module.attr("enter_all") = as_method(py::cpp_function([](py::tuple guards) {
+    for (const py::handle guard : guards) enter(guard);
+    return guards;
+  }));
   module.attr("leave_all") = as_method(py::cpp_function(leave_all));
   return py::class_<SharedGuard>(module, "Guard")
       .def_property_readonly("epoch", [](SharedGuard& shared) { return shared.get().epoch(); })
@@ -74,7 +77,7 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
       .def("read", read, "offset"_a, "size"_a)
       .def("write", write, "offset"_a, "data"_a)
       .def("check", [](SharedGuard& shared) { shared.use(std::mem_fn(&Guard::check)).value(); })
-      .def("unlock", [](SharedGuard& shared) { shared.use(0, std::mem_fn(&Guard::unlock)).value(); })
+      .def("unlock", [](SharedGuard& shared) { shared.unlock().value(); })
       .def("__enter__", enter)
       .def("__exit__", leave);
 }

@@ -32,7 +32,11 @@ PYBIND11_MODULE(_native, module) {
     try {
       std::rethrow_exception(std::move(thrown));
     } catch (const fablock::Error& error) {
-      set_error(name(error.code()), error);
+      try {
+        set_error(name(error.code()), error);
+      } catch (py::error_already_set& failure) {
+        failure.restore();
+      }
     }
   });
 
@@ -41,6 +45,7 @@ PYBIND11_MODULE(_native, module) {
   bind_table(module);
   auto column = bind_column(module, guard);
   bind_submit(module, column);
+  bind_errand(module);
   for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
     if (py::isinstance<py::type>(value)) seal(value.cast<py::type>());
   }

@@ -22,7 +22,8 @@ Profile profile_for(const std::string& name) {
 
 void format(py::handle region, std::uint32_t peers, std::uint32_t domains, std::uint64_t size,
             double dead_after, const std::string& backend, const std::string& profile, std::uint32_t stripes,
-            bool overwrite, const std::vector<std::string>& hosts) {
+            bool overwrite, const std::vector<std::string>& hosts,
+            std::optional<std::uint64_t> epochs_above) {
   const FormatOptions options{.peers = peers,
                               .domains = domains,
                               .size = size,
@@ -31,7 +32,8 @@ void format(py::handle region, std::uint32_t peers, std::uint32_t domains, std::
                               .profile = profile_for(profile),
                               .stripes = stripes,
                               .overwrite = overwrite,
-                              .hosts = hosts};
+                              .hosts = hosts,
+                              .epochs_above = epochs_above};
   const std::string path = path_of(region);
   call([&] { return Table::format(path, options); }).value();
 }
@@ -96,7 +98,7 @@ SharedGuard lock(const Domain& domain, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain)) {
     Result<Guard> guard = domain.try_lock();
-    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard));
+    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard), /*waited=*/false);
   }
   return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
 }
@@ -118,7 +120,7 @@ void bind_table(py::module_& module) {
              "domains"_a = defaults.domains, "size"_a = defaults.size,
              "dead_after"_a = std::chrono::duration<double>(defaults.dead_after).count(),
              "backend"_a = "shim", "profile"_a = "serial", "stripes"_a = defaults.stripes,
-             "overwrite"_a = defaults.overwrite, "hosts"_a = defaults.hosts);
+             "overwrite"_a = defaults.overwrite, "hosts"_a = defaults.hosts, "epochs_above"_a = py::none());
 
   HandleClass<Domain>(module, "Domain")
       .def_property_readonly("name", &Domain::name)

@@ -11,6 +11,7 @@ namespace {
 
 // Fixed in size, so that it can report a lack of memory.
 thread_local std::array<char, 1024> last_message{};
+thread_local bool last_was_transient = false;
 
 int errno_for(Errc code) {
   // clang-format off
@@ -44,18 +45,24 @@ int errno_for(Errc code) {
 
 }  // namespace
 
-int report(int number, const char* message) noexcept {
+int report(int number, const char* message, bool transient) noexcept {
+  last_was_transient = transient;
   std::snprintf(last_message.data(), last_message.size(), "%s", message);
   return number;
 }
 
-int report(const Error& error) noexcept { return report(errno_for(error.code()), error.what()); }
+int report(const Error& error) noexcept {
+  return report(errno_for(error.code()), error.what(), error.transient());
+}
 
 int errno_for(const Receipt& receipt) {
   return receipt ? 0 : receipt.outcome == Outcome::unknown ? EINPROGRESS : errno_for(receipt.error->code());
 }
 
-int status(const Receipt& receipt) { return receipt ? 0 : report(errno_for(receipt), receipt.error->what()); }
+int status(const Receipt& receipt) {
+  if (receipt.outcome == Outcome::unknown) return report(EINPROGRESS, receipt.error->what());
+  return receipt ? 0 : report(*receipt.error);
+}
 
 fablock_receipt convert(const Receipt& receipt) {
   return {receipt.position, receipt.epoch, std::bit_cast<fablock_token>(receipt.token), receipt.dirty};
@@ -79,3 +86,5 @@ Guard& held(fablock_guard* guard) {
 }  // namespace fablock::c
 
 const char* fablock_error_message() { return fablock::c::last_message.data(); }
+
+bool fablock_error_transient() { return fablock::c::last_was_transient; }

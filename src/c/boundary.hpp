@@ -16,7 +16,7 @@ struct fablock_reader : fablock::ColumnReader {};
 namespace fablock::c {
 
 // These keep the message for fablock_error_message(), and give the errno value.
-int report(int number, const char* message) noexcept;
+int report(int number, const char* message, bool transient = false) noexcept;
 int report(const Error& error) noexcept;
 
 template <class T>

@@ -56,6 +56,10 @@ int fablock_consistent(fablock_guard* guard) {
   });
 }
 
+int fablock_pin(fablock_guard* guard) {
+  return boundary([&] { return held(guard).pin(), 0; });
+}
+
 int fablock_inconsistent(fablock_guard* guard) {
   return boundary([&] {
     held(guard).mark_dirty();

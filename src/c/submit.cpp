@@ -73,7 +73,8 @@ int fablock_submission_wait(const fablock_submission* submission, int64_t timeou
   return boundary([&] {
     *required(receipt, "receipt") = {};
     const Result<Receipt> ready = required(submission, "submission")->wait(after(timeout));
-    if (!ready) return ready.is(Errc::timeout) ? report(EAGAIN, ready.error().what()) : report(ready.error());
+    if (!ready)
+      return ready.is(Errc::timeout) ? report(EAGAIN, ready.error().what(), true) : report(ready.error());
     *receipt = convert(*ready);
     return status(*ready);
   });

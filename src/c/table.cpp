@@ -23,6 +23,7 @@ FormatOptions convert(const fablock_format_options* given) {
   take(options.overwrite, given->overwrite);
   for (auto* host = given->hosts; host != nullptr && *host != nullptr; ++host)
     options.hosts.emplace_back(*host);
+  if (given->epochs_above != nullptr) options.epochs_above = *given->epochs_above;
   return options;
 }
 

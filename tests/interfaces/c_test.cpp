@@ -301,6 +301,16 @@ TEST_P(CTest, ManyDomainsAreOpenedAndRemovedAtOnce) {
   }
 }
 
+TEST_P(CTest, AWaitForAPinnedGuardIsRefusedForGood) {
+  fablock_guard* second = nullptr;
+  ASSERT_OK(fablock_lock(a, &guard));
+  EXPECT_EQ(fablock_timedlock(a, kShort, &second), ETIMEDOUT);
+  EXPECT_TRUE(fablock_error_transient());
+  ASSERT_OK(fablock_pin(guard));
+  EXPECT_EQ(fablock_lock(a, &second), EINVAL);
+  EXPECT_FALSE(fablock_error_transient());
+}
+
 TEST_P(CTest, ABadArgumentIsNamed) {
   fablock_domain* domain = a;
   fablock_column* column = nullptr;

@@ -54,9 +54,11 @@ def test_ctrl_c_ends_a_wait_and_leaves_no_claim(table, child, wait):
 
 
 def test_a_signal_ends_a_wait_behind_a_thread_of_the_same_peer(table, on_alarm):
-    with table.lock("a"), pytest.raises(Alarm):
+    held = table.lock("a")
+    with pytest.raises(Alarm):
         on_alarm(ring)
         table.lock("a")
+    held.unlock()
     assert not is_dirty(table, "a")
 
 
@@ -74,7 +76,7 @@ def test_a_signal_ends_a_wait_for_a_paused_server(table, server, on_alarm):
 
 @pytest.mark.parametrize("region", ["tcp"], indirect=True)
 @pytest.mark.parametrize("call", [lambda guard: guard.write(0, b"x"), lambda guard: guard.read(0, 1)])
-def test_a_signal_ends_a_guards_wait_for_a_paused_server_and_with_it_the_life(table, server, on_alarm, call):
+def test_a_signal_ends_a_guards_wait_for_a_paused_server_but_not_the_life(table, server, on_alarm, call):
     life = table.identity
     with pytest.raises(Alarm), table.lock("a") as guard:
         server.process.send_signal(signal.SIGSTOP)
@@ -83,7 +85,7 @@ def test_a_signal_ends_a_guards_wait_for_a_paused_server_and_with_it_the_life(ta
         call(guard)
     server.process.send_signal(signal.SIGCONT)
     assert is_dirty(table, "a")
-    assert table.identity != life
+    assert table.identity == life
 
 
 @pytest.mark.parametrize("region", ["tcp"], indirect=True)

@@ -164,3 +164,16 @@ def test_a_stopped_peer_is_revoked_after_its_own_lease(table, region, child):
     holder.stdout.readline()
     holder.send_signal(signal.SIGSTOP)
     assert is_dirty(table, "a")
+
+
+@pytest.mark.parametrize("wait", [
+    lambda table: table.lock("a"),
+    lambda table: table.lock_all(["b", "a"]),
+    lambda table: table.column("a").append(b"x"),
+    lambda table: table.remove("a"),
+])
+def test_a_wait_for_ones_own_with_block_is_refused_at_once(table, wait):
+    for block in lambda: table.lock("a"), lambda: table.lock_all(["a"]):
+        with block(), pytest.raises(errors.InvalidArgument) as refusal:
+            wait(table)
+        assert not refusal.value.transient

@@ -1,0 +1,106 @@
+// Waits that run as tasks of the library's own loop, for asyncio. Many of them share one thread.
+#include <unistd.h>
+
+#include "calls.hpp"
+#include "platform/beacon.hpp"
+#include "platform/system.hpp"
+#include "table/open_domain.hpp"
+
+namespace fablock::python {
+
+class Errand {
+ public:
+  using Body = std::function<Result<std::vector<Guard>>(Deadline)>;
+
+  explicit Errand(Body body)
+      : body_(std::move(body)),
+        task_(detail::system_platform().start_task([this, until = deadline_for({})] { run(until); })) {}
+  Errand(const Errand&) = delete;
+  ~Errand() {
+    cancelled_ = true;
+    if (getpid() != process_) std::ignore = task_.release();  // A forked child has no such task.
+    task_.reset();
+  }
+
+  // Readable once it has ended, with a result or cancelled.
+  int descriptor() const { return beacon_.descriptor(); }
+  void cancel() { cancelled_ = true; }
+
+  // The guards count as the calling thread's from now on.
+  std::vector<SharedGuard> take() {
+    if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
+    std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
+    std::vector<SharedGuard> guards;
+    guards.reserve(granted.size());
+    for (Guard& guard : granted) {
+      guards.emplace_back(detail::Access::guard(detail::Access::take(guard)));
+    }
+    return guards;
+  }
+  // A grant that nobody took goes back as it was.
+  void discard() {
+    if (!ended_) return;
+    const std::optional<Result<std::vector<Guard>>> untaken = std::exchange(result_, {});
+  }
+
+ private:
+  struct Current {
+    const Errand* errand = nullptr;
+  };
+
+  void run(Deadline deadline) {
+    detail::system_platform().locals().get<Current>().errand = this;
+    {
+      const detail::Interruption interruption(
+          [] { return detail::system_platform().locals().get<Current>().errand->cancelled_.load(); });
+      result_ = body_(deadline);
+    }
+    if (cancelled_) result_.reset();
+    ended_ = true;
+    beacon_.light();
+  }
+
+  const Body body_;
+  const pid_t process_ = getpid();
+  detail::Beacon beacon_;
+  std::atomic<bool> cancelled_ = false;
+  std::atomic<bool> ended_ = false;
+  std::optional<Result<std::vector<Guard>>> result_;
+  std::unique_ptr<detail::Activity> task_;
+};
+
+void bind_errand(py::module_& module) {
+  using Owned = std::unique_ptr<Errand, DeleteUnlocked>;
+  HandleClass<Errand>(module, "Errand")
+      .def("fileno", &Errand::descriptor)
+      .def("cancel", &Errand::cancel)
+      .def("take", &Errand::take)
+      .def("discard", &Errand::discard);
+  module.def("start_locking", [](const std::vector<Domain>& domains) {
+    return Owned(new Errand([domains](Deadline deadline) { return lock_all(domains, deadline); }));
+  });
+  module.def("start_unlocking", [](const py::tuple& guards, bool dirty) {
+    const auto held = std::make_shared<std::vector<Guard>>();
+    for (const py::handle each : guards) {
+      Guard& guard = each.cast<SharedGuard&>().get();
+      if (dirty) guard.mark_dirty();
+      if (guard.held()) held->push_back(std::move(guard));
+    }
+    return Owned(new Errand([held](Deadline) {
+      Result<std::vector<Guard>> outcome = std::vector<Guard>();
+      for (Guard& guard : *held) {
+        if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked.error();
+      }
+      return outcome;
+    }));
+  });
+  module.def("start_flushing", [](const Table& table) {
+    return Owned(new Errand([table](Deadline deadline) -> Result<std::vector<Guard>> {
+      const Result<> flushed = flush(table, deadline);
+      if (!flushed) return flushed.error();
+      return std::vector<Guard>();
+    }));
+  });
+}
+
+}  // namespace fablock::python
