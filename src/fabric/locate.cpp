@@ -99,6 +99,11 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
   create_medium(region, spec, overwrite, {open_old, format_and_fill});
 }
 
+void require_latest_copy(const Pool& pool) {
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  if (mapped != nullptr && mapped->file().visits()) mapped->file().visits()->require_latest();
+}
+
 bool opens_by_path(const std::string& path) {
   const Medium medium(path);
   return medium.is_device() || read_ready_label(medium).medium_bytes() == medium.size();

@@ -16,6 +16,9 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts = {});
 
+// Fails with Errc::bad_region if the pool is a file that is behind its mark, and so lacks writes.
+void require_latest_copy(const Pool& pool);
+
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "column/record.hpp"
+#include "fabric/locate.hpp"
 #include "inspect/batches.hpp"
 #include "inspect/columns.hpp"
 #include "inspect/report.hpp"
@@ -22,6 +23,8 @@ class Checker {
       : region_(region), fabric_(*region.fabric), layout_(region.layout), scope_(scope) {}
 
   Verdict run() && {
+    if (const Result<> latest = attempt([&] { require_latest_copy(*region_.pool); }); !latest)
+      add("header", {}, latest.error().what());
     for (const std::string& fault : check_seats(fabric_, *region_.pool, layout_)) add("seat", {}, fault);
     if (baton_is_damaged(fabric_, layout_)) add("seat", {}, "the line that says who sweeps is damaged");
     for (const std::string& fault : check_catalogue(fabric_, layout_)) add("catalogue", {}, fault);

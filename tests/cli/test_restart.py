@@ -118,6 +118,14 @@ def test_a_backup_that_is_put_back_grants_no_epoch_again(disk):
     assert epoch > highest and dirty
 
 
+def test_an_older_copy_in_the_originals_place_is_a_fault_and_is_not_used(disk):
+    old = pathlib.Path(disk.path).read_bytes()
+    disk.grant("events")
+    overwrite(disk.path, 0, old)
+    assert b"older copy" in fablock("check", disk, status=1).stdout
+    assert b"older copy" in refusal("append", disk, "events")
+
+
 def test_a_backup_is_served_only_if_it_is_said_to_be_the_latest_state(regions):
     used = regions()
     epoch = used.grant("events")[0]

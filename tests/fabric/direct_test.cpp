@@ -267,7 +267,7 @@ TEST_F(Direct, WithNoConfirmedFenceTheDomainStaysLockedAndTheReasonIsKnown) {
   FormatOptions options = small_table();
   options.backend = Backend::direct;
   options.hosts = {"east", "west"};
-  options.overwrite = true;
+  std::filesystem::remove(path_);
   Table::format(path_, options).value();
   const Shared<std::atomic<Seat>> seat;
   Child holder([&] {

@@ -180,7 +180,7 @@ TEST_P(FileIdentity, ALabelOfVersionOneIsRaisedOnlyOnceTheOldProgramsHaveGone) {
 // Every word of the control plane that a revocation changes is flipped bit by bit, and zeroed.
 TEST_P(FileIdentity, DamageNeverUndoesARevocation) {
   const auto pool = open();
-  const auto words = static_cast<FilePool&>(*pool).file().control<std::uint64_t>(0, 16'384);
+  const auto words = static_cast<FilePool&>(*pool).file().control<RevocationWord>(0, 16'384);
   const auto victim = pool->attach(0, 1);
   const std::vector<std::uint64_t> before(words.begin(), words.end());
   pool->revoke(0, {1, 1, Cause::silent});

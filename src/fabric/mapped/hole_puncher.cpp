@@ -6,7 +6,7 @@
 #include "platform/system.hpp"
 
 // clone(2), under the name that the sanitizers do not take for a fork.
-// NOLINTNEXTLINE(bugprone-reserved-identifier)
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
 
 namespace fablock::detail {
