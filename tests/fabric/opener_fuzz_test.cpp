@@ -19,7 +19,8 @@ class OpenerFuzz : public PoolInFile {
                           .dead_after = 10min,
                           .backend = backend,
                           .profile = Profile::free,
-                          .overwrite = true})
+                          .overwrite = true,
+                          .epochs_above = 0})
         .value();
   }
 
