@@ -18,6 +18,8 @@ constexpr std::uint64_t kFewestRows = 8;  // The audit of a half-full column the
 constexpr double kSecondsInAColumn = 1;
 // A cold column would otherwise be truncated after every few rows, and each truncation takes the lock.
 constexpr double kSpareRowsForSubmits = 512;
+constexpr double kRoomInMemory = 0x1p29;  // Every peer maps all of it before the load.
+constexpr double kRoomInServers = 0x1p33;
 constexpr double kDeviations = 8;  // By which chance never exceeds the mean.
 constexpr double kLargestReplayedColumn = 64 << 20;
 
@@ -48,13 +50,17 @@ void Plan::generate() {
   }
 
   const auto row = static_cast<double>(Column::footprint(settings_.bytes));
+  // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
+  const double room = settings_.fabric == "tcp" ? kRoomInServers / settings_.mirrors : kRoomInMemory;
+  const bool all_fit = settings_.rate * settings_.seconds * row <= room;
   for (const double weight : weights) {
     const double rate = settings_.rate * weight / popularity_.back();
     const double all = rate * settings_.seconds;
     const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
-    const double wanted = settings_.api == Api::submit
-                              ? std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits)
-                              : std::min(all, rate * kSecondsInAColumn);
+    const double for_submits =
+        all_fit ? enough : std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits);
+    const double wanted =
+        settings_.api == Api::submit ? for_submits : std::min(all, rate * kSecondsInAColumn);
     size_column(enough * row, wanted * row, row);
   }
 }

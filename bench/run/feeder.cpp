@@ -79,6 +79,11 @@ void Feeder::conclude(std::uint64_t tag, const Receipt& receipt, Duration time) 
   const bool room_comes = board_.settings.parts == 0 && time < row.request.at + 10 * timeout_;
   if (receipt.is(Errc::column_full) && room_comes) return turned_away_.push_back(row.request);
   tally_.add(row.request.at, time, static_cast<bool>(receipt));
+  // It is the audit that has fallen behind, unless the column had room for every row of the run.
+  if (receipt.is(Errc::column_full) &&
+      !std::ranges::all_of(domains, [&](auto each) { return board_.plan.lasts(each); })) {
+    return board_.status(peer_.number).counters.add("harness.gave_up_on_audit");
+  }
   if (!receipt || !board_.settings.history.empty()) log(row, receipt, time);
 }
 
