@@ -91,7 +91,7 @@ class Guard {
   // never end, then fail at once with Errc::invalid_argument. A Mutex does this.
   void pin();
 
-  // The next four give up on a word server that has been silent for 2.5 s, with Errc::unavailable. The guard
+  // The next four give up on a word server that has been silent for 2 s, with Errc::unavailable. The guard
   // stays as it was, and a write or an unlock that was on its way still lands, in order, unless the life
   // ends.
 
@@ -145,6 +145,11 @@ struct Identity {
   std::uint32_t life = 0;  // Higher for each peer that holds the seat.
 };
 
+struct DomainInfo {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
 // One peer of a region. It leaves its seat when the last Table, Domain and Guard made from it is gone.
 class Table {
  public:
@@ -163,6 +168,8 @@ class Table {
                                       Deadline deadline = Deadline::never()) const;
   // Opens the domain, or fails with Errc::not_found.
   Result<Domain> find(std::string_view name, Deadline deadline = Deadline::never()) const;
+  // Every domain that exists throughout the call, and maybe those made or deleted meanwhile, by name.
+  Result<std::vector<DomainInfo>> list(Deadline deadline = Deadline::never()) const;
   // Waits for the domain's lock, erases it, and frees its name and space. Its handles fail with
   // Errc::deleted.
   Result<> remove(std::string_view name, Deadline deadline = Deadline::never()) const;

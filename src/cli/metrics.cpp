@@ -97,6 +97,11 @@ void add_totals(Metrics& metrics, const Report& report) {
   }
   metrics.gauge("size_bytes", "The size of the region.").add({}, report.geometry.size);
   metrics.gauge("allocated_bytes", "The sizes of all domains.").add({}, totals.allocated_bytes);
+  metrics.gauge("row_bytes", "What the rows of all columns take.").add({}, totals.row_bytes);
+  const auto full = fullest(report, 1);
+  metrics.gauge("fullest_column_ratio", "The fill of the fullest column, or 0 if none is half full.")
+      .add({}, full.empty() ? 0 : full.front()->fill());
+  metrics.gauge("offers", "Whether the region has space for offers.").add({}, report.has_offers ? 1 : 0);
   metrics.gauge("peers_max", "Seats.").add({}, report.geometry.seats);
   metrics.gauge("peers", "Seats with a life that is not revoked.").add({}, report.peers.size());
   metrics.gauge("domains_max", "The most domains that the table can have.").add({}, report.geometry.domains);

@@ -33,6 +33,7 @@ Json domain_json(const DomainReport& domain) {
   json["dirty"] = domain.dirty;
   json["epoch"] = domain.epoch;
   json["size_bytes"] = domain.entry.extent.size;
+  json["row_bytes"] = domain.row_bytes;
   json["grants_per_s"] = rounded(domain.grants_per_s);
   json["holder"] = domain.holder ? party_json(*domain.holder) : Json();
   json["waiters"] = array(domain.waiters, party_json);
@@ -74,6 +75,7 @@ Json totals_json(const Report& report) {
           {"dirty", totals.dirty},
           {"damaged", totals.damaged},
           {"allocated_bytes", totals.allocated_bytes},
+          {"row_bytes", totals.row_bytes},
           {"grants_per_s", rounded(totals.grants_per_s)}};
 }
 
@@ -93,6 +95,7 @@ Json to_json(const std::string& region, const Report& report, bool all) {
             {"max_peers", report.geometry.seats},
             {"max_domains", report.geometry.domains},
             {"dead_after_ms", milliseconds(report.geometry.dead_after)},
+            {"offers", report.has_offers},
             {"sampled_ms", milliseconds(report.sampled)},
             {"totals", totals_json(report)},
             {"peers", array(report.peers, peer_json)},

@@ -66,6 +66,11 @@ Cells peer_row(const PeerReport& peer) {
               (peer.queue.threads == 0 ? "" : ", and " + counted(peer.queue.threads, "thread"))};
 }
 
+Cells fill_row(const DomainReport* domain) {
+  return {printable(domain->entry.name), fmt::format("{:.0f}%", 100 * domain->fill()),
+          human_bytes(domain->row_bytes), human_bytes(domain->entry.extent.size)};
+}
+
 Cells revocation_row(const RevocationReport& revocation) {
   const Who& victim = revocation.victim;
   std::string by = revocation.cause == Cause::silent ? "a joiner" : "an operator";
@@ -99,6 +104,13 @@ Lines summary(const std::string& region, const Report& report) {
                           report.peers.size(), geometry.seats, totals.domains, geometry.domains, totals.held,
                           totals.waiters, totals.dirty, totals.grants_per_s)};
   if (totals.damaged != 0) lines.push_back(fmt::format("! {} damaged: see `fablock check`", totals.damaged));
+  if (!report.has_offers) {
+    lines.push_back(report.gap_needed_for_offers == 0
+                        ? "no offers, so hot columns are slower: they need a larger region, or fewer seats"
+                        : fmt::format("no offers, so hot columns are slower: remove domains until each "
+                                      "stripe has {} free in one piece",
+                                      human_bytes(report.gap_needed_for_offers)));
+  }
   const auto silent = [&](const PeerReport& peer) {
     return !peer.heard && peer.silence > geometry.dead_after;
   };
@@ -125,6 +137,9 @@ Lines draw(const std::string& region, const Report& report, bool all, const RowL
   add_table(lines, {"DOMAIN", "STATE", "EPOCH", "HOLDER", "HELD", "WAITING"}, shown, limits.domains,
             domain_row);
   add_table(lines, {"HOTTEST", "GRANTS/S", "EPOCH"}, hottest(report, limits.hottest), SIZE_MAX, hot_row);
+
+  add_table(lines, {"FULLEST", "FILL", "ROWS TAKE", "SIZE"}, fullest(report, limits.hottest), SIZE_MAX,
+            fill_row);
 
   std::vector<PeerReport> peers = report.peers;
   if (peers.size() > limits.peers) {

@@ -41,10 +41,12 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
   const Time until = domains.empty() ? kNever : resolve(domains.front(), deadline);
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return {.error = guards.error()};
+  if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards); }); !own)
+    return {.error = own.error()};
   // Here, since a draft's own repair has no deadline.
   for (Guard& guard : *guards) {
     if (const Result<> repaired = as_owner(
-            guard, [&](Owner&) { require_no_revoked_guard(holding_of(guard)); }, until);
+            guard, [](Owner&) {}, until);
         !repaired)
       return {.error = repaired.error()};
   }

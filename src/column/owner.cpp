@@ -83,7 +83,9 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
   }
 }
 
-void require_no_revoked_guard(Holding& holding) {
+void require_no_revoked_guard(std::span<const Guard> taken) {
+  if (taken.empty()) return;
+  const Holding& holding = holding_of(taken.front());
   ThreadGuards::mine(holding.peer().platform())
       .require_none_revoked(holding.peer(), *holding.tenure().member);
 }
@@ -97,7 +99,8 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
   const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return guards.error();
-  Result<> done = holding_of(guards->front()).call([&] { body(*guards, until); });
+  Result<> done = attempt([&] { require_no_revoked_guard(*guards); });
+  if (done) done = holding_of(guards->front()).call([&] { body(*guards, until); });
   for (Guard& guard : *guards) {
     if (!done) {
       Access::give_back(guard, until);

@@ -72,8 +72,9 @@ auto as_owner(Guard& guard, Body&& body, Time deadline = kNever)
   });
 }
 
-// For a call that has taken this lock by itself. See ThreadGuards.
-void require_no_revoked_guard(Holding& holding);
+// For a call that has taken these locks by itself. See ThreadGuards. Its failure is not the present life's,
+// so it must not pass through Holding::call().
+void require_no_revoked_guard(std::span<const Guard> taken);
 
 // Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,

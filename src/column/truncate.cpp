@@ -61,7 +61,6 @@ using namespace detail;
 namespace {
 
 void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline) {
-  require_no_revoked_guard(holding_of(guards.front()));
   std::vector<Holding*> affected;
   std::vector<DomainEntry> columns;
   std::vector<Position> heads;

@@ -1,5 +1,6 @@
 #include "inspect/columns.hpp"
 
+#include "column/gaps.hpp"
 #include "column/scan.hpp"
 #include "platform/fail.hpp"
 
@@ -74,6 +75,29 @@ void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdi
 bool still_there(const Region& region, const DomainEntry& entry) {
   const Result<bool> exists = attempt([&] { return still_exists(*region.fabric, region.layout, entry); });
   return !exists.is(Errc::corrupt) && exists.value();
+}
+
+std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const RecordedColumn> columns) {
+  const auto has_had_rows = [](const RecordedColumn& column) {
+    return column.entry->index != kCatalogueIndex && tail_of(column.cargo) > column.entry->origin;
+  };
+  Fabric& fabric = *region.fabric;
+  for (const RecordedColumn& column : columns) {
+    if (has_had_rows(column)) request_line(fabric, head_line(region.layout, column.entry->index));
+  }
+  fabric.fence();
+  std::vector<std::uint64_t> bytes;
+  for (const RecordedColumn& column : columns) {
+    const Result<std::uint64_t> lines = attempt([&]() -> std::uint64_t {
+      if (!has_had_rows(column)) return 0;
+      const DomainEntry& entry = *column.entry;
+      const Position head =
+          decode_head(region.layout, entry, load_line(fabric, head_line(region.layout, entry.index)));
+      return lines_used({fabric, region.layout, entry}, {head, std::max(head, tail_of(column.cargo))});
+    });
+    bytes.push_back(lines.is(Errc::corrupt) ? 0 : *lines * kLineBytes);
+  }
+  return bytes;
 }
 
 Verdict check_columns(const Region& region, std::span<const RecordedColumn> columns) {

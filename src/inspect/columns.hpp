@@ -14,6 +14,9 @@ struct RecordedColumn {
   Cargo cargo;  // From its record, read earlier.
 };
 
+// How much of its extent each one's rows take, in one round trip. 0 where that cannot be read.
+std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const RecordedColumn> columns);
+
 // Short columns cost two round trips between them. A domain that has never had a row is an empty column.
 Verdict check_columns(const Region& region, std::span<const RecordedColumn> columns);
 

@@ -44,6 +44,7 @@ void summarize(Report& report) {
     totals.held += domain.holder ? 1 : 0;
     totals.waiters += domain.waiters.size();
     totals.dirty += domain.dirty ? 1 : 0;
+    totals.row_bytes += domain.row_bytes;
     totals.allocated_bytes += domain.entry.extent.size;
     totals.grants_per_s += domain.grants_per_s;
   }
@@ -64,6 +65,16 @@ std::vector<const DomainReport*> hottest(const Report& report, std::size_t count
       [](const DomainReport* one, const DomainReport* other) { return hotter(*one, *other); });
   domains.resize(count);
   return domains;
+}
+
+std::vector<const DomainReport*> fullest(const Report& report, std::size_t count) {
+  std::vector<const DomainReport*> columns;
+  for (const DomainReport& domain : report.domains) {
+    if (domain.fill() >= 0.5) columns.push_back(&domain);
+  }
+  std::ranges::stable_sort(columns, std::greater(), &DomainReport::fill);
+  columns.resize(std::min(count, columns.size()));
+  return columns;
 }
 
 }  // namespace fablock::inspect

@@ -32,7 +32,11 @@ struct DomainReport {
   std::vector<Party> waiters{};  // The longest first.
   double grants_per_s = 0;       // How fast the epoch rose. Repairs count too.
   bool damaged = false;
+  std::uint64_t row_bytes = 0;  // How much of the extent its rows take.
 
+  double fill() const {
+    return row_bytes == 0 ? 0 : static_cast<double>(row_bytes) / static_cast<double>(entry.extent.size);
+  }
   bool orphaned() const { return holder && !holder->age; }
   bool notable() const { return damaged || dirty || holder || !waiters.empty(); }
   // "free", "held", "orphaned" or "damaged".
@@ -54,6 +58,7 @@ struct Totals {
   std::size_t dirty = 0;
   std::size_t damaged = 0;
   std::uint64_t allocated_bytes = 0;
+  std::uint64_t row_bytes = 0;
   double grants_per_s = 0;
 };
 
@@ -68,6 +73,8 @@ struct Report {
   std::vector<DomainReport> domains{};
   std::vector<RevocationReport> revocations{};
   std::vector<std::string> catalogue_faults{};  // Entries that are missing from `domains`.
+  bool has_offers = false;
+  std::uint64_t gap_needed_for_offers = 0;  // On each stripe. 0 if the region is too small ever to have them.
 };
 
 inline constexpr std::string_view kCatalogueName = "(catalogue)";
@@ -78,5 +85,7 @@ std::string_view name(Backend backend);
 void summarize(Report& report);
 // By rate, and then by epoch, which counts all the grants there have been.
 std::vector<const DomainReport*> hottest(const Report& report, std::size_t count);
+// Columns that are at least half full, the fullest first.
+std::vector<const DomainReport*> fullest(const Report& report, std::size_t count);
 
 }  // namespace fablock::inspect

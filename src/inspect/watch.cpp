@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "catalogue/offer_space.hpp"
 #include "inspect/batches.hpp"
+#include "inspect/columns.hpp"
 
 namespace fablock::inspect {
 namespace {
@@ -95,13 +97,26 @@ void Watch::add_domains(Report& report) {
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : std::span(entries).subspan(first, count)) indices.push_back(entry.index);
     const Time at = now();
-    for (const Census& census : take_census(*region_.fabric, region_.layout, indices, present, swept)) {
+    const std::vector<Census> censuses =
+        take_census(*region_.fabric, region_.layout, indices, present, swept);
+    std::vector<RecordedColumn> columns;
+    for (std::size_t i = 0; i < count; ++i)
+      columns.push_back({&entries[first + i], censuses[i].record.cargo});
+    const std::vector<std::uint64_t> row_bytes = bytes_of_rows(region_, columns);
+    auto bytes = row_bytes.begin();
+    for (const Census& census : censuses) {
       domains[first] = describe(std::move(entries[first]), census);
       domains[first].grants_per_s = rate(domains[first], at);
+      domains[first].row_bytes = *bytes++;
       ++first;
     }
   });
   if (!domains.back().holder && !domains.back().damaged) domains.pop_back();
+
+  const Result<bool> has_offers = attempt([&] { return has_offer_space(*region_.fabric, region_.layout); });
+  if (has_offers.is(Errc::corrupt)) report.catalogue_faults.emplace_back(has_offers.error().what());
+  report.has_offers = has_offers.is(Errc::corrupt) || *has_offers;
+  report.gap_needed_for_offers = gap_needed_for_offers(region_.layout);
 }
 
 DomainReport Watch::describe(DomainEntry entry, const Census& census) const {

@@ -216,6 +216,7 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
 Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
   const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
   job->blocking = true;
+  ThreadGuards::mine(platform_).require_none_revoked(peer_, *tenure->member);
   job->tied_to = life_id(*tenure->member);
   const Time now = platform_.now();
   if (deadline != kNever &&

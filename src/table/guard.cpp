@@ -14,7 +14,7 @@ namespace {
 
 Error not_held() { return {Errc::not_held, "the guard holds no lock"}; }
 
-constexpr std::chrono::milliseconds kPatience{2500};
+constexpr std::chrono::milliseconds kPatience{2000};
 
 // Runs `body`, which must not outwait a silent server. A slow one that keeps answering is waited for.
 template <class Body>

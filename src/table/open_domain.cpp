@@ -111,6 +111,12 @@ std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
   });
 }
 
-std::string OpenDomain::not_granted() { return text("domain '", entry_->name, "' is held by another owner"); }
+std::string OpenDomain::not_granted() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Holding> holding = holding_;
+  lock.unlock();
+  const std::string trouble = holding ? holding->fabric().trouble() : "";
+  return trouble.empty() ? text("domain '", entry_->name, "' is held by another owner") : trouble;
+}
 
 }  // namespace fablock::detail

@@ -165,6 +165,21 @@ Result<Domain> Table::find(std::string_view name, Deadline deadline) const {
   });
 }
 
+Result<std::vector<DomainInfo>> Table::list(Deadline deadline) const {
+  return peer_->call([&] {
+    const Time until = deadline.from(peer_->platform().now());
+    const std::shared_ptr<Tenure> tenure = peer_->tenure(until);
+    const Member& member = *tenure->member;
+    const ScopedDeadline bounded(member.fabric, until);
+    std::vector<DomainInfo> all;
+    for (DomainEntry& entry :
+         peer_->during(*tenure, [&] { return list_domains(member.fabric, member.layout); }))
+      all.push_back({std::move(entry.name), entry.extent.size});
+    std::ranges::sort(all, {}, &DomainInfo::name);
+    return all;
+  });
+}
+
 Identity Table::identity() const { return peer_->identity(); }
 
 }  // namespace fablock

@@ -129,6 +129,17 @@ TEST_F(Check, TakesPlainDataForNoColumn) {
   EXPECT_THAT(faults(), IsEmpty());
 }
 
+TEST_F(Check, AReportShowsEachColumnsFill) {
+  const Column column(Table::open(file.path())->domain("small", 256).value());
+  for (int row = 0; row < 4; ++row) column.append({}).value();
+  Guard guard = column.domain().lock().value();
+  truncate(guard, 1).value();
+  const Report report = sample(region, {});
+  EXPECT_THAT(fullest(report, 5), ElementsAre(testing::Pointee(Field(&DomainReport::row_bytes, 192))));
+  EXPECT_EQ(report.totals.row_bytes, 192 + 2 * 64);
+  EXPECT_TRUE(report.has_offers);
+}
+
 TEST_F(Check, AReportShowsADamagedDomainFirstAndTheOthersToo) {
   scribble(lines("second").record());
   const Report report = sample(region, {});

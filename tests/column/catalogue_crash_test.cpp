@@ -1,3 +1,5 @@
+#include "catalogue/offer_space.hpp"
+#include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "tests/column/scene.hpp"
 
@@ -115,6 +117,32 @@ TEST(CatalogueCrash, ACallForManyNamesKilledAtAnyStepLosesNothing) {
       std::ignore = victim.table.remove_all(names);
     });
     expect_nothing_lost(scene, survivor);
+    return struck;
+  });
+}
+
+// As in a migrated region that was full.
+TEST(CatalogueCrash, DeletionsMakeRoomForOffersAndEveryDefaultDomainStillFits) {
+  const Texts names{"a", "b", "c", "d", "e", "f"};
+  at_every_step([&](std::uint64_t step) {
+    Scene scene(step, {.peers = 2, .domains = 6, .size = 1 << 20, .stripes = 2});
+    detail::Fabric& memory = scene.world.memory();
+    const detail::Layout& layout = scene.world.layout();
+    post_no_offer_space(memory, layout);
+    rebuild_catalogue(memory, layout, 0);
+    Peer& victim = scene.join();
+    const Peer& survivor = scene.join();
+    survivor.table.domains(names).value();
+    survivor.table.remove("c").value();
+    EXPECT_EQ(offer_space(memory, layout, 0).size, 0U);
+
+    const bool struck =
+        scene.crash(victim, step, sim::Fate::any, [&] { std::ignore = victim.table.remove("d"); });
+    survivor.table.remove_all(Texts{"d", "a"}).value();
+    for (const std::uint32_t stripe : {0, 1})
+      EXPECT_EQ(offer_space(memory, layout, stripe).size, wanted_offer_bytes(layout));
+    EXPECT_TRUE(survivor.table.domains(names));
+    EXPECT_THAT(scene.faults(), IsEmpty());
     return struck;
   });
 }

@@ -263,7 +263,7 @@ TEST(Catalogue, ManyNamesAreMadeAndDeletedInOneGrantEach) {
   EXPECT_TRUE(domains[3].try_lock().is(Errc::busy));
   table.remove_all(Texts{"d", "none", "b", "c"}).value();
   EXPECT_EQ(grants() - before, 2U);
-  EXPECT_EQ(detail::list_domains(scene.world.memory(), scene.world.layout()).size(), 1U);
+  EXPECT_THAT(table.list().value(), ElementsAre(testing::FieldsAre("a", kPage)));
   EXPECT_THAT(scene.faults(), IsEmpty());
 }
 

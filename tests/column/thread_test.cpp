@@ -59,7 +59,8 @@ class CutOff : public testing::Test {
  protected:
   CutOff() {
     world.format({.peers = 2, .domains = 4, .size = 1 << 20, .dead_after = 60s});
-    guard = process.open()->domain("x")->lock().value();
+    table = process.open().value();
+    guard = table->domain("x")->lock().value();
     process.cut_off_for(15s);
   }
 
@@ -72,6 +73,7 @@ class CutOff : public testing::Test {
 
   sim::World world{{.servers = sim::ServerOptions{}}};
   sim::Process& process = world.start_process();
+  std::optional<Table> table;
   Guard guard;
 };
 
@@ -90,7 +92,7 @@ TEST_F(CutOff, AGuardGivesUpOnEachCallAndKeepsItsLock) {
 
 TEST_F(CutOff, AnUnlockGivesUpAndTheDomainIsFreedOnceTheLinkIsBack) {
   expect_to_give_up([&] { return guard.unlock(); });
-  EXPECT_TRUE(world.start_process().open()->find("x")->lock(120s));
+  EXPECT_FALSE(world.start_process().open()->find("x")->lock(30s)->dirty());
 }
 
 }  // namespace
