@@ -58,6 +58,12 @@ class Scenario : public testing::Test {
     return stripe_->judge().writes() > writes;
   }
 
+  // More than can have been under way.
+  void await_new_writes() {
+    const std::uint64_t goal = stripe_->judge().writes() + 5 * kWriters;
+    run_until([&] { return stripe_->judge().writes() > goal; });
+  }
+
   bool all_whole() { return host(0).whole() && host(1).whole() && host(2).whole(); }
 
   void begin_restore() {
@@ -166,7 +172,7 @@ TEST_F(Scenario, ALeaderThatIsCutOffAnswersNoRead) {
 TEST_F(Scenario, AnEmptyMirrorElectsNobodyWhoLacksWhatItAcknowledged) {
   begin();
   cut(0, 2);
-  world_.run_for(500ms);
+  await_new_writes();
   stripe_->kill(0);
   restart_empty(1);
   EXPECT_FALSE(writes_within(2s));
@@ -184,9 +190,8 @@ TEST_F(Scenario, AnEmptyMirrorElectsNobodyWhoLacksWhatItAcknowledged) {
 TEST_F(Scenario, AMirrorWithAnOldDiskDoesNotCampaign) {
   begin();
   cut(0, 2);
-  world_.run_for(100ms);
   const MemoryDisk old = host(1).disk;
-  world_.run_for(500ms);
+  await_new_writes();
   stripe_->kill(0);
   stripe_->kill(1);
   host(1).disk = old;

@@ -27,9 +27,20 @@ Index Leader::append(std::uint8_t kind, Bytes payload) {
   return index;
 }
 
+bool Leader::fit(const Feed& feed) const {
+  const std::optional<Report>& report = heard_.report(feed.follower());
+  return links_.reaches(feed.follower()) && report && report->fit;
+}
+
+// Its disk is full and another's is not, so requests wait for that one, and are not refused.
+bool Leader::must_give_way() const {
+  return replica_.store().short_of_space() && (fit(feeds_[0]) || fit(feeds_[1]));
+}
+
 std::optional<Time> Leader::next_entry() const {
   const Index out = replica_.tail().last().index - replica_.applied();
-  if (hand_over_ || out >= tuning_.depth || replica_.store().congested()) return std::nullopt;
+  if (hand_over_ || out >= tuning_.depth || replica_.store().congested() || must_give_way())
+    return std::nullopt;
   return out == 0 ? Time{} : proposed_at_ + tuning_.gap;
 }
 
@@ -79,11 +90,11 @@ void Leader::consider_handing_over() {
   held_up_ = blocked ? held_up_ + 1 : 0;
   if (hand_over_ && ticks_ > hand_over_->since + tuning_.election) hand_over_.reset();
   if (!established()) used_at_ = ticks_;
-  if (hand_over_ || ticks_ < next_hand_over_ || !established()) return;
+  if (hand_over_ || (ticks_ < next_hand_over_ && !must_give_way()) || !established()) return;
   for (const Feed& candidate : feeds_) {
+    if (!fit(candidate) || candidate.matched() < raft_.committed()) continue;
     const std::optional<Report>& report = heard_.report(candidate.follower());
-    if (!report || !report->fit || candidate.matched() < raft_.committed()) continue;
-    const bool failing = held_up_ > tuning_.election || replica_.short_of_space();
+    const bool failing = held_up_ > tuning_.election || must_give_way();
     const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
     if (!report->bids && !failing && !shunned) continue;
     hand_over_ = {candidate.follower(), ticks_};

@@ -54,6 +54,8 @@ class Leader {
 
   Index append(std::uint8_t kind, Bytes payload);
   void consider_handing_over();
+  bool fit(const Feed& feed) const;
+  bool must_give_way() const;
   bool may_wipe(const Feed& feed) const;
 
   Raft& raft_;

@@ -11,9 +11,9 @@ Client::Client(World& world, Judge& judge, Machine machine, const std::vector<Ma
     : world_(world),
       judge_(judge),
       pace_(world.one_of<Duration>({4ms, 20ms, 100ms})),
+      patience_(world.one_of<Duration>({100ms, 100ms, 3s})),
       process_(world.spawn(machine)),
-      servers_(servers),
-      patience_(world.one_of<Duration>({100ms, 100ms, 3s})) {
+      servers_(servers) {
   process_->post([this] { step(); });
 }
 
@@ -75,6 +75,9 @@ Writer::Writer(World& world, Judge& judge, Machine machine, const std::vector<Ma
     : Client(world, judge, machine, servers),
       seat_(seat),
       write_percent_(seat == 0 ? 90 : world.one_of({0, 30, 90})) {
+  // One writer hurries after each new leader, and one reader goes on asking the old one.
+  if (seat == 0) patience_ = 100ms;
+  if (seat == kWriters - 1) std::tie(write_percent_, pace_, patience_) = std::tuple(0, 200ms, 3s);
   open_stream(word::Role::peer, seat_, ++life_);
 }
 

@@ -28,7 +28,7 @@ class Client : private Network::Handler {
 
   World& world_;
   Judge& judge_;
-  Duration pace_;
+  Duration pace_, patience_;
 
  private:
   struct Request {
@@ -44,7 +44,6 @@ class Client : private Network::Handler {
 
   std::shared_ptr<Process> process_;
   const std::vector<Machine>& servers_;
-  Duration patience_;
   word::Attach attach_;
   ConnectionId connection_ = 0;
   bool welcome_ = false;

@@ -31,8 +31,13 @@ void Process::pause(Duration duration) {
   world_.at(paused_until_, [self = shared_from_this()] { self->resume(); });
 }
 
+// A process that wakes reads its sockets in any order.
 void Process::resume() {
-  if (now() < paused_until_) return;
+  if (now() < paused_until_ || backlog_.empty()) return;
+  for (const auto& [id, socket] : sockets_) {
+    socket->held_until = now() + world_.up_to(1ms);
+    post_at(socket->held_until, [this, held = socket] { receive(held); });
+  }
   for (Step& step : std::exchange(backlog_, {})) post(std::move(step));
 }
 
@@ -169,7 +174,7 @@ void Process::carry(World& world, const std::shared_ptr<Socket>& socket) {
 }
 
 void Process::receive(const std::shared_ptr<Socket>& socket) {
-  while (socket->open && !socket->paused && !socket->incoming.empty()) {
+  while (socket->open && !socket->paused && now() >= socket->held_until && !socket->incoming.empty()) {
     const std::optional<Bytes> message = std::move(socket->incoming.front());
     socket->incoming.pop_front();
     if (message) {

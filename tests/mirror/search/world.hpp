@@ -90,6 +90,7 @@ class Process : public EventLoop, public Network, public std::enable_shared_from
     std::weak_ptr<Socket> other{};
     std::deque<std::optional<Bytes>> outgoing{}, incoming{};  // Nothing stands for the end.
     std::size_t unsent_bytes = 0;
+    Time held_until{};
   };
   using Job = std::pair<Step, Step>;
 
