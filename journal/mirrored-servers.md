@@ -68,9 +68,13 @@ Each was a fault of the first version, and none broke linearizability.
 | A stripe's first leader wiped both others at once, and then lost its own disk | It fills them in turn |
 | A leader that had moved sent an append before its first report, and the other end hung up, for ever | A report is the first message each way |
 | Two candidates fell into step, since granting a trial vote shortened the voter's own wait: 366 terms in 20 s | It only lengthens it, and each mirror's wait differs |
+| A hand-over began with a trial vote, which the old leader's next read confirmation ended. On a busy stripe it failed each time | An invited mirror skips the trial |
+| A leader with a full disk refused a write in the 10 ms before it handed over | It takes no entry while a fit follower is in reach |
 
 Random faults do not notice the removal of "adopt the term", "spend the vote" or "hear only the newest start" in 300 seeds.
-Reports spread terms so fast that the orders which need them are very narrow. Scripted tests and the model do.
+Reports spread terms so fast that the orders which need them are very narrow. Scripted tests and the model do. Nor do they notice the
+loss of the floor for campaigns, which a scenario does. They missed unconfirmed reads until a woken mirror read its sockets in
+any order and one reader stayed with the old leader; then seed 125 found it.
 
 ## The model
 

@@ -96,6 +96,24 @@ TEST_F(Scenario, ALeaderThatIsKilledIsReplacedSoonerThanOneThatFallsSilent) {
   expect_recovery();
 }
 
+TEST_F(Scenario, ThePreferredMirrorGetsTheLeadBackAtItsFirstTryOnABusyStripe) {
+  begin();
+  world_.latency = 5ms;
+  stripe_->kill(0);
+  time_to_replace(0);
+  const Term before = term();
+  stripe_->start(0);
+  const Time started = world_.now();
+  run_until([&] {
+    for (const Number other : {1, 2}) {
+      if (host(other).mirror->status().numbers.serving != 0) host(other).mirror->confirm([] {});
+    }
+    return stripe_->leader() == 0U;
+  });
+  EXPECT_LT(world_.now() - started, 2s);
+  EXPECT_EQ(term(), before + 1);
+}
+
 TEST_F(Scenario, NoTroubleOfOneFollowerCostsAnElection) {
   begin();
   const Term before = term();

@@ -32,12 +32,11 @@ bool Mirror::may_campaign() const {
 void Mirror::campaign(bool invited) {
   // Its own last vote must be on disk, or a slow disk would make it start one election after another.
   if (!may_campaign() || replica_.saved().ballot != raft_->ballot()) return;
-  invited_ = invited;
-  if (const std::optional<VoteRequest> request = raft_->campaign()) request_votes(*request);
+  // A leader that has asked to be replaced goes on sending, and its next message would end a trial.
+  if (const std::optional<VoteRequest> request = raft_->campaign(!invited)) request_votes(*request);
 }
 
 void Mirror::request_votes(VoteRequest request) {
-  request.invited = invited_;
   request.trial ? timer_.await_trial() : timer_.await_election();
   check_role();
   for (const Number voter : others(self_)) {
@@ -47,7 +46,7 @@ void Mirror::request_votes(VoteRequest request) {
 
 void Mirror::hear(Number candidate, const VoteRequest& request) {
   if (request.term < raft_->term()) return;
-  if (request.trial && !request.invited && (leader_ || !timer_.leader_silent())) return;
+  if (request.trial && (leader_ || !timer_.leader_silent())) return;
   if (startup_.below_floor(request.last)) return;  // rule: the floor for votes
   const Vote vote = raft_->vote(candidate, request);
   check_role();

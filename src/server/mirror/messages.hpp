@@ -80,8 +80,7 @@ struct VoteRequest {
   static constexpr Kind kKind = Kind::vote_request;
   Term term = 0;
   Position last;
-  std::uint32_t trial = 0;    // Raft's pre-vote, which changes nothing.
-  std::uint32_t invited = 0;  // The leader has asked to be replaced.
+  std::uint64_t trial = 0;  // Raft's pre-vote, which changes nothing.
 };
 
 struct Vote {

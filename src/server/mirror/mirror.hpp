@@ -119,7 +119,6 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   bool serving_ = false;
-  bool invited_ = false;
   Mark mark_;
   Ballot ballot_;
   Index told_stored_ = 0;

@@ -75,7 +75,6 @@ std::optional<VoteRequest> request_in(const raft_update& update) {
 Raft::Raft(Number self, Ballot ballot, const Tail& log, unsigned patience)
     : raft_(std::make_unique<raft>()), self_(self) {
   check(raft_init(raft_.get(), nullptr, nullptr, id_of(self), kNames[self]));
-  raft_set_pre_vote(raft_.get(), true);
   raft_set_election_timeout(raft_.get(), patience);
   std::vector<raft_entry> entries;
   for (Index index = log.base().index + 1; index <= log.last().index; ++index) {
@@ -136,7 +135,8 @@ void Raft::forget(Position position) {
 }
 
 // The library campaigns only when its timer runs out, so its time jumps there.
-std::optional<VoteRequest> Raft::campaign() {
+std::optional<VoteRequest> Raft::campaign(bool with_trial) {
+  raft_set_pre_vote(raft_.get(), with_trial);
   ticks_ = std::max<std::uint64_t>(ticks_, raft_timeout(raft_.get()));
   return request_in(step(event_of(RAFT_TIMEOUT)));
 }

@@ -36,7 +36,7 @@ class Raft {
   void forget(Position position);
 
   // Gives nothing while entries are on their way to the disk.
-  std::optional<VoteRequest> campaign();
+  std::optional<VoteRequest> campaign(bool with_trial);
   Vote vote(Number candidate, const VoteRequest& request);
   // Gives the real request once a trial has succeeded. A winner's log has one more entry, which is empty.
   std::optional<VoteRequest> count(Number voter, const Vote& vote);
