@@ -15,7 +15,8 @@ the last was built.
 Every test of a caller's deadline goes through `Platform::expired`. While a thread has an `Interruption`, that
 runs Python's handlers every 50 ms, and answers true once one has raised. The protocol sees an ordinary timeout,
 which is searched at every step already. `kNever` is exempt, because code that passes it does not expect to come
-back empty-handed; so Python's `None` is 99 years.
+back empty-handed; so Python's `None` is 99 years. Running the handlers there proved wrong for a call that queues:
+see [python-signals.md](python-signals.md).
 
 ## Interpreter exit
 
