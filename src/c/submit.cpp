@@ -38,8 +38,8 @@ int submit_by(int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
       *submission = nullptr;
       place.reset(operator new(sizeof(fablock_submission)));
     }
-    Result<Submission> taken = submit(SubmitOptions{after(timeout), receipts, tag});
-    if (taken && place) *submission = new (place.release()) fablock_submission{*std::move(taken)};
+    const Result<Submission> taken = submit(SubmitOptions{after(timeout), receipts, tag});
+    if (taken && place) *submission = new (place.release()) fablock_submission{*taken};
     return status(taken);
   });
 }
