@@ -70,6 +70,7 @@ Each was a fault of the first version, and none broke linearizability.
 | Two candidates fell into step, since granting a trial vote shortened the voter's own wait: 366 terms in 20 s | It only lengthens it, and each mirror's wait differs |
 | A hand-over began with a trial vote, which the old leader's next read confirmation ended. On a busy stripe it failed each time | An invited mirror skips the trial |
 | A leader with a full disk refused a write in the 10 ms before it handed over | It takes no entry while a fit follower is in reach |
+| One seed in 3,300 left a copy unfinished for ever: the store's log became idle with no event to say so | Whether it is idle no longer depends on when it was last pumped |
 
 Random faults do not notice the removal of "adopt the term", "spend the vote" or "hear only the newest start" in 300 seeds.
 Reports spread terms so fast that the orders which need them are very narrow. Scripted tests and the model do. Nor do they notice the

@@ -97,8 +97,7 @@ void Log::restart(BlockNumber first, Index base) {
 
 void Log::pump() {
   if (busy_) return;
-  // The ring has overwritten whatever lies more than a lap back.
-  erased_ = std::max(erased_, head_ - std::min(head_, ring_.blocks()));
+  erased_ = erased();
   const BlockNumber erasable = std::min(erase_below_, first_);
   const bool flushable = !queue_.empty() && head_ + blocks_of(queue_.front()) <= first_ + ring_.blocks();
   if (!flushable && !next_hard_state_ && erased_ >= erasable) return;

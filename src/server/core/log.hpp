@@ -37,7 +37,7 @@ class Log {
   void save_hard_state(Bytes state, Step saved);
 
   Index durable() const { return durable_; }
-  bool idle() const { return !busy_ && erased_ >= std::min(erase_below_, first_); }
+  bool idle() const { return !busy_ && erased() >= std::min(erase_below_, first_); }
   const std::optional<Error>& trouble() const { return trouble_; }
 
   BlockNumber head() const { return head_; }
@@ -51,7 +51,7 @@ class Log {
   void trim(BlockNumber first);
   // Zeroes the blocks below that one as they become free, when there is nothing else to do.
   void erase_below(BlockNumber block);
-  bool erasing() const { return erased_ < erase_below_; }
+  bool erasing() const { return erased() < erase_below_; }
 
   // Forgets what is queued.
   void drop_queue();
@@ -66,6 +66,8 @@ class Log {
   };
 
   void note_overwrite(Index index);
+  // The ring has overwritten whatever lies more than a lap back.
+  BlockNumber erased() const { return std::max(erased_, head_ - std::min(head_, ring_.blocks())); }
   void pump();
   void take_entries(Job& job);
   void launch(const std::shared_ptr<Job>& job);
