@@ -1,6 +1,6 @@
-// A row as it lies in the ring: a header, the contents, zeros, and a trailer that ends its last line.
-// The checksums cover the column and the position, so what an earlier lap or domain left never passes for a
-// row.
+// A row as it lies in the ring: a header, the contents, maybe a link, zeros, and a trailer that ends its last
+// line. The checksums cover the column and the position, so what an earlier lap or domain left never passes
+// for a row.
 #pragma once
 
 #include "column/ring.hpp"

@@ -11,8 +11,7 @@ std::shared_ptr<GuardCount> ThreadGuards::add(const Peer& peer, const Member& me
     constexpr std::size_t kIdleCountsKept = 8;
     if (counts_.size() >= kIdleCountsKept)
       std::erase_if(counts_, [](const auto& count) { return count->held == 0; });
-    found = counts_.insert(counts_.end(),
-                           std::shared_ptr<GuardCount>(new GuardCount{&peer, member.seat, member.life}));
+    found = counts_.insert(counts_.end(), std::make_shared<GuardCount>(peer, member));
   }
   if ((*found)->held++ == 0) (*found)->told.store(false, std::memory_order_relaxed);
   return *found;

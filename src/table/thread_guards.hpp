@@ -10,6 +10,8 @@ class Peer;
 
 // One thread's guards of one life. Any thread may let one go.
 struct GuardCount {
+  GuardCount(const Peer& peer, const Member& member) : peer(&peer), seat(member.seat), life(member.life) {}
+
   const Peer* peer;
   Seat seat;
   Life life;

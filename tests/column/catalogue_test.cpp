@@ -233,8 +233,8 @@ TEST(Catalogue, ALargerSizeThanTheDomainHasIsRefused) {
 TEST(Catalogue, APositionOfADeletedColumnSkipsNoRowOfItsSuccessor) {
   Scene scene;
   const Peer& ann = scene.join();
-  std::vector<Position> saved;
-  for (int row = 0; row < 5; ++row) saved.push_back(ann.column("x").append(bytes("old")).position + 1);
+  std::array<Position, 5> saved{};
+  for (Position& next : saved) next = ann.column("x").append(bytes("old")).position + 1;
   ann.table.remove("x").value();
   const Column column = ann.column("x");
   const Texts rows(8, "new");
@@ -267,6 +267,23 @@ TEST(Catalogue, ManyNamesAreMadeAndDeletedInOneGrantEach) {
   EXPECT_THAT(scene.faults(), IsEmpty());
 }
 
+TEST(Catalogue, ManyNamesShareTheirRoundTrips) {
+  constexpr auto kRoundTrip = 4ms;
+  sim::World world({.servers = sim::ServerOptions{.round_trip = kRoundTrip}});
+  world.format({.peers = 2, .domains = 200, .size = 1 << 22, .dead_after = 10s, .stripes = 2});
+  const Table table = world.start_process().open().value();
+  Texts names(200);
+  for (std::size_t i = 0; i < names.size(); ++i) names[i] = text("d", i);
+  for (int round = 0; round < 2; ++round) {
+    const detail::Time start = world.now();
+    Column(table.domains(names)->back()).append(bytes("row")).value();
+    EXPECT_EQ(table.list()->size(), names.size());
+    table.remove_all(names).value();
+    EXPECT_THAT(table.list().value(), IsEmpty());
+    EXPECT_LT((world.now() - start) / kRoundTrip, names.size());
+  }
+}
+
 TEST(Catalogue, CallersThatWaitTogetherShareAGrantAndKeepTheirOwnAnswers) {
   Scene scene;
   Peer& ann = scene.join();
@@ -275,6 +292,7 @@ TEST(Catalogue, CallersThatWaitTogetherShareAGrantAndKeepTheirOwnAnswers) {
   };
   const std::uint64_t before = grants();
   std::vector<decltype(ann.process.async(std::function<bool()>()))> callers;
+  callers.reserve(12);
   for (int i = 0; i < 12; ++i) {
     callers.push_back(ann.process.async(std::function<bool()>([&ann, i] {
       return bool(ann.table.domain(text("d", i), i % 4 == 0 ? std::uint64_t{1} << 30 : kPage));
