@@ -154,6 +154,7 @@ class Swarm {
 
   // Waiters make most of the steps, so most faults wait for a write.
   void on_step(Process& process, const Step& step) {
+    if (process.number() == Timeline::kNoProcess) return;  // An operator's.
     const bool counts = aim_ == Aim::at_any_step || (aim_ == Aim::at_write && step.kind != Step::read);
     if (counts && steps_to_wait_-- == 0) strike(process);
     // Costs steer no safety, so a peer may change paths at any step.

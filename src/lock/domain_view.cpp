@@ -8,19 +8,20 @@ namespace fablock::detail {
 Record DomainView::inherit_slot() {
   auto old = unpack<Slot>(my_slot_.load(fabric()));
   old.torn = my_slot_.torn();
-  old.expire(member_.roster.state(me()).swept);
+  old.expire(member_.roster.state(me()).swept);  // [own-expires]
   const Record record = load_record();
   // A swept life has left no write of the record unfinished, so its death must not explain a tear.
   const bool damaged = record_torn() && member_.roster.known_swept(me(), old.life);
   const bool died_here = !damaged && (old.may_hold(me(), record) || old.reports_death(record) ||
                                       (old.repairer() && record_torn()));
   if (died_here) mark("slot.inherited_death");
-  mine_ = {
-      .life = member_.life, .request = old.request, .epoch = record.holder_epoch(), .inherited = died_here};
+  mine_ = {.life = member_.life, .request = old.request, .epoch = record.holder_epoch()};  // [keep-request]
+  mine_.inherited = died_here;                                                             // [inherit]
   return record;
 }
 
 Slot DomainView::load_slot(Seat seat) {
+  // [until-swept]
   Slot slot = detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
   // The write that this tear may hide only lowers the flag.
   if (slot.repairing && !member_.roster.known_revoked(seat, slot.life)) slot.torn = false;

@@ -85,7 +85,7 @@ bool HandoverLock::lock(const Call& call) {
     if (record_.holder_epoch() != pace.epoch())
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
     if (!out_of_patience()) continue;
-    if (view_.record_torn()) say_outside(true);
+    if (view_.record_torn()) say_outside(true);  // [outside]
     if (stuck()) repair(pace);
   }
 }
@@ -98,7 +98,7 @@ bool HandoverLock::first_try(const Call& call) {
     return splitter_.come_back(last, attempt_.request) || (look_twice() && enters(record_ == last));
   }
   splitter_.reset();
-  if (tuning.network() && !turned_away_) {
+  if (tuning.network() && !turned_away_) {  // [dash-unseen]
     if (dash()) return true;
     // A holder with no queue behind it has most often gone a round trip later, which spares both a ring.
     const bool lone_holder = !record_.owned && !record_.biased && !view_.load_bell().rung();
@@ -106,7 +106,7 @@ bool HandoverLock::first_try(const Call& call) {
   }
   // A moving cursor shows recent waiters. A look at the claim is then cheaper than the collisions it
   // prevents.
-  if (tuning.reads_ahead() && !turned_away_ && last.cursor == 0) {
+  if (tuning.reads_ahead() && !turned_away_ && last.cursor == 0) {  // [claim-unseen]
     splitter_.claim_unseen(last.holder_epoch());
     if (look() && !record_.owned) return enters();
     splitter_.reset();
@@ -121,6 +121,7 @@ bool HandoverLock::last_try() {
   if (look_twice() && enters()) return true;
   withdraw();
   // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
+  // [brief-repair]
   Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
   if (stuck() && repair(brief) && look() && enters()) return true;
   view_.mark("lock.gave_up");
@@ -148,7 +149,7 @@ bool HandoverLock::look() {
   }
   if (!record) return false;
   see(*record);
-  return !view_.record_torn() && !say_outside(false);
+  return !view_.record_torn() && !say_outside(false);  // [whole]
 }
 
 void HandoverLock::see(const Record& record) {
@@ -162,10 +163,10 @@ void HandoverLock::see(const Record& record) {
 
 // On the record just seen.
 bool HandoverLock::enters(bool look_first) {
-  if (record_.owned) return record_.seat == view_.me() && record_.request == attempt_.request;
+  if (record_.owned) return record_.seat == view_.me() && record_.request == attempt_.request;  // [granted]
   if (!view_.tuning().network()) return splitter_.wins(record_, attempt_.request, look_first);
   if (splitter_.won(record_)) return splitter_.admits(record_);
-  return view_.load_door() == Sign::open_door(record_) && dash();
+  return view_.load_door() == Sign::open_door(record_) && dash();  // [dash-seen]
 }
 
 bool HandoverLock::dash() {
@@ -173,7 +174,7 @@ bool HandoverLock::dash() {
   const std::optional<Record> met = splitter_.dash(attempt_.request);
   if (!met) return false;
   see(*met);
-  return record_.owned ? enters() : splitter_.admits(record_);
+  return record_.owned ? enters() : splitter_.admits(record_);  // [dash-admitted]
 }
 
 // Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.
@@ -182,7 +183,7 @@ bool HandoverLock::announce(const Pace& pace) {
   view_.change_slot([&](Slot& slot) {
     slot.request = attempt_.request;
     if (first) slot.queue = Queue::waiting;
-    if (!splitter_.won(record_)) slot.entry = Entry::none;
+    if (!splitter_.won(record_)) slot.entry = Entry::none;  // [loser-unclaims]
   });
   // One ring gives the bound (I5). The others ask for a grant out of turn, which a sleeper would hold up.
   if (!first && (attempt_.rung_for == record_.holder_epoch() || pace.dozing())) return false;
@@ -205,12 +206,12 @@ void HandoverLock::drop_lost_claim() {
 
 // After this the request is never granted, or if it is, never entered (I3).
 void HandoverLock::withdraw() {
-  splitter_.abandon();
+  splitter_.abandon();  // [withdrawal-abandons]
   if (view_.mine().request != attempt_.request) return;
-  ++attempt_.request;
+  ++attempt_.request;  // [new-request]
   view_.change_slot([](Slot& slot) {
     slot.queue = Queue::none;
-    slot.entry = Entry::none;
+    slot.entry = Entry::none;  // [withdrawal-unclaims]
   });
   view_.complete();
 }
@@ -251,7 +252,7 @@ bool HandoverLock::stuck() {
 }
 
 bool HandoverLock::repair(Pace& pace) {
-  splitter_.abandon();
+  splitter_.abandon();  // [repair-abandons]
   Repair repair(view_, record_, attempt_.obstacle, attempt_.deadline);
   const bool repaired = repair.scan(&pace) && repair.finish() && Repair::confirm(std::array{&repair}) == 1;
   attempt_.obstacle = repair.obstacle();
@@ -307,11 +308,12 @@ bool HandoverLock::wanted() {
 void HandoverLock::release(const Grant& outcome) {
   // A dash has read the bell, unless a favourite's slot came after.
   const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.biased;
-  if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));
+  if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));  // [prompt]
   view_.complete();
 }
 
 void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
+  // [outcome]
   Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
   const Seat cursor = record_.cursor;
   std::optional<Heir> heir;
@@ -325,12 +327,12 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
     view_.write_bell(Bell::knock(record_.holder_epoch()));
   }
   chosen.value();
-  next.cursor = record_.cursor;
+  next.cursor = record_.cursor;  // [cursor-moves]
   if (heir) {
-    next.epoch += 1;
+    next.epoch += 1;  // [next-epoch]
   } else {
     // The door goes first: once the record is free, this life has no right to open it (I1).
-    if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));
+    if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));  // [door-first]
     next.biased = splitter_.won_epoch(last_epoch_) && view_.tuning().favours(streak_);
   }
   record_ = next;
@@ -340,7 +342,7 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
 
   // Only now, since the slot is what keeps repairers out (I2). A claim is for an epoch that is now past.
   view_.change_slot([](Slot& slot) {
-    if (slot.waiting() || slot.entry == Entry::dashing) slot.entry = Entry::none;
+    if (slot.waiting() || slot.entry == Entry::dashing) slot.entry = Entry::none;  // [dash-ends]
     slot.queue = Queue::none;
   });
   view_.remember_heir(heir);
@@ -349,6 +351,7 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
 // The cursor gives the bound, and the bell gives speed.
 std::optional<Heir> HandoverLock::choose_heir(bool has_bell) {
   const Tuning tuning = view_.tuning();
+  // [turns-ahead]
   if (record_.owned && record_.cursor == view_.me() + 1 && !held_for(tuning.prompt_hold())) {
     if (const auto waiter = move_cursor(attempt_.turns_end)) return waiter;
   }
@@ -385,7 +388,7 @@ std::optional<Heir> HandoverLock::take_turns(bool new_round) {
   if (!new_round) return move_cursor(end);
   view_.complete();
   member_.keep_roster_recent();
-  return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);
+  return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);  // [joiners]
 }
 
 // Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.
@@ -393,7 +396,7 @@ std::optional<Heir> HandoverLock::move_cursor(Seat end) {
   Seat& cursor = record_.cursor;
   while (cursor < end) {
     const Seat turn = view_.turn_from(cursor).value_or(end);
-    cursor = std::min(turn + 1, end);
+    cursor = std::min(turn + 1, end);  // [one-turn]
     if (const auto waiter = turn < end ? waiter_in(turn) : std::nullopt) return waiter;
   }
   return std::nullopt;

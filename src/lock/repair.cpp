@@ -80,7 +80,7 @@ Repair::~Repair() {
 
 void Repair::set_flag(bool repairing, Life offset) {
   Slot slot = view_.mine();
-  slot.entry = Entry::none;
+  slot.entry = Entry::none;  // [repairer-unclaims]
   slot.repairing = repairing;
   slot.repair_offset = offset;
   view_.write_slot(slot);
@@ -124,7 +124,7 @@ bool Repair::pass_all(std::span<const Seat> seats, Pace* pace) {
 
 bool Repair::pass(Seat seat, Pace* pace) {
   for (Slot slot = view_.load_slot(seat);; slot = view_.read_slot(seat)) {
-    if (slot.reports_death(stuck_)) holder_died_ = writer_died_ = true;
+    if (slot.reports_death(stuck_)) holder_died_ = writer_died_ = true;  // [died-earlier]
     // A damaged slot can read as torn, and so as it was before its life entered (I2).
     if (slot.torn && !revoked(seat, slot.life)) return false;
     if (slot.may_hold(seat, stuck_)) {
@@ -132,12 +132,12 @@ bool Repair::pass(Seat seat, Pace* pace) {
         view_.mark("repair.found_holder");
         return false;
       }
-      holder_died_ = true;
+      holder_died_ = true;  // [died-inside]
       writer_died_ |= !roster_.known_swept(seat, slot.life);
       return true;
     }
     const std::optional<Life> repairer = slot.repairer();
-    if (!repairer || revoked(seat, *repairer)) {
+    if (!repairer || revoked(seat, *repairer)) {  // [one-repairer]
       writer_died_ |= repairer && !roster_.known_swept(seat, *repairer);
       if (!roster_.known_revoked(seat, slot.life)) consider(seat, slot);
       return true;
@@ -195,7 +195,7 @@ bool Repair::revoked(Seat seat, Life life) {
 // The heir is the first waiter from the cursor on, going round (I5). Seats come in rising order.
 void Repair::consider(Seat seat, const Slot& slot) {
   if (!slot.waiting()) return;
-  if (!heir_ || (heir_->seat < stuck_.cursor && seat >= stuck_.cursor))
+  if (!heir_ || (heir_->seat < stuck_.cursor && seat >= stuck_.cursor))  // [from-cursor]
     behind_ = std::exchange(heir_, Heir{seat, slot.request, slot.life});
 }
 
@@ -221,9 +221,9 @@ bool Repair::finish() {
   }
 
   view_.mark(holder_died_ ? "repair.dead_holder" : "repair.no_holder");
-  Record next{.epoch = stuck_.holder_epoch() + 1,
+  Record next{.epoch = stuck_.holder_epoch() + 1,  // [skip-epoch]
               .seat = view_.me(),
-              .dirty = stuck_.dirty || holder_died_,
+              .dirty = stuck_.dirty || holder_died_,  // [sticky]
               .cursor = stuck_.cursor,
               .cargo = stuck_.cargo};
   if (holder_died_) next.cargo = cut_short();
@@ -231,7 +231,7 @@ bool Repair::finish() {
     // The dead holder may have cleared the bell for a round that it never began (I5).
     if (behind_) view_.write_bell({stuck_.holder_epoch(), *behind_});
     view_.grant(next, *heir_);
-    next.cursor = heir_->seat + 1;
+    next.cursor = heir_->seat + 1;  // [past-heir]
   }
   return as_repair_life([&](Fabric& fabric) { view_.write_repaired(fabric, next, /*open_door=*/!heir_); });
 }
@@ -240,7 +240,7 @@ bool Repair::finish() {
 // then somebody may have entered on it. Nothing in memory tells the two apart, so this is safe for both (I9).
 bool Repair::mend() {
   // The hidden record may be free, whatever this one says (I1).
-  view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/true);
+  view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/true);  // [mend-shuts]
   view_.request_slots(seats_);
   view_.fence();
   const bool anyone_inside = std::ranges::any_of(seats_, [&](Seat seat) {
@@ -257,7 +257,7 @@ bool Repair::mend() {
   view_.mark("repair.torn_record");
   stuck_ = {.epoch = stuck_.holder_epoch() + 1,
             .seat = view_.me(),
-            .dirty = true,
+            .dirty = true,  // [mend-dirty]
             .cursor = stuck_.cursor,
             .cargo = cut_short()};
   return as_repair_life([&](Fabric& fabric) { view_.write_repaired(fabric, stuck_, /*open_door=*/false); });

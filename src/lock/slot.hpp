@@ -42,9 +42,11 @@ struct Slot {
   }
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
-    if (torn) return !record.owned || record.seat == seat;
+    if (torn) return !record.owned || record.seat == seat;  // [holds-torn]
     if (record.owned)
+      // [holds-owned]
       return record.seat == seat && record.request == request && (waiting() || entry != Entry::none);
+    // [holds-free]
     return entry == Entry::dashing || (entry == Entry::claiming && epoch == record.holder_epoch());
   }
   // The same for the write that a torn record may hide. An heir writes nothing when it enters.
@@ -57,8 +59,8 @@ struct Slot {
   // A dash or a tear names no epoch, so a dead life's would stand for ever. They end with that life's sweep.
   void expire(Life swept) {
     if (life > swept) return;
-    if (entry == Entry::dashing) entry = Entry::none;
-    torn = false;
+    if (entry == Entry::dashing) entry = Entry::none;  // [dash-expires]
+    torn = false;                                      // [tear-expires]
   }
 
   // Each enum is stored as two flags.

@@ -36,7 +36,7 @@ bool Splitter::wins(const Record& free, Request request, bool look_first) {
     tried_ = free.holder_epoch();
     if (std::exchange(unseen_, false) || claim(free, look_first)) {
       claimed_ = tried_;
-      if (view_.load_door() == Sign::open_door(free)) pass_door(free, request);
+      if (view_.load_door() == Sign::open_door(free)) pass_door(free, request);  // [door-open]
     }
   }
   return admits(free);
@@ -51,7 +51,7 @@ std::optional<Record> Splitter::dash(Request request) {
   });
   claim_ = {0, view_.me()};
   view_.write_claim(claim_);
-  const auto record = view_.read_record_later();
+  const auto record = view_.read_record_later();  // [record-first]
   const auto door = view_.read_door_later();
   view_.write_door(Sign::blank());
   view_.request_claim();
@@ -60,9 +60,9 @@ std::optional<Record> Splitter::dash(Request request) {
 
   const std::optional<Record> met = view_.look_at_record(record());
   if (!met || view_.record_torn()) return std::nullopt;
-  if (met->owned || Sign(door()[0]) != Sign::open_door(*met)) return met;
+  if (met->owned || Sign(door()[0]) != Sign::open_door(*met)) return met;  // [dash-door]
   claimed_ = met->holder_epoch();
-  if (view_.load_claim() == claim_) {
+  if (view_.load_claim() == claim_) {  // [dash-claim]
     won_ = claimed_;
   } else {
     view_.mark("lock.dash_lost");
@@ -70,6 +70,7 @@ std::optional<Record> Splitter::dash(Request request) {
   return met;
 }
 
+// [ask-favourite]
 bool Splitter::admits(const Record& free) { return won(free) && (!free.biased || favourite_stays_out(free)); }
 
 bool Splitter::claim(const Record& free, bool look_first) {
@@ -97,9 +98,9 @@ bool Splitter::claim_stands() { return view_.read_claim() == claim_; }
 
 void Splitter::post_claiming(const Record& free, Request request) {
   Slot slot = view_.mine();
-  slot.inherited = slot.reports_death(free);
+  slot.inherited = slot.reports_death(free);  // [keep-death]
   slot.request = request;
-  slot.entry = Entry::claiming;
+  slot.entry = Entry::claiming;  // [claiming]
   slot.epoch = free.holder_epoch();
   view_.post_slot(slot);
 }
@@ -109,8 +110,9 @@ bool Splitter::favourite_stays_out(const Record& biased) {
   if (biased.seat == view_.me()) return !view_.mine().reports_death(biased);
   view_.mark("lock.challenged_bias");
   const Slot favourite = view_.read_slot(biased.seat);
+  // [favourite-out]
   if (favourite.may_hold(biased.seat, biased) || favourite.reports_death(biased)) return false;
-  return view_.read_record() == biased && !view_.record_torn();
+  return view_.read_record() == biased && !view_.record_torn();  // [still-biased]
 }
 
 }  // namespace fablock::detail

@@ -67,7 +67,7 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
     return with_signer(census.worth_reading(hints_first ? Seats() : dead), census, member.layout);
   });
   survey.count([&](const Census& census) {
-    if (!abandoned(roster, census)) return census.worth_reading(dead);
+    if (!abandoned(roster, census)) return census.worth_reading(dead);  // [every-dead]
     const bool in_doubt = look == Look::thorough && !attended(roster, census);
     return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();
   });

@@ -25,7 +25,7 @@ void Member::answer_roster_bell() { meet_joiners(load_word(fabric, Layout::roste
 
 void Member::keep_roster_recent() {
   const Time now = platform.now();
-  if (now < heard_at_.load() + notice()) return;
+  if (now < heard_at_.load() + notice() && revoked_when_heard_ == roster.lives_revoked()) return;
   // The seats' stripe may be out, and that must not hold up a release on another.
   if (beat_unanswered_ && pool.costs().network) return;
   const Result<> heard = attempt([&] { meet_joiners(read_word(fabric, Layout::roster_bell())); });
@@ -56,8 +56,10 @@ void Member::read_roster() {
   roster.changed.raise();
 }
 
+// It passes over the seats that it thinks live. So one that turns out revoked may have a new life unheard of.
 void Member::meet_joiners(std::uint64_t bell) {
-  if (!has_rung(bell, bell_heard_)) return;
+  const std::uint64_t lives_revoked = roster.lives_revoked();
+  if (!has_rung(bell, bell_heard_) && revoked_when_heard_ == lives_revoked) return;
   secure_roster_bell(fabric);
   std::vector<Seat> empty = every_seat(layout);
   std::erase_if(empty, [&](Seat other) { return roster.state(other).live(); });
@@ -74,6 +76,7 @@ void Member::meet_joiners(std::uint64_t bell) {
     roster.update(empty[i], {.life = lives[i]});
   }
   bell_heard_ = bell;
+  revoked_when_heard_ = lives_revoked;
   if (met) roster.changed.raise();
 }
 

@@ -76,6 +76,7 @@ class Member {
   void meet_joiners(std::uint64_t bell);
 
   std::atomic<std::uint64_t> bell_heard_{0};  // The roster has every peer that rang up to this.
+  std::atomic<std::uint64_t> revoked_when_heard_{0};
   std::atomic<Time> heard_at_{Time::min()};
   std::atomic<Time> last_beat_began_{Time::min()};
   std::atomic<bool> beat_unanswered_{false};

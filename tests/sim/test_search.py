@@ -27,6 +27,7 @@ SEARCHES = [
     "steps --seed 6",
     "steps --seed 27",
     "swarm --runs 600",
+    "swarm --runs 400 --mix offers",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 2 --peers 64 --calls 2000",
     "swarm --runs 1 --peers 256 --calls 1000",

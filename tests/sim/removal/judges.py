@@ -68,6 +68,7 @@ class Judge:
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
+    Judge(SEARCHER, "swarm --runs 100 --mix offers"),
     Judge("fault_tests", "Chain*:Fairness*:Sight*"),
     Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
@@ -79,6 +80,8 @@ QUICK = (
     Judge(SEARCHER, "swarm --runs 100 --seed 2000 --calls 3000 --mix locks"),
     Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network"),
     # Scenarios scripted on the simulator, for what no search does, such as damage.
+    Judge("fault_tests", "*Visiting*"),
+    Judge("submit_tests", "*", 120),
     Judge("sim_tests", "LongChain*"),
     Judge(
         "fault_tests",
@@ -96,6 +99,7 @@ DEEP = tuple(
         *(f"orders --peers 3 --preemptions 2 --faults 0 --seed {seed}" for seed in (1, 3, 7, 9)),
         *(f"orders --peers 2 --preemptions 3 --faults 0 --seed {seed}" for seed in range(8, 12)),
         "swarm --runs 500 --seed 3000 --peers 3 --calls 3000 --mix network",
+        "swarm --runs 2000 --seed 1000 --mix offers",
         "swarm --runs 3000 --seed 10000",
         "steps --seed 3 --second-faults 6",
     )

@@ -1,6 +1,7 @@
 """Finds what can be removed from the protocol's source, by reading it as clang-format leaves it."""
 
 import re
+import sys
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -16,20 +17,16 @@ ACCESS_FILES = (
     "src/table/*",
     "src/catalogue/*",
     "src/column/*",
+    "src/offer/*",
+    "src/submit/*",
 )
 # In these, every decision that cuts a step short is removed too.
 DECISION_FILES = (
     "src/region/cell.cpp",
     "src/membership/join.cpp",
-    "src/lock/acquire.cpp",
-    "src/lock/contender.cpp",
-    "src/lock/local_contender.hpp",
-    "src/lock/remote_contender.hpp",
     "src/lock/splitter.cpp",
-    "src/lock/release.cpp",
+    "src/lock/handover_lock.cpp",
     "src/lock/repair.cpp",
-    "src/lock/torn_record.cpp",
-    "src/lock/successor.hpp",
     "src/reclaim/baton.cpp",
     "src/reclaim/sweep.cpp",
 )
@@ -39,10 +36,10 @@ ACCESS = re.compile(
     rf"(?:[;{{}})]|else)\s+(?P<call>(?:\w+(?:\([^()]*\))?(?:\.|->))*(?:{VERBS}(?:_\w+)?)\()"
 )
 FRESH_READ = re.compile(
-    r"(?:board_?\.(?=read_(?:record|slot|claim|door|bell)\()|\b(?=read_(?:word|line)\((?!Fabric)))"
+    r"(?:view_?\.(?=read_(?:record|slot|claim|door|bell)\()|\b(?=read_(?:word|line)\((?!Fabric)))"
     r"(?P<verb>read)_\w+\("
 )
-EARLY_EXIT = re.compile(r"\s*(?:\{\s*(?:board_\.mark\([^;]*;\s*)?)?(?:return|continue)\b")
+EARLY_EXIT = re.compile(r"\s*(?:\{\s*(?:view_\.mark\([^;]*;\s*)?)?(?:return|continue)\b")
 # A definition starts in the first column, or in a class and with a return type.
 FUNCTION = re.compile(r"^(?:(?: {2})?(?!return)[\w[][^=;(\n]* )?([\w:~]+)\([^;{]*\)[^;{]*\{", re.MULTILINE)
 COMMENT = re.compile(r"//.*")
@@ -112,9 +109,27 @@ def find_removals(root: Path) -> list[Removal]:
     return removals
 
 
-def rewrite(root: Path, path: str, name: str, old: str, new: str) -> Removal:
-    """A removal that no pattern finds: `old` must occur once in the file, however its lines are broken."""
-    matches = list(re.finditer(r"\s+".join(map(re.escape, old.split())), (root / path).read_text()))
+def marked_line(root: Path, marker: str) -> tuple[str, int, int]:
+    """The file, start and end of the code that `// [marker]` stands beside, or above."""
+    tag = re.escape(f"// [{marker}]")
+    pattern = re.compile(rf"^ *{tag}\n(.*)|^( *[^ \n].*?) +{tag}$", re.MULTILINE)
+    places = [
+        (str(path.relative_to(root)), *match.span(match.lastindex or 0))
+        for path in root.glob("src/**/*.?pp")
+        for match in pattern.finditer(path.read_text())
+    ]
+    if len(places) != 1:
+        raise ValueError(f"the source has {len(places)} places marked [{marker}]")
+    return places[0]
+
+
+def rewrite(root: Path, name: str, at: str = "", path: str = "", old: str = "", new: str = "") -> Removal:
+    """A removal that no pattern finds. removals.toml explains the arguments."""
+    path, start, end = marked_line(root, at) if at else (path, 0, sys.maxsize)
+    if not old:
+        return Removal(path, name, start, end, ";")
+    pattern = re.compile(r"\s+".join(map(re.escape, old.split())))
+    matches = list(pattern.finditer((root / path).read_text(), start, end))
     if len(matches) != 1:
         raise ValueError(f"{path} has {len(matches)} places for '{name}': bring removals.toml up to date")
     return Removal(path, name, matches[0].start(), matches[0].end(), new)
