@@ -139,3 +139,19 @@ thought safe since no value is written twice. But one value can be seen twice, b
 
 A search that is still finding bugs at its last billion has probably not found them all. The next hours of it should go to
 swarms of two and three peers with many joins, where all three were met.
+
+## Submits and offers
+
+The search over offers was written from their headers and source, after them. In its first 7,000 seeds it found:
+
+| Finding | Cause |
+|---|---|
+| A submission ended as `revoked` | Its row had not fitted, and the life then ended before the commit. The error of one took the place of the other |
+| An append with a short deadline spun without letting time pass | It would not wait behind another thread of its own peer |
+| A waiter was passed N + 1 times, in one run of 400 | The releaser had heard the waiter's seat ring for its new life while it still thought the old one live |
+
+No row was lost, doubled or out of order. About one run in fifty ends a submission as `unknown`, because its offer was in
+doubt and the column was truncated before it could be settled. The search allows that.
+
+Three apparent hangs were the simulator's: a killed process waited ten seconds to close its table, a task on a stated
+network never gave way, and a delayed task let its siblings run into the cache that it had locked.

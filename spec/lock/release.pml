@@ -104,7 +104,7 @@ ask_bell:
       :: !rung -> READ_BELL
       :: rung
 #ifdef OLD_RINGS
-      :: mine.waiting ->  /* Successor: any request of another seat. One that is left "claiming" never rang. */
+      :: mine.waiting ->  /* A ring taken on trust: any request of another seat. One that is left "claiming" never rang. */
          select (heir : 0 .. PEERS - 1);
          heir = (heir == me -> (me + 1) % PEERS : heir);
          heir_request = slot[heir].request - (slot[heir].claiming && !slot[heir].waiting);
