@@ -88,7 +88,7 @@ void RowBook::audit_order(ColumnId column, const std::map<Position, RowId>& rows
     if (later >= attempt.precedes) broken(fmt::format("after row {}, which its peer gave later", later));
     later = std::max(later, row);
     // The next owner finishes a row for several columns.
-    const auto last_chance = last_chances_.find({attempt.sender->process, column});
+    const auto last_chance = last_chances_.find({attempt.sender->first, column});
     if (last_chance != last_chances_.end() && position >= last_chance->second && attempt.columns.size() == 1)
       broken("and was committed after its peer was swept");
   }

@@ -46,12 +46,7 @@ class RowBook {
   using ColumnId = std::uint32_t;
 
   // One Table::open call, whose submits and appends keep their order.
-  struct Sender {
-    std::uint32_t process = 0;
-    std::uint32_t session = 0;
-
-    auto operator<=>(const Sender&) const = default;
-  };
+  using Sender = std::pair<std::uint32_t, std::uint32_t>;  // The process, and its count of such calls.
 
   explicit RowBook(Checker& checker) : checker_(checker) {}
 

@@ -65,7 +65,7 @@ void Hold::release(const Grant& outcome) {
   {
     Passage passage(local.gate, member.platform);
     const Result<> released = member.or_end([&] {
-      const Result<> result = attempt([&] { local.lock->release(outcome); });
+      Result<> result = attempt([&] { local.lock->release(outcome); });
       if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
       return result;
     });
