@@ -50,6 +50,7 @@ class ProbedFabric final : public detail::Fabric {
   }
   void shut() override { fabric_->shut(); }
   std::string trouble() const override { return fabric_->trouble(); }
+  bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
   void expedite() override { fabric_->expedite(); }
 
  private:

@@ -89,6 +89,8 @@ class Fabric {
   virtual void set_deadline(Time /*deadline*/) {}
   // From now on the calling thread's accesses do not queue behind those of other threads. For heartbeats.
   virtual void expedite() {}
+  // Whether such an access has been sent to a server and not answered yet. It never waits.
+  virtual bool heartbeat_unanswered() const { return false; }
   // Ends the attachment: every wait on it, now or later, throws Errc::revoked. Only a network has such waits.
   virtual void shut() {}
   // Names a server that has kept this life waiting for longer than is usual, if one has. It never waits.

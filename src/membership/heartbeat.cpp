@@ -19,7 +19,6 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   Fabric& fabric = member_.fabric;
   const Time began = member_.platform.now();
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
-  member_.beat_unanswered_ = true;
   strain_grace_ = strain_.note(began, announced_, member_.lease);
   grace = std::max(grace, strain_grace_);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
@@ -33,7 +32,6 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   answer(bell, began);
-  member_.beat_unanswered_ = false;
 
   member_.repair_lives.revoke_given_up();
   exit_watch_.look();

@@ -27,7 +27,7 @@ void Member::keep_roster_recent() {
   const Time now = platform.now();
   if (now < heard_at_.load() + notice() && revoked_when_heard_ == roster.lives_revoked()) return;
   // The seats' stripe may be out, and that must not hold up a release on another.
-  if (beat_unanswered_ && pool.costs().network) return;
+  if (fabric.heartbeat_unanswered()) return;
   const Result<> heard = attempt([&] { meet_joiners(read_word(fabric, Layout::roster_bell())); });
   if (heard.is(Errc::timeout) || heard.is(Errc::unavailable)) return;
   heard.value();

@@ -79,7 +79,6 @@ class Member {
   std::atomic<std::uint64_t> revoked_when_heard_{0};
   std::atomic<Time> heard_at_{Time::min()};
   std::atomic<Time> last_beat_began_{Time::min()};
-  std::atomic<bool> beat_unanswered_{false};
 };
 
 }  // namespace fablock::detail

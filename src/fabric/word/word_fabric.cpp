@@ -159,6 +159,11 @@ void WordFabric::expedite() {
   mine.urgent = this_caller(platform_).beats = true;
 }
 
+bool WordFabric::heartbeat_unanswered() const {
+  return std::any_of(links_.begin() + spec_.stripes, links_.end(),
+                     [](const auto& link) { return link->silence() > 0ns; });
+}
+
 std::string WordFabric::trouble() const {
   const auto silent = [&](const auto& link) { return link->silence() >= remote_.patience(); };
   const auto found = std::ranges::find_if(links_, silent);

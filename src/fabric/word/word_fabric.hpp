@@ -30,6 +30,7 @@ class WordFabric final : public Fabric {
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
   void expedite() override;
+  bool heartbeat_unanswered() const override;
   void shut() override { end({Errc::revoked, "the attachment was closed"}); }
   std::string trouble() const override;
 
