@@ -19,6 +19,8 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   Fabric& fabric = member_.fabric;
   const Time began = member_.platform.now();
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
+  // A peer that hears no answers cannot release its locks, so it must not seem alive either.
+  if (fabric.heartbeat_unanswered()) fabric.complete();
   strain_grace_ = strain_.note(began, announced_, member_.lease);
   grace = std::max(grace, strain_grace_);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);

@@ -60,8 +60,11 @@ TEST_P(Partition, CostsAPeerItsLifeAndItsDelayedWritesAndThenItRejoins) {
   Guard old = domain.lock().value();
 
   proxy.cut(GetParam());
-  auto delayed = std::async(std::launch::async,
-                            [&] { return write_number(old, 1) ? write_number(old, 1) : old.check(); });
+  auto delayed = std::async(std::launch::async, [&] {
+    Result<> told = write_number(old, 1) ? write_number(old, 1) : old.check();
+    while (told.is(Errc::unavailable)) told = old.check();  // If the cut outlasts a guard's patience.
+    return told;
+  });
   Guard heir = same.lock().value();
   EXPECT_TRUE(heir.dirty());
   EXPECT_GT(heir.epoch(), old.epoch());

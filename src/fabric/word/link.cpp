@@ -16,7 +16,7 @@ constexpr int kRunsInARoundTrip = 4;
 // A shorter pause is not worth a timer, so the run waits for the next answer, unless that is very late.
 constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
-constexpr Duration kSearchEvery = 10ms;
+constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
@@ -252,6 +252,7 @@ void Link::answered(const Reply& reply) {
   waiting_since_ = stream_.in_flight() == 0 && !wanted_ ? kNever : now;
   fruitless_moves_ = 0;
   lock.unlock();
+  last_search_ = Time::min();
   remote_.measured(now - request.sent);
   request.reply.assign(reply.rest.begin(), reply.rest.end());
 }
