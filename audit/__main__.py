@@ -2,19 +2,20 @@
 
 import argparse
 import gc
+import os
 import shutil
 import signal
 import socket
 import sys
 import tempfile
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, wait
+from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from audit.drills.catalogue import DRILLS, run_drills
-from audit.faults.schedule import NETWORK_FAULTS, PEER_FAULTS
 from audit.promises import among_idlers, drilled, under_load
 from audit.record import History
 from audit.report import Report
@@ -29,7 +30,8 @@ from audit.scenarios import (
 )
 
 PARTS = [scenario.name for scenario in SCENARIOS + IDLE_SCENARIOS] + ["drills"]
-FAULTS = [fault.__name__ for fault in PEER_FAULTS + NETWORK_FAULTS]
+FAULTS = sorted({fault.__name__ for scenario in SCENARIOS for fault in scenario.faults()})
+SIDE_BY_SIDE = 3  # Scenarios at one time. Most of their time goes on waiting.
 LOAD_CLIENTS = ["c++", "c", "python", "command"]
 
 
@@ -114,30 +116,33 @@ def chosen(scenarios: list[Scenario], given: argparse.Namespace) -> list[Scenari
     ]
 
 
-def attempt(report: Report, records: Path, run: Callable[[Scenario, Path], None], scenario: Scenario) -> None:
+def attempt(run: Callable[[Scenario, Path], None], scenario: Scenario, records: Path) -> str | None:
+    """Gives what went wrong, if the scenario did not reach its end."""
     (folder := records / scenario.name).mkdir()
     try:
         run(scenario, folder)
     except (TimeoutError, RuntimeError) as error:
-        report.fail(f"{scenario.name}: {error}")
+        return f"{scenario.name}: {error}"
+    return None
 
 
 def audit_this_machine(given: argparse.Namespace, records: Path, tuning: list[str], report: Report) -> None:
     loaded = partial(run_scenario, wanted=given.faults, seconds=given.seconds, tuning=tuning)
     idle = partial(run_idle_scenario, seconds=given.seconds)
-    with ThreadPoolExecutor(1) as pool:  # To save time, the idle ones run beside the others if they may.
-        beside = [pool.submit(attempt, report, records, idle, each) for each in chosen(IDLE_SCENARIOS, given)]
+    scenarios = chosen(SCENARIOS + IDLE_SCENARIOS, given)
+    with ExitStack() as stack:
+        pool = ProcessPoolExecutor(1 if given.quiet_machine else SIDE_BY_SIDE)
+        stack.callback(pool.shutdown, cancel_futures=True)
+        runs = [pool.submit(attempt, idle if each.idle else loaded, each, records) for each in scenarios]
         if given.quiet_machine:
-            wait(beside)
-        for scenario in chosen(SCENARIOS, given):
-            attempt(report, records, loaded, scenario)
+            wait(runs)
+        for scenario, run in zip(scenarios, runs):
+            if failure := run.result():
+                report.fail(failure)
             history = History(records / scenario.name)
-            report.judge(scenario.name, history, under_load(history))
+            report.judge(scenario.name, history, among_idlers() if scenario.idle else under_load(history))
             del history
             gc.collect()
-    for scenario, run in zip(chosen(IDLE_SCENARIOS, given), beside):
-        run.result()
-        report.judge(scenario.name, History(records / scenario.name), among_idlers())
     if "drills" in given.only:
         run_drills(records / "drills")
         report.judge("drills", History(records / "drills"), [drilled(name) for name in DRILLS])
@@ -150,6 +155,7 @@ def main() -> int:
     tuning = ["--threads", str(given.threads), "--rest-ms", str(given.rest_ms)]
     records = Path(given.records or tempfile.mkdtemp(prefix="fablock-audit-", dir=scratch_space())).resolve()
     records.mkdir(parents=True, exist_ok=True)
+    os.environ["XDG_STATE_HOME"] = str(records / "state")  # A restore leaves a note there.
     report = Report(given.quiet_machine)
     if given.step == "load":
         run_load(given.region, given.host, given.clients, records, given.faults, given.seconds, tuning)

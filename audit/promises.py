@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.checks import causes, columns, doctor, ledger, locks, progress
+from audit.checks import causes, columns, doctor, failover, ledger, locks, progress, submits
 from audit.checks.doctor import Doctor, changing
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History
@@ -106,6 +106,32 @@ OF_COLUMNS = [
     Promise("truncation", columns.truncation_drops_what_it_names, doctor.drop_too_much),
 ]
 
+SUBMITTED = {"queued": True, "result": "ok"}
+
+OF_SUBMITS = [
+    Promise("order", submits.rows_keep_their_order, doctor.reorder_two_rows),
+    Promise("side-by-side", submits.submissions_are_whole, doctor.split_a_submission),
+    Promise(
+        "no-false-no",
+        submits.refusals_are_true,
+        changing("append", SUBMITTED, result="column_full", outcome="not_committed", end=0),
+    ),
+    Promise("receipts", submits.receipts_come_once, changing("receipts", {"result": "ok"}, tags=[0, 0])),
+    Promise("holds", submits.no_row_enters_a_hold, doctor.slip_a_row_into_a_hold),
+    Promise("guarded-rows", submits.guarded_rows_precede_the_next_owner, doctor.land_after_the_next_owner),
+    Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
+    Promise("offers", submits.rows_are_offered, changing("counts", {"result": "ok"}, rows=-1)),
+]
+
+OF_MIRRORS = [
+    Promise("failover", failover.stripe_is_served, changing("probe", {"result": "ok"}, status=69))
+]
+
+OF_CALM = [
+    Promise("spared-lives", failover.no_life_ends, changing("lock", {"result": "ok"}, result="revoked")),
+    Promise("spared-domains", failover.nothing_is_dirty, changing("append", SUBMITTED, dirty=True)),
+]
+
 
 def among_idlers() -> list[Promise]:
     """The holders' sections are in the record too."""
@@ -120,5 +146,7 @@ def under_load(history: History) -> list[Promise]:
         OF_LOCKS
         + OF_FAULTS * bool(history.back_end())
         + OF_SNAPSHOTS * bool(history.calls("snapshot"))
-        + OF_COLUMNS * finished
+        + (OF_COLUMNS + OF_SUBMITS) * finished
+        + OF_MIRRORS * bool(history.calls("probe"))
+        + OF_CALM * history.setting("calm", False)
     )

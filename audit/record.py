@@ -16,9 +16,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from operator import itemgetter
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar, cast
 
 Fields = dict[str, Any]
+T = TypeVar("T")
 SECOND = 10**9
 NEVER = 2**63
 
@@ -125,6 +126,9 @@ class History:
 
     def calls(self, *operations: str) -> list[Call]:
         return [call for name in operations or list(self._by_operation) for call in self._by_operation[name]]
+
+    def setting(self, name: str, otherwise: T) -> T:
+        return next((cast(T, call[name]) for call in self.calls("scenario")), otherwise)
 
     def back_end(self) -> str | None:
         """mapped, direct or servers. None on separate machines, whose faults come from outside the audit."""

@@ -1,16 +1,19 @@
 """The load and its faults, on each back end of one machine."""
 
 import random
+import re
 import time
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from functools import partial
 from pathlib import Path
 
-from audit.faults import schedule
-from audit.faults.fleet import Fleet, Member
+from audit.faults import mirrors, schedule
+from audit.faults.cluster import Cluster
+from audit.faults.fleet import Fleet, Member, await_condition
 from audit.faults.link import Link
 from audit.faults.schedule import Fault, World, strike
-from audit.faults.server import Server, copy_disk, format_region, url
+from audit.faults.server import ROOMY_MIB, SMALL_MIB, Server, copy_disk, format_region, url
 from audit.record import Recorder
 from audit.workload import SPARE_DOMAINS, STEADY_HOST
 
@@ -30,11 +33,27 @@ class Scenario:
     init_options: tuple[str, ...] = ()
     serve_options: tuple[str, ...] = ()
     proxied: bool = True  # Only a link through a proxy can be cut, but the proxy slows the load.
+    mirrored: bool = False
+    streams: bool = False  # The clients mostly submit, to one hot column, so some rows must be offered.
+    calm: bool = False  # Only servers and connections fail, so no life may end.
+    idle: bool = False  # There is no load.
     idle_domains: int = 64
     round_trip_ms: float = 0
 
     def back_end(self) -> str:
-        return "servers" if self.servers else "direct" if "direct" in self.init_options else "mapped"
+        if self.servers or self.mirrored:
+            return "servers"
+        return "direct" if "direct" in self.init_options else "mapped"
+
+    def faults(self) -> list[Fault]:
+        if self.calm:
+            return mirrors.FAULTS if self.mirrored else schedule.HARMLESS_FAULTS * 4
+        return (
+            schedule.PEER_FAULTS
+            + schedule.OFFER_FAULTS * self.streams
+            + schedule.NETWORK_FAULTS * (self.servers > 0 and self.proxied)
+            + mirrors.FAULTS * self.mirrored
+        )
 
 
 DIRECT = ("--fabric", "direct", "--hosts", ",".join(ROLES))
@@ -48,13 +67,19 @@ SCENARIOS = [
     Scenario("three-servers", 100, servers=3),
     Scenario("memory-servers", 50, servers=2, serve_options=("--memory",)),
     Scenario("near-server", 50, servers=1, serve_options=("--memory",), proxied=False),
+    Scenario("stream-mapped", 50, streams=True),
+    Scenario("stream-direct", 200, init_options=DIRECT, streams=True),
+    Scenario("stream-server", 100, servers=1, proxied=False, streams=True),
+    Scenario("reconnect", 2000, servers=2, streams=True, calm=True),
+    Scenario("mirrors", 100, mirrored=True, streams=True),
+    Scenario("failover", 1000, mirrored=True, streams=True, calm=True),
 ]
 
 # No share of this `dead_after` fits into even a generous limit, so only prompt news passes.
 IDLE_SCENARIOS = [
-    Scenario("idle-mapped", LONGEST_DEAD_AFTER_MS),
-    Scenario("idle-direct", LONGEST_DEAD_AFTER_MS, init_options=DIRECT),
-    Scenario("idle-servers", LONGEST_DEAD_AFTER_MS, servers=2),
+    Scenario("idle-mapped", LONGEST_DEAD_AFTER_MS, idle=True),
+    Scenario("idle-direct", LONGEST_DEAD_AFTER_MS, init_options=DIRECT, idle=True),
+    Scenario("idle-servers", LONGEST_DEAD_AFTER_MS, servers=2, idle=True),
 ]
 
 
@@ -73,10 +98,13 @@ def build_world(
     """A region with its domains and no clients, and the name by which each host reaches it."""
     path = folder / "region.disk"
     options = ["--stripes", max(1, scenario.servers), *scenario.init_options]
-    format_region(path, scenario.dead_after_ms, *options, domains=scenario.idle_domains + SPARE_DOMAINS)
+    options += ["--mirrors", 3] * scenario.mirrored
+    domains, mib = scenario.idle_domains + SPARE_DOMAINS, ROOMY_MIB if scenario.streams else SMALL_MIB
+    format_region(path, scenario.dead_after_ms, *options, domains=domains, mib=mib)
+    cluster = Cluster(path, scenario.round_trip_ms / 1000, stack) if scenario.mirrored else None
     servers = start_servers(scenario, path, stack)
     ports = [server.port for server in servers]
-    region = url(ports) if servers else str(path)
+    region = cluster.url if cluster else url(ports) if servers else str(path)
     links = {
         host: stack.enter_context(closing(Link(ports, scenario.round_trip_ms / 1000)))
         for host in ROLES
@@ -85,15 +113,23 @@ def build_world(
     reached_by = {host: url(links[host].ports) if host in links else region for host in ROLES}
 
     recorder = Recorder(folder / "conductor.jsonl", "conductor", STEADY_HOST)
-    recorder.note("scenario", back_end=scenario.back_end())
-    fleet = stack.enter_context(Fleet([], folder, recorder, tuning))
+    recorder.note("scenario", back_end=scenario.back_end(), **asdict(scenario))
+    fleet = stack.enter_context(Fleet([], folder, recorder, tuning + ["--streams"] * scenario.streams))
     fleet.chore("prepare", region)
     links.pop(STEADY_HOST, None)
-    return World(region, fleet, recorder, scenario.dead_after_ms / 1000, servers, links, path), reached_by
+    if cluster:
+        cluster.back_up()
+    dead_after = scenario.dead_after_ms / 1000
+    world = World(region, fleet, recorder, dead_after, servers, links, path, cluster, scenario.calm)
+    return world, reached_by
 
 
 def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
     return [fault for fault in faults if fault.__name__ in wanted]
+
+
+def has_offers(folder: Path) -> bool:
+    return any(re.search(rb'"offered":[1-9]', path.read_bytes()) for path in folder.glob("*.jsonl"))
 
 
 def run_scenario(
@@ -103,17 +139,20 @@ def run_scenario(
     with ExitStack() as stack:
         world, reached_by = build_world(scenario, folder, tuning, stack)
         world.fleet.members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
-        faults = among(schedule.PEER_FAULTS + (schedule.NETWORK_FAULTS if world.links else []), wanted)
+        faults = among(scenario.faults(), wanted)
         end = time.monotonic() + seconds
         while True:
             for fault in random.sample(faults, len(faults)):
                 world.fleet.await_joined([world.some_member()])
                 strike(world, fault)
             world.fleet.await_joined(world.fleet.members)
-            world.fleet.chore("reclaim", reached_by[STEADY_HOST])
-            world.fleet.chore("sweep", world.region)
+            if not scenario.calm and not scenario.mirrored:
+                world.fleet.chore("reclaim", reached_by[STEADY_HOST])
+                world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:
                 break
+        if scenario.streams:
+            await_condition(partial(has_offers, folder), "a row to be offered")
         world.fleet.stop()
         world.fleet.chore("finish", world.region)
     remove_disks(folder)
@@ -131,7 +170,7 @@ def run_idle_scenario(scenario: Scenario, folder: Path, seconds: float) -> None:
 
 
 def remove_disks(folder: Path) -> None:
-    for disk in folder.glob("stripe-*"):
+    for disk in [*folder.glob("stripe-*"), *folder.glob("mirror-*")]:
         if disk.suffix != ".log":
             disk.unlink()
 

@@ -15,10 +15,12 @@ from audit.workload import PATIENCE
 
 MAGIC, VERSION = b"fabword\n", 3
 GREETING_BYTES = 48
+OPENING_BYTES = GREETING_BYTES + 5  # Up to the verb of the first request.
 LARGEST_FRAME = 262_208
 LARGEST_READ = 262_144
 READ, WRITE, PINNED_READ, DISCARD = range(4)
 NO_SEAT, BY_OPERATOR = 65_535, 5
+MIRROR_TALK = 9
 ATTACH, RUN, REVOKE, READ_REVOCATIONS = b"\1", b"\2", b"\3", b"\4"
 
 
@@ -66,6 +68,11 @@ def addresses(region: str) -> list[tuple[str, int]]:
     """The server of each stripe. A region that is opened by path has none."""
     servers = region.removeprefix("tcp://").split(",") if region.startswith("tcp://") else []
     return [(host.strip("[]"), int(port)) for host, _, port in (each.rpartition(":") for each in servers)]
+
+
+def opens_mirror_talk(sent: bytearray) -> bool:
+    """Whether the first bytes of a connection with no secret come from a mirror."""
+    return len(sent) >= OPENING_BYTES and sent[OPENING_BYTES - 1] == MIRROR_TALK
 
 
 def shared_key(secret_file: Path | None) -> bytes:

@@ -10,12 +10,14 @@ from typing import Any
 
 LEDGERS = [f"ledger/{index}" for index in range(4)]
 COLUMNS = [f"column/{index}" for index in range(4)]
+COLUMN_BYTES = 1 << 18
 KEPT = [f"kept/{index}" for index in range(8)]  # Held by a peer that is about to be revoked.
 IDLE = "idle/"  # The same, but nobody asks for these afterwards.
 SPARE_DOMAINS = 32  # Room for all but the idle domains.
 BLOCK_OFFSET = 40
 BLOCK_WORDS = 24
 
+BURST_PERIOD = 0.025  # Bursts of submits begin at each multiple of this.
 USUAL_TIMEOUT = 2.0
 PATIENCE = 60.0  # Anything slower counts as stuck, however busy the machine.
 LIMIT_WHEN_BUSY = 20 * 10**9  # It stands for every limit in real time, in nanoseconds.

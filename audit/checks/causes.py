@@ -14,7 +14,8 @@ ALSO_POSSIBLE = {
     "unlock_again": {"not_held"},
     "open": {"timeout"},
     "remove": {"timeout", "not_found"},
-    "append": {"timeout", "column_full", "unknown", "deleted", "killed"},
+    "append": {"timeout", "column_full", "unknown", "deleted", "killed", "truncated"},
+    "flush": {"column_full", "truncated"},
     "settle": {"timeout", "truncated", "deleted", "killed"},
     "bounds": {"timeout"},
     "rows": {"timeout", "truncated"},
@@ -34,6 +35,8 @@ def only_documented_errors(history: History, verdict: Verdict) -> None:
         if call["result"] != "ok" and call["op"] != "drill":
             documented = call["result"] in always or call["result"] in ALSO_POSSIBLE.get(call["op"], ())
             misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
+            if call["op"] == "append" and call["result"] == "truncated":
+                misplaced = call["outcome"] != "unknown"
             verdict.require(documented and not misplaced, "the manual has no such result", call)
     for end in history.calls("exit"):
         verdict.require(end["status"] in (0, START_AGAIN, -signal.SIGKILL, -end["sent"]), "it crashed", end)

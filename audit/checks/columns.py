@@ -40,8 +40,13 @@ class Archive:
         return sorted(domain for domain, _ in self.places(word))
 
 
-def lines(size: int) -> int:
-    return (size + 32 + 63) // 64
+def lines(size: int, joint: bool = False) -> int:
+    """What a row takes of a column. One for several columns is joint."""
+    return (size + 32 + 8 * joint + 63) // 64
+
+
+def joint_rows(history: History) -> set[str]:
+    return {call["row"] for call in history.calls("append") if len(call["domains"]) > 1 or "doomed" in call}
 
 
 def committed_rows_are_there(history: History, verdict: Verdict) -> None:
@@ -84,18 +89,19 @@ def settling_is_right(history: History, verdict: Verdict) -> None:
             verdict.require((call["outcome"] == "committed") == there, "the columns say otherwise", call)
 
 
-def follows_on(call: Call) -> bool:
+def follows_on(call: Call, joint: set[str]) -> bool:
     """Whether a read's rows start where it asked, and leave no gap."""
     starts = [row[0] for row in call["rows"]] + [call["next"]]
-    ends = [call.get("from", starts[0])] + [row[0] + lines(row[3]) for row in call["rows"]]
+    ends = [call.get("from", starts[0])] + [row[0] + lines(row[3], row[2] in joint) for row in call["rows"]]
     return starts == ends
 
 
 def readers_see_committed_rows(history: History, verdict: Verdict) -> None:
-    archive = Archive(history)
+    archive, joint = Archive(history), joint_rows(history)
     for call in reads(history, locked=False):
         strays = {Row(*fields) for fields in call["rows"]} - archive.rows[call["domain"]]
-        verdict.require(not strays and follows_on(call), f"a gap, or rows never committed: {strays}", call)
+        whole = not strays and follows_on(call, joint)
+        verdict.require(whole, f"a gap, or rows never committed: {strays}", call)
 
 
 def readers_are_up_to_date(history: History, verdict: Verdict) -> None:
@@ -114,12 +120,14 @@ def readers_are_up_to_date(history: History, verdict: Verdict) -> None:
 
 
 def truncation_drops_what_it_names(history: History, verdict: Verdict) -> None:
+    joint = joint_rows(history)
     for domain, rows in Archive(history).rows.items():
         ordered = sorted(rows, key=lambda row: row.position)
         verdict.require(not ordered or ordered[0].position == 0, f"{domain} lost its first rows")
         for row, following in pairwise(ordered):
             verdict.require(
-                row.position + lines(row.size) == following.position and row.epoch <= following.epoch,
+                row.position + lines(row.size, row.word in joint) == following.position
+                and row.epoch <= following.epoch,
                 f"in {domain}, {following} comes after {row}",
             )
     for grants in history.grants().values():

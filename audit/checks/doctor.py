@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.checks import columns, ledger, locks, progress
+from audit.checks import columns, ledger, locks, progress, submits
 from audit.record import SECOND, Call, Fields, History
 from audit.workload import KEPT, LEDGERS
 
@@ -156,6 +156,38 @@ def show_a_draft(history: History) -> Forgeries:
 def turn_a_tail_back(history: History) -> Forgeries:
     for call in sorted(history.calls("bounds"), key=lambda call: -int(call.get("tail", 0))):
         yield call, {"tail": 0}
+
+
+def reorder_two_rows(history: History) -> Forgeries:
+    """A peer's last row is made to have been handed over before its first."""
+    for calls in submits.queues(history).values():
+        committed = [call for call in calls if call.ok]
+        if committed and committed[0]["end"] < committed[-1]["start"]:
+            yield committed[-1], {"start": 0, "handed": 0}
+
+
+def slip_a_row_into_a_hold(history: History) -> Forgeries:
+    for call in columns.reads(history, locked=True):
+        if call["rows"]:
+            yield call, {"next": call["rows"][-1][0]}
+
+
+def split_a_submission(history: History) -> Forgeries:
+    rows = [call for call in history.calls("append") if call.ok and "submission" in call]
+    for first, last in zip(rows[:1], rows[-1:]):
+        yield last, {"submission": first["submission"]}
+
+
+def land_after_a_revocation(history: History) -> Forgeries:
+    archive = columns.Archive(history)
+    for revocation, call in submits.barred_rows(history):
+        if archive.places(call["row"]):
+            yield revocation, {"tails": dict.fromkeys(revocation["tails"], 0)}
+
+
+def land_after_the_next_owner(history: History) -> Forgeries:
+    for look in sorted(submits.looks_under_guards(history), key=submits.guard_epoch, reverse=True):
+        yield look, {"tail": 0}
 
 
 def drop_too_much(history: History) -> Forgeries:

@@ -35,13 +35,23 @@ def one_owner(history: History, verdict: Verdict) -> None:
         verdict.require(not sprint.get("clashes"), "an owner met another's epoch in its section", sprint)
 
 
+def may_share(call: Call) -> bool:
+    """Whether it is a submit or a plain append to one column, which another call's grant may commit."""
+    return call["op"] == "append" and len(call["domains"]) == 1 and not {"abandoned", "doomed"} & call.keys()
+
+
 def epochs_rise(history: History, verdict: Verdict) -> None:
-    """Between machines the replay of the ledgers shows it. This covers names that were deleted, too."""
+    """Between machines the replay of the ledgers shows it. This covers names that were deleted, too.
+
+    A holder that serves a column commits many queued rows in one epoch. No other two calls may share one.
+    """
     granted = granted_epochs(history)
-    epochs = HighWater(granted)
+    every, exclusive = HighWater(granted), HighWater(each for each in granted if not may_share(each[2]))
     for domain, epoch, call in granted:
-        if newest := epochs.before(domain, call):
-            verdict.require(epoch > newest[0], "a later call got no higher epoch", newest[1], call)
+        if newest := every.before(domain, call):
+            unshared = exclusive.before(domain, call) if may_share(call) else newest
+            rose = epoch >= newest[0] and (not unshared or epoch > unshared[0])
+            verdict.require(rose, "a later call got no higher epoch", newest[1], call)
 
 
 def unlock_of(grant: Call) -> Call | None:

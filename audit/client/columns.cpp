@@ -3,7 +3,7 @@
 #include <set>
 #include <sstream>
 
-#include "workload.hpp"
+#include "rows.hpp"
 
 namespace audit {
 namespace {
@@ -28,32 +28,6 @@ std::string words_of(fablock::Bytes row) {
     words += (words.empty() ? "" : "+") + word;
   }
   return words;
-}
-
-Call begin_append(const std::vector<Column>& columns, const Text& text, Json more = Json::object()) {
-  for (const Column& column : columns) more["domains"].push_back(column.domain().name());
-  more["row"] = text.word;
-  more["size"] = text.content.size();
-  return {"append", more};
-}
-
-void end_append(const Call& call, const fablock::Receipt& receipt) {
-  call.end(receipt.error ? std::string(fablock::name(receipt.error->code())) : "ok",
-           {{"outcome", name_of(receipt.outcome)},
-            {"position", receipt.position},
-            {"epoch", receipt.epoch},
-            {"token", receipt.token.to_string()}});
-}
-
-// Settles every unknown outcome, and a few known ones.
-void settle_if_need_be(const Handles& handles, const Text& text, const fablock::Receipt& receipt) {
-  if (receipt.outcome == Outcome::not_committed || (receipt && !one_in(16))) return;
-  const auto token = fablock::Token::parse(receipt.token.to_string()).value();
-  for (int attempt = 0; attempt < 3; ++attempt) {
-    const Call call("settle", {{"row", text.word}});
-    const auto outcome = fablock::settle(handles.table, token, kUsualTimeout);
-    if (call.end(result_of(outcome), {{"outcome", outcome ? name_of(*outcome) : "unknown"}})) return;
-  }
 }
 
 std::vector<Column> some_columns(const Handles& handles, std::size_t count) {
@@ -85,15 +59,42 @@ Text::Text() : word(unique_word()) {
   content.back() = '\n';
 }
 
-void append_to_one(const Handles& handles) {
-  const Column& column = handles.columns[skewed(kColumns)];
+Call begin_append(const std::vector<Column>& columns, const Text& text, Json more) {
+  for (const Column& column : columns) more["domains"].push_back(column.domain().name());
+  more["row"] = text.word;
+  more["size"] = text.content.size();
+  return {"append", more};
+}
+
+void end_append(const Call& call, const fablock::Receipt& receipt) {
+  call.end(receipt.error ? std::string(fablock::name(receipt.error->code())) : "ok",
+           {{"outcome", name_of(receipt.outcome)},
+            {"position", receipt.position},
+            {"epoch", receipt.epoch},
+            {"dirty", receipt.dirty},
+            {"token", receipt.token.to_string()}});
+}
+
+void settle_if_need_be(const Handles& handles, const Text& text, const fablock::Receipt& receipt) {
+  if (receipt.outcome == Outcome::not_committed || (receipt && !one_in(16))) return;
+  const auto token = fablock::Token::parse(receipt.token.to_string()).value();
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const Call call("settle", {{"row", text.word}});
+    const auto outcome = fablock::settle(handles.table, token, kUsualTimeout);
+    if (call.end(result_of(outcome), {{"outcome", outcome ? name_of(*outcome) : "unknown"}})) return;
+  }
+}
+
+void append_to(const Handles& handles, const Column& column) {
   const Text text;
   const auto timeout = some_timeout();
-  const Call call = begin_append({column}, text, {{"timeout", timeout.count()}});
+  const Call call = begin_append({column}, text, {{"timeout", timeout.count()}, {"queued", true}});
   const auto receipt = column.append(text.bytes(), timeout);
   end_append(call, receipt);
   settle_if_need_be(handles, text, receipt);
 }
+
+void append_to_one(const Handles& handles) { append_to(handles, handles.columns[skewed(kColumns)]); }
 
 void append_to_several(const Handles& handles) {
   const auto columns = some_columns(handles, 2 + below(2));

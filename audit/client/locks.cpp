@@ -147,11 +147,12 @@ void use_mutex(const Handles& handles) {
   drop(std::move(held), mutex.guard().dirty(), call.number());
 }
 
-// Every client creates and deletes the same two names.
+// Every client creates and deletes the same three names, each with a size of its own.
 void use_scratch_domain(const Handles& handles) {
-  const std::string name = "scratch/" + std::to_string(below(2));
+  const std::size_t index = skewed(3);
+  const std::string name = "scratch/" + std::to_string(index);
   const Call opening("open", {{"domain", name}});
-  const auto domain = handles.table.domain(name, 4096 * (1 + below(4)), kUsualTimeout);
+  const auto domain = handles.table.domain(name, 4096 * (1 + index), kUsualTimeout);
   if (!opening.end(result_of(domain))) return;
   for (int round = 0; round < 2; ++round) {
     if (auto grant = lock(*domain, opening.number())) work_and_leave(handles, *grant);

@@ -21,6 +21,7 @@ struct Settings {
   std::string interface = "c++";
   int threads = 2;
   int rest_ms = 20;
+  bool streams = false;
 };
 
 struct Action {
@@ -75,7 +76,9 @@ void run_cpp(const Settings& settings) {
        {10, with(append_draft)},
        {15, with(follow_column)},
        {1, with(read_without_seat)},
-       {5, with(archive_column)}},
+       {settings.streams ? 40U : 5U, with(archive_column)},
+       {settings.streams ? 150U : 1U, with(submit_burst)},
+       {settings.streams ? 30U : 4U, with(submit_under_guard)}},
       [&] { return static_cast<bool>(handles.ledgers.back().lock(kUsualTimeout)); });
 }
 
@@ -102,6 +105,7 @@ int main(int count, char** words) {
   app.add_option("--interface", settings.interface)->check(CLI::IsMember({"c++", "c"}));
   app.add_option("--threads", settings.threads)->check(CLI::Range(1, 256));
   app.add_option("--rest-ms", settings.rest_ms, "The mean rest between bursts")->check(CLI::Range(0, 10'000));
+  app.add_flag("--streams", settings.streams, "Mostly submit, to one hot column");
   CLI11_PARSE(app, count, words);
 
   std::signal(SIGTERM, [](int) { audit::stopping = true; });

@@ -60,6 +60,8 @@ Call::Call(const char* operation, Json arguments) : number_(next_number++) {
   put(arguments);
 }
 
+void Call::mark(const char* step) const { put({{"n", number_}, {step, now_ns()}}); }
+
 bool Call::end(const std::string& result, Json outputs) const {
   outputs["end"] = now_ns();
   outputs["n"] = number_;

@@ -20,6 +20,8 @@ class Call {
   Call(const char* operation, Json arguments);
 
   std::uint64_t number() const { return number_; }
+  // Notes the time of a step on the way.
+  void mark(const char* step) const;
   // Gives whether the result is "ok".
   bool end(const std::string& result, Json outputs = Json::object()) const;
 

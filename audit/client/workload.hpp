@@ -80,4 +80,7 @@ void follow_column(const Handles& handles);
 void read_without_seat(const Handles& handles);
 void archive_column(const Handles& handles);
 
+void submit_burst(const Handles& handles);
+void submit_under_guard(const Handles& handles);
+
 }  // namespace audit

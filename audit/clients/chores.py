@@ -8,9 +8,7 @@ from pathlib import Path
 import fablock
 
 from audit.clients.peer import Grant, Peer, status
-from audit.workload import COLUMNS, IDLE, KEPT, LEDGERS, PATIENCE, SPARE_DOMAINS, run_command
-
-COLUMN_BYTES = 1 << 18
+from audit.workload import COLUMN_BYTES, COLUMNS, IDLE, KEPT, LEDGERS, PATIENCE, SPARE_DOMAINS, run_command
 
 
 def prepare(peer: Peer) -> None:
@@ -35,7 +33,7 @@ def last_tokens(folder: Path) -> list[tuple[str, str]]:
     found = []
     for path in folder.glob("*.jsonl"):
         text = path.read_text()[-20_000:]
-        rows = dict(re.findall(r'"n":(\d+),"op":"append","row":"([^"]+)"', text))
+        rows = dict(re.findall(r'"n":(\d+),"op":"append",(?:"queued":true,)?"row":"([^"]+)"', text))
         ends = re.findall(r'"n":(\d+),"outcome":"(?:committed|unknown)".*"token":"([^"]+)"', text)
         found += [(rows[number], token) for number, token in ends[-2:] if number in rows]
     return found

@@ -4,12 +4,25 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.drills import commands, python, rows, servers, slips, stripes, tables, wire
+from audit.drills import (
+    commands,
+    leases,
+    python,
+    rows,
+    servers,
+    slips,
+    storage,
+    stripes,
+    submits,
+    tables,
+    wire,
+)
 from audit.drills.drill import Drill
 from audit.record import Recorder
 
 DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "short-pause": [commands.short_pause_costs_nothing, stripes.cut_off_stripe_costs_no_life],
+    "leases": [leases.each_peer_has_its_own],
     "revocation": [
         tables.revocation_reaches_waiters,
         tables.revocation_can_be_final,
@@ -18,7 +31,10 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     ],
     "last-peer": [tables.newcomer_reclaims_everything],
     "fencing": [tables.unfenced_host_keeps_its_domains],
-    "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix],
+    "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix, storage.sizes_are_respected],
+    "queues": [submits.full_queue_takes_nothing, submits.failures_are_told, submits.closing_flushes],
+    "erasure": [storage.dropped_rows_leave_the_file],
+    "migration": [storage.version_1_opens_whole],
     "old-tokens": [tables.tokens_are_never_guessed],
     "blank": [tables.new_domains_read_as_zeros],
     "threads": [tables.threads_take_turns],
@@ -59,7 +75,12 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
         wire.forged_frames_end_the_connection,
     ],
     "old-disk": [servers.copy_is_refused, servers.old_disk_is_refused, slips.backup_grants_no_epoch_again],
-    "restore": [servers.restore_goes_past_every_epoch, stripes.lost_stripe_is_restored],
+    "restore": [
+        servers.restore_goes_past_every_epoch,
+        stripes.lost_stripe_is_restored,
+        storage.restore_repeats_no_position,
+        storage.two_lost_mirrors_need_a_restore,
+    ],
 }
 
 

@@ -3,6 +3,7 @@
 import mmap
 import random
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -65,7 +66,12 @@ def cut_an_append_short(link: Link, name: str, direction: str) -> tuple[int, str
         link.cut("up", "down")
         link.reset()
         append.stdin.close()
+        watchdog = threading.Timer(PATIENCE / 3, append.kill)
+        watchdog.start()
         confirmed, said = (first + append.stdout.read()).count("\n"), append.stderr.read()
+        watchdog.cancel()
+    if append.returncode < 0:
+        raise TimeoutError("fablock append --wait 0.3 did not return while its link was cut")
     link.heal()
     return confirmed, token_in_doubt(append.returncode, said)
 

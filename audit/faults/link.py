@@ -4,6 +4,19 @@ import asyncio
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
+
+from audit.wire import OPENING_BYTES, opens_mirror_talk
+
+
+def ports_of(pids: tuple[int, ...]) -> set[int]:
+    """The local ports of some processes' TCP sockets."""
+    sockets = set()
+    for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(OSError):
+            sockets.add(str(descriptor.readlink()))
+    table = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {int(row[1].partition(":")[2], 16) for row in table if f"socket:[{row[9]}]" in sockets}
 
 
 class Link:
@@ -15,6 +28,8 @@ class Link:
         self._loop = asyncio.new_event_loop()
         self._flowing = {(port, way): asyncio.Event() for port in server_ports for way in ("up", "down")}
         self._connections: set[object] = set()  # The loop itself keeps no task alive.
+        self._outcasts: tuple[int, ...] = ()
+        self._admitted: dict[int, asyncio.Event] = {}  # For each connection from a mirror, by its port.
         self._peers: set[asyncio.StreamWriter] = set()
         self._listeners = [self._loop.run_until_complete(self._listen(port)) for port in server_ports]
         self.ports = [int(listener.sockets[0].getsockname()[1]) for listener in self._listeners]
@@ -31,8 +46,14 @@ class Link:
         """Cuts a direction to a stripe just before the first of its bytes that match."""
         self._tripwire = pattern
 
+    def cut_mirrors(self, *pids: int) -> None:
+        """Cuts only the connections that these mirrors have made to this one, or make from now on."""
+        self._outcasts = pids
+        self._soon(self._admit)
+
     def heal(self) -> None:
-        self._tripwire = b""
+        self._tripwire, self._outcasts = b"", ()
+        self._soon(self._admit)
         for flowing in self._flowing.values():
             self._soon(flowing.set)
 
@@ -54,6 +75,11 @@ class Link:
     def _soon(self, action: Callable[[], object]) -> None:
         self._loop.call_soon_threadsafe(action)
 
+    def _admit(self) -> None:
+        barred = ports_of(self._outcasts) if self._outcasts else set()
+        for port, admitted in self._admitted.items():
+            (admitted.clear if port in barred else admitted.set)()
+
     async def _shut_down(self) -> None:
         for listener in self._listeners:
             listener.close()
@@ -66,28 +92,49 @@ class Link:
         async def connect(from_peer: asyncio.StreamReader, to_peer: asyncio.StreamWriter) -> None:
             self._connections.add(asyncio.current_task())
             self._peers.add(to_peer)
+            source = to_peer.get_extra_info("peername", ("", 0))[1]
+            (admitted := asyncio.Event()).set()
+            opening = bytearray()
+
+            def recognise(data: bytes) -> None:
+                if len(opening) < OPENING_BYTES:
+                    opening.extend(data)
+                    if opens_mirror_talk(opening):
+                        self._admitted[source] = admitted
+                        self._admit()
+
             with suppress(OSError, asyncio.CancelledError):
                 from_server, to_server = await asyncio.open_connection("127.0.0.1", port)
                 await asyncio.gather(
-                    self._pump(from_peer, to_server, self._flowing[port, "up"]),
-                    self._pump(from_server, to_peer, self._flowing[port, "down"]),
+                    self._pump(from_peer, to_server, self._flowing[port, "up"], admitted, recognise),
+                    self._pump(from_server, to_peer, self._flowing[port, "down"], admitted),
                 )
             self._connections.discard(asyncio.current_task())
             self._peers.discard(to_peer)
+            if self._admitted.get(source) is admitted:
+                del self._admitted[source]
             to_peer.close()
 
         return await asyncio.start_server(connect, "127.0.0.1", 0)
 
     async def _pump(
-        self, source: asyncio.StreamReader, sink: asyncio.StreamWriter, flowing: asyncio.Event
+        self,
+        source: asyncio.StreamReader,
+        sink: asyncio.StreamWriter,
+        flowing: asyncio.Event,
+        admitted: asyncio.Event,
+        watch: Callable[[bytes], None] = lambda _: None,
     ) -> None:
         with suppress(OSError):
             while data := await source.read(1 << 16):
+                watch(data)
                 if self._tripwire and self._tripwire in data:
                     flowing.clear()
+                await admitted.wait()
                 await flowing.wait()
                 self._loop.call_later(self._delay, self._deliver, sink, data)
                 await sink.drain()
+        await admitted.wait()
         await flowing.wait()
         self._loop.call_later(self._delay, sink.close)
 

@@ -5,19 +5,24 @@ Each gives the hosts whose surviving peers may lose their lives by it.
 
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.faults.fleet import Fleet, Member
+import fablock
+
+from audit.faults.cluster import Cluster
+from audit.faults.fleet import Fleet, Member, await_condition
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk
 from audit.record import Recorder
-from audit.workload import revoked_processes, run_command
+from audit.workload import BURST_PERIOD, COLUMNS, revoked_processes, run_command, state
 
 Hosts = list[str]
+CALM_FAULT = 0.1  # Where no life may end, this stands for `dead_after` in the length of a fault.
 
 
 @dataclass
@@ -29,6 +34,8 @@ class World:
     servers: list[Server] = field(default_factory=list)
     links: dict[str, Link] = field(default_factory=dict)
     empty_disk: Path | None = None
+    cluster: Cluster | None = None
+    calm: bool = False  # No fault strikes a peer.
 
     def some_member(self) -> Member:
         return random.choice(self.fleet.members)
@@ -90,13 +97,48 @@ def pause_host(world: World) -> Iterator[Hosts]:
     yield from pausing(world, world.some_host())
 
 
+def tail(reader: fablock.ColumnReader) -> int:
+    while True:
+        with suppress(fablock.errors.Truncated):
+            return int(reader.read().next)
+
+
+def revoke(world: World, host: str, *whom: object, for_good: bool = False) -> None:
+    """Records the columns' tails as well, as they are when the command has returned."""
+    readers = [fablock.ColumnReader(world.region, name) for name in COLUMNS]
+    with world.recorder.call("revoke", for_good=for_good) as outputs:
+        done = run_command("revoke", "--json", "--host", host, *whom, "--wait", 1, world.region)
+        outputs["peers"] = revoked_processes(done.stdout)
+        outputs["tails"] = {name: tail(reader) for name, reader in zip(COLUMNS, readers)}
+
+
 @contextmanager
 def revoke_host(world: World) -> Iterator[Hosts]:
     host = world.some_member().host
-    with world.recorder.call("revoke") as outputs:
-        done = run_command("revoke", "--json", "--host", host, "--of-host", host, "--wait", 1, world.region)
-        outputs["peers"] = revoked_processes(done.stdout)
+    revoke(world, host, "--of-host", host)
     yield [host]
+
+
+@contextmanager
+def revoke_sender(world: World) -> Iterator[Hosts]:
+    """A peer offers rows to holders that stand still. It is stopped and revoked, and never runs again."""
+    fleet = world.fleet
+    victim = random.choice([member for member in fleet.members if member.role == "c++"])
+    others = [member for member in fleet.members if member is not victim]
+    fleet.await_joined([victim])
+    with fleet.no_restarts():
+        time.sleep(BURST_PERIOD - time.monotonic() % BURST_PERIOD + random.uniform(0, 0.001))
+        fleet.send(others, signal.SIGSTOP)
+        fleet.send([victim], signal.SIGSTOP)
+        wake = threading.Timer(random.uniform(0, world.dead_after), fleet.send, [others, signal.SIGCONT])
+        wake.start()
+        if process := victim.process:
+            pid = process.pid
+            await_condition(lambda: state(pid) in "TZX", "the sender to stop")
+            revoke(world, victim.host, "--pid", pid, for_good=True)
+        fleet.kill([victim])
+        wake.join()
+    yield world.hosts()
 
 
 @contextmanager
@@ -123,6 +165,13 @@ def cut_one_stripe(world: World) -> Iterator[Hosts]:
 def reset_link(world: World) -> Iterator[Hosts]:
     """Either replies are lost, or requests arrive long after their connection has ended."""
     yield from cutting(world, random.choice(["up", "down"]), reset=True)
+
+
+@contextmanager
+def drop_connections(world: World) -> Iterator[Hosts]:
+    for link in world.links.values():
+        link.reset()
+    yield []
 
 
 @contextmanager
@@ -195,6 +244,8 @@ def empty_disk(world: World) -> Iterator[Hosts]:
 
 
 PEER_FAULTS: list[Fault] = [kill_peer, pause_peer, kill_host, pause_host, revoke_host, kill_every_peer]
+OFFER_FAULTS: list[Fault] = [revoke_sender] * 4
+HARMLESS_FAULTS: list[Fault] = [drop_connections, pause_server, kill_server]
 NETWORK_FAULTS: list[Fault] = [
     cut_link,
     cut_requests,
@@ -213,7 +264,7 @@ def strike(world: World, fault: Fault, *, second_fault: bool = True) -> None:
     """A fault lasts from well under to well over the time in which a peer is declared dead."""
     with world.recorder.call("fault", kind=fault.__name__) as outputs, fault(world) as hosts:
         outputs["hosts"] = hosts
-        time.sleep(random.uniform(0.3, 2.5) * world.dead_after)
-        if second_fault and random.random() < 0.4:
+        time.sleep(random.uniform(0.3, 2.5) * (CALM_FAULT if world.calm else world.dead_after))
+        if second_fault and not world.calm and random.random() < 0.4:
             strike(world, random.choice([kill_peer, pause_peer]), second_fault=False)
     time.sleep(random.uniform(0, 0.2))

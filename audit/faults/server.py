@@ -8,6 +8,9 @@ from pathlib import Path
 
 from audit.workload import command, run_command
 
+SMALL_MIB = 48
+ROOMY_MIB = 2048  # From here on, the mailboxes of 32 seats have their full size.
+
 
 def url(ports: list[int]) -> str:
     return "tcp://" + ",".join(f"127.0.0.1:{port}" for port in ports)
@@ -17,14 +20,16 @@ def copy_disk(source: Path, target: Path) -> None:
     subprocess.run(["cp", "--sparse=always", source, target], check=True)
 
 
-def format_region(path: Path | str, dead_after_ms: int, *options: object, domains: int = 64) -> None:
-    sizes = ["--peers", 32, "--domains", domains, "--size", f"{48 + domains // 64}M"]
+def format_region(
+    path: Path | str, dead_after_ms: int, *options: object, domains: int = 64, mib: int = SMALL_MIB
+) -> None:
+    sizes = ["--peers", 32, "--domains", domains, "--size", f"{mib + domains // 64}M"]
     run_command("init", path, *sizes, "--dead-after-ms", dead_after_ms, *options, check=True)
 
 
 class Server:
     def __init__(self, disk: Path, *options: object) -> None:
-        self.disk, self._options = disk, options
+        self.disk, self.options = disk, options
         self._process: subprocess.Popen[bytes] | None = None
         # Bound but never listening, this keeps the port from other programs while the server is down.
         self._reservation = socket.socket()
@@ -44,15 +49,23 @@ class Server:
         self.stop()
         self._reservation.close()
 
+    @property
+    def pid(self) -> int:
+        assert self._process
+        return self._process.pid
+
     def start(self, disk: Path | None = None) -> bool:
         """Gives whether it is serving."""
+        self.launch(disk)
+        assert self._process and self._process.stdout
+        return b"tcp://" in self._process.stdout.readline()
+
+    def launch(self, disk: Path | None = None) -> None:
         words = ["serve", disk or self.disk, "--listen", f"127.0.0.1:{self.port}", "--threads", 2]
         with self.disk.with_suffix(".log").open("ab") as log:
             self._process = subprocess.Popen(
-                command(*words, *self._options), stdout=subprocess.PIPE, stderr=log
+                command(*words, *self.options), stdout=subprocess.PIPE, stderr=log
             )
-        assert self._process.stdout
-        return b"tcp://" in self._process.stdout.readline()
 
     def pause(self) -> None:
         assert self._process

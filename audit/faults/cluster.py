@@ -1,0 +1,51 @@
+"""The three mirrors of one stripe. The peers and the other mirrors reach each through a proxy."""
+
+import json
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from audit.faults.fleet import await_condition
+from audit.faults.link import Link
+from audit.faults.server import Server, copy_disk
+from audit.record import Fields
+from audit.workload import run_command
+
+
+class Cluster:
+    def __init__(self, formatted: Path, round_trip: float, stack: ExitStack) -> None:
+        disks = [formatted.with_name(f"mirror-{index}.disk") for index in range(3)]
+        copy_disk(formatted, disks[0])
+        self.mirrors = [stack.enter_context(closing(Server(disk))) for disk in disks]
+        self.links = [stack.enter_context(closing(Link([each.port], round_trip))) for each in self.mirrors]
+        self.url = "tcp://" + "+".join(f"127.0.0.1:{link.ports[0]}" for link in self.links)
+        for index, mirror in enumerate(self.mirrors):
+            mirror.options = ("--mirror", index, "--cluster", self.url)
+            mirror.launch()
+        self.await_health()
+
+    def await_health(self) -> int:
+        """Waits as the manual tells an operator to, before the next mirror is touched. Gives the leader."""
+        shown: list[Fields] = []
+
+        def is_healthy() -> bool:
+            report = run_command("status", "--json", "--sample", 0, self.url).stdout
+            shown[:] = json.loads(report)["mirrors"] if report else []
+            roles = sorted(each["role"] for each in shown if not each["note"])
+            return roles == ["follower", "follower", "leader"]
+
+        try:
+            await_condition(is_healthy, "three mirrors in service")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {shown}") from None
+        return next(int(each["mirror"]) for each in shown if each["role"] == "leader")
+
+    def back_up(self) -> None:
+        for mirror in self.mirrors:
+            mirror.stop()
+            copy_disk(mirror.disk, self.backup_of(mirror))
+            mirror.launch()
+            self.await_health()
+
+    @staticmethod
+    def backup_of(mirror: Server) -> Path:
+        return mirror.disk.with_suffix(".old")
