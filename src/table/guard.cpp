@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "fabric/access.hpp"
+#include "platform/interruption.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock {
@@ -20,6 +21,9 @@ constexpr std::chrono::milliseconds kPatience{2000};
 template <class Body>
 void patiently(Holding& holding, Body&& body) {
   if (!holding.tenure().member->pool.costs().network) return body();
+  // An interrupt would end the wait at once, even with a server that answers.
+  std::optional<detail::Interruption> held_off;
+  if (detail::Interruption::current() != nullptr) held_off.emplace([] { return false; });
   const detail::ScopedDeadline bounded(holding.fabric(), holding.peer().platform().now() + kPatience);
   const Result<> done = detail::attempt(body);
   if (done.is(Errc::timeout)) detail::fail(Errc::unavailable, done.error().what());

@@ -1,5 +1,6 @@
 // A write into a domain's blank part first asks the word server what it has to clear.
 #include "platform/interruption.hpp"
+#include "table/open_domain.hpp"
 #include "tests/edges/rig.hpp"
 
 namespace fablock::test {
@@ -7,13 +8,18 @@ namespace {
 
 constexpr std::size_t kSize = 1 << 16;
 
-// A domain, behind a slow link, whose extent still holds a deleted one's bytes.
+// A domain, behind a slow link, whose extent holds bytes that are not its own.
 class FirstWrite : public testing::Test {
  protected:
   FirstWrite() {
-    table_.domain("old", kSize)->lock()->write(0, bytes(std::string(kSize, 'x'))).value();
-    table_.remove("old").value();
-    guard_ = table_.domain("new", kSize)->lock().value();
+    const Domain domain = table_.domain("new", kSize).value();
+    const auto pool = served_.pool();
+    const auto fabric = pool->administer();
+    const detail::Address extent = detail::Access::open(domain)->entry().extent.address;
+    fabric->store(extent, bytes(std::string(kSize, 'x')));
+    fabric->flush(extent, kSize);
+    fabric->complete();
+    guard_ = domain.lock().value();
     proxy_.set_round_trip(2ms);
   }
 
@@ -67,18 +73,19 @@ TEST_F(FirstWrite, IsSeenThroughAfterAnInterrupt) {
   expect_zeros_and_then("end");
 }
 
-TEST_F(FirstWrite, EndsTheLifeIfItIsInterruptedWhileTheServerIsSilent) {
+TEST_F(FirstWrite, GivesUpOnASilentServerEvenIfInterruptedAndShowsNoneOfTheOldBytes) {
   proxy_.cut(Proxy::kBoth);
-  EXPECT_THAT(outcome_of(start_an_interrupted_write()), fails_with(Errc::revoked, "interrupted"));
+  EXPECT_THAT(outcome_of(start_an_interrupted_write()), fails_with(Errc::unavailable, "word server"));
+  EXPECT_TRUE(guard_.dirty());
   expect_zeros_and_then("");
 }
 
-TEST_F(FirstWrite, OutlastsASilentServer) {
+TEST_F(FirstWrite, ThatGaveUpOnASilentServerKeepsItsLockAndCanBeRepeated) {
   proxy_.cut(Proxy::kBoth);
-  auto call = in_background([this] { return write_at_the_end(); });
-  call.wait_for(4s);  // Longer than a question to the control plane waits.
-  proxy_.heal();
-  ASSERT_EQ(outcome_of(std::move(call)), "no failure");
+  EXPECT_THAT(outcome_of(in_background([this] { return write_at_the_end(); })),
+              fails_with(Errc::unavailable, "word server"));
+  EXPECT_TRUE(eventually([&] { return bool(guard_.check()); }));
+  ASSERT_EQ(write_at_the_end(), "no failure");
   expect_zeros_and_then("end");
 }
 
