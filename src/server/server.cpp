@@ -9,6 +9,7 @@
 #include "server/io/server_mark.hpp"
 #include "server/io/sockets.hpp"
 #include "server/io/stripe_file.hpp"
+#include "server/io/warm_memory.hpp"
 
 namespace fablock::detail::word {
 namespace {
@@ -66,6 +67,7 @@ class Server::Parts {
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
+    store.page_memory = &page_memory_;
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -109,6 +111,7 @@ class Server::Parts {
   server::ThreadedLoop loop_;
   server::Sockets sockets_;
   const std::string address_;
+  server::WarmMemory page_memory_;
   std::optional<server::StripeFile> file_;
   std::optional<server::ServerMark> mark_;
   std::unique_ptr<server::Consensus> consensus_;

@@ -90,9 +90,14 @@ TEST(AFailedSync, IsNeverForgottenBecauseALaterOneSucceeds) {
   const auto pool = served.pool();
   const auto fabric = pool->attach(0, 1);
   next_sync_fails = true;
-  while (next_sync_fails) publish(*fabric, data_line(*pool, 0), 1);
-  served.stop();
+  std::uint64_t acknowledged = 0;
+  const std::string refusal = failure_of([&] {
+    for (;; ++acknowledged) publish(*fabric, data_line(*pool, 0), acknowledged + 1);
+  });
+  EXPECT_THAT(refusal, testing::HasSubstr("its disk has failed"));
   EXPECT_TRUE(reported) << "the server freed its log for words that are not on disk";
+  served.start();
+  EXPECT_GE(detail::read_word(*served.pool()->observe(), data_line(*pool, 0)), acknowledged);
 }
 
 }  // namespace

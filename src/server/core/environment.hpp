@@ -1,7 +1,8 @@
 // The outside world, as a word server's core sees it: a loop, a disk and a network. server/io has the real
 // ones, and tests and the simulator have hostile ones.
 //
-// The loop runs the core one step at a time, so it has no locks. Its owner stops the loop before destroying it.
+// The loop runs the core one step at a time, so it has no locks. Its owner stops the loop before destroying
+// it.
 #pragma once
 
 #include <functional>

@@ -1,10 +1,7 @@
-// Memory for pages, taken from the system in huge pages: accesses are scattered, and with small ones most of
-// their time went to translating addresses and to first touches.
+// Memory for pages, which is taken in chunks of a huge page's size and used again and again.
 #pragma once
 
-#include <sys/mman.h>
-
-#include <memory>
+#include <memory_resource>
 
 #include "server/core/area.hpp"
 
@@ -14,6 +11,14 @@ using Page = std::array<std::uint64_t, kFanOut>;
 
 class PagePool {
  public:
+  static constexpr std::size_t kChunkBytes = 2 << 20;
+
+  explicit PagePool(std::pmr::memory_resource& memory) : memory_(memory) {}
+  PagePool(const PagePool&) = delete;
+  ~PagePool() {
+    for (Page* const chunk : chunks_) memory_.deallocate(chunk, kChunkBytes, kChunkBytes);
+  }
+
   // It may hold anything.
   Page* take() {
     if (free_.empty()) grow();
@@ -24,21 +29,13 @@ class PagePool {
   void give_back(Page* page) { free_.push_back(page); }
 
  private:
-  static constexpr std::size_t kChunkBytes = 2 << 20;
-
-  struct alignas(kChunkBytes) Chunk {
-    std::array<Page, kChunkBytes / kPageBytes> pages;
-  };
-
   void grow() {
-    Chunk& chunk = *chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>());
-    // A stripe that needs only one is better off touching no more than it uses.
-    if (chunks_.size() > 1) madvise(&chunk, sizeof chunk, MADV_HUGEPAGE);
-    for (Page& page : chunk.pages) free_.push_back(&page);
+    Page* const chunk = chunks_.emplace_back(static_cast<Page*>(memory_.allocate(kChunkBytes, kChunkBytes)));
+    for (Page& page : std::span(chunk, kChunkBytes / kPageBytes)) free_.push_back(&page);
   }
 
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  std::vector<Page*> free_;
+  std::pmr::memory_resource& memory_;
+  std::vector<Page*> chunks_, free_;
 };
 
 }  // namespace fablock::detail::server

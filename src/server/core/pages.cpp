@@ -20,10 +20,12 @@ Sum sum_of(const Page& page, const Area& area, unsigned level, std::uint64_t num
   return (hash(std::span(page), area.seed() + area.page_at(number) + level) & ~Sum{3}) | 4;
 }
 
-Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes)
+Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes,
+             std::pmr::memory_resource& memory)
     : disk_(disk),
       area_(area),
       cache_pages_(cache_bytes / kPageBytes),
+      pool_(memory),
       shortcuts_(std::bit_ceil(2 * std::min(cache_pages_, area.pages()))),
       top_{.page = pool_.take(),
            .children = std::make_unique<std::array<Node*, kFanOut>>(),

@@ -40,7 +40,7 @@ struct PageChanges {
 
 class Pages {
  public:
-  Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes);
+  Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes, std::pmr::memory_resource& memory);
 
   // A pointer lasts until the next evict() or freeze(). Null stands for a hole.
   const std::byte* find(PageNumber number) {

@@ -3,8 +3,10 @@
 namespace fablock::detail::server {
 
 Bytes State::save() const {
-  Bytes bytes = word::message(first_served, access.restore, std::uint32_t{access.restoring},
-                              static_cast<Seat>(access.ended.size()));
+  Bytes bytes;
+  bytes.reserve(kBlockBytes);
+  word::put(bytes, first_served, access.restore, std::uint32_t{access.restoring},
+            static_cast<Seat>(access.ended.size()));
   word::put_bytes(bytes, std::as_bytes(std::span(access.ended)));
   streams.save(bytes);
   return bytes;

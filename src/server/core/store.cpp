@@ -51,7 +51,7 @@ class Store::Parts : public Log::Listener {
         listener(listener),
         found(recover(disk, area, ledger_record, options)),
         hard_state(hard_state_record.load().value_or(Bytes())),
-        pages(std::in_place, disk, area, ledger.root, options.cache_bytes),
+        pages(std::in_place, disk, area, ledger.root, options.cache_bytes, *options.page_memory),
         machine(*pages, this->options.label, options.stripe, std::move(found.state)) {
     pages->redo([&] {
       for (const Entry& entry : std::exchange(found.unwritten, {})) machine.redo(entry);
@@ -398,7 +398,7 @@ void Store::wipe(Step done) {
     parts.filling = false;
     parts.found.stranded = parts.found.unapplied = {};
     parts.found.losses.clear();
-    parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes);
+    parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes, *parts.options.page_memory);
     parts.pages->discard({0, parts.area.pages()});
     parts.machine.replace(blank_state(parts.options.label));
     parts.applied = kFirstPosition;

@@ -8,6 +8,7 @@
 //   3. Opening writes nothing, so a disk that is refused stays as it was.
 #pragma once
 
+#include <memory_resource>
 #include <optional>
 
 #include "fabric/file/label.hpp"
@@ -45,6 +46,7 @@ struct StoreOptions {
   bool moved = true;       // A copy is no fault.
   std::size_t cache_bytes = std::size_t{256}
                             << 20;  // Of pages as they are on disk, and as many of changed ones.
+  std::pmr::memory_resource* page_memory = std::pmr::new_delete_resource();
   // Hears on any thread how far the log is on disk, before the listener does. It may block and throw.
   std::function<void(Index)> note_flush{};
   // Hears of each entry before it is applied. For checkers.

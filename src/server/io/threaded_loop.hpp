@@ -1,4 +1,4 @@
-// The real EventLoop, and all of a server's threads.
+// The real EventLoop, and the threads that drive it.
 //
 // The core's steps run one at a time, but not always on one thread. Waking a thread takes longer than most
 // requests do, so a socket's thread that finds the core idle runs it for a moment. Once there is more to do,
