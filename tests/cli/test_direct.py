@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness import EX_DATAERR, EX_TEMPFAIL, EX_USAGE, PATIENCE, fablock, gone
+from harness import EX_DATAERR, EX_TEMPFAIL, EX_USAGE, PATIENCE, eventually, fablock, gone, state
 
 
 @pytest.fixture
@@ -61,6 +61,21 @@ def test_an_unfenced_peer_keeps_no_joiner_out(regions):
     stopped_peer_of_beta(region)
     fablock("run", "--host", "alpha", region, "other", "--", "true")
     assert [peer["host"] for peer in region.status()["peers"]] == ["beta"]
+
+
+def test_a_wait_is_bounded_while_an_unfenced_peer_holds_the_domain(regions):
+    region = regions(dead_after_ms=1000, options=["--fabric", "direct", "--hosts", "alpha,beta"])
+    script = "echo $PPID; exec cat"
+    holder = region.start("run", "--host", "beta", "--lease", 1, region, "events", "--", "sh", "-c", script)
+    keeper = int(holder.stdout.readline())
+    for pid in holder.pid, keeper:  # The front goes first, or it would continue the keeper.
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: state(pid) == "T")
+    words = ["--host", "alpha", "-w", "2", region, "events"]
+    waiters = [region.start(*command) for command in
+               [["run", *words, "--", "true"], ["truncate", *words], ["rm", *words]]]
+    assert [waiter.wait(PATIENCE) for waiter in waiters] == [1, EX_TEMPFAIL, EX_TEMPFAIL]
+    holder.send_signal(signal.SIGCONT)
 
 
 def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why(regions):

@@ -1,4 +1,5 @@
 // The public interface, over every back end.
+#include "membership/lives.hpp"
 #include "tests/fabric/rig.hpp"
 #include "tests/support/temporary.hpp"
 
@@ -208,7 +209,7 @@ TEST_P(TableContract, AFullTableRefusesAPeerUntilOneLeaves) {
   const Site site = rig_->new_site();
   const auto pool = site.pool();
   ASSERT_TRUE(await(site.platform, [&] { return pool->revoked_through(left.seat) == left.life; }));
-  EXPECT_THAT(open().identity(), testing::FieldsAre(left.seat, testing::Gt(left.life)));
+  EXPECT_THAT(open().identity(), testing::FieldsAre(left.seat, *detail::next_life(left.life)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Conformance, TableContract, testing::ValuesIn(rig_names()), rig_name);

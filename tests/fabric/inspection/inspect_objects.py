@@ -15,7 +15,9 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "migrate", "table", "column")
+UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer", "table", "column",
+                "restore")
+KEEPS_FILES_OF_ITS_OWN = "restore/notes.cpp.o"
 
 HARMLESS_C = re.compile(
     r"_?_?(mem(cpy|move|set|cmp|chr)|str(n?len|n?cmp|chr))(_chk)?|bcmp|abort|pthread_self"
@@ -111,7 +113,8 @@ def findings(interface: Path, library: list[Path], planted: list[Path]) -> Itera
     for layer in UPPER_LAYERS:
         if not any(in_layer(path, layer) and any(instructions(path)) for path in library):
             yield f"no machine code was given for {layer}"
-    for path in [path for path in library if any(in_layer(path, layer) for layer in UPPER_LAYERS)] + planted:
+    upper = [path for path in library if any(in_layer(path, layer) for layer in UPPER_LAYERS)]
+    for path in [path for path in upper if not path.match(KEEPS_FILES_OF_ITS_OWN)] + planted:
         for fault in [*bad_calls(path, back_ends), *bad_instructions(path)]:
             yield f"{path.name} {fault}"
 
