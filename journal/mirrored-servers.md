@@ -74,7 +74,7 @@ Each was a fault of the first version, and none broke linearizability.
 
 Random faults do not notice the removal of "adopt the term", "spend the vote" or "hear only the newest start" in 300 seeds.
 Reports spread terms so fast that the orders which need them are very narrow. Scripted tests and the model do. Nor do they notice the
-loss of the floor for campaigns, which a scenario does. They missed unconfirmed reads until a woken mirror read its sockets in
+loss of the floor for campaigns, which a scripted test does. They missed unconfirmed reads until a woken mirror read its sockets in
 any order and one reader stayed with the old leader; then seed 125 found it.
 
 ## The model

@@ -23,9 +23,16 @@ class Puppet : private Network::Handler {
   }
 
   // It names the start that it last heard from.
-  void report(Term term) {
+  void report(Term term, Position last = kFirstPosition) {
     report_.term = term;
+    report_.last = last;
     say(report_);
+  }
+
+  void report_to_an_earlier_start() {
+    Report old = report_;
+    old.starts[0] = {};
+    say(old);
   }
 
   template <class Message>
@@ -51,6 +58,7 @@ class Puppet : private Network::Handler {
     return acknowledged_;
   }
 
+  bool canvassed() const { return canvassed_; }
   bool connected() const { return connected_; }
 
  private:
@@ -58,6 +66,7 @@ class Puppet : private Network::Handler {
     word::Reader reader(message);
     const auto kind = reader.take<Kind>();
     if (kind == Kind::vote) granted_ = reader.take<Vote>().granted != 0;
+    if (kind == Kind::vote_request) canvassed_ = true;
     if (kind == Kind::ack) acknowledged_ = true;
     if (kind != Kind::report) return;
     const auto theirs = reader.take<Report>();
@@ -71,7 +80,7 @@ class Puppet : private Network::Handler {
   ConnectionId connection_ = 0;
   Report report_;
   std::uint64_t round_ = 0;
-  bool granted_ = false, acknowledged_ = false, connected_ = true;
+  bool granted_ = false, acknowledged_ = false, canvassed_ = false, connected_ = true;
 };
 
 class Rules : public testing::Test {
@@ -93,6 +102,26 @@ TEST_F(Rules, AMirrorMayHaveVotedInTheHighestTermThatItHearsOf) {
   EXPECT_FALSE(one_->gets_a_vote(kTerm));
   EXPECT_TRUE(one_->gets_a_vote(kTerm + 1));
   EXPECT_FALSE(two_->gets_a_vote(kTerm + 1));
+}
+
+TEST_F(Rules, AMirrorDoesNotCampaignWhileAnotherHasReportedMore) {
+  two_->report(kTerm, {50, kTerm});
+  world_.run_for(1s);
+  EXPECT_FALSE(one_->canvassed());
+  two_->report(kTerm);
+  world_.run_for(200ms);
+  EXPECT_TRUE(one_->canvassed());
+}
+
+TEST_F(Rules, AMirrorTakesNoReportThatWasNotMadeToThisStart) {
+  stripe_.kill(0);
+  stripe_.start(0);
+  Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
+  one.report(kTerm);
+  two.report_to_an_earlier_start();
+  EXPECT_EQ(stripe_.host(0).report().standing, Standing::starting);
+  two.report(kTerm);
+  EXPECT_EQ(stripe_.host(0).report().standing, Standing::follower);
 }
 
 TEST_F(Rules, AMirrorFollowsNoLeaderOfATermThatAnotherHasLeft) {

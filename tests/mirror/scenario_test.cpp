@@ -176,12 +176,14 @@ TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
 
 TEST_F(Scenario, ALeaderThatIsCutOffAnswersNoRead) {
   begin();
-  cut(0, 1);
-  cut(0, 2);
-  world_.run_for(10ms);
+  // Answers to earlier rounds are still on their way.
+  world_.cut(host(1).machine, host(0).machine, 80ms);
+  world_.run_for(60ms);
+  for (const Number follower : {1, 2}) world_.cut(host(0).machine, host(follower).machine, 1h);
   bool confirmed = false;
   host(0).mirror->confirm([&] { confirmed = true; });
   time_to_replace(0);
+  EXPECT_FALSE(confirmed);
   expect_recovery();
   EXPECT_FALSE(confirmed);
 }
