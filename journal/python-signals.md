@@ -24,7 +24,8 @@ SIGINT is put off for a time that doubles with each new start.
 
 Setting the descriptor costs system calls, and releases the interpreter's lock twice more. So on memory a small call
 is first tried with the lock kept and no time to wait. That also ended the convoy in which sixteen threads appended at
-a quarter of the rate of one: [interface-costs.md](../docs/interface-costs.md) has the figures. An unlock after a
+a quarter of the rate of one. They now reach four fifths of it ([interface-costs.md](../docs/interface-costs.md)); on a
+crowded machine a loop of plain Python lost as much in most runs. An unlock after a
 wait still releases the lock, since it may sleep to let a queue dissolve.
 
 ## asyncio
