@@ -55,8 +55,9 @@ constexpr std::string_view kNetwork =
 constexpr std::string_view kShim = "  Shim          {/hazards}\n";
 constexpr std::string_view kFaults = R"(  Faults        {/faults}
   Recovery      {/revocations} revocations, {/crashed_calls} calls lost with their peers,
-                {/dirty_grants} dirty grants, longest outage {/outage_max_ms} ms
+                {/dirty_grants} dirty grants
 )";
+constexpr std::string_view kOutage = "  Outage        {/outage_max_ms} ms at the longest\n";
 constexpr std::string_view kPromises = R"(
   1. No two owners, and no revoked write lands
      {/promises/exclusion/checked} checks, {/promises/exclusion/broken} broken
@@ -80,8 +81,12 @@ std::string to_text(const Json& report) {
   text += fill(kFootprint, report);
   text += fill(report.at("servers").is_null() ? kShim : kNetwork, report);
   text += fill(kFaults, report);
+  const bool submits = report.at("api") == "submit";
+  if (!submits) text += fill(kOutage, report);
   if (!report.at("standstills").empty()) text += fill("  Standstills   {/standstills}\n", report);
   text += report.at("checked") ? fill(kPromises, report) : "\nNothing was checked.\n";
+  if (submits)
+    text += "A submit shows no grant, so 3 and 5 are checked only on calls of lock(): try --api lock.\n";
   if (report.at("lost_peers") != 0) {
     text += fill("{/lost_peers} peers left no whole history, so the dirty notice was not checked.\n", report);
   }

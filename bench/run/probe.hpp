@@ -21,6 +21,7 @@ class ProbedPool final : public detail::Pool {
   detail::AddressRange next_written(detail::AddressRange within) override {
     return pool_->next_written(within);
   }
+  void persist() override { pool_->persist(); }
   std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override;
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }
