@@ -48,7 +48,11 @@ std::optional<Heir> DomainView::live_ringer(const Bell& bell) const {
 }
 
 std::optional<Seat> DomainView::turn_from(Seat cursor) const {
-  member_.keep_roster_recent();
+  // A roster that is out of date may lack a waiter, so then every seat has a turn (I5).
+  if (!member_.keep_roster_recent()) {
+    const Seat seat = cursor == me() ? cursor + 1 : cursor;
+    return seat < member_.layout.seats() ? std::optional(seat) : std::nullopt;
+  }
   const std::optional<Seat> seat = member_.roster.next_live(cursor);
   return seat == me() ? member_.roster.next_live(*seat + 1) : seat;
 }
@@ -62,7 +66,8 @@ std::uint32_t DomainView::seats_ahead(Seat cursor) const {
 }
 
 Seat DomainView::request_turns(Seat cursor, int count) const {
-  for (std::optional<Seat> turn; count > 0 && (turn = turn_from(cursor)); --count) {
+  for (std::optional<Seat> turn; count > 0 && (turn = turn_from(cursor));) {
+    if (member_.roster.state(*turn).live() || !tuning().network()) --count;
     request_slot(*turn);
     cursor = *turn + 1;
   }

@@ -387,7 +387,7 @@ std::optional<Heir> HandoverLock::take_turns(bool new_round) {
   view_.fence();
   if (!new_round) return move_cursor(end);
   view_.complete();
-  member_.keep_roster_recent();
+  if (!member_.keep_roster_recent()) return take_turns(false);
   return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);  // [joiners]
 }
 

@@ -65,6 +65,7 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     secure_roster_bell(member_.fabric);
     member_.read_roster();
     member_.bell_heard_ = bell_answered_ = bell;
+    member_.revoked_when_heard_ = member_.roster.lives_revoked();
     not_before = next_reading_ =
         asked_at + member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
   }

@@ -23,15 +23,16 @@ void Member::request_roster_bell() { request_line(fabric, Layout::roster_bell())
 
 void Member::answer_roster_bell() { meet_joiners(load_word(fabric, Layout::roster_bell())); }
 
-void Member::keep_roster_recent() {
+bool Member::keep_roster_recent() {
   const Time now = platform.now();
-  if (now < heard_at_.load() + notice() && revoked_when_heard_ == roster.lives_revoked()) return;
+  if (now < heard_at_.load() + notice() && revoked_when_heard_ == roster.lives_revoked()) return true;
   // The seats' stripe may be out, and that must not hold up a release on another.
-  if (fabric.heartbeat_unanswered()) return;
+  if (fabric.heartbeat_unanswered()) return false;
   const Result<> heard = attempt([&] { meet_joiners(read_word(fabric, Layout::roster_bell())); });
-  if (heard.is(Errc::timeout) || heard.is(Errc::unavailable)) return;
+  if (heard.is(Errc::timeout) || heard.is(Errc::unavailable)) return false;
   heard.value();
   heard_at_ = now;
+  return true;
 }
 
 // Over a network it is long enough that a peer's beats keep its roster recent, and no release pays a round

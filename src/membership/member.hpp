@@ -44,8 +44,8 @@ class Member {
   // rung.
   void request_roster_bell();
   void answer_roster_bell();
-  // The same, if that has not been done within the notice. It gives up if the memory does not answer.
-  void keep_roster_recent();
+  // The same, if that has not been done within the notice. False if the seats may not answer.
+  bool keep_roster_recent();
   // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
   Duration notice() const;
   // The longest that any live peer may be silent. It reads their beats.
