@@ -15,6 +15,8 @@ namespace {
 
 // A longer access is cut into larger pieces, so that it does not take all day.
 constexpr std::size_t kMaxPiecesOfAccess = 64;
+// As a real server does, it shows signs of life in a long run. Else the client would leave and ask again.
+constexpr std::size_t kPiecesPerSignOfLife = 16;
 
 struct Piece {
   word::Access access;
@@ -101,7 +103,9 @@ class Interleaver::Relay {
       if (!is_ok(reply)) return reply;
       std::ranges::copy(View(reply).subspan(kReplyHeadBytes),
                         found.begin() + static_cast<std::ptrdiff_t>(read_at));
-      if (chance_() % pieces.size() == 0) client_.send(message(Status::working, std::uint64_t{0}));
+      if (chance_() % std::min(pieces.size(), kPiecesPerSignOfLife) != 0) continue;
+      const bool wanted = client_.send(message(Status::working, std::uint64_t{0}));
+      if (!wanted && !is_recorded(accesses)) break;
     }
     Bytes reply = server_.ask(run_head());
     if (is_ok(reply)) put_bytes(reply, found);
