@@ -25,7 +25,7 @@ std::size_t Outbox::max_row_bytes(const MailboxMap& map) {
 }
 
 std::size_t Outbox::room() const {
-  if (next_number_ - base_number_ == map_.window()) return 0;
+  if (before_.empty() || next_number_ - base_number_ == map_.window()) return 0;
   const std::size_t used = (end_ + map_.ring_bytes() - base_) % map_.ring_bytes();
   // A granule stays free, so that a full ring differs from an empty one.
   const std::size_t taken = used + map_.granule() + sizeof(ParcelHeader);
@@ -93,12 +93,11 @@ void Outbox::request_verdicts(Fabric& fabric) const {
   });
 }
 
-// Until the life has ended, no other's verdicts can replace its own. So only its own reads say what is old.
-void Outbox::load_verdicts(Fabric& fabric, bool own_life) {
+void Outbox::load_verdicts(Fabric& fabric) {
   for_each_unread([&](Address address, std::uint32_t slot, std::uint32_t slots) {
     fabric.load(address, std::as_writable_bytes(std::span(now_).subspan(slot, slots)));
   });
-  if (!before_.empty() || !own_life) return;
+  if (!before_.empty()) return;
   fabric.secure(map_.verdicts(holder_) + map_.verdict_index(sender_, 0) * kWordBytes);
   before_ = now_;
 }
@@ -109,12 +108,12 @@ Verdict Outbox::verdict(const Stub& stub) const {
   const auto seal = decode_verdict(stub.checksum, VerdictWord::seal, stub.floor, now_[slot][1]);
   if (seal && seal == intent) return {Verdict::sealed, *seal};
   if (intent || seal) return {Verdict::intended, intent ? *intent : *seal};
-  return {!before_.empty() && now_[slot] == before_[slot] ? Verdict::untouched : Verdict::unreadable};
+  return {now_[slot] == before_[slot] ? Verdict::untouched : Verdict::unreadable};
 }
 
 void Outbox::retire_oldest(const Stub* next) {
   const std::size_t slot = base_number_++ % map_.window();
-  if (!before_.empty()) before_[slot] = now_[slot];
+  before_[slot] = now_[slot];
   // An empty ring starts again at its beginning, so that a quiet mailbox stays within one page.
   if (next == nullptr) end_ = 0;
   base_ = next == nullptr ? 0 : next->offset;

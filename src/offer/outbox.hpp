@@ -36,7 +36,7 @@ class Outbox {
 
   // The most that one parcel may carry, in any mailbox. It leaves room for other columns.
   static std::size_t max_row_bytes(const MailboxMap& map);
-  // What one more parcel could carry now.
+  // What one more parcel could carry now. There is none until the verdicts have been loaded once.
   std::size_t room() const;
 
   // Adds a parcel. `floor` is a tail that the column has reached.
@@ -47,7 +47,7 @@ class Outbox {
 
   // Starts a read of the undecided parcels' verdicts, which load_verdicts() ends after a fence.
   void request_verdicts(Fabric& fabric) const;
-  void load_verdicts(Fabric& fabric, bool own_life);
+  void load_verdicts(Fabric& fabric);
   Verdict verdict(const Stub& stub) const;
   // The oldest parcel is decided. `next` is the one after it, if there is one.
   void retire_oldest(const Stub* next);

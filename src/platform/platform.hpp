@@ -55,6 +55,11 @@ class Platform {
 
   // Sleeps while `word` holds `expected`, until wake() or the deadline. It may return early.
   virtual void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) = 0;
+  // The same, for a caller that polls. A short sleep costs more processor time than it saves, and its end
+  // takes the core from a thread that may hold a lock. So with little time left it may only yield.
+  virtual void pause(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
+    wait(word, expected, deadline);
+  }
   // Wakes every thread that waits on `word`. It uses only the address, so `word` may be gone already.
   virtual void wake(const std::atomic<std::uint32_t>* word) = 0;
 

@@ -105,6 +105,12 @@ void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t 
   wait_for_word(word, expected, deadline);
 }
 
+void SystemPlatform::pause(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
+  constexpr std::chrono::microseconds kShortestSleep{900};
+  if (deadline - kShortestSleep > now()) return wait(word, expected, deadline);
+  while (word == expected && now() < deadline) yield();
+}
+
 void SystemPlatform::wake(const std::atomic<std::uint32_t>* word) { wake_waiters(word); }
 
 std::unique_ptr<Activity> SystemPlatform::start_thread(std::string_view name, std::function<void()> body) {

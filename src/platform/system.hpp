@@ -14,6 +14,7 @@ class SystemPlatform : public Platform {
   void sleep_until(Time time) override;
   void yield() override;
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
+  void pause(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void wake(const std::atomic<std::uint32_t>* word) override;
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override;
   std::unique_ptr<Activity> start_task(std::function<void()> body) override;

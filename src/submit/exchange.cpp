@@ -49,60 +49,15 @@ Time Exchange::next_due(const Lock& /*lock*/) const {
   return std::min(next_pass_, to_visit_.empty() ? kNever : to_visit_.top().first);
 }
 
-void Exchange::stop() {
-  ++nudges_;
-  submitter_.platform().wake(&nudges_);
-}
-
-void Exchange::mind(Lock& lock) {
-  const bool work = next_due(lock) != kNever;
-  if (work) left_behind_ = true;
-  if (!has_task_ && (work || open_) && !submitter_.stopping()) {
-    has_task_ = task_is_alert_ = true;
-    submitter_.start_task(
-        lock, [this] { run(); }, [this](Lock&, const Error&) { has_task_ = false; });
-  } else if (has_task_ && work && !std::exchange(task_is_alert_, true)) {
-    ++nudges_;
-    lock.wake(nudges_);
-  }
-}
-
-// The task. It ends once the mailboxes are closed and nothing is due, so an idle peer has none.
-void Exchange::run() {
-  Platform& platform = submitter_.platform();
-  const bool network = submitter_.over_network();
-  Time alert_until{};
-  for (;;) {
-    const std::uint32_t ticket = nudges_;
-    if (submitter_.stopping()) return;
-    drive();
-    Time now = platform.now();
-    if (now - tidied_ >= pacing::kSlowTick) run_passes(now, true);
-    now = platform.now();
-    Time wake_at = now + pacing::kSlowTick;
-    {
-      const Lock lock(submitter_.backlog);
-      if (std::exchange(left_behind_, false)) alert_until = now + pacing::kTicksFor;
-      const Time due = next_due(lock);
-      if (due == kNever && !open_ && !driving_ && now >= alert_until) {
-        has_task_ = false;
-        return;
-      }
-      task_is_alert_ = network ? due <= now : due != kNever || now < alert_until;
-      if (task_is_alert_) wake_at = now + pacing::kTick;
-      wake_at = std::min(wake_at, driving_ ? now + pacing::kTick : due);
-    }
-    if (wake_at > now) platform.wait(nudges_, ticket, wake_at);
-    if (wake_at <= now && !network) platform.sleep_until(now);  // The other tasks get their turns.
-  }
-}
-
-Time Exchange::drive() {
+Time Exchange::drive(Driver driver) {
   if (due_.load() == kNever) return kNever;
   const Time now = submitter_.platform().now();
   if (due_.load() > now) return due_;
-  while (ColumnQueue* column = claim_due(now)) submitter_.visit_briefly(*column);
-  if (due_.load() != kNever && !run_passes(now, false))
+  // A resident task has no time for visits, unless its peer's callers have left them.
+  const Time due_by = resident_ && driver != Driver::caller ? now - pacing::kTick : now;
+  if (driver == Driver::caller) called_.store(true, std::memory_order_relaxed);
+  if (ColumnQueue* column = claim_due(due_by)) submitter_.visit_briefly(*column);
+  if (due_.load() != kNever && !run_passes(now, driver))
     return submitter_.platform().now() + pacing::backoff({});
   return due_;
 }
@@ -110,7 +65,8 @@ Time Exchange::drive() {
 ColumnQueue* Exchange::claim_due(Time now) {
   const Lock lock(submitter_.backlog);
   // A lock that has just been taken for serving must not wait for other columns.
-  if (to_visit_.empty() || to_visit_.top().first > now || (!to_serve_.empty() && !driving_)) return nullptr;
+  if (to_visit_.empty() || to_visit_.top().first > now || (!to_serve_.empty() && !driving_ && !resident_))
+    return nullptr;
   ColumnQueue* const column = to_visit_.top().second;
   to_visit_.pop();
   due_ = next_due(lock);
@@ -118,39 +74,51 @@ ColumnQueue* Exchange::claim_due(Time now) {
   return column;
 }
 
-bool Exchange::run_passes(Time now, bool tidying) {
-  Platform& platform = submitter_.platform();
-  for (bool first = true;; first = false) {
-    {
-      Lock lock(submitter_.backlog);
-      if (first && (driving_ || submitter_.stopping())) return false;
-      const bool holds = server_ && server_->has_holds();
-      if (!first) {
-        open_ = sender_.is_open() || (server_ && server_->is_open());
-        if (to_offer_.empty() && to_serve_.empty()) next_pass_ = pause_after_pass(now);
-      }
-      // On memory a hold ends before its thread leaves, and nobody polls for a waiter that has left.
-      const bool urgent = !submitter_.over_network() && (holds || !to_serve_.empty());
-      driving_ = first ? (tidying && open_) || next_pass_ <= now : urgent;
-      due_ = next_due(lock);
-      if (open_ && !has_task_) mind(lock);
-      if (!driving_) return true;
-      offering_.swap(to_offer_);
-      adopting_.swap(to_serve_);
-    }
+bool Exchange::run_passes(Time now, Driver driver) {
+  const bool tidying = driver == Driver::tidier;
+  {
+    const Lock lock(submitter_.backlog);
+    if (driving_ || submitter_.stopping() || (resident_ && driver == Driver::caller)) return false;
+    if (next_pass_ > now && !(tidying && open_)) return true;
+    begin_pass(lock);
+  }
+  for (bool again = true; again;) {
     for (ColumnQueue* column : offering_) sender_.add(*column);
     offering_.clear();
     const Result<> passed = attempt([&] {
       if (!find_life(now)) return;
       pass(now);
-      if (tidying && first) tidy(now - pacing::kCloseAfter);
+      if (tidying) tidy(now - pacing::kCloseAfter);
     });
-    now = platform.now();
-    if (tidying) tidied_ = now;
-    if (passed) continue;
-    end_life(passed.error(), now);
+    now = submitter_.platform().now();
+    if (!passed) end_life(passed.error(), now);
     leave(adopting_);
+    Lock lock(submitter_.backlog);
+    again = end_pass(lock, now);
+    if (again) begin_pass(lock);
   }
+  return true;
+}
+
+void Exchange::begin_pass(const Lock& /*lock*/) {
+  driving_ = true;
+  offering_.swap(to_offer_);
+  adopting_.swap(to_serve_);
+}
+
+// On memory a caller's hold ends before the caller leaves, or else the task takes it over.
+bool Exchange::end_pass(Lock& lock, Time now) {
+  const bool holds = server_ && server_->has_holds();
+  const bool hands_over = holds && !resident_ && spare_core_.is_there(now) && !submitter_.stopping() &&
+                          now - server_->serving_since() > pacing::kHandOverAfter;
+  driving_ = false;
+  resident_ = holds && (resident_ || hands_over);
+  open_ = sender_.is_open() || (server_ && server_->is_open());
+  if (to_offer_.empty() && to_serve_.empty()) next_pass_ = pause_after_pass(now);
+  due_ = next_due(lock);
+  if (hands_over) task_is_alert_ = false;
+  if (hands_over || (open_ && !has_task_)) mind(lock);
+  return !submitter_.over_network() && !resident_ && (holds || !to_serve_.empty());
 }
 
 Time Exchange::pause_after_pass(Time now) const {
@@ -158,7 +126,9 @@ Time Exchange::pause_after_pass(Time now) const {
   if (!work) return kNever;
   if (!tenure_) return now + pacing::kRetryLife;
   const Duration age = now - sender_.last_sent();
-  return submitter_.over_network() || age < pacing::kEagerFor ? now : now + pacing::backoff(age);
+  return submitter_.over_network() || (server_ && server_->has_holds()) || age < pacing::kEagerFor
+             ? now
+             : now + pacing::backoff(age);
 }
 
 // False while the peer has no life, or none that the exchange needs.
@@ -188,7 +158,9 @@ bool Exchange::find_life(Time now) {
 void Exchange::pass(Time now) {
   Member& member = *tenure_->member;
   const bool network = submitter_.over_network();
-  const pacing::Stay stay = pacing::stay_for(member.pool.costs());
+  const pacing::Stay stay = network ? pacing::network_stay(member.pool.costs())
+                            : resident_ && spare_core_.is_there(now) ? pacing::kTasksStay
+                                                                     : pacing::kCallersStay;
   const bool serving = server_ && (server_->has_holds() || server_->owes_farewells());
   if (serving && !network) server_->fetch();
   if (serving) server_->commit(now);

@@ -6,9 +6,9 @@
 
 #include <queue>
 
-#include "platform/signal.hpp"
 #include "submit/sender.hpp"
 #include "submit/server.hpp"
+#include "submit/spare_core.hpp"
 
 namespace fablock::detail {
 
@@ -27,7 +27,11 @@ class Exchange {
   void visit_at(Lock& lock, ColumnQueue& column, Time time);
 
   // On memory: does the work that is due, and says when there will be more.
-  Time drive();
+  Time drive() { return drive(Driver::caller); }
+  // On memory: whether the task has taken over a hold from a caller, and drives until that ends.
+  bool is_resident(const Lock& /*lock*/) const { return resident_; }
+  // Whether the task could stay on a hot column. If that is not known, it sets out to learn.
+  bool has_spare_core(Lock& lock, Time now);
   bool has_work() const { return due_.load() != kNever; }
   // A caller is leaving work behind.
   void mind(Lock& lock);
@@ -37,12 +41,19 @@ class Exchange {
   void stop();
 
  private:
+  enum class Driver : std::uint8_t { caller, task, tidier };
   using Due = std::pair<Time, ColumnQueue*>;
 
+  // The task, in exchange_task.cpp.
   void run();
+  Time drive(Driver driver);
+  void take_turn();
   ColumnQueue* claim_due(Time now);
   // Runs passes for as long as they cannot wait. False if another thread is the driver.
-  bool run_passes(Time now, bool tidying);
+  bool run_passes(Time now, Driver driver);
+  void begin_pass(const Lock& lock);
+  // True if the same driver must make another.
+  bool end_pass(Lock& lock, Time now);
   Time pause_after_pass(Time now) const;
   void pass(Time now);
   bool find_life(Time now);
@@ -55,6 +66,8 @@ class Exchange {
   const std::uint32_t stripe_;
   std::atomic<std::size_t> max_offer_bytes_{0};
   std::atomic<std::uint32_t> nudges_{0};
+  std::atomic<bool> called_{false};  // A caller has driven it since the task last looked.
+  SpareCore spare_core_;
   std::atomic<Time> due_{kNever};  // A copy of next_due().
 
   // The backlog's lock guards these.
@@ -65,6 +78,7 @@ class Exchange {
   std::priority_queue<Due, std::vector<Due>, std::greater<>> to_visit_;
   Time next_pass_ = kNever;
   bool driving_ = false;
+  std::atomic<bool> resident_{false};
   bool open_ = false;  // Some mailbox is.
   bool has_task_ = false;
   bool task_is_alert_ = false;  // It will look again within a tick.
@@ -76,7 +90,6 @@ class Exchange {
   std::optional<Server> server_;
   std::vector<ColumnQueue*> offering_;
   std::vector<Adoption> adopting_;
-  Time tidied_{};
 };
 
 }  // namespace fablock::detail

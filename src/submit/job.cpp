@@ -18,6 +18,15 @@ void Job::lend_row(Bytes row) {
   may_offer = false;
 }
 
+void Traffic::see(Position tail, Time now) {
+  constexpr std::chrono::microseconds kShortestSample{200};
+  if (now - seen_ < kShortestSample || tail < tail_) return;
+  const Duration sample = std::min<Duration>(now - seen_, std::chrono::seconds(1));
+  if (tail_ != 0) for_each_line_ = sample / std::max<Position>(tail - tail_, 1);
+  tail_ = tail;
+  seen_ = now;
+}
+
 void require_lines(Owner& owner, Position at, std::uint64_t lines) {
   owner.require_room(at, 0, lines - frame_lines(0));
 }
@@ -35,6 +44,7 @@ Position store_jobs(Owner& owner, Position at, const Jobs& jobs) {
     job->receipt.token = token;
     job->receipt.position = at;
     job->for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
+    job->stored = job->blocking;
   }
   return at;
 }

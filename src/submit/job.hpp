@@ -6,6 +6,7 @@
 #include "column/owner.hpp"
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
+#include "submit/pacing.hpp"
 
 namespace fablock::detail {
 
@@ -59,6 +60,7 @@ struct Job {
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
   Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.
+  std::atomic<bool> stored{false};  // `receipt` has the token of a commit of this peer's own.
   std::atomic<std::uint32_t> state{kWaiting};
 };
 
@@ -69,6 +71,44 @@ struct Returned {
   Jobs jobs;
   std::optional<Token> doubt{};  // If they may have been committed.
   bool offered = false;
+};
+
+// How fast a column grows, from the tails that this peer has seen.
+class Traffic {
+ public:
+  void see(Position tail, Time now);
+  // The usual time from one row of that size to the next.
+  Duration time_for(std::uint64_t lines) const { return for_each_line_ * lines; }
+
+ private:
+  Position tail_ = 0;
+  Time seen_{};
+  Duration for_each_line_ = std::chrono::seconds(1);
+};
+
+// A column's tries since one of its jobs was last decided.
+struct Tries {
+  // Whether brief tries will not do, so that a thread or a task must wait for the column.
+  bool need_patience(Time now) const { return in_task || must_wait || need_a_place(now); }
+  bool need_a_place(Time now) const {
+    const bool looked_long =
+        last_look - still_since >= pacing::kLookFor || now - first >= pacing::kLongestLooking;
+    return grants_missed >= kGrantsPastALook || (count != 0 && looked_long);
+  }
+
+  std::uint32_t count = 0;
+  Time first{};
+  Time still_since{};  // When the lock was last seen to move.
+  Time last_look{};
+  Time due{};  // The next, if it is a brief one.
+  Epoch last_seen = 0;
+  Epoch grants_missed = 0;
+  std::uint32_t withdrawals = 0;  // From the lock's queue, in order to offer.
+  bool was_away = false;          // Since its last look, this peer has missed one that was due.
+  bool watched = false;           // The last was longer than one look.
+  bool stalled = false;           // The last was turned away.
+  bool in_task = false;           // It waits for something that a brief try cannot outlast.
+  bool must_wait = false;         // Only the lock itself will do.
 };
 
 // A hold that was seen serving.
@@ -104,17 +144,10 @@ struct ColumnQueue {
   Jobs waiting;
   std::size_t charged = 0;
 
-  // Since a job was last decided.
-  struct Tries {
-    std::uint32_t count = 0;
-    Time first{};
-    Epoch last_seen = 0;
-    Epoch grants_missed = 0;
-    bool stalled = false;    // The last try was turned away.
-    bool in_task = false;    // It waits for something that a brief try cannot outlast.
-    bool must_wait = false;  // Only a place in the lock's queue will do.
-  } tries;
-
+  Tries tries;
+  Time left_at = Time::min();  // When this peer last unlocked it after a visit, and with which tail.
+  Position left_tail = 0;
+  Traffic traffic;
   std::optional<Route> route;
   std::uint32_t undecided = 0;  // Parcels.
   bool listed = false;          // The exchange knows that it has jobs to offer.

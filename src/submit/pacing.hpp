@@ -12,39 +12,73 @@ using namespace std::chrono_literals;
 
 // One commit carries about this much of a peer's own rows, so that others wait for about one write.
 inline constexpr std::size_t kBatchBytes = std::size_t{256} * 1024;
-
-// On memory the callers' own threads do the work, and a holder serves only while its caller is in the
-// library.
-inline constexpr Duration kBriefTry = 20us;         // A submit watches a held column for this long.
-inline constexpr std::uint32_t kBriefTryEvery = 4;  // Its later tries take one look, but for one in so many.
-inline constexpr Duration kBriefTriesFor = 16ms;    // Then a task waits for it.
-inline constexpr Duration kEagerFor = 40us;         // A verdict is polled without a pause for this long.
-inline constexpr Duration kRouteLasts = 10us;  // A hold that has just answered is offered to without a look.
-inline constexpr Duration kTick = 2ms;         // How soon a task finds the work that callers have left.
-inline constexpr Duration kTicksFor = 50ms;    // After the last such work. Then it ticks slowly.
-inline constexpr Duration kSlowTick = 20ms;
-
-// Mailboxes that have not been used for this long are closed and wiped.
-inline constexpr Duration kCloseAfter = 1s;
+// A visitor takes a place in the lock's queue, where an operator can see it, once the lock has stood still
+// this long.
+inline constexpr Duration kLookFor = 100ms;
+// It does so after this long in any case, even if it was seldom running to see grants pass.
+inline constexpr Duration kLongestLooking = 1s;
 // An append with less time than this is not offered, since it would only end in doubt.
 inline constexpr int kAccessesForAnOffer = 16;
+// An append that is being committed at its deadline waits this much longer for a silent server.
+inline constexpr Duration kCommitAfterDeadline = 2500ms;
+// Mailboxes that have not been used for this long are closed and wiped.
+inline constexpr Duration kCloseAfter = 1s;
 // While the peer has no life.
 inline constexpr Duration kRetryLife = 2ms;
 
-// The pause before the next look at something that has been stalled for `age`.
+// ---- On memory, where the callers' own threads make brief tries ----
+
+// A try watches a held column for this long. A caller that waits anyway can sit out a repair.
+inline constexpr Duration kWatch = 20us;
+inline constexpr Duration kWatchIfBlocking = 90us;
+// While the column stands still, a try is one look, but for one in so many.
+inline constexpr std::uint32_t kWatchEvery = 4;
+// A try that is this late had no thread, or waited behind others.
+inline constexpr Duration kLate = 200us;
+// The pause before the next look at something that has stood still for `age`.
 inline Duration backoff(Duration age) { return std::clamp<Duration>(age / 2, 20us, 1ms); }
+// A verdict is polled without a pause for this long.
+inline constexpr Duration kEagerFor = 40us;
+// A hold that has just answered is offered to without a look.
+inline constexpr Duration kRouteLasts = 10us;
+// A thread offers its core between two locks, at most this often.
+inline constexpr Duration kRestEvery = 50us;
+// So many submits, each so soon after the last, are a burst.
+inline constexpr std::uint32_t kBurstCalls = 4;
+inline constexpr Duration kBurstGap = 3us;
+
+// ---- On memory, the task ----
+
+// It looks for work that callers have left: soon, less often while they keep coming, and seldom once there
+// has been none for `kTicksFor`.
+inline constexpr Duration kTick = 2ms;
+inline constexpr Duration kLazyTick = 8ms;
+inline constexpr Duration kSlowTick = 20ms;
+inline constexpr Duration kTicksFor = 50ms;
+// It lets other tasks run this often.
+inline constexpr Duration kTurn = 50us;
+// A column is hot if rows come this often. The task takes it over from a caller that has served it for a
+// while.
+inline constexpr Duration kHotEvery = 10us;
+inline constexpr Duration kHandOverAfter = 20us;
+// After a longer yield than this, somebody else has had the core.
+inline constexpr Duration kQuickYield = 1500ns;
+inline constexpr Duration kTrustCoreFor = 1s;
+
+// ---- A holder that serves ----
 
 struct Stay {
-  Duration idle;      // A holder leaves when no rows have come for this long.
-  Duration longest;   // Or after this long in any case.
-  Duration shortest;  // One that had to queue stays this long, so that the submitters behind it can withdraw.
+  Duration idle;                // It leaves when no rows have come for this long.
+  Duration longest;             // Or after this long in any case.
+  std::uint32_t fewest_passes;  // Before it heeds the bell, so that queued submitters can leave and offer.
   std::uint32_t passes_for_each_look;  // At the bell, or at the record of a hold that has not answered.
   std::uint32_t passes_for_an_answer;  // A parcel that has none after so many is overdue.
 };
 
-inline Stay stay_for(const Costs& costs) {
-  if (!costs.network) return {10us, 100us, 10us, 1, 0};
-  return {std::clamp<Duration>(128 * costs.access, 20ms, 1s), Duration::max(), 8 * costs.access, 4, 6};
+inline constexpr Stay kCallersStay{20us, 100us, 2, 1, 0};
+inline constexpr Stay kTasksStay{60us, Duration::max(), 2, 4, 0};
+inline Stay network_stay(const Costs& costs) {
+  return {std::clamp<Duration>(128 * costs.access, 20ms, 1s), Duration::max(), 12, 4, 6};
 }
 
 }  // namespace fablock::detail::pacing

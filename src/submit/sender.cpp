@@ -44,12 +44,14 @@ bool Sender::send(Member& member, const MailboxMap& map, const pacing::Stay& sta
   return true;
 }
 
-Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map, Seat holder) {
+Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map, Seat holder, Time now) {
   mailboxes_.resize(map.seats());
   std::unique_ptr<Mailbox>& mailbox = mailboxes_[holder];
   if (mailbox && mailbox->outbox.belongs_to(member.seat, member.life)) return mailbox.get();
-  if (mailbox && !mailbox->offers.empty()) return nullptr;
+  if (mailbox && std::ranges::count(busy_, mailbox.get()) != 0) return nullptr;
   mailbox = std::make_unique<Mailbox>(Mailbox{Outbox(map, holder, member.seat, member.life)});
+  last_sent_ = now;
+  busy_.push_back(mailbox.get());  // It has no room until its verdicts have been read once.
   return mailbox.get();
 }
 
@@ -64,7 +66,7 @@ bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const Mailbox
     if (column.undecided == 0) column.route.reset();
     return true;
   }
-  Mailbox* const mailbox = mailbox_for(member, map, route.holder);
+  Mailbox* const mailbox = mailbox_for(member, map, route.holder, now);
   while (mailbox != nullptr && more()) {
     Jobs jobs = submitter_.backlog.take(lock, column, Job::Place::offered, mailbox->outbox.room(), offerable);
     if (jobs.empty()) break;
@@ -117,9 +119,7 @@ void Sender::request(Member& member, const pacing::Stay& stay) {
 // A verdict counts as final only if it was asked for after the hold was seen to have ended (O3). So the
 // records that were read along with these verdicts are looked at last.
 void Sender::load(Member& member, Time now) {
-  for (Mailbox* mailbox : busy_) {
-    mailbox->outbox.load_verdicts(member.fabric, mailbox->outbox.belongs_to(member.seat, member.life));
-  }
+  for (Mailbox* mailbox : busy_) mailbox->outbox.load_verdicts(member.fabric);
   // On memory, a load that a revocation overtook may have seen the verdicts of the seat's next life.
   if (!submitter_.over_network()) member.fabric.complete();
   {

@@ -51,7 +51,7 @@ class Sender {
   };
 
   // Null while an earlier life's parcels are undecided.
-  Mailbox* mailbox_for(const Member& member, const MailboxMap& map, Seat holder);
+  Mailbox* mailbox_for(const Member& member, const MailboxMap& map, Seat holder, Time now);
   // False if jobs are left that could be offered later.
   bool pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
             Time now);

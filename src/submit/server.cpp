@@ -7,7 +7,7 @@ namespace fablock::detail {
 
 void Server::adopt(Adoption adoption, Time now) {
   const DomainIndex index = adoption.column->entry().index;
-  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), adoption.queued, now, now});
+  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), now, now});
 }
 
 // A hold that has not said that it serves has no parcels yet.
@@ -109,7 +109,9 @@ void Server::request(const pacing::Stay& stay) {
     if (has_holds()) inbox_.request_heads();
   }
   for (auto& [index, served] : served_) {
-    served.looks_at_bell = (pass_ + index) % stay.passes_for_each_look == 0;
+    served.passes = std::min(served.passes + 1, stay.fewest_passes);
+    served.looks_at_bell =
+        served.passes == stay.fewest_passes && (pass_ + index) % stay.passes_for_each_look == 0;
     if (served.looks_at_bell) served.holding->hold().request_bell();
   }
 }
@@ -141,8 +143,7 @@ bool Server::should_leave(Served& served, const pacing::Stay& stay, Time now) {
   Hold& hold = served.holding->hold();
   if (served.closing || submitter_.stopping() || hold.wanted_locally()) return true;
   if (now - served.last_row > stay.idle || now - served.since > stay.longest) return true;
-  if (!served.looks_at_bell || (served.queued && now - served.since < stay.shortest)) return false;
-  return hold.wanted();
+  return served.looks_at_bell && hold.wanted();
 }
 
 void Server::close_idle(Time since) {

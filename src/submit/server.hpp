@@ -15,7 +15,6 @@ struct Adoption {
   ColumnQueue* column;
   std::shared_ptr<Tenure> tenure;
   std::shared_ptr<Holding> holding;
-  bool queued;  // For the lock, so that other submitters may be queued too.
 };
 
 class Server {
@@ -28,6 +27,7 @@ class Server {
 
   void adopt(Adoption adoption, Time now);
   bool has_holds() const { return !served_.empty(); }
+  Time serving_since() const { return served_.begin()->second.since; }
   bool is_open() const { return inbox_.is_open(); }
   bool owes_farewells() const { return is_open() && inbox_.owes_farewells(); }
 
@@ -48,12 +48,12 @@ class Server {
   struct Served {
     ColumnQueue* column;
     std::shared_ptr<Holding> holding;
-    bool queued;
     Time since;
     Time last_row;
     std::optional<Position> end{};  // Of this pass's commit, if it has one.
     Jobs own{};                     // In that commit.
     Token token{};
+    std::uint32_t passes = 0;
     bool declared = false;  // The record says that it is serving.
     bool posted = false;    // The commit is under way.
     bool closing = false;   // It takes nothing more (O2).

@@ -24,7 +24,7 @@ auto Submitter::through_lives(Body&& body)
     if (found.is(Errc::timeout)) continue;
     if (!found) return found.error();
     auto result = attempt([&] { return peer_.during(**found, [&] { return body(*found); }); });
-    if (!result.is(Errc::revoked)) return result;
+    if (!result.is(Errc::revoked) && !result.is(Errc::timeout)) return result;
   }
   return closed_error();
 }
@@ -66,8 +66,9 @@ void Submitter::settle_returned(ColumnQueue& column) {
     if (!returned.doubt) continue;
     platform_.mark("submit.settles", column.entry().index);
     const Token token = *returned.doubt;
-    const auto position = through_lives(
-        [&](const auto&) { return locate_in(Access::domain(column.open), token, kNever).value(); });
+    const auto position = through_lives([&](const auto&) {
+      return locate_in(Access::domain(column.open), token, resolve(kCloseTimeout)).value();
+    });
     Lock lock(backlog);
     returned.doubt.reset();
     if (!position) {
@@ -129,11 +130,12 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
         return Access::open(domain)->entry().index;
       });
-      receipt.outcome =
-          locate_in(*column, receipt.token, kNever).value() ? Outcome::committed : Outcome::not_committed;
+      receipt.outcome = locate_in(*column, receipt.token, resolve(kCloseTimeout)).value()
+                            ? Outcome::committed
+                            : Outcome::not_committed;
       if (receipt) return receipt.error.reset();
     }
-    std::vector<Guard> guards = lock_all(domains).value();
+    std::vector<Guard> guards = lock_all(domains, kCloseTimeout).value();
     if (!job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
       receipt = {.error = revoked_error()};
       return;

@@ -88,18 +88,24 @@ void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
   if (column.route && may_offer(column, first)) return exchange_of(column).offer(lock, column);
   column.route.reset();
 
-  const ColumnQueue::Tries& tries = column.tries;
-  const Duration age = tries.count == 0 ? Duration::zero() : now - tries.first;
-  if (first.blocking) {
+  Tries& tries = column.tries;
+  const bool patient = needs_patience(column, now);
+  tries.due = tries.stalled ? now + pacing::backoff(now - tries.still_since) : now;
+  if (first.blocking && (patient || !tries.stalled)) {
     column.stage = Stage::claimed;
     first.state = Job::kLeading;
     if (first.sleeping != 0) lock.wake(first.state);
-  } else if (over_network_ || tries.in_task || tries.must_wait || tries.grants_missed >= kGrantsPastALook ||
-             age > pacing::kBriefTriesFor) {
+  } else if (patient) {
     start_work(lock, column, [this, &column] { visit(column, nullptr, kNever); });
   } else {
-    exchange_of(column).visit_at(lock, column, tries.stalled ? now + pacing::backoff(age) : now);
+    exchange_of(column).visit_at(lock, column, tries.due);
   }
+}
+
+bool Submitter::needs_patience(const ColumnQueue& column, Time now) const {
+  const Job& first = *column.waiting.front();
+  return over_network_ || column.tries.need_patience(now) ||
+         (first.blocking && !(first.may_offer && may_serve_));
 }
 
 void Submitter::start_task(Lock& lock, std::function<void()> body,
@@ -151,6 +157,13 @@ Time Submitter::drive() {
   return due;
 }
 
+// Between two locks. A thread that runs to the end of its time slice may lose its core with one held.
+void Submitter::rest(Member& member, Time now) {
+  if (over_network_ || now - rested_.load() < pacing::kRestEvery) return;
+  member.yield_policy.between_locks({});
+  rested_ = platform_.now();
+}
+
 void Submitter::leave_work_to_tasks() {
   if (over_network_) return;
   for (Exchange& exchange : exchanges_) {
@@ -184,7 +197,9 @@ bool Submitter::wait_until(Time deadline, Job* job, Ready&& ready) {
       if ((slept = sleeps)) ++sleepers;
       ticket = word;
     }
-    if (sleeps) platform_.wait(word, ticket, std::min(*due, deadline));
+    const bool naps = sleeps && *due == kNever;
+    if (naps) platform_.wait(word, ticket, deadline);
+    if (sleeps && !naps) platform_.pause(word, ticket, std::min(*due, deadline));
   }
   if (due) leave_work_to_tasks();
   return done;
@@ -209,7 +224,11 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
          "' is full: a peer queues ", kMaxQueuedBytesPerColumn >> 20, " MiB for each column, and ",
          kMaxQueuedBytes >> 20, " MiB in all");
   }
-  help();
+  if (over_network_) return Submission(std::move(job));
+  // The first visit may be another column's, which was due.
+  if (!burst_.begin(now) && drive() <= now) drive();
+  leave_work_to_tasks();
+  burst_.end(platform_.now());
   return Submission(std::move(job));
 }
 
@@ -226,17 +245,23 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
     Lock lock(backlog);
     enqueue(lock, job, now);
   }
+  bool seen_through = false;
   for (bool tried = false; job->state != Job::kDone; tried = true) {
-    if (job->state == Job::kWaiting)
+    if (job->state == Job::kWaiting) {
+      const QueuedThreads::Entry seen_waiting(tenure->member->queued_threads, now);
       wait_until(deadline, job.get(), [&](Lock&) { return job->state != Job::kWaiting; });
+    }
     if (job->state == Job::kLeading && !(tried && platform_.expired(deadline))) {
       job->state = Job::kWaiting;
       visit(*job->part.column, job.get(), deadline);
     } else if (job->state != Job::kDone) {
-      std::optional<Receipt> left = withdraw(*job);
+      std::optional<Receipt> left = withdraw(*job, tenure->member->fabric, seen_through);
       leave_work_to_tasks();
       if (left) return *std::move(left);
-      deadline = kNever;
+      // This peer is committing it, which is soon done unless a server has gone silent.
+      deadline =
+          seen_through ? platform_.now() + pacing::kSlowTick : platform_.now() + pacing::kCommitAfterDeadline;
+      seen_through = true;
     }
   }
   leave_work_to_tasks();
@@ -244,22 +269,32 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
   return std::move(job->receipt);
 }
 
-std::optional<Receipt> Submitter::withdraw(Job& job) {
+std::optional<Receipt> Submitter::withdraw(Job& job, const Fabric& fabric, bool at_any_cost) {
   ColumnQueue& column = *job.part.column;
+  const std::string trouble = fabric.trouble();
+  const auto timeout = [&](const auto&... cause) {
+    return Error(Errc::timeout, trouble.empty() ? text(cause...) : trouble);
+  };
   const Time now = platform_.now();
   Lock lock(backlog);
-  if (job.state == Job::kDone || job.place == Job::Place::written) return std::nullopt;
+  if (job.state == Job::kDone) return std::nullopt;
+  if (job.place == Job::Place::written) {
+    if (!at_any_cost || !job.stored) return std::nullopt;
+    Receipt receipt = job.receipt;
+    receipt.outcome = Outcome::unknown;
+    receipt.error = timeout("the commit to domain '", column.entry().name, "' has not been confirmed");
+    return receipt;
+  }
   if (job.place == Job::Place::offered) {
     job.abandoned = true;
     return Receipt{.outcome = Outcome::unknown,
-                   .error = Error(Errc::timeout, text("the holder of domain '", column.entry().name,
-                                                      "' has not answered, and may still commit the row")),
+                   .error = timeout("the holder of domain '", column.entry().name,
+                                    "' has not answered, and may still commit the row"),
                    .token = job.offer_token,
                    .epoch = job.offer_token.epoch};
   }
   const bool leads = job.state == Job::kLeading;
-  backlog.refuse_if(lock, column,
-                    {Errc::timeout, text("domain '", column.entry().name, "' is held by another owner")},
+  backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),
                     [&](const Job& other) { return &other == &job; });
   if (leads) dispatch(lock, column, now);
   return job.receipt;
@@ -272,8 +307,9 @@ bool Submitter::wait(Job& job, Time deadline) {
 
 std::size_t Submitter::take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline) {
   const std::size_t before = into.size();
+  const bool bursts = burst_.under_way(deadline) && deadline <= platform_.now();
   wait_until(deadline, nullptr, [&](Lock&) {
-    if (queue.ready.empty()) return false;
+    if (queue.ready.empty()) return bursts;
     if (queue.beacon) queue.beacon->put_out();
     if (into.empty()) into.swap(queue.ready);
     std::ranges::move(queue.ready, std::back_inserter(into));

@@ -12,6 +12,7 @@
 #include <deque>
 #include <map>
 
+#include "submit/burst.hpp"
 #include "submit/exchange.hpp"
 #include "submit/task_set.hpp"
 
@@ -69,6 +70,7 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   Exchange& exchange_of(const ColumnQueue& column) {
     return exchanges_[layout_.stripe_of(column.entry().index)];
   }
+  bool needs_patience(const ColumnQueue& column, Time now) const;
   void enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now);
   Time drive();
   void leave_work_to_tasks();
@@ -77,8 +79,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
   template <class Ready>
   bool wait_until(Time deadline, Job* job, Ready&& ready);
-  // Takes a blocking job out at its deadline. Empty if this peer is committing it.
-  std::optional<Receipt> withdraw(Job& job);
+  // Takes a blocking job out at its deadline. Empty if this peer is committing it, unless it is to end
+  // in doubt `at_any_cost` and has a token.
+  std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
   void start_work(Lock& lock, ColumnQueue& column, std::function<void()> body);
 
   // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
@@ -86,7 +89,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::optional<Call> plan_visit(ColumnQueue& column, const Member& member, const Job* leader, Time deadline);
   void turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit);
   bool worth_serving(ColumnQueue& column, Holding& holding, const Visit& visit);
-  void commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader);
+  void commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader, Time deadline);
+  void release(Holding& holding, const Grant& outcome) const;
+  void rest(Member& member, Time now);
   void visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, const Error& error);
 
   // settle.cpp
@@ -95,7 +100,7 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt receipt, Time now);
   void settle_returned(ColumnQueue& column);
   void give_up_returned(Lock& lock, ColumnQueue& column, const Error& error);
-  // Runs `body` again in each new life, until it gets an answer or the peer closes.
+  // Runs `body` again in each new life, and after each timeout, until it gets an answer or the peer closes.
   template <class Body>
   auto through_lives(Body&& body) -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>>;
 
@@ -105,6 +110,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   const bool over_network_;
   std::atomic<bool> stopping_{false};
   std::atomic<std::uint32_t> helpers_{0};  // Callers that are driving an exchange.
+  std::atomic<bool> may_serve_{true};      // Not so under a lock that knows nothing of offers.
+  Burst burst_;
+  std::atomic<Time> rested_{};
   std::atomic<Time> offers_paused_until_{Time::min()};
   std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;  // The backlog's lock guards it.
   std::deque<Exchange> exchanges_;

@@ -1,7 +1,17 @@
 // One try at a column's lock. It ends in a commit, a hold for the exchange, a route, or another try.
 #include "submit/submitter.hpp"
+#include "table/thread_guards.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Whether rows like its first come faster than the lock changes hands smoothly.
+bool is_hot(const ColumnQueue& column) {
+  const Job& first = *column.waiting.front();
+  return column.traffic.time_for(first.lines / first.row_count) < pacing::kHotEvery;
+}
+
+}  // namespace
 
 void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
   const bool brief = deadline == Time::min();
@@ -10,6 +20,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
   const std::shared_ptr<Tenure>& tenure = *found;
   Member& member = *tenure->member;
 
+  bool committed = false;
   const Result<> visited = attempt([&] {
     const std::optional<Call> call = plan_visit(column, member, leader, deadline);
     if (!call) return;
@@ -24,13 +35,15 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
       return worth_serving(column, *holding, visit);
     });
     if (!serves) holding->give_back(until);
-    if (!*serves) return commit_and_leave(column, *holding, leader);
+    committed = !*serves;
+    if (committed) return commit_and_leave(column, *holding, leader, until);
     Lock lock(backlog);
     ++backlog.counts.grants;
     column.tries = {};
-    exchange_of(column).serve(lock, {&column, tenure, holding, call->manner != Manner::look});
+    exchange_of(column).serve(lock, {&column, tenure, holding});
   });
   if (!visited) visit_failed(column, leader, tenure.get(), visited.error());
+  if (committed && ThreadGuards::mine(platform_).earliest(peer_) == nullptr) rest(member, platform_.now());
 }
 
 // Empty if the column has been passed on instead.
@@ -43,17 +56,25 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
     backlog.refuse_if(lock, column, revoked_error(), outlived);
   }
   const Job* first = column.waiting.empty() ? nullptr : column.waiting.front().get();
-  if (first == nullptr || first->joint() || (first->blocking ? first != leader : leader != nullptr) ||
+  if (first == nullptr || first->joint() || ((first->lent || leader != nullptr) && first != leader) ||
       stopping_) {
     dispatch(lock, column, now);
     return std::nullopt;
   }
-  ColumnQueue::Tries& tries = column.tries;
-  if (tries.count == 0) tries.first = now;
-  const bool patient = tries.count++ % pacing::kBriefTryEvery == 0 || !tries.stalled;
-  if (deadline == Time::min()) return Call{Manner::look, patient ? now + pacing::kBriefTry : now};
+  Tries& tries = column.tries;
+  const bool brief = deadline == Time::min() || (leader != nullptr && !needs_patience(column, now));
+  const std::uint32_t earlier = tries.count++;
+  if (earlier == 0) tries.first = tries.still_since = now;
+  if (brief) {
+    // Most stalls are a holder that has lost its core, so one look will do. A longer one repairs if need be.
+    if (now - tries.due > pacing::kLate) tries.was_away = true;
+    tries.watched = !tries.stalled || earlier % pacing::kWatchEvery == 0;
+    return Call{Manner::look,
+                tries.watched ? now + (first->blocking ? pacing::kWatchIfBlocking : pacing::kWatch) : now};
+  }
   if (tries.must_wait || !first->may_offer) return Call{Manner::wait, deadline, &stopping_};
-  return Call{tries.grants_missed >= kGrantsPastALook ? Manner::queue : Manner::look, deadline, &stopping_};
+  if (tries.need_a_place(now)) return Call{Manner::queue, deadline, &stopping_};
+  return Call{Manner::look, std::min(deadline, tries.still_since + pacing::kLookFor), &stopping_};
 }
 
 void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit) {
@@ -64,43 +85,64 @@ void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& cal
       offers_paused_until_.load() <= platform_.now() && exchange_of(column).find_mailboxes(member);
   const Time now = platform_.now();
   Lock lock(backlog);
-  ColumnQueue::Tries& tries = column.tries;
+  Tries& tries = column.tries;
+  tries.stalled = true;
   if (record) {
-    // The grants that went by between two tries count as one, since nobody was asking.
+    // The grants that went by between two tries count as one, and as none if this peer was not running.
     const Epoch epoch = record->holder_epoch();
     const bool moved = tries.last_seen != 0 && tries.last_seen + visit.passed < epoch;
-    tries.grants_missed += visit.passed + (moved ? 1 : 0);
+    tries.grants_missed += visit.passed + (moved && !tries.was_away ? 1 : 0);
+    if (moved || visit.passed != 0) tries.still_since = now;
+    // A lock that moves is worth watching at once.
+    if (moved && !tries.watched) tries.stalled = false;
     tries.last_seen = epoch;
+    tries.last_look = now;
+    tries.was_away = false;
+    column.traffic.see(tail_of(record->cargo), now);
   }
-  tries.stalled = true;
   if (reachable && !column.waiting.empty()) {
     column.route = {record->seat, record->epoch, tail_of(record->cargo), record->dirty, now};
   }
   const bool offers = column.route && may_offer(column, *column.waiting.front());
-  // One that has left the queue once to offer keeps its place the next time.
-  if (serving && (!offers || call.manner == Manner::queue)) tries.must_wait = true;
-  // A visit that has seen no record stood behind another thread, or its lock knows nothing of offers.
-  if (!record) tries.in_task = true;
+  if (serving && !offers) tries.must_wait = true;
+  // One that keeps leaving the queue for holds that do not serve it stays there in the end.
+  if (offers && call.manner == Manner::queue) {
+    tries = {.withdrawals = tries.withdrawals + 1, .must_wait = tries.withdrawals != 0};
+  }
+  // It stood behind another thread, or its lock knows nothing of offers.
+  if (!record && !visit.contended) tries.in_task = true;
   dispatch(lock, column, now);
 }
 
-// A column is served once peers have met at it.
+// Over a network a column is served once it is in demand. On memory the lock changes
+// hands so quickly that only a hot column gains.
 bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit& visit) {
   Member& member = *holding.tenure().member;
   Hold& hold = holding.hold();
-  if (!visit.contended && column.tries.grants_missed == 0 && !column.tries.stalled) return false;
+  const Time now = platform_.now();
+  const Position tail = tail_of(hold.grant().cargo);
+  const bool follows_others = over_network_ && tail != column.left_tail &&
+                              column.left_at > now - pacing::network_stay(member.pool.costs()).idle;
+  column.traffic.see(tail, now);
+  if (!hold.can_serve()) may_serve_ = false;
+  if (!visit.contended && column.tries.grants_missed == 0 && !column.tries.stalled && !follows_others)
+    return false;
   if (!hold.can_serve() || hold.wanted_locally()) return false;
   // Its columns would stall for the whole of its lease if it stopped.
   if (member.lease > layout_.geometry().dead_after) return false;
-  if (offers_paused_until_.load() > platform_.now()) return false;
+  if (offers_paused_until_.load() > now) return false;
   {
-    const Lock lock(backlog);
+    Lock lock(backlog);
     if (column.waiting.empty() || !Server::takes(*column.waiting.front(), holding)) return false;
+    Exchange& exchange = exchange_of(column);
+    if (exchange.is_resident(lock)) return false;
+    const bool queued = column.tries.need_a_place(now) || column.tries.must_wait;
+    if (!over_network_ && !queued && !(is_hot(column) && exchange.has_spare_core(lock, now))) return false;
   }
   return exchange_of(column).find_mailboxes(member);
 }
 
-void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader) {
+void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader, Time deadline) {
   Owner owner(holding);
   const LifeId life = life_id(*holding.tenure().member);
   Jobs jobs = [&] {
@@ -116,15 +158,34 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, const Jo
     owner.ring.publish(owner.tail(), end);
     const bool cleans = !jobs.empty() && jobs.front()->part.on_dirty == OnDirty::mark_clean;
     token = owner.token();
-    holding.release({owner.grant().epoch, owner.grant().dirty && !cleans, owner.cargo_with(end)});
+    column.left_tail = end;
+    // Past this, the release is still on its way, and the rows are in doubt.
+    const ScopedDeadline bounded(holding.fabric(),
+                                 over_network_ && deadline != kNever
+                                     ? std::max(deadline, platform_.now() + pacing::kCommitAfterDeadline)
+                                     : kNever);
+    release(holding, {owner.grant().epoch, owner.grant().dirty && !cleans, owner.cargo_with(end)});
   });
   if (!committed && !token) std::ignore = attempt([&] { holding.give_back(kNever); });
   if (committed.is(Errc::revoked)) holding.tenure().member->over = true;
   const Time now = platform_.now();
   Lock lock(backlog);
   if (!committed) return take_back(lock, column, std::move(jobs), token, committed.error(), now);
+  column.left_at = now;
   backlog.commit(lock, jobs);
   dispatch(lock, column, now);
+}
+
+// On memory a plain release might yield or back off. rest() does less of that, once the receipts are out.
+void Submitter::release(Holding& holding, const Grant& outcome) const {
+  if (over_network_) return holding.release(outcome);
+  Member& member = *holding.tenure().member;
+  std::ignore = attempt([&] {
+    holding.hold().request_bell();
+    member.fabric.fence();
+  });
+  holding.post_release(outcome);
+  member.or_end([&] { member.fabric.complete(); });
 }
 
 // `tenure` is null if the peer has no life.
@@ -149,7 +210,7 @@ void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* ten
 
 void Submitter::leave(ColumnQueue& column, std::shared_ptr<Holding> holding) {
   const auto release = [this, &column, holding = std::move(holding)] {
-    std::ignore = attempt([&] { holding->release(holding->hold().grant()); });
+    std::ignore = attempt([&] { this->release(*holding, holding->hold().grant()); });
     const Time now = platform_.now();
     Lock lock(backlog);
     dispatch(lock, column, now);

@@ -132,7 +132,8 @@ TEST(SubmitFaults, APeerIsRevokedAtEveryStepOfItsOwnCommit) {
       if (!*struck) *struck = false;
       EXPECT_EQ(submissions[1].wait()->position, 1U);
       for (const std::string& name : Texts{"x", "y", "z"}) {
-        if (name == "x" || width == 3) EXPECT_THAT(rows_locked(bob.column(name)), ElementsAre("a", "b"));
+        const Texts expected = name == "x" || width == 3 ? Texts{"a", "b"} : Texts{};
+        EXPECT_EQ(rows_locked(bob.column(name)), expected);
       }
       return **struck;
     });

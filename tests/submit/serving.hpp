@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fablock/submit.hpp"
+#include "submit/pacing.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -19,12 +20,12 @@ class Serving {
         sent(sender.column("x")),
         other(bystander.column("x")) {}
 
-  // The holder meets another owner, so that it serves once it has the lock. It commits "first" and is paused.
+  // The holder has to queue, so that it serves once it has the lock. It commits "first" and is paused.
   void start() {
     Guard blocker = other.domain().lock().value();
     holder.process.at_mark("offer.serving", [this] { holder.process.pause(); });
     first_.emplace(holder.process.async([this] { return held.append(bytes("first")); }));
-    scene.world.run_for(20us);
+    scene.world.run_for(detail::pacing::kLookFor + 3ms);
     blocker.unlock().value();
     ASSERT_TRUE(scene.world.run_until([&] { return holder.process.paused(); }));
   }
@@ -34,6 +35,7 @@ class Serving {
     const auto sent_it = std::make_shared<bool>(false);
     sender.process.at_mark("offer.sent", [sent_it] { *sent_it = true; });
     Submission submission = sent.submit(bytes(row)).value();
+    EXPECT_FALSE(submission.done());  // Which sends it, if the mailbox was new.
     EXPECT_TRUE(*sent_it);
     return submission;
   }

@@ -1,0 +1,67 @@
+# Submit, and offers through mailboxes
+
+## The problem
+
+A row could be appended only while its own peer ran, held the lock and blocked a worker. So the hottest column moved at the
+pace of its slowest waiter. Beside 32 busy programs, 64 processes held 82,000 to 97,000 of 400,000 rows a second, where the same load
+with no lock was held whole. On 32 machines the skewed load reached 27,600 a second: a column cannot change hands more than
+once in two round trips.
+
+## The designs
+
+| Design | Price model, memory: highest rate | Prototype on 44 machines, 12 stripes: p99 at 1 / 2 / 3 M/s | Built |
+|---|---|---|---|
+| Submit alone: a queue in front of the lock | 3.1 M/s | | Yes, as the base |
+| A mark and staging for each seat and column | 7.3 M/s; 2.6 if the holder stays | 55 / 83 / 250 ms | No |
+| A mailbox for each pair of peers | 7.0 M/s | 45 / 54 / 72 ms | Yes |
+| A log for each peer, with no lock | | 29 ms at 4 M/s, 4 stripes | No: a column would have no order |
+
+Those figures come from throwaway models and prototypes with no faults, not from this code. Mailboxes won between machines, and have less to
+recover: nothing is redone after a holder's death.
+
+## Where the built protocol left the sketch
+
+- **A verdict has a position, and is written twice.** The sketch acknowledged with one bit after the commit. But a receipt needs the row's
+  position, and after a holder's death the sketch searched the frames, so a truncation had to wait for every sender. Writing the position
+  *before* the commit turns a row in doubt into an ordinary token, which the column's log of cuts settles even after erasure. No flag in the
+  record is needed, and no truncation waits. It costs one more write in each pass.
+- **"No" is an untouched verdict, not an invalid one.** The sender remembers what the two words held before. Otherwise a zeroed line, or the
+  seat's next occupant, would read as no, and the row would land twice. At first it learnt the old words along with its first answer. The
+  fault search then ended 1 run in 50 with a row `unknown`: the sender was revoked between the two. Now a mailbox has no room until they are read.
+- **The holder bids a dead sender farewell.** The sketch had the sweeper walk the dead sender's ring. A head that only a shared cache
+  had seen made that unsafe, and a parcel whose head never landed made it wait for ever. A word from the holder has neither fault.
+- **A token keeps its five fields.** An offer's name lies in spare bits of `domain`. With a sixth field, a program that stores the five
+  would have got a wrong answer.
+- **Tasks, not a resumable lock.** See [tasks.md](tasks.md). The lock, repair and settle are the blocking code, unchanged.
+
+## Tuning, and what went wrong
+
+The simulator was right about memory with a core for each thread, and wrong about everything else.
+
+| Simulator, 64 peers, Zipf 0.99 | p99 at 400,000/s | p99 at 3.6 M/s |
+|---|---|---|
+| Whoever meets a holder serves, in the caller's thread, for 100 µs | 29 µs | 120-170 µs |
+| Only a hot column is served | 18 µs | 114 µs |
+| The same, and a first try queues for 20 µs | 13.5 µs, but a p99.9 of 116 against 83 | 195 µs |
+| Never serve | 13.8 µs | 264 µs |
+| A task takes over a hot column | 18.7 µs | 42-62 µs, and 93 at 6 M/s |
+
+A serving caller cannot take its own next rows, so its stay was the tail. Queueing briefly caused repairs, when a grant crossed a withdrawal.
+
+Real processes, 64 on 32 cores of a virtual machine, one run of 2 s each:
+
+| Step | Idle, 400,000/s: p99 | Beside 32 busy programs | Offered 2.8 M/s |
+|---|---|---|---|
+| 1. As tuned in the simulator, yielding after each unlock | 1.4 ms | 301,000/s | 1.33 M/s |
+| 2. No yields; short sleeps between tries | 17 ms | 358,000/s, 50 µs of processor a row | 0.66 M/s |
+| 3. Yields in place of short sleeps; the task keeps out of the callers' way | 5-7 ms | 398,000/s, p99 17-20 ms | 0.70 M/s |
+
+- A yield beside a busy program costs a whole slice, so step 1 starved itself: its peers used 5 cores of the 21 that were their share.
+- A timer's wake-up costs about 40 µs in that machine, and takes the core from a holder. Step 2 spent most of its time on them.
+- We guessed that serving would rescue a crowded host. It did not: a caller's hold of 30 µs had ended before half to three quarters of its
+  offers arrived. Each of those counted as a missed grant, the fourth put a sleeping task in the lock's queue, and that stalled the column for the others.
+- With no serving at all a convoy never ended. So a peer that had to queue still serves, which lets those behind it leave.
+
+Through word servers the first version formed a convoy at start-up (simulator, 4 ms round trips, 200,000/s: p99 2.2 s). Newcomers dashed past the
+peers that were watching, never met anybody and so never served, and the watchers queued for good. Three changes gave 62 ms over the same first half
+second: a peer that comes back to a column which others have used serves it; a new hold ignores the bell for 12 passes; and leaving the queue to offer starts the count of grants again, once.
