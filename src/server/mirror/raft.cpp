@@ -75,6 +75,8 @@ std::optional<VoteRequest> request_in(const raft_update& update) {
 Raft::Raft(Number self, Ballot ballot, const Tail& log, unsigned patience)
     : raft_(std::make_unique<raft>()), self_(self) {
   check(raft_init(raft_.get(), nullptr, nullptr, id_of(self), kNames[self]));
+  // With any tracer, it formats each event into a static buffer that all threads share.
+  raft_->tracer = nullptr;
   raft_set_election_timeout(raft_.get(), patience);
   std::vector<raft_entry> entries;
   for (Index index = log.base().index + 1; index <= log.last().index; ++index) {
