@@ -49,14 +49,25 @@ The variants are in [server-disk.patch](../bench/alternatives/server-disk.patch)
 | and no huge pages | 2.25 | 8.5 | 24.2 |
 | and a thread that touches memory ahead | 2.52 | 5.9 | 27.7 |
 
-The one large sync was indeed the stall. The log's length matters most, since every checkpoint writes every page in use. `O_DIRECT`, `sync_file_range` and
-the extra thread gained nothing beyond the noise, and were dropped.
+The one large sync was indeed the stall. The log's length matters most, since every checkpoint writes every page in use. `O_DIRECT` and `sync_file_range`
+gained nothing beyond the noise, and were dropped.
 
 **One thread was a wrong guess.** We expected large runs to make the sockets' cost small. With `--memory` that thread reached 2.6 M/s, where version 0.1.0 had 8.7 on four, and it
 spent 55% of its time in the kernel. So sockets and TLS got threads of their own. Waking a thread costs about as much as a small request, so a socket's thread that finds
 the core idle runs it.
 
-Before that, a profile showed a third of the core's time going down the tree to a page. A table of shortcuts, and prefetching a whole run, took most of that away.
+**Dropping the thread that touches memory ahead was another.** On a second machine the p99 at 1 M/s was 43 ms. Timing the core's steps, on a busy third, showed over
+28 of 6 to 9 ms in one run, each the first touch of a huge page. With the thread back there were 2.
+
+| As shipped, on all 32 cores; three runs | Highest rate, M/s | At 1 M/s: p99, ms | Longest wait, ms |
+|---|---|---|---|
+| With the disk | 3.0 to 3.4 | 10, 13, 31 | 37 to 60 |
+| `--memory` | 4.3 to 4.6 | | |
+
+So with the disk a stripe carries about half as much again as version 0.1.0, and **with `--memory` half as much**: its writes are now logged, and carried out one at a time.
+**Every run, with `--memory` too, still has a longest wait of 37 to 94 ms, and we have not found why.** The runs include 64 clients' starts, and are too short to show whether it recurs.
+
+Earlier, a profile showed a third of the core's time going down the tree to a page. A table of shortcuts, and prefetching a whole run, took most of that away.
 
 ## Old disks
 
