@@ -70,6 +70,7 @@ SCENARIOS = [
     Scenario("stream-mapped", 50, streams=True),
     Scenario("stream-direct", 200, init_options=DIRECT, streams=True),
     Scenario("stream-server", 100, servers=1, proxied=False, streams=True),
+    Scenario("stream-stripes", 100, servers=2, streams=True),
     Scenario("reconnect", 2000, servers=2, streams=True, calm=True),
     Scenario("mirrors", 100, mirrored=True, streams=True),
     Scenario("failover", 1000, mirrored=True, streams=True, calm=True),
@@ -146,7 +147,7 @@ def run_scenario(
                 world.fleet.await_joined([world.some_member()])
                 strike(world, fault)
             world.fleet.await_joined(world.fleet.members)
-            if not scenario.calm and not scenario.mirrored:
+            if not scenario.calm:
                 world.fleet.chore("reclaim", reached_by[STEADY_HOST])
                 world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:

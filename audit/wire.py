@@ -5,7 +5,7 @@ import os
 import socket
 import struct
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
@@ -20,7 +20,7 @@ LARGEST_FRAME = 262_208
 LARGEST_READ = 262_144
 READ, WRITE, PINNED_READ, DISCARD = range(4)
 NO_SEAT, BY_OPERATOR = 65_535, 5
-MIRROR_TALK = 9
+MIRRORS, MIRROR_TALK = 3, 9
 ATTACH, RUN, REVOKE, READ_REVOCATIONS = b"\1", b"\2", b"\3", b"\4"
 
 
@@ -64,9 +64,10 @@ def varint(number: int) -> bytes:
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
-def addresses(region: str) -> list[tuple[str, int]]:
-    """The server of each stripe. A region that is opened by path has none."""
-    servers = region.removeprefix("tcp://").split(",") if region.startswith("tcp://") else []
+def addresses(region: str, mirror: int = 0) -> list[tuple[str, int]]:
+    """The server of each stripe, or one of its mirrors. A region that is opened by path has none."""
+    stripes = region.removeprefix("tcp://").split(",") if region.startswith("tcp://") else []
+    servers = [(stripe.split("+") * MIRRORS)[mirror] for stripe in stripes]
     return [(host.strip("[]"), int(port)) for host, _, port in (each.rpartition(":") for each in servers)]
 
 
@@ -92,8 +93,9 @@ class Connection:
         stripe: int = 0,
         identity: tuple[int, int] = (0, 0),
         secret_file: Path | None = None,
+        mirror: int = 0,
     ) -> None:
-        servers = addresses(region)
+        servers = addresses(region, mirror)
         self.socket = socket.create_connection(servers[stripe], PATIENCE)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # During a cut the server may drop a connection with no reset, and only a probe finds that out.
@@ -164,8 +166,16 @@ class Connection:
         self._input += self._tls.open(data) if self._tls else data
 
 
+def leader(region: str, role: Role, stripe: int = 0) -> Connection:
+    """The others redirect."""
+    for mirror in range(1, MIRRORS if "+" in region else 1):
+        with suppress(Rejected):
+            return Connection(region, role, stripe, mirror=mirror)
+    return Connection(region, role, stripe)
+
+
 @contextmanager
 def every_stripe(region: str, role: Role) -> Iterator[list[Connection]]:
     with ExitStack() as stack:
         stripes = range(len(addresses(region)))
-        yield [stack.enter_context(closing(Connection(region, role, stripe))) for stripe in stripes]
+        yield [stack.enter_context(closing(leader(region, role, stripe))) for stripe in stripes]

@@ -14,6 +14,7 @@ from audit.clients.load import python_load
 from audit.clients.peer import Peer
 from audit.clients.snapshot import LocalServer
 from audit.record import Recorder, error_name
+from audit.wire import Rejected
 from audit.workload import START_AGAIN
 
 
@@ -72,6 +73,10 @@ def main() -> int:
         return play(given, recorder)
     except holder.Missed:
         return START_AGAIN
+    except (Rejected, ConnectionError):
+        if "+" not in given.region:
+            raise
+        return START_AGAIN  # Another mirror has taken the lead.
 
 
 sys.exit(main())

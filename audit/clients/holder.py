@@ -17,7 +17,7 @@ import fablock
 from audit.clients.chores import insist
 from audit.clients.peer import Peer, status
 from audit.record import Fields, Recorder
-from audit.wire import Connection, Role, every_stripe
+from audit.wire import Connection, Role, every_stripe, leader
 from audit.workload import IDLE, KEPT, LEDGERS, client_command, command, revoked_processes
 
 REVOKED_ALREADY = 66
@@ -96,7 +96,7 @@ class Holder:
 
         The block begins as soon as the revocation is known to be complete.
         """
-        with closing(Connection(self.region, Role.CONTROL)) as first_stripe:
+        with closing(leader(self.region, Role.CONTROL)) as first_stripe:
             asked = time.monotonic_ns()
             if self.is_revoked(first_stripe):
                 raise Missed
@@ -177,7 +177,7 @@ def holder_in(role: str, region: str, host: str, folder: Path) -> Iterator[Local
 def hold_until_cut_off(role: str, region: str, host: str, folder: Path) -> None:
     """After a long cut the server has dropped the connection, which is as good a sign."""
     with holder_in(role, region, host, folder) as holder:
-        with closing(Connection(region, Role.CONTROL)) as first_stripe, suppress(ConnectionError):
+        with closing(leader(region, Role.CONTROL)) as first_stripe, suppress(ConnectionError):
             while not holder.is_revoked(first_stripe):
                 time.sleep(0.2)
 

@@ -113,10 +113,15 @@ class Peer:
     def append(self, columns: list[fablock.Column]) -> None:
         word = self.recorder.unique_word()
         row, names = make_row(word), [column.domain.name for column in columns]
-        with self.call("append", domains=names, row=word, size=len(row)) as outputs:
+        rows, submitted = [row] * len(columns), random.random() < 0.5
+        more = {"queued": True, "submission": word} if submitted else {}
+        with self.call("append", domains=names, row=word, size=len(row), **more) as outputs:
             outputs["outcome"] = "not_committed"
             try:
-                receipt = fablock.append_all(columns, [row] * len(columns), USUAL_TIMEOUT)
+                if submitted:
+                    receipt = fablock.submit_all(columns, rows).wait()
+                else:
+                    receipt = fablock.append_all(columns, rows, USUAL_TIMEOUT)
                 outputs.update(outcome="committed", position=receipt.position, epoch=receipt.epoch)
             except fablock.UnknownOutcome as unknown:
                 outputs.update(outcome="unknown", result="unknown", token=unknown.token)
