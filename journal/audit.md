@@ -40,7 +40,7 @@ servers with their true disks. The findings were at the edges, or about time.
 | 12 | The wire format did not give the causes of a revocation | Writing a client from that page | Documented |
 | 13 | The manual said that a request of `fablock revoke` stands after status 75. Held up on its way to one stripe, it never reached stripe 0, and the victim kept its locks | A proxy that cuts the link at that request | The promise was wrong, since a request may reach no server. The manual and the command say to run it again |
 | 14 | Dropping a Python guard kept the GIL, so a paused server froze every thread | A drill of "every call releases the GIL" | Fixed |
-| 15 | Sweepers repaired hundreds of domains two to four times | `status` showed domains as orphaned whose records had just been read as free | A sweeper now looks again just before its batch. Far fewer are repeated, and [some still are](../docs/audit.md#reclaim-between-machines) |
+| 15 | Sweepers repaired hundreds of domains two to four times | `status` showed domains as orphaned whose records had just been read as free | A sweeper now looks again just before its batch. Far fewer are repeated, and [some still are](audit.md#reclaim-between-machines) |
 
 ## The audit's own mistakes
 
@@ -134,3 +134,66 @@ looked like a bad pointer, since the sanitizer could not open the pipe with whic
 On 2 cores one Python test appended until its column was full. It had revoked a life that was still joining, of which no
 call is told. That happened in 33 of 250 rounds, counting those in which the command found no life to revoke. With a
 successful call before each revocation, all 960 were told. The test was mended, and the header now states the exception.
+
+## Version 0.1 on separate machines
+
+These runs are of commit `9195bab`, before submits, leases, the present word server and mirrors. Every promise of that version held.
+On an idle 8-core VM its slowest reclaim took 28 ms. None of this has been repeated on later code.
+
+The runs had 7 AMD EPYC VMs, 2 ms apart, with a secret. Five of 2 cores each ran five clients with `--rest-ms 40`. One
+of 8 cores was a server, and one of 4 was the second server or the holder. None lost over 0.03% of its time to its host.
+
+| Run | Calls | Faults |
+|---|---|---|
+| Two durable servers, 190 s | 372,909 | 337 kills and pauses of clients; a paused machine and a paused server; partitions both ways, each way and from either stripe; 2% of packets lost, with reordering and duplicates; a server's clock stepped by two hours and a peer's by a day; power loss on each server, on both and on a peer's machine; an old and an empty disk on each stripe; a copy |
+| One durable server with two stripes, 64 seats and 4,096 idle domains, 700 s | 412,750 | Holders stopped, revoked and cut off, as below |
+| The same with a `dead_after` of an hour, and the `idle` step in place of the load | 544 | Those of the idle peers above |
+
+### Reclaim between machines
+
+`sweep` polls the list of revocations and the holder's lock records through the wire format, which gives both ends of a sweep
+to a round trip. `snapshot` looks at no lock before its moment. It runs beside a server that has every stripe, freezes it after
+240 ms, and reads a copy of its file. With `--cut-off`, either of them, or `reclaim`, waits for you to cut off a holder on another machine.
+
+**Every measurement was within 250 ms.** Each time is an upper bound, from the revocation. The cuts lasted 2 s, both ways or
+either way. For the sweeps and reclaims, each cut took a holder of 4,096 domains and one of 8 together. A guard's write took 2.5 ms at the median.
+
+| The holder | What is measured | Every run |
+|---|---|---|
+| Of 4,096, stopped and revoked | Snapshots, 240 ms from the stop | 16 of 16 all free |
+| | Sweeps, with the holder and the operator beside the server, ms | 68, 75, 94, 97, 98, 104, 105, 112, 114, 121, 122, 126, 127, 132, 138, 142 |
+| | Sweeps, with both 2 ms away, ms | 78, 78, 96, 108, 116, 122, 123, 132, 133, 137, 139, 140, 145, 170, 171, 177 |
+| Of 4,096, cut off | Snapshots, 240 ms from the revocation | 19 of 19 all free, 4 of them in a further run |
+| | Sweeps, ms | 78, 83, 83, 93, 93, 98, 109, 110, 120, 129, 129, 137, 138, 144, 160, 188 |
+| Of 8, stopped and revoked | Until another peer has them all, ms | 46, 49, 54, 55, 56, 57, 60, 61 |
+| Of 8, stopped | The same, from `dead_after` after the stop | 21, 36, 37, 41, 50, 60, 64, 77 |
+| Of 8, cut off | The same, from the revocation | 43, 44, 46, 46, 53, 54, 65, 68, 69, 74, 80, 83, 87, 97, 103, 122 |
+
+Two sweepers can still meet at a domain and both repair it. In 29 of these 48 sweeps, 1 to 210 of the 4,096 were repaired again,
+so `check --quiet-machine` fails on `one-repair`. A repeat costs time and two epochs, and `status` shows the domain as
+orphaned meanwhile. The two slowest sweeps after a cut-off had the most repeats.
+
+## Submits, offers and mirrors
+
+The extension was written from the manual and the public headers. A submitted row is recorded as an append, so the checks of exactly
+once needed no change. The new ones had to work without knowing in which life a call ran.
+
+| To show | First idea | Why not | What is done |
+|---|---|---|---|
+| Nothing lands after `fablock revoke` | Judge every row begun before the command | A submission rightly lands in the next life, and a thread can lose its core between its record and its call | Read the tails when the command returns. Judge rows from under an older guard, and all rows of a victim that is stopped before and killed after |
+| The same, with rows in a mailbox | Stop the victim at any moment | On memory it had none under way: 0 cases in 8 revocations | Stop the holders at the start of a burst, and then the victim: 35 to 92 cases in 4 |
+| Offers happen | Submit without rest | The record would grow faster than it can be judged | All clients begin a burst at each multiple of 25 ms. 1 to 11% of rows are offered on memory, and about a third through servers |
+| No false `column_full` | Make columns too large to fill | Then the refusal is never tried | Bound the head by truncations that had returned, and the tail by rows that had begun |
+| A mirror is cut off | Cut its proxy | Its own connections to the others go through their proxies | Find the owner of each connection that opens with mirror talk. Doing so for every connection stalled the proxies for seconds, which looked like an outage |
+
+Four checks failed on changes that the manual describes, and were replaced.
+
+| Check | Was | Is |
+|---|---|---|
+| `epochs` | Every later call has a higher epoch | Only submits and plain appends may share one, and only with each other. `holds` checks each row's epoch against the guards' |
+| `truncation`, `lock-free-reads` | A row takes its size and 32 bytes | And 8 more if it is for several columns |
+| `errors` | Scratch domains were opened with random sizes | Each name has one size, and a drill checks the refusal of a larger one. An `unknown` append may be `truncated` |
+| `old-tokens` | `truncated` once the row's place is reused | The right answer |
+
+It found one fault. Once a broken connection no longer ended a life, `fablock append --wait` never returned if its link was cut during
+its own commit. The `settle` drill hung on it, and now fails in 20 s instead.

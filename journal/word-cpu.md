@@ -2,7 +2,7 @@
 
 Two results raised the question. 100,000 appends a second with a p99 wait of 100 ms needed 8 servers, and with 4 the p99 was
 102 to 137 ms on quiet machines of 2 cores ([below](#on-32-machines)). And behind a loaded durable
-server, a sweep of 4,096 domains often took over 250 ms ([audit.md](../docs/audit.md#reclaim-between-machines)). In both, hosts took
+server, a sweep of 4,096 domains often took over 250 ms ([audit.md](audit.md#reclaim-between-machines)). In both, hosts took
 time from the machines, so we tried to need less of it.
 
 The client now uses about a fifth less at the target's load. The server and the sweep did not measurably change. **Everything

@@ -30,7 +30,7 @@ virtual machine, with a `dead_after` of 500 ms.
 **The last two rows miss 250 ms.** There, peers are cut off in the middle of repairing an earlier victim's domains, and
 those stay locked until the repairer is revoked too, which takes one or two `dead_after`.
 
-On separate machines, under load and with the disk, the [audit](../docs/audit.md#reclaim-between-machines) saw a victim's 4,096 domains
+On separate machines, under load and with the disk, the [audit](audit.md#reclaim-between-machines) saw a victim's 4,096 domains
 free within 188 ms. A sweep reads a line for each peer and domain, which for 64 peers and 4,096 domains is about 19 MB, shared among the
 servers. So one server needs a link of at least 1 Gbit/s: at that speed the sweep took [183 to 215 ms](sweep-between-machines.md).
 
