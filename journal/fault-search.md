@@ -150,6 +150,8 @@ The search over offers was written from their headers and source, after them. In
 | An append with a short deadline spun without letting time pass | It would not wait behind another thread of its own peer |
 | A waiter was passed N + 1 times, in one run of 400 | The releaser had heard the waiter's seat ring for its new life while it still thought the old one live |
 
+Over a network the same could happen while the releaser's heartbeat was unanswered. It now gives every seat a turn then.
+
 No row was lost, doubled or out of order. About one run in fifty ends a submission as `unknown`, because its offer was in
 doubt and the column was truncated before it could be settled. The search allows that.
 
