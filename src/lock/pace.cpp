@@ -24,7 +24,7 @@ void Pace::moved(Epoch epoch, std::uint32_t seats_ahead) {
   const std::int64_t seats_passed = std::int64_t{std::exchange(seats_ahead_, seats_ahead)} - seats_ahead;
   const auto grants = static_cast<std::int64_t>(epoch - std::exchange(epoch_, epoch));
   grants_ahead_ = seats_ahead;
-  if (costs_.network)
+  if (network_)
     grants_ahead_ = seats_passed > 0 ? seats_ahead * std::min(grants, seats_passed) / seats_passed : 0;
 }
 
@@ -35,7 +35,7 @@ bool Pace::pause() {
   const Duration still = now - still_since_.value_or(now);
   still_since_ = now - still;
   Duration nap{};
-  if (costs_.network) {
+  if (network_) {
     nap = pause_over_a_network(still);
   } else {
     nap = member_.yield_policy.crowded() ? pause_in_a_crowd(still, now) : pause_at_ease(still, now);
@@ -49,8 +49,10 @@ Duration Pace::pause_over_a_network(Duration still) {
   constexpr int kNear = 2;
   constexpr int kEagerRoundTrips = 32;
   dozing_ = grants_ahead_ > kNear;
-  const Duration until_turn = (grants_ahead_ - kNear) * costs_.access;
-  return still < kEagerRoundTrips * costs_.access ? until_turn : std::max(until_turn, long_nap(still));
+  // A stall of the server inflates the measured round trip for a while, and an heir must not sleep on that.
+  const Duration round_trip = member_.pool.costs().access;
+  const Duration until_turn = std::min<Duration>((grants_ahead_ - kNear) * round_trip, 8ms);
+  return still < kEagerRoundTrips * round_trip ? until_turn : std::max(until_turn, long_nap(still));
 }
 
 // A yield would lose the core for a whole slice. So it spins through a short stall, and after that sleeps

@@ -31,7 +31,7 @@ class Pace {
 
   Member& member_;
   const Call call_;
-  const Costs costs_ = member_.pool.costs();
+  const bool network_ = member_.pool.costs().network;
   const Time began_ = member_.platform.now();
   Time spinning_since_ = began_;
   std::optional<Time> still_since_;
