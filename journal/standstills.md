@@ -64,7 +64,7 @@ Only the last was measured. The others were dropped on paper.
 
 ## What is left
 
-[The long runs](../docs/testing.md#real-processes) on the final code had no late reclaim, even one in which the host stole up to a
+[The long runs](long-runs-0.1.md#real-processes) on the final code had no late reclaim, even one in which the host stole up to a
 third of a half-minute. Their 11 standstills lasted 101 to 118 ms and each had a fault inside it, which fits two detections of 50 ms
 in a row. We did not trace them further.
 Three simulated runs of 100 s had none, and their longest regrant took 50 ms.
