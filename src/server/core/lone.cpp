@@ -87,10 +87,8 @@ void Lone::refuse(const Fault& fault) {
 void Lone::disk_is_old(Index seen) {
   options_.mark = std::max(seen, last_.index + 1);
   loop_.post([this] { refuse({Kind::old_disk, "a client has seen later state"}); });
-  // After the flush that may be moving the mark.
-  loop_.offload(
-      Worker::log, [this, mark = options_.mark] { std::ignore = attempt([&] { options_.save_mark(mark); }); },
-      [] {});
+  // Before the client is told, or a restart could forget it. It blocks, but nobody will be served again.
+  std::ignore = attempt([this] { options_.save_mark(options_.mark); });
 }
 
 std::string Lone::explanation() const {
