@@ -21,7 +21,10 @@ void Checker::add(const Event& event) {
                    "a read with no lock missed a row or got a wrong one");
     verdict.reads_verified += event.answer == Answer::done && !event.misread ? 1 : 0;
   }
-  if (event.error != Errc{}) {
+  any_revoked_ |= event.op == Op::revoked;
+  if (event.error == Errc::truncated && event.answer == Answer::unknown) {
+    past_settling_ = event;
+  } else if (event.error != Errc{}) {
     verdict.expect(faults_explain(event.error), Promise::errors, event, "a call failed: ", name(event.error));
   }
   if (event.op == Op::submit || event.op == Op::peek) return;
@@ -43,6 +46,10 @@ const Verdict& Checker::finish() {
   judge_before(Duration::max());
   for (DomainCheck& domain : domains_) domain.contents.finish(findings_);
   recovery_.finish(findings_.rules, findings_.verdict);
+  if (past_settling_) {
+    findings_.verdict.expect(any_revoked_, Promise::errors, *past_settling_,
+                             "a row was truncated while in doubt, though nobody was revoked");
+  }
   return findings_.verdict;
 }
 

@@ -37,6 +37,8 @@ class Checker {
   Findings findings_;
   std::vector<DomainCheck> domains_;
   RecoveryCheck recovery_;
+  std::optional<Event> past_settling_;  // A row in doubt whose column dropped what could settle it.
+  bool any_revoked_ = false;
 };
 
 }  // namespace fablock::bench

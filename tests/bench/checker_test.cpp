@@ -291,6 +291,15 @@ TEST_F(History, WithAnErrorThatNoFaultExplainsFails) {
   EXPECT_THAT(broken(), ElementsAre("errors"));
 }
 
+TEST_F(History, MayHaveARowTruncatedOnlyInDoubtAndAfterARevocation) {
+  others.push_back({.op = Op::submit, .answer = Answer::unknown, .error = Errc::truncated});
+  EXPECT_THAT(broken(), ElementsAre("errors"));
+  kill_the_last_holder(1ms);
+  EXPECT_THAT(broken(), IsEmpty());
+  others.front().answer = Answer::refused;
+  EXPECT_THAT(broken(), ElementsAre("errors"));
+}
+
 TEST(Histogram, QuantilesAreNeverLowAndAtMostHalfAPercentHigh) {
   Histogram histogram;
   for (std::uint64_t value = 1; value <= 1'000'000; ++value) histogram.add(value);
