@@ -24,6 +24,8 @@ def no_life_ends(history: History, verdict: Verdict) -> None:
     firsts: dict[str, Call] = {}
     for call in calls_before_a_stall(history):
         verdict.require(call["result"] != "revoked", "no fault struck this peer", call)
+        if "submission" in call:
+            verdict.require(call["outcome"] != "unknown", "only a revocation can leave it in doubt", call)
         if call["op"] == "life":
             first = firsts.setdefault(call.client.name, call)
             verdict.require(first["identity"] == call["identity"], "it has another life", first, call)

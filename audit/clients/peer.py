@@ -31,9 +31,10 @@ def make_row(word: str) -> bytes:
 
 
 def status(region: str, *options: str) -> Fields:
-    """The report of `fablock status`, or an empty one if the region cannot be reached."""
+    """The report of `fablock status`, or an empty one if a server or a whole stripe is away."""
     report = run_command("status", "--json", "--sample", 0, *options, region)
-    return dict(json.loads(report.stdout)) if report.returncode == 0 else {"domains": [], "peers": []}
+    shown: Fields = json.loads(report.stdout) if report.returncode == 0 else {}
+    return {"domains": [], "peers": [], **shown}
 
 
 class Peer:
