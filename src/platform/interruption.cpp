@@ -19,7 +19,8 @@ Interruption*& innermost() {
 
 }  // namespace
 
-Interruption::Interruption(bool (*asked)()) : asked_(asked), outer_(std::exchange(innermost(), this)) {}
+Interruption::Interruption(std::function<bool()> asked)
+    : asked_(std::move(asked)), outer_(std::exchange(innermost(), this)) {}
 
 Interruption::~Interruption() { innermost() = outer_; }
 

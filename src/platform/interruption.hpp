@@ -2,6 +2,7 @@
 // any other, and until then the waiter keeps its place in every queue.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "platform/platform.hpp"
@@ -14,7 +15,7 @@ class Interruption {
  public:
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
 
-  explicit Interruption(bool (*asked)());
+  explicit Interruption(std::function<bool()> asked);
   Interruption(const Interruption&) = delete;
   Interruption& operator=(const Interruption&) = delete;
   ~Interruption();
@@ -27,7 +28,7 @@ class Interruption {
   bool poll(Time now);
 
  private:
-  bool (*asked_)();
+  std::function<bool()> asked_;
   Interruption* outer_;
   std::optional<Time> next_poll_;
   bool happened_ = false;

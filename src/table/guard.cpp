@@ -21,9 +21,13 @@ constexpr std::chrono::milliseconds kPatience{2000};
 template <class Body>
 void patiently(Holding& holding, Body&& body) {
   if (!holding.tenure().member->pool.costs().network) return body();
-  // An interrupt would end the wait at once, even with a server that answers.
+  // An interrupt ends the wait only while a server is silent.
   std::optional<detail::Interruption> held_off;
-  if (detail::Interruption::current() != nullptr) held_off.emplace([] { return false; });
+  if (detail::Interruption* const interruption = detail::Interruption::current()) {
+    held_off.emplace([&holding, interruption] {
+      return interruption->poll(holding.peer().platform().now()) && !holding.fabric().trouble().empty();
+    });
+  }
   const detail::ScopedDeadline bounded(holding.fabric(), holding.peer().platform().now() + kPatience);
   const Result<> done = detail::attempt(body);
   if (done.is(Errc::timeout)) detail::fail(Errc::unavailable, done.error().what());

@@ -54,7 +54,7 @@ class Repairer : public testing::TestWithParam<Mishap> {};
 
 TEST_P(Repairer, ThatStopsAtAnyStepHoldsNobodyUpAndKeepsItsOwnLocks) {
   int torn_records = 0;
-  for (std::uint64_t seed = 1; seed <= (kSanitized ? 2 : 6); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(detail::text("seed ", seed));
     at_every_step([&](std::uint64_t step) {
       StruckRepairer scene({.seed = seed, .hazard_one_in = seed % 2 == 0 ? 2 : 0});

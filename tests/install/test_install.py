@@ -80,7 +80,8 @@ def test_the_systemd_unit_is_sandboxed_and_leaves_its_folder_where_it_is(prefix,
 
 
 def test_lintian_finds_no_error_in_the_debian_package(tmp_path):
-    run(f"cpack --config '{CHECKOUT}/build/CPackConfig.cmake' -B . && lintian --fail-on error ./*.deb", tmp_path)
+    run(f"cpack --config '{CHECKOUT}/build/CPackConfig.cmake' -B .", tmp_path)
+    run("lintian --fail-on error ./*.deb", tmp_path)
 
 
 @pytest.fixture

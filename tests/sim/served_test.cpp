@@ -167,7 +167,7 @@ TEST(ServedWorld, AStalledStripeHoldsUpARevocationAndNoHeartbeat) {
   World world({.servers = {{.round_trip = 10us, .sync_time = 10us}}});
   world.format({.peers = 4, .domains = 2, .size = 64 << 20, .dead_after = 2ms, .stripes = 2});
   std::vector<Table> tables;
-  for (int peer = 0; peer < 4; ++peer) tables.push_back(world.start_process().open().value());
+  while (tables.size() < 4) tables.push_back(world.start_process().open().value());
   world.servers().server(1).pause_for(100ms);
   world.process(0).kill();
   world.run_for(200ms);
