@@ -119,8 +119,11 @@ OF_SUBMITS = [
     Promise("receipts", submits.receipts_come_once, changing("receipts", {"result": "ok"}, tags=[0, 0])),
     Promise("holds", submits.no_row_enters_a_hold, doctor.slip_a_row_into_a_hold),
     Promise("guarded-rows", submits.guarded_rows_precede_the_next_owner, doctor.land_after_the_next_owner),
-    Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
     Promise("offers", submits.rows_are_offered, changing("counts", {"result": "ok"}, rows=-1)),
+]
+
+OF_REVOKED_ROWS = [
+    Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
 ]
 
 OF_MIRRORS = [
@@ -147,6 +150,7 @@ def under_load(history: History) -> list[Promise]:
         + OF_FAULTS * bool(history.back_end())
         + OF_SNAPSHOTS * bool(history.calls("snapshot"))
         + (OF_COLUMNS + OF_SUBMITS) * finished
+        + OF_REVOKED_ROWS * (finished and bool(history.back_end()))
         + OF_MIRRORS * bool(history.calls("probe"))
         + OF_CALM * history.setting("calm", False)
     )

@@ -197,3 +197,14 @@ Four checks failed on changes that the manual describes, and were replaced.
 
 It found one fault. Once a broken connection no longer ended a life, `fablock append --wait` never returned if its link was cut during
 its own commit. The `settle` drill hung on it, and now fails in 20 s instead.
+
+Longer runs on a 32-core VM with a load average of 60 to 110 found no violation.
+
+| Run | Size | Seen |
+|---|---|---|
+| `--only stream-stripes mirrors failover --seconds 70` | 261,000 calls, 294 faults | Reclaim took up to 332 ms on two proxied servers and 568 ms on proxied mirrors |
+| The steps for several machines, on three loopback mirrors with no proxy | 62,000 calls | Reclaim took up to 37 ms, and a sweep of 64 domains 31 ms. So the proxies, which are Python, seem to cause most of the above |
+| `--only stream-mapped stream-server stream-stripes --dead-after-ms 2 --threads 6 --rest-ms 2 --seconds 20` | 1.0 million calls, 45,000 offered rows | 98 submissions, all on two stripes, ended `unknown` with `truncated`, as the manual allows |
+| `--only failover reconnect --dead-after-ms 300 --seconds 60` | 56 faults of mirrors, 228 of servers and connections | No life ended |
+
+On two cores the audit takes three minutes, and only a handful of rows are offered on memory.
