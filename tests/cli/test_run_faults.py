@@ -128,7 +128,7 @@ def test_a_revocation_waits_for_a_slow_keeper_to_end_every_process_before_the_ne
     holder = region.hold("job", FAMILY)
     heir = region.start("append", "--lines", "--json", region, "job")
     heir.stdin.write(b"row\n")
-    eventually(lambda: len(region.status()["peers"]) == 2)
+    eventually(lambda: any(peer["waits"] or peer["queued_threads"] for peer in region.status()["peers"]))
     keeper = stop_both(holder)
     revoker = region.start("revoke", "--grace", PATIENCE, "--pid", holder.pid, region)
     assert not select.select([heir.stdout], [], [], 0.5)[0]
