@@ -99,6 +99,9 @@ void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& cal
     tries.last_look = now;
     tries.was_away = false;
     column.traffic.see(tail_of(record->cargo), now);
+  } else if (!call.brief(now)) {
+    // A wait behind another thread counts as a look. Else, once looking has run out, it would spin there.
+    tries.last_look = now;
   }
   if (reachable && !column.waiting.empty()) {
     column.route = {record->seat, record->epoch, tail_of(record->cargo), record->dirty, now};
