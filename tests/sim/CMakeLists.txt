@@ -3,7 +3,8 @@ fablock_tests(sim_tests fablock_sim)
 set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
 
 add_test(NAME sim.search COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_search.py)
-set_tests_properties(sim.search PROPERTIES PROCESSORS 4 TIMEOUT 1500
+# It is the longest test, so it starts first.
+set_tests_properties(sim.search PROPERTIES PROCESSORS 12 COST 1000 TIMEOUT 1500
                      ENVIRONMENT "FABLOCK_SEARCH=$<TARGET_FILE:fablock-search>;FABLOCK_SANITIZE=${FABLOCK_SANITIZE}")
 
 if(NOT FABLOCK_SANITIZE)

@@ -45,7 +45,7 @@ elif SANITIZED:
 
 
 def run(arguments):
-    command = [os.environ["FABLOCK_SEARCH"], *arguments.split(), "--jobs", "4"]
+    command = [os.environ["FABLOCK_SEARCH"], *arguments.split(), "--jobs", "12"]
     return subprocess.run(command, capture_output=True, text=True)
 
 
