@@ -62,6 +62,9 @@ bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const Mailbox
     return submitter_.may_offer(column, job) && job.may_land_in(life_id(member));
   };
   const auto more = [&] { return !column.waiting.empty() && offerable(*column.waiting.front()); };
+  // In overload most columns wait for room, and their jobs are long gone from the processor's cache.
+  const Mailbox* const known = route.holder < mailboxes_.size() ? mailboxes_[route.holder].get() : nullptr;
+  if (!route.ended && known != nullptr && !known->offers.empty() && known->outbox.room() == 0) return false;
   if (route.ended || route.holder == member.seat || !more()) {
     if (column.undecided == 0) column.route.reset();
     return true;
