@@ -45,7 +45,7 @@ inline constexpr Duration kRouteLasts = 10us;
 inline constexpr Duration kRestEvery = 50us;
 // So many submits, each so soon after the last, are a burst.
 inline constexpr std::uint32_t kBurstCalls = 4;
-inline constexpr Duration kBurstGap = 3us;
+inline constexpr Duration kBurstGap = 10us;
 
 // ---- On memory, the task ----
 
