@@ -75,7 +75,7 @@ def test_a_wait_is_bounded_while_an_unfenced_peer_holds_the_domain(regions):
     waiters = [region.start(*command) for command in
                [["run", *words, "--", "true"], ["truncate", *words], ["rm", *words]]]
     assert [waiter.wait(PATIENCE) for waiter in waiters] == [1, EX_TEMPFAIL, EX_TEMPFAIL]
-    holder.send_signal(signal.SIGCONT)
+    os.kill(keeper, signal.SIGCONT)  # It ends the command once the front is gone.
 
 
 def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why(regions):
