@@ -60,7 +60,7 @@ We ran the code without it and with it in turn, three times for 3 s. The host st
 | 4 | 139, 164, 203 | 201, 367, 367 |
 | 16 | 30, 28, 31 | 84, 311, 302 |
 
-It gains tenfold beside 16 programs unless the host steals too, so it stayed. [The performance page](../docs/performance.md#real-processes)
+It gains tenfold beside 16 programs unless the host steals too, so it stayed. [The performance page](performance-0.1.md#real-processes)
 has it level with `tuned` there. Two doubts came up:
 
 - With no busy programs, the p99 wait of the quiet runs was 173 µs without it and 389 and 891 with it. Five more pairs on a quieter

@@ -55,6 +55,7 @@ Real processes, 64 on 32 cores of a virtual machine, one run of 2 s each:
 | 1. As tuned in the simulator, yielding after each unlock | 1.4 ms | 301,000/s | 1.33 M/s |
 | 2. No yields; short sleeps between tries | 17 ms | 358,000/s, 50 µs of processor a row | 0.66 M/s |
 | 3. Yields in place of short sleeps; the task keeps out of the callers' way | 5-7 ms | 398,000/s, p99 17-20 ms | 0.70 M/s |
+| 4. Watch a lock that moves; serve only after queueing, or with a core to spare | 0.2-0.4 ms | 396,000/s, p99 17 ms | 0.90-1.20 M/s, but 2.0 M/s held when that is offered |
 
 - A yield beside a busy program costs a whole slice, so step 1 starved itself: its peers used 5 cores of the 21 that were their share.
 - A timer's wake-up costs about 40 µs in that machine, and takes the core from a holder. Step 2 spent most of its time on them.
@@ -65,3 +66,11 @@ Real processes, 64 on 32 cores of a virtual machine, one run of 2 s each:
 Through word servers the first version formed a convoy at start-up (simulator, 4 ms round trips, 200,000/s: p99 2.2 s). Newcomers dashed past the
 peers that were watching, never met anybody and so never served, and the watchers queued for good. Three changes gave 62 ms over the same first half
 second: a peer that comes back to a column which others have used serves it; a new hold ignores the bell for 12 passes; and leaving the queue to offer starts the count of grants again, once.
+
+## A regression that was not the lock's
+
+Late on, the plain lock held only 320,000 of 400,000 a second on idle cores, where 0.1.0 held them all with a p99 of 0.11-0.15 ms (three runs each, in turn).
+We blamed its new back-off, but without that it held 200,000. The cause was erasure: the benchmark truncates 4,096 small columns twice a second, each
+truncation punched a hole, and every hole was unmapped in 64 processes and faulted in again under the lock. Overwriting small rings with zeros brought
+the rate back, and took blocking `append` beside 32 busy programs from 275,000 to 377,000-399,000 a second. So steps 2 and 3 above were measured with that
+cost in them, and part of step 4's gain came from the benchmark no longer truncating under `submit`. How much is not known.
