@@ -16,18 +16,11 @@ from functools import partial
 from pathlib import Path
 
 from audit.drills.catalogue import DRILLS, run_drills
+from audit.machines import Machine
 from audit.promises import among_idlers, drilled, under_load
 from audit.record import History
 from audit.report import Report
-from audit.scenarios import (
-    IDLE_SCENARIOS,
-    SCENARIOS,
-    Scenario,
-    run_chore,
-    run_idle_scenario,
-    run_load,
-    run_scenario,
-)
+from audit.scenarios import IDLE_SCENARIOS, SCENARIOS, Scenario, run_idle_scenario, run_scenario
 
 PARTS = [scenario.name for scenario in SCENARIOS + IDLE_SCENARIOS] + ["drills"]
 FAULTS = sorted({fault.__name__ for scenario in SCENARIOS for fault in scenario.faults()})
@@ -77,7 +70,12 @@ def parse() -> argparse.Namespace:
     ]:
         step = steps.add_parser(name, help=purpose)
         step.add_argument("region")
+        if name == "prepare":
+            step.add_argument("--hosts", nargs="+", required=True, help="those that will run `load`")
+            step.add_argument("--calm", action="store_true", help="no peer is struck, so no life may end")
         if name == "load":
+            step.add_argument("--busy", action="store_true", help="beside a busy program for each core")
+            step.add_argument("--streams", action="store_true", help="mostly submit, to one hot column")
             step.add_argument(
                 "--clients",
                 nargs="+",
@@ -148,6 +146,19 @@ def audit_this_machine(given: argparse.Namespace, records: Path, tuning: list[st
         report.judge("drills", History(records / "drills"), [drilled(name) for name in DRILLS])
 
 
+def take_step(given: argparse.Namespace, machine: Machine, tuning: list[str]) -> None:
+    if given.step == "prepare":
+        machine.prepare(given.hosts, given.calm)
+    elif given.step == "load":
+        tuning = tuning + ["--streams"] * given.streams
+        machine.load(given.clients, given.faults, given.seconds, tuning, given.busy)
+    else:
+        options = ["--cut-off"] * given.cut_off
+        if given.step == "snapshot":
+            options += ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
+        machine.chore(given.step, *options)
+
+
 def main() -> int:
     given = parse()
     gc.disable()  # Searching millions of calls for garbage would take most of the time.
@@ -157,22 +168,17 @@ def main() -> int:
     records.mkdir(parents=True, exist_ok=True)
     os.environ["XDG_STATE_HOME"] = str(records / "state")  # A restore leaves a note there.
     report = Report(given.quiet_machine)
-    if given.step == "load":
-        run_load(given.region, given.host, given.clients, records, given.faults, given.seconds, tuning)
-    elif given.step == "check":
+    if given.step == "check":
         history = History(records)
         interfaces = {client.interface for client in history.clients}
         idle = "idle" in interfaces and interfaces.isdisjoint(LOAD_CLIENTS)
         report.judge("machines", history, among_idlers() if idle else under_load(history))
     elif given.step:
-        options = ["--cut-off"] * given.cut_off
-        if given.step == "snapshot":
-            options += ["--snapshot", given.pid, given.file, str(given.after_ms / 1000)]
-        run_chore(given.step, given.region, given.host, records, *options)
+        take_step(given, Machine(given.region, given.host, records), tuning)
     else:
         audit_this_machine(given, records, tuning, report)
 
-    if not report.conclude(complete=given.only == PARTS):
+    if not report.conclude(complete=given.only == PARTS and not given.step):
         print(f"The audit failed. Its records are in {records}")
         return 1
     if not given.records:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.checks import causes, columns, doctor, failover, ledger, locks, progress, submits
+from audit.checks import causes, columns, doctor, failover, histories, ledger, locks, progress, submits
 from audit.checks.doctor import Doctor, changing
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History
@@ -59,6 +59,7 @@ OF_RECLAIM = [
 ]
 
 OF_LOCKS = [
+    Promise("records", histories.none_is_missing, doctor.lose_a_record),
     Promise("one-owner", locks.one_owner, doctor.repeat_an_epoch),
     Promise("revoked-writes", ledger.revoked_writes_never_land, doctor.land_a_late_write),
     Promise("epochs", locks.epochs_rise, doctor.lower_an_epoch),
@@ -79,13 +80,9 @@ OF_LOCKS = [
     Promise("recovery", progress.nothing_stays_stuck, changing("finish", {"result": "ok"}, result="lost")),
     Promise("errors", causes.only_documented_errors, changing("lock", {"result": "ok"}, result="corrupt")),
     Promise("kills", causes.only_revocation_kills, doctor.kill_a_command),
-]
-
-# Between machines the faults come from outside, and are not in the record.
-OF_FAULTS = [
     Promise(
         "causes", causes.failures_have_causes, changing("lock", {"result": "ok"}, result="refused", end=0)
-    )
+    ),
 ]
 
 OF_SNAPSHOTS = [
@@ -120,9 +117,6 @@ OF_SUBMITS = [
     Promise("holds", submits.no_row_enters_a_hold, doctor.slip_a_row_into_a_hold),
     Promise("guarded-rows", submits.guarded_rows_precede_the_next_owner, doctor.land_after_the_next_owner),
     Promise("offers", submits.rows_are_offered, changing("counts", {"result": "ok"}, rows=-1)),
-]
-
-OF_REVOKED_ROWS = [
     Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
 ]
 
@@ -133,6 +127,7 @@ OF_MIRRORS = [
 OF_CALM = [
     Promise("spared-lives", failover.no_life_ends, changing("lock", {"result": "ok"}, result="revoked")),
     Promise("spared-domains", failover.nothing_is_dirty, changing("append", SUBMITTED, dirty=True)),
+    Promise("failover-wait", failover.waits_are_short, doctor.prolong_a_write),
 ]
 
 
@@ -147,10 +142,8 @@ def under_load(history: History) -> list[Promise]:
     finished = any(call.ok for call in history.calls("finish"))
     return (
         OF_LOCKS
-        + OF_FAULTS * bool(history.back_end())
         + OF_SNAPSHOTS * bool(history.calls("snapshot"))
         + (OF_COLUMNS + OF_SUBMITS) * finished
-        + OF_REVOKED_ROWS * (finished and bool(history.back_end()))
         + OF_MIRRORS * bool(history.calls("probe"))
         + OF_CALM * history.setting("calm", False)
     )

@@ -1,6 +1,6 @@
 """Records: one file for each client process, with a line of JSON before each call and another after it.
 
-Times come from the monotonic clock of the client's machine, and are never compared between machines.
+Times come from the monotonic clock of the client's machine. No check of safety compares two machines' times.
 """
 
 import gzip
@@ -37,7 +37,8 @@ class Recorder:
         self._name = path.stem
         self._numbers = itertools.count(1)
         machine = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        self._put({"interface": interface, "host": host, "pid": os.getpid(), "machine": machine})
+        clock = {"machine": machine, "booted": time.time_ns() - time.monotonic_ns()}
+        self._put({"interface": interface, "host": host, "pid": os.getpid(), **clock})
 
     def note_stalls(self) -> None:
         """From now on, notes when this process was kept from running."""
@@ -76,10 +77,12 @@ class Recorder:
 @dataclass(eq=False)
 class Client:
     name: str
+    size: int  # Of its record, in bytes.
     interface: str
     host: str
     pid: int
     machine: str
+    booted: int  # The time of day at which its monotonic clock showed 0.
     stalls: list[tuple[int, int]] = field(default_factory=list)
     calls: dict[int, "Call"] = field(default_factory=dict)
 
@@ -128,14 +131,18 @@ class History:
         return [call for name in operations or list(self._by_operation) for call in self._by_operation[name]]
 
     def setting(self, name: str, otherwise: T) -> T:
-        return next((cast(T, call[name]) for call in self.calls("scenario")), otherwise)
+        return next((cast(T, call.get(name, otherwise)) for call in self.calls("scenario")), otherwise)
 
-    def back_end(self) -> str | None:
-        """mapped, direct or servers. None on separate machines, whose faults come from outside the audit."""
-        return next((str(call["back_end"]) for call in self.calls("scenario")), None)
+    def back_end(self) -> str:
+        """mapped, direct or servers."""
+        return self.setting("back_end", "servers")
 
     def has_servers(self) -> bool:
-        return self.back_end() in ("servers", None)
+        return self.back_end() == "servers"
+
+    def has_every_fault(self) -> bool:
+        """On separate machines some come from outside the audit, and are not in the record."""
+        return not self.setting("hosts", list[str]())
 
     def grants(self) -> dict[str, list[Call]]:
         """For each domain, the lock calls that succeeded, by epoch."""
@@ -147,7 +154,7 @@ class History:
         if not lines:
             return
         header, *events = json.loads(b"[" + b",".join(lines) + b"]")
-        client = Client(path.name.split(".")[0], **header)
+        client = Client(path.name.split(".")[0], len(content), **header)
         self.clients.append(client)
         for event in events:
             if "stall" in event:

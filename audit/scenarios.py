@@ -9,10 +9,11 @@ from functools import partial
 from pathlib import Path
 
 from audit.faults import mirrors, schedule
+from audit.faults.busy import busy_host
 from audit.faults.cluster import Cluster
 from audit.faults.fleet import Fleet, Member, await_condition
 from audit.faults.link import Link
-from audit.faults.schedule import Fault, World, strike
+from audit.faults.schedule import Fault, World, among, strike
 from audit.faults.server import ROOMY_MIB, SMALL_MIB, Server, copy_disk, format_region, url
 from audit.record import Recorder
 from audit.workload import SPARE_DOMAINS, STEADY_HOST
@@ -36,6 +37,7 @@ class Scenario:
     mirrored: bool = False
     streams: bool = False  # The clients mostly submit, to one hot column, so some rows must be offered.
     calm: bool = False  # Only servers and connections fail, so no life may end.
+    busy: bool = False  # Everything runs on a few cores, beside a busy program for each.
     idle: bool = False  # There is no load.
     idle_domains: int = 64
     round_trip_ms: float = 0
@@ -71,6 +73,8 @@ SCENARIOS = [
     Scenario("stream-direct", 200, init_options=DIRECT, streams=True),
     Scenario("stream-server", 100, servers=1, proxied=False, streams=True),
     Scenario("stream-stripes", 100, servers=2, streams=True),
+    Scenario("busy-mapped", 50, streams=True, busy=True),
+    Scenario("busy-server", 100, servers=1, proxied=False, streams=True, busy=True),
     Scenario("reconnect", 2000, servers=2, streams=True, calm=True),
     Scenario("mirrors", 100, mirrored=True, streams=True),
     Scenario("failover", 1000, mirrored=True, streams=True, calm=True),
@@ -125,10 +129,6 @@ def build_world(
     return world, reached_by
 
 
-def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
-    return [fault for fault in faults if fault.__name__ in wanted]
-
-
 def has_offers(folder: Path) -> bool:
     return any(re.search(rb'"offered":[1-9]', path.read_bytes()) for path in folder.glob("*.jsonl"))
 
@@ -138,6 +138,8 @@ def run_scenario(
 ) -> None:
     """Every fault strikes once, and then again in rounds until `seconds` have passed."""
     with ExitStack() as stack:
+        if scenario.busy:
+            stack.enter_context(busy_host())
         world, reached_by = build_world(scenario, folder, tuning, stack)
         world.fleet.members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
         faults = among(scenario.faults(), wanted)
@@ -174,31 +176,3 @@ def remove_disks(folder: Path) -> None:
     for disk in [*folder.glob("stripe-*"), *folder.glob("mirror-*")]:
         if disk.suffix != ".log":
             disk.unlink()
-
-
-def run_load(
-    region: str,
-    host: str,
-    roles: list[str],
-    folder: Path,
-    wanted: list[str],
-    seconds: float,
-    tuning: list[str],
-) -> None:
-    """One machine's share of an audit across several. Faults beyond its own peers must come from outside."""
-    recorder = Recorder(folder / f"conductor-{time.time_ns()}.jsonl", "conductor", host)
-    with Fleet([Member(host, role, region) for role in roles], folder, recorder, tuning) as fleet:
-        world = World(region, fleet, recorder, dead_after=0.2)
-        faults = among([schedule.kill_peer, schedule.pause_peer, schedule.pause_host], wanted)
-        end = time.monotonic() + seconds
-        while time.monotonic() < end:
-            time.sleep(random.uniform(0, 6))
-            if faults:
-                strike(world, random.choice(faults))
-        fleet.stop()
-
-
-def run_chore(role: str, region: str, host: str, folder: Path, *options: str) -> None:
-    recorder = Recorder(folder / f"conductor-{time.time_ns()}.jsonl", "conductor", host)
-    with Fleet([], folder, recorder, []) as fleet:
-        fleet.chore(role, region, host, *options)

@@ -88,6 +88,7 @@ def failures_have_causes(history: History, verdict: Verdict) -> None:
             elif (
                 call["result"] in ("revoked", "unavailable")
                 and verdict.quiet
+                and history.has_every_fault()
                 and client.interface not in VICTIMS
             ):
                 verdict.require(overlaps(silent, call, AFTERMATH), "no fault or stall explains it", call)

@@ -21,6 +21,18 @@ def changing(operation: str, having: Fields, **changes: object) -> Doctor:
     return doctor
 
 
+def lose_a_record(history: History) -> Forgeries:
+    for end in history.calls("exit"):
+        if end["size"]:
+            yield end, {"record": "elsewhere"}
+
+
+def prolong_a_write(history: History) -> Forgeries:
+    """It is moved to before any fault."""
+    for call in history.calls("write"):
+        yield call, {"result": "ok", "start": -3600 * SECOND, "end": 0}
+
+
 def busiest_grants(history: History) -> list[Call]:
     grants = history.grants()
     return max((grants[name] for name in LEDGERS + KEPT), key=len)

@@ -1,8 +1,14 @@
 """What the faults of servers and connections must not cost."""
 
+import time
+from collections import defaultdict
+
 from audit.checks.verdict import Verdict
-from audit.record import NEVER, Call, History
-from audit.workload import COLUMNS
+from audit.record import NEVER, SECOND, Call, History
+from audit.workload import COLUMNS, LIMIT_WHEN_BUSY
+
+FAILOVER_LIMIT = SECOND
+OUTAGES = {"old_majority", "kill_every_mirror"}  # More than one mirror is away.
 
 
 def stripe_is_served(history: History, verdict: Verdict) -> None:
@@ -15,20 +21,22 @@ def stripe_is_served(history: History, verdict: Verdict) -> None:
 def calls_before_a_stall(history: History, *operations: str) -> list[Call]:
     """A client that a busy machine keeps from running for half its lease may rightly lose its life."""
     limit = history.setting("dead_after_ms", 0) * 10**6 // 2
-    stalls = [at for client in history.clients for at, to in client.stalls if to - at > limit]
+    stalls = [each.booted + at for each in history.clients for at, to in each.stalls if to - at > limit]
     first = min(stalls, default=NEVER)
-    return [call for call in history.calls(*operations) if call["end"] < first]
+    return [call for call in history.calls(*operations) if call.client.booted + call["end"] < first]
 
 
 def no_life_ends(history: History, verdict: Verdict) -> None:
     firsts: dict[str, Call] = {}
-    for call in calls_before_a_stall(history):
+    calls = calls_before_a_stall(history)
+    for call in calls:
         verdict.require(call["result"] != "revoked", "no fault struck this peer", call)
         if "submission" in call:
             verdict.require(call["outcome"] != "unknown", "only a revocation can leave it in doubt", call)
         if call["op"] == "life":
             first = firsts.setdefault(call.client.name, call)
             verdict.require(first["identity"] == call["identity"], "it has another life", first, call)
+    verdict.worst = f"{len(calls) / max(1, len(history)):.0%} of the calls judged"
 
 
 def nothing_is_dirty(history: History, verdict: Verdict) -> None:
@@ -36,3 +44,29 @@ def nothing_is_dirty(history: History, verdict: Verdict) -> None:
     for call in calls_before_a_stall(history, "lock", "append"):
         if call.ok and call.get("domain", COLUMNS[0]) in COLUMNS:
             verdict.require(not call.get("dirty"), "no holder died, and yet it is dirty", call)
+
+
+def elections(history: History) -> int:
+    """By how much the stripes' terms rose."""
+    terms = defaultdict(list)
+    for census in history.calls("census"):
+        for stripe, term in census.get("terms", []):
+            terms[stripe].append(term)
+    return sum(max(seen) - min(seen) for seen in terms.values())
+
+
+def waits_are_short(history: History, verdict: Verdict) -> None:
+    """Appends, submits, and a guard's reads and writes. A ledger's lock may wait for a slow owner too."""
+    outages = [call for call in history.calls("fault") if call["kind"] in OUTAGES]
+    limit, longest, began = FAILOVER_LIMIT if verdict.quiet else LIMIT_WHEN_BUSY, 0, 0
+    for call in history.calls("append", "read", "write"):
+        if call["result"] == "lost" or call.client.interface == "command":
+            continue
+        if any(each["start"] <= call["end"] and call["start"] <= each["end"] for each in outages):
+            continue
+        wait = call["end"] - call["start"]
+        wait = call.client.running_time(call["start"], call["end"]) if wait > min(longest, limit) else wait
+        verdict.require(wait <= limit, f"it waited {wait / 1e6:.0f} ms", call)
+        longest, began = max((longest, began), (wait, call.client.booted + call["start"]))
+    at = time.strftime("%T UTC", time.gmtime(began / SECOND))
+    verdict.worst = f"{longest / 1e6:.0f} ms at {at}, {elections(history)} elections"

@@ -49,7 +49,12 @@ void start_record(const std::string& path, const std::string& interface, const s
   descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
   if (descriptor < 0) throw std::system_error(errno, std::generic_category(), path);
   client_name = std::filesystem::path(path).stem();
-  put({{"interface", interface}, {"host", host}, {"pid", ::getpid()}, {"machine", boot_id()}});
+  const std::int64_t booted = std::chrono::system_clock::now().time_since_epoch() / 1ns - now_ns();
+  put({{"interface", interface},
+       {"host", host},
+       {"pid", ::getpid()},
+       {"machine", boot_id()},
+       {"booted", booted}});
   std::thread(note_stalls).detach();
 }
 

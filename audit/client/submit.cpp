@@ -90,7 +90,7 @@ void note_counts(const Handles& handles) {
 // All clients begin their bursts at the same moments, so they meet at the column and still record little.
 void submit_burst(const Handles& handles) {
   std::this_thread::sleep_for(kBurstPeriod -
-                              std::chrono::steady_clock::now().time_since_epoch() % kBurstPeriod);
+                              std::chrono::system_clock::now().time_since_epoch() % kBurstPeriod);
   const std::size_t index = one_in(4) ? below(kColumns) : 0;
   const Column& column = handles.columns[index];
   const fablock::Receipts receipts(handles.table);

@@ -42,7 +42,10 @@ def python_load(peer: Peer) -> None:
 
     def take_census() -> None:
         with peer.call("census") as outputs:
-            outputs["peers"] = processes(status(peer.region)["peers"])
+            report = status(peer.region)
+            outputs["peers"] = processes(report["peers"])
+            leaders = [each for each in report.get("mirrors", []) if each["role"] == "leader"]
+            outputs["terms"] = [[each["stripe"], each["term"]] for each in leaders]
 
     def list_waiters() -> None:
         """Only the region knows who has announced a wait, so a holder asks while the queue builds up."""

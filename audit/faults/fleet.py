@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import cast
 
 from audit.record import Recorder
 from audit.workload import PATIENCE, START_AGAIN, STEADY_HOST, client_command
@@ -23,19 +24,23 @@ def await_condition(condition: Callable[[], object], what: str) -> None:
         time.sleep(0.01)
 
 
+def record_of(client: subprocess.Popen[bytes]) -> Path:
+    words = cast(list[str], client.args)
+    return Path(words[words.index("--record") + 1])
+
+
 @dataclass
 class Member:
     host: str
     role: str
     region: str
     process: subprocess.Popen[bytes] | None = None
-    record: Path | None = None
     sent: int = 0  # The signal with which the audit has ended it, if any.
 
     def has_joined(self) -> bool:
-        if not (self.process and self.record and self.record.exists()):
+        if not ((process := self.process) and record_of(process).exists()):
             return False
-        with self.record.open("rb") as record:
+        with record_of(process).open("rb") as record:
             return b'"joined"' in record.read(1 << 16)
 
 
@@ -134,13 +139,15 @@ class Fleet:
             member.process = None
 
     def _note_exit(self, process: subprocess.Popen[bytes], role: str, host: str, sent: int = 0) -> int:
-        self._recorder.note("exit", role=role, host=host, pid=process.pid, sent=sent, status=process.wait())
+        ending = {"pid": process.pid, "sent": sent, "status": process.wait()}
+        record = record_of(process)
+        size = record.stat().st_size if record.exists() else 0
+        self._recorder.note("exit", role=role, host=host, record=record.stem, size=size, **ending)
         return process.returncode
 
     def _start(self, member: Member) -> None:
         words = client_command(member.role, member.region, member.host, self._folder)
         member.sent = 0
-        member.record = Path(words[words.index("--record") + 1])
         member.process = subprocess.Popen(
             words + self._tuning * member.role.startswith("c+"),
             stderr=self._log,

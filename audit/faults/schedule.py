@@ -22,6 +22,7 @@ from audit.record import Recorder
 from audit.workload import BURST_PERIOD, COLUMNS, revoked_processes, run_command, state
 
 Hosts = list[str]
+OUT_OF_REACH = (fablock.errors.Unavailable, fablock.errors.Timeout)  # By a fault from outside.
 CALM_FAULT = 0.1  # Where no life may end, this stands for `dead_after` in the length of a fault.
 
 
@@ -105,8 +106,8 @@ def tail(reader: fablock.ColumnReader) -> int:
 
 def revoke(world: World, host: str, *whom: object, for_good: bool = False) -> None:
     """Records the columns' tails as well, as they are when the command has returned."""
-    readers = [fablock.ColumnReader(world.region, name) for name in COLUMNS]
-    with world.recorder.call("revoke", for_good=for_good) as outputs:
+    with world.recorder.call("revoke", for_good=for_good, peers=[]) as outputs, suppress(*OUT_OF_REACH):
+        readers = [fablock.ColumnReader(world.region, name) for name in COLUMNS]
         done = run_command("revoke", "--json", "--host", host, *whom, "--wait", 1, world.region)
         outputs["peers"] = revoked_processes(done.stdout)
         outputs["tails"] = {name: tail(reader) for name, reader in zip(COLUMNS, readers)}
@@ -127,7 +128,7 @@ def revoke_sender(world: World) -> Iterator[Hosts]:
     others = [member for member in fleet.members if member is not victim]
     fleet.await_joined([victim])
     with fleet.no_restarts():
-        time.sleep(BURST_PERIOD - time.monotonic() % BURST_PERIOD + random.uniform(0, 0.001))
+        time.sleep(BURST_PERIOD - time.time() % BURST_PERIOD + random.uniform(0, 0.001))
         fleet.send(others, signal.SIGSTOP)
         fleet.send([victim], signal.SIGSTOP)
         wake = threading.Timer(random.uniform(0, world.dead_after), fleet.send, [others, signal.SIGCONT])
@@ -258,6 +259,10 @@ NETWORK_FAULTS: list[Fault] = [
     old_disk,
     empty_disk,
 ]
+
+
+def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
+    return [fault for fault in faults if fault.__name__ in wanted]
 
 
 def strike(world: World, fault: Fault, *, second_fault: bool = True) -> None:
