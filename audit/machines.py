@@ -13,6 +13,7 @@ from audit.faults.busy import busy_cores
 from audit.faults.fleet import Fleet, Member, await_condition
 from audit.faults.schedule import World, among, strike
 from audit.record import Recorder
+from audit.workload import LONGER_LEASE
 
 LONGEST_REST = 3.0  # Between two faults of this machine's peers.
 
@@ -41,6 +42,8 @@ class Machine:
         self, roles: list[str], wanted: list[str], seconds: float, tuning: list[str], busy: bool
     ) -> None:
         members = [Member(self.host, role, self.region) for role in roles]
+        dead_after_ms = self._dead_after_ms()
+        members[0].lease_ms = LONGER_LEASE * dead_after_ms
         faults = among([*schedule.PEER_FAULTS, schedule.revoke_sender], wanted)
         with (
             self._conducting(members, tuning) as (recorder, fleet),
@@ -48,7 +51,7 @@ class Machine:
             busy_cores() if busy else nullcontext(),
         ):
             end = time.monotonic() + seconds
-            world = World(self.region, fleet, recorder, self._dead_after_ms() / 1000)
+            world = World(self.region, fleet, recorder, dead_after_ms / 1000)
             while time.monotonic() < end:
                 time.sleep(random.uniform(0, LONGEST_REST))
                 if faults:

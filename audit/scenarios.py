@@ -16,7 +16,7 @@ from audit.faults.link import Link
 from audit.faults.schedule import Fault, World, among, strike
 from audit.faults.server import ROOMY_MIB, SMALL_MIB, Server, copy_disk, format_region, url
 from audit.record import Recorder
-from audit.workload import SPARE_DOMAINS, STEADY_HOST
+from audit.workload import LONGER_LEASE, SPARE_DOMAINS, STEADY_HOST
 
 ROLES = {
     "alpha": ["c++", "c++"],
@@ -141,7 +141,9 @@ def run_scenario(
         if scenario.busy:
             stack.enter_context(busy_host())
         world, reached_by = build_world(scenario, folder, tuning, stack)
-        world.fleet.members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
+        members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
+        members[0].lease_ms = LONGER_LEASE * scenario.dead_after_ms
+        world.fleet.members = members
         faults = among(scenario.faults(), wanted)
         end = time.monotonic() + seconds
         while True:

@@ -18,6 +18,7 @@ BLOCK_OFFSET = 40
 BLOCK_WORDS = 24
 
 BURST_PERIOD = 0.025  # Bursts of submits begin at each multiple of this.
+LONGER_LEASE = 2  # One client's, in units of dead_after. Some pauses are shorter, and some longer.
 USUAL_TIMEOUT = 2.0
 PATIENCE = 60.0  # Anything slower counts as stuck, however busy the machine.
 LIMIT_WHEN_BUSY = 20 * 10**9  # It stands for every limit in real time, in nanoseconds.

@@ -21,6 +21,7 @@ struct Settings {
   std::string interface = "c++";
   int threads = 2;
   int rest_ms = 20;
+  int lease_ms = 0;
   bool streams = false;
 };
 
@@ -52,7 +53,8 @@ void run(const Settings& settings, const std::vector<Action>& actions,
 }
 
 void run_cpp(const Settings& settings) {
-  const auto table = fablock::Table::open(settings.region, {.host = settings.host}).value();
+  const std::chrono::milliseconds lease(settings.lease_ms);
+  const auto table = fablock::Table::open(settings.region, {.host = settings.host, .lease = lease}).value();
   Handles handles{table, settings.region, {}, {}, {}, table.find("sprint").value()};
   for (std::size_t i = 0; i < kLedgers; ++i) {
     handles.ledgers.push_back(table.find("ledger/" + std::to_string(i)).value());
@@ -105,6 +107,7 @@ int main(int count, char** words) {
   app.add_option("--interface", settings.interface)->check(CLI::IsMember({"c++", "c"}));
   app.add_option("--threads", settings.threads)->check(CLI::Range(1, 256));
   app.add_option("--rest-ms", settings.rest_ms, "The mean rest between bursts")->check(CLI::Range(0, 10'000));
+  app.add_option("--lease-ms", settings.lease_ms, "By default the region's dead_after");
   app.add_flag("--streams", settings.streams, "Mostly submit, to one hot column");
   CLI11_PARSE(app, count, words);
 

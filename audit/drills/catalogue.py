@@ -7,6 +7,7 @@ from pathlib import Path
 from audit.drills import (
     commands,
     leases,
+    migration,
     python,
     rows,
     servers,
@@ -34,7 +35,7 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix, storage.sizes_are_respected],
     "queues": [submits.full_queue_takes_nothing, submits.failures_are_told, submits.closing_flushes],
     "erasure": [storage.dropped_rows_leave_the_file],
-    "migration": [storage.version_1_opens_whole],
+    "migration": [migration.version_1_opens_whole, migration.interruptions_lose_nothing],
     "old-tokens": [tables.tokens_are_never_guessed],
     "blank": [tables.new_domains_read_as_zeros],
     "threads": [tables.threads_take_turns],

@@ -1,23 +1,17 @@
-"""What a region's file keeps and forgets: erasure, the migration, and positions through a restore."""
+"""What a region's file keeps and forgets: erasure, and positions through a restore."""
 
-import tarfile
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from pathlib import Path
 
 import fablock
 
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit, visit_as_newcomer
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit_as_newcomer
 from audit.drills.servers import REFUSED, server_with_backup, turn_back
 from audit.faults.cluster import Cluster
 from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, run_command
-
-# Written by the released programs. tests/cli/regions/make says what is in it.
-VERSION_1 = Path(__file__).parents[2] / "tests/cli/regions/v1.tar.gz"
-ITS_ROWS = {"clean": "first\nsecond\n", "dirty": "kept\n", "owned": "before\n"}
-ITS_EPOCHS = {"clean": 2, "dirty": 2, "owned": 5}
 
 
 def start_cluster(drill: Drill, name: str, stack: ExitStack) -> Cluster:
@@ -58,31 +52,6 @@ def dropped_rows_leave_the_file(drill: Drill) -> None:
     with ExitStack() as stack:
         cluster = start_cluster(drill, "erased-mirrors", stack)
         erase(drill, cluster.url, [mirror.disk for mirror in cluster.mirrors])
-
-
-def open_version_1(drill: Drill, region: str) -> None:
-    def contents() -> dict[str, str]:
-        return {name: run_command("cat", region, name).stdout for name in ITS_ROWS}
-
-    drill.expect(f"{region}: the rows, before any peer", contents(), ITS_ROWS)
-    with fablock.Table(region, lease=NEVER_DEAD_MS / 1000) as table:
-        for name, old_epoch in ITS_EPOCHS.items():
-            epoch, dirty = visit(table, name, PATIENCE)
-            drill.expect(f"{name}: higher, dirty", [epoch > old_epoch, dirty], [True, name != "clean"])
-            table.column(name).submit(b"new\n").wait(PATIENCE)
-        drill.expect("a deleted domain", outcome(lambda: table.find("deleted").name), "not_found")
-    drill.expect("the rows afterwards", contents(), {name: rows + "new\n" for name, rows in ITS_ROWS.items()})
-    drill.expect("fablock check", run_command("check", region).returncode, 0)
-
-
-def version_1_opens_whole(drill: Drill) -> None:
-    with tarfile.open(VERSION_1) as archive:
-        for name in ("old-mapped", "old-served"):
-            archive.extract("region", drill.folder / name)
-    open_version_1(drill, str(drill.folder / "old-mapped/region"))
-    with closing(Server(drill.folder / "old-served/region")) as server:
-        drill.expect("a server starts on it", server.start(), True)
-        open_version_1(drill, url([server.port]))
 
 
 def restore_repeats_no_position(drill: Drill) -> None:

@@ -34,6 +34,7 @@ class Member:
     host: str
     role: str
     region: str
+    lease_ms: int = 0  # For a C++ client, if it is not the region's.
     process: subprocess.Popen[bytes] | None = None
     sent: int = 0  # The signal with which the audit has ended it, if any.
 
@@ -46,7 +47,7 @@ class Member:
 
 class Fleet:
     def __init__(self, members: list[Member], folder: Path, recorder: Recorder, tuning: list[str]) -> None:
-        """`tuning` has further options for the C++ and C clients."""
+        """`tuning` has further options for the C++ clients."""
         self.members, self._folder, self._recorder, self._tuning = members, folder, recorder, tuning
         self._log = (folder / "clients.log").open("ab")
         self._mutex = threading.RLock()
@@ -147,12 +148,11 @@ class Fleet:
 
     def _start(self, member: Member) -> None:
         words = client_command(member.role, member.region, member.host, self._folder)
+        if member.role == "c++":
+            words += [*self._tuning, "--lease-ms", str(member.lease_ms)]
         member.sent = 0
         member.process = subprocess.Popen(
-            words + self._tuning * member.role.startswith("c+"),
-            stderr=self._log,
-            env=self._environment,
-            start_new_session=True,
+            words, stderr=self._log, env=self._environment, start_new_session=True
         )
 
     def _supervise(self) -> None:
