@@ -19,6 +19,7 @@ from audit.workload import PATIENCE, command, run_command
 VERSION_1 = Path(__file__).parents[2] / "tests/cli/regions/v1.tar.gz"
 ITS_ROWS = {"clean": "first\nsecond\n", "dirty": "kept\n", "owned": "before\n"}
 ITS_EPOCHS = {"clean": 2, "dirty": 2, "owned": 5}
+VERSION_AT = (2 << 20) + 8  # Word 1 of the header, behind the file's control plane.
 INTERRUPTIONS = 12
 
 
@@ -50,19 +51,18 @@ def version_1_opens_whole(drill: Drill) -> None:
         open_version_1(drill, url([server.port]))
 
 
-def version_of(region: Path, header: int) -> bytes:
+def version_of(region: Path) -> bytes:
     with region.open("rb", buffering=0) as file:
-        return os.pread(file.fileno(), 8, header + 8)
+        return os.pread(file.fileno(), 8, VERSION_AT)
 
 
 def interruptions_lose_nothing(drill: Drill) -> None:
     """Two peers open it at once. As soon as the migration begins one is killed, and the other stopped."""
     for trial in range(INTERRUPTIONS):
         region = unpack(drill, f"old-interrupted-{trial}")
-        header = region.read_bytes().index(b"fablock1")
-        version, words = version_of(region, header), command("run", region, "new", "--", "true")
+        version, words = version_of(region), command("run", region, "new", "--", "true")
         killed, stopped = (subprocess.Popen(words, stderr=subprocess.DEVNULL) for _ in range(2))
-        while version_of(region, header) == version and None in (killed.poll(), stopped.poll()):
+        while version_of(region) == version and None in (killed.poll(), stopped.poll()):
             pass
         killed.kill()
         stopped.send_signal(signal.SIGSTOP)
