@@ -111,9 +111,9 @@ class Connection:
         while self._tls and not self._tls.is_ready():
             self.socket.sendall(self._tls.seal())
             self._read_more()
-        attach = struct.pack("<24x8sIIIIB7x", os.urandom(8), stripe, len(servers), *identity, role)
+        attach = struct.pack("<32x8sIIIIB7x", os.urandom(8), stripe, len(servers), *identity, role)
         answer = self.ask(ATTACH + attach)
-        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", answer, 24))
+        self.stripe_bytes, self.table_bytes = map(int, struct.unpack_from("<QQ", answer, 32))
 
     def close(self) -> None:
         self.socket.close()

@@ -26,6 +26,7 @@ struct ServerOptions {
   std::uint32_t mirrors = 1;                             // Of each of the pool's stripes.
   bool memory = false;                                   // As `serve --memory`.
   Duration sync_time = std::chrono::microseconds(500);
+  bool judged = false;  // Keep every write, to check that the answers are linearizable.
 };
 
 struct WorldOptions {

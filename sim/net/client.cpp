@@ -21,13 +21,15 @@ void require_alive(const Process& process, Errc code) {
 
 class SimulatedSocket final : public detail::Socket {
  public:
-  SimulatedSocket(const Process& process, std::shared_ptr<End> end, detail::Signal& ready)
+  SimulatedSocket(const Process& process, std::shared_ptr<End> end, detail::Signal& ready, History* history)
       : process_(process), end_(std::move(end)) {
+    if (history != nullptr) tap_.emplace(*history);
     end_->on_change = [&ready] { ready.raise(); };
   }
   ~SimulatedSocket() override { end_->close(); }
 
   std::size_t send(View bytes) override {
+    if (tap_) tap_->sent(bytes);
     if (process_.alive()) end_->send(bytes);
     return bytes.size();
   }
@@ -35,6 +37,7 @@ class SimulatedSocket final : public detail::Socket {
     require_alive(process_, Errc::refused);
     arrived_ = end_->take_arrived();
     if (arrived_.empty() && end_->broken()) fail(Errc::unavailable, "the connection was closed");
+    if (tap_) tap_->received(arrived_);
     return arrived_;
   }
 
@@ -42,6 +45,7 @@ class SimulatedSocket final : public detail::Socket {
   const Process& process_;
   const std::shared_ptr<End> end_;
   Bytes arrived_;
+  std::optional<History::Tap> tap_;
 };
 
 class SimulatedNetwork final : public detail::Network {
@@ -52,7 +56,7 @@ class SimulatedNetwork final : public detail::Network {
                                           detail::Signal& ready) override {
     require_alive(process_, Errc::refused);
     auto end = core_.servers->wires().connect(process_.number(), address.host + ":" + address.port);
-    return std::make_unique<SimulatedSocket>(process_, std::move(end), ready);
+    return std::make_unique<SimulatedSocket>(process_, std::move(end), ready, core_.servers->history());
   }
 
  private:

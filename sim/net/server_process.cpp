@@ -22,8 +22,15 @@ ServerProcess::ServerProcess(Core& core, Wires& wires, Machine machine, std::str
 void ServerProcess::end() {
   ended_ = true;
   steps_.clear();
+  jobs_ = {};
   wires_.listen(address_, machine_, nullptr);
   for (auto& [number, connection] : std::exchange(connections_, {})) connection.end->close();
+}
+
+void ServerProcess::run_current_jobs() {
+  for (const std::deque<Step>& jobs : jobs_) {
+    if (!jobs.empty()) jobs.front()();
+  }
 }
 
 void ServerProcess::pause_for(Duration duration) { paused_until_ = now() + duration; }
@@ -61,9 +68,14 @@ void ServerProcess::offload(Worker worker, Step job, Step done) {
   Time& busy_until = worker_busy_until_.at(static_cast<std::size_t>(worker));
   busy_until =
       std::max({busy_until, now(), disk_stalled_until_}) + core_.chance.between(usual / 2, usual * 3 / 2);
-  unless_ended(busy_until, [this, job = std::move(job), done = std::move(done)]() mutable {
+  std::deque<Step>& jobs = jobs_.at(static_cast<std::size_t>(worker));
+  jobs.push_back([this, job = std::move(job), done = std::move(done)]() mutable {
     job();
     post(std::move(done));
+  });
+  unless_ended(busy_until, [&jobs] {
+    jobs.front()();
+    jobs.pop_front();
   });
 }
 

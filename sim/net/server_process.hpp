@@ -17,6 +17,8 @@ class ServerProcess final : public detail::server::EventLoop,
   ServerProcess(Core& core, Wires& wires, Machine machine, std::string address);
   // Nothing of it runs any more, and its connections close.
   void end();
+  // Begins the job that each worker has next, as a crash would find it.
+  void run_current_jobs();
 
   void pause_for(Duration duration);
   void stall_disk_for(Duration duration) { disk_stalled_until_ = now() + duration; }
@@ -58,6 +60,7 @@ class ServerProcess final : public detail::server::EventLoop,
   std::deque<Step> steps_;
   Time busy_until_{}, paused_until_{}, disk_stalled_until_{};
   std::array<Time, 2> worker_busy_until_{};
+  std::array<std::deque<Step>, 2> jobs_;
   std::map<ConnectionId, Connection> connections_;
   ConnectionId last_connection_ = 0;
 };

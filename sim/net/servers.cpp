@@ -1,6 +1,7 @@
 #include "sim/net/servers.hpp"
 
 #include "fabric/word/url.hpp"
+#include "server/core/area.hpp"
 #include "server/core/commands.hpp"
 #include "server/core/lone.hpp"
 #include "server/core/recovery.hpp"
@@ -72,6 +73,23 @@ void Server::empty_disk() {
   disk_ = server::MemoryDisk(servers_.core_.chance.next());
   server::Store::create(disk_, store_options(), kLogBytes, server::blank_state(servers_.label_),
                         server::Fault::Kind::empty);
+  damaged_ = false;
+}
+
+void Server::damage_disk() {
+  Chance& chance = servers_.core_.chance;
+  const server::Area area(servers_.label_, stripe_);
+  const std::array places{area.page_at(0), area.page_at(chance.below(area.pages())),
+                          area.state_at(chance.below(2)), area.log_at() + chance.below(1 << 16),
+                          area.directory_at(1, 0, 0)};
+  const std::uint64_t offset = disk_.next_data(places.at(chance.below(places.size()))) +
+                               chance.below(server::MemoryDisk::kSectorBytes);
+  if (offset >= area.end()) return;
+  std::byte byte{};
+  disk_.read(offset, {&byte, 1});
+  byte ^= std::byte{0x10};
+  disk_.write_through(offset, {&byte, 1});
+  damaged_ = true;
 }
 
 bool Server::whole() const {
@@ -85,6 +103,8 @@ bool Server::serving() const {
 }
 
 void Server::start() {
+  disk_.repair();
+  if (std::exchange(needs_restart_, false)) kill();
   if (running()) return;
   Core& core = servers_.core_;
   core.timeline.add(Timeline::kNoProcess, address_of(stripe_, mirror_) + " STARTS");
@@ -97,7 +117,8 @@ void Server::start() {
     consensus_ = std::make_unique<server::mirror::Mirror>(*process_, *process_, disk_, store_options(),
                                                           std::move(options));
   } else {
-    consensus_ = std::make_unique<server::Lone>(*process_, disk_, store_options());
+    consensus_ = std::make_unique<server::Lone>(*process_, disk_, store_options(),
+                                                server::LoneOptions{.seed = core.chance.next()});
   }
   front_end_.emplace(*process_, *process_, *consensus_,
                      server::FrontEndOptions{servers_.label_.spec, stripe_});
@@ -114,6 +135,8 @@ void Server::kill() {
 
 void Server::cut_power() {
   servers_.wires_.reset(machine_, /*quietly=*/true);
+  disk_.fail_after(servers_.core_.chance.below(4));
+  if (running()) process_->run_current_jobs();
   kill();
   disk_.lose_power();
   ++boot_;
@@ -134,13 +157,19 @@ void Server::cut_off_for(Duration duration) {
 
 void Server::reset_connections() { servers_.wires_.reset(machine_); }
 
+void Server::fail_writes(Errc code) {
+  disk_.fail_after(servers_.core_.chance.below(4), code);
+  needs_restart_ = code != Errc::no_space;
+}
+
 Servers::Servers(Core& core)
     : core_(core),
       label_(label_for(core)),
       wires_(core, core.options.servers->round_trip),
       url_(word::kScheme),
       stripes_(label_.spec.stripes),
-      memory_(std::make_unique<Memory>(*this)) {
+      memory_(std::make_unique<Memory>(*this)),
+      history_(core.options.servers->judged ? std::make_unique<History>(label_.spec.stripes) : nullptr) {
   for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
     for (std::uint32_t mirror = 0; mirror < core.options.servers->mirrors; ++mirror) {
       url_ += detail::text(mirror > 0 ? "+" : stripe > 0 ? "," : "", address_of(stripe, mirror));
@@ -148,7 +177,7 @@ Servers::Servers(Core& core)
     }
   }
   fill_disks();
-  for (Server& server : servers_) server.start();
+  start_all();
 }
 
 Servers::~Servers() = default;
@@ -162,18 +191,54 @@ Server& Servers::server(std::uint32_t stripe, std::uint32_t mirror) {
   return servers_.at(stripe * core_.options.servers->mirrors + mirror);
 }
 
-Server& Servers::strike_at_random(Duration length) {
+std::string_view Servers::strike_at_random(Duration length) {
   Chance& chance = core_.chance;
   Server& victim =
       chance.one_in(2) ? leader(chance.below(stripes_.size())) : servers_[chance.below(servers_.size())];
-  const std::array<std::function<void()>, 6> faults{[&] { victim.kill(); },
-                                                    [&] { victim.cut_power(); },
-                                                    [&] { victim.pause_for(length); },
-                                                    [&] { victim.cut_off_for(length); },
-                                                    [&] { victim.stall_disk_for(length); },
-                                                    [&] { victim.reset_connections(); }};
-  faults.at(chance.below(faults.size()))();
-  return victim;
+  const std::uint32_t mirrors = core_.options.servers->mirrors;
+  std::vector<std::pair<std::string_view, std::function<void()>>> faults{
+      {"server.killed", [&] { victim.kill(); }},
+      {"server.lost_power", [&] { victim.cut_power(); }},
+      {"server.paused", [&] { victim.pause_for(length); }},
+      {"server.cut_off", [&] { victim.cut_off_for(length); }},
+      {"server.disk_stalled", [&] { victim.stall_disk_for(length); }},
+      {"server.connections_reset", [&] { victim.reset_connections(); }}};
+  if (mirrors > 1) {
+    faults.emplace_back("server.all_lost_power", [&] {
+      for (std::uint32_t mirror = 0; mirror < mirrors; ++mirror) server(victim.stripe_, mirror).cut_power();
+    });
+    faults.emplace_back("server.write_failed", [&] { victim.fail_writes(Errc::system); });
+    faults.emplace_back("server.disk_full", [&] { victim.fail_writes(Errc::no_space); });
+  }
+  if (mirrors > 1 && may_spoil(victim)) {
+    faults.emplace_back("server.empty_disk", [&] { victim.kill(), victim.empty_disk(); });
+    faults.emplace_back("server.damaged_disk", [&] { victim.kill(), victim.damage_disk(); });
+    if (victim.old_disk_)
+      faults.emplace_back("server.old_disk", [&] { victim.kill(), victim.disk_ = *victim.old_disk_; });
+  }
+  const auto& [name, strike] = faults.at(chance.below(faults.size()));
+  core_.timeline.add(Timeline::kNoProcess,
+                     detail::text(address_of(victim.stripe_, victim.mirror_), " ", name));
+  strike();
+  for (std::uint32_t mirror = 0; mirrors > 1 && mirror < mirrors; ++mirror) {
+    Server& each = server(victim.stripe_, mirror);
+    if (!each.damaged_ && !each.needs_restart_ && (!each.old_disk_ || chance.one_in(3))) {
+      each.old_disk_ = each.disk_;
+      each.old_disk_->repair();
+    }
+  }
+  return name;
+}
+
+void Servers::start_all() {
+  for (Server& server : servers_) server.start();
+}
+
+// Only one disk of a stripe may be wrong at a time.
+bool Servers::may_spoil(const Server& victim) {
+  return std::ranges::all_of(servers_, [&](const Server& other) {
+    return other.stripe_ != victim.stripe_ || &other == &victim || (other.whole() && !other.damaged_);
+  });
 }
 
 Process& Servers::operator_process() {
@@ -220,6 +285,7 @@ void Servers::fill_disks() {
 // Only stripe 0's revocations are complete.
 void Servers::note_applied(const Server& server, const server::Entry& entry) {
   Stripe& stripe = stripes_[server.stripe_];
+  if (history_) history_->note_entry(server.stripe_, entry);
   if (entry.position.index <= stripe.applied) return;
   stripe = {entry.position.index, server.mirror_};
   if (entry.kind != server::Entry::kCommands) return;
@@ -230,13 +296,18 @@ void Servers::note_applied(const Server& server, const server::Entry& entry) {
       core_.device->complete_revocation(revoke->seat, revoke->ended.revocation());
     }
     const auto* const run = std::get_if<server::RunCommand>(&command);
-    for (word::AccessReader accesses(run != nullptr ? run->accesses : View{}); !accesses.done();) {
+    if (run == nullptr) continue;
+    if (history_) history_->note_run(server.stripe_, *run);
+    for (word::AccessReader accesses(run->accesses); !accesses.done();) {
       const word::Access access = accesses.take();
-      if (access.operation == word::Operation::discard)
+      if (access.reads()) continue;
+      if (access.operation == word::Operation::discard) {
         core_.device->memory().discard(access.address, access.size);
-      if (access.operation != word::Operation::write) continue;
-      core_.device->land(run->life == 0 ? detail::kNoSeat : run->seat, run->life, access.address,
-                         {access.written, access.size});
+      } else {
+        core_.device->land(run->life == 0 ? detail::kNoSeat : run->seat, run->life, access.address,
+                           {access.written, access.size});
+      }
+      if (history_) history_->note_write(access, core_.device->memory());
     }
   }
 }

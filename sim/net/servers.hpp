@@ -7,6 +7,7 @@
 #include "server/core/front_end.hpp"
 #include "server/core/store.hpp"
 #include "server/fake/memory_disk.hpp"
+#include "sim/net/history.hpp"
 #include "sim/net/server_process.hpp"
 
 namespace fablock::sim {
@@ -24,20 +25,25 @@ class Server {
   detail::server::MemoryDisk& disk() { return disk_; }
   // The same. A mirror fills it from the others.
   void empty_disk();
+  // The same. It flips a bit.
+  void damage_disk();
   // Of a mirror: whether it has caught up, and whether it answers clients.
   bool whole() const;
   bool serving() const;
 
   // Each does nothing if it makes no sense at the time.
+  // If its disk has been failing, that is over.
   void start();
   void kill();
-  // Its clients hear nothing, and what was not synced may be lost.
+  // Its clients hear nothing, a write that is under way is torn, and what was not synced may be lost.
   void cut_power();
   void pause_for(Duration duration);
   void stall_disk_for(Duration duration);
   // From clients and mirrors alike, both ways.
   void cut_off_for(Duration duration);
   void reset_connections();
+  // From one of its next few writes on, until start().
+  void fail_writes(Errc code);
 
  private:
   friend Servers;
@@ -47,6 +53,9 @@ class Server {
   const std::uint32_t stripe_, mirror_;
   const Machine machine_;
   detail::server::MemoryDisk disk_;
+  std::optional<detail::server::MemoryDisk> old_disk_;
+  bool damaged_ = false;  // It may not have noticed yet.
+  bool needs_restart_ = false;
   std::uint64_t boot_ = 1;
   std::shared_ptr<ServerProcess> process_;
   std::unique_ptr<detail::server::Consensus> consensus_;
@@ -67,8 +76,13 @@ class Servers {
   // The one that was first to apply the stripe's newest entry.
   Server& leader(std::uint32_t stripe) { return server(stripe, stripes_.at(stripe).leader); }
 
-  // Some fault of that length for some server, most often a leader. It may need start() afterwards.
-  Server& strike_at_random(Duration length);
+  // Null unless the World's options ask for it.
+  History* history() { return history_.get(); }
+
+  // Some fault of that length for some server, most often a leader, or for all of a stripe's. Gives its name.
+  // No fault goes beyond what the servers promise to survive. Call start_all() once it is over.
+  std::string_view strike_at_random(Duration length);
+  void start_all();
 
   // As an operator would, who keeps trying until shut_down().
   void revoke(Seat seat, const detail::Revocation& revocation);
@@ -84,6 +98,7 @@ class Servers {
     std::uint32_t leader = 0;
   };
 
+  bool may_spoil(const Server& victim);
   Process& operator_process();
   void fill_disks();
   void note_applied(const Server& server, const detail::server::Entry& entry);
@@ -94,6 +109,7 @@ class Servers {
   std::string url_;
   std::vector<Stripe> stripes_;
   const std::unique_ptr<detail::Fabric> memory_;
+  const std::unique_ptr<History> history_;
   std::deque<Server> servers_;
   std::deque<std::unique_ptr<Process>> operators_;
 };

@@ -54,7 +54,7 @@ struct SwarmOptions {
   std::string mix = "all";
 };
 // Every kind of call; plain locks alone; those on a network's paths; mostly submits and appends.
-inline const std::set<std::string> kMixes{"all", "locks", "network", "offers"};
+inline const std::set<std::string> kMixes{"all", "locks", "network", "offers", "servers"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

@@ -41,6 +41,9 @@ Stage::Stage(const Setting& setting, Tally& tally)
     const Address stride = detail::Layout::seat(1).swept() - detail::Layout::seat(0).swept();
     if (offset % stride == 0 && offset / stride < world.layout().seats()) note_sweeps();
   });
+  if (setting.world.servers && setting.world.servers->judged) {
+    world.servers().history()->on_violation = [this](std::string_view what) { checker.fail(what); };
+  }
   if (setting.patient) checker.expect_patient_visitors();
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) restart(peer);
 }
@@ -165,8 +168,8 @@ void Stage::strike_a_server() {
   if (world.now() < servers_whole_at_) return;
   ++tally_.faults;
   const Duration length = microseconds(1) + Duration(world.random(400'000'000 >> world.random(12)));
-  Server& server = world.servers().strike_at_random(length);
-  world.at(world.now() + length, [&server] { server.start(); });
+  tally_.count_mark(world.servers().strike_at_random(length));
+  world.at(world.now() + length, [this] { world.servers().start_all(); });
   servers_whole_at_ = world.now() + length + kLongestElection;
   faults_until_ = std::max(faults_until_, servers_whole_at_);
   checker.disturbed_until(faults_until_);
@@ -195,7 +198,10 @@ void Stage::calm_down() {
   checker.disturbed_until(world.now());
   checker.await_reclaim();
   // A call that timed out may have left its locks for the library's own thread to give back.
-  if (!world.run_until([&] { return !checker.anyone_inside(); }, Checker::kReclaimLimit)) {
+  // And over a slow network an idle holder stays for offers, for many round trips.
+  const Duration longest_stay = setting.world.servers ? 600 * setting.world.servers->round_trip : Duration{};
+  if (!world.run_until([&] { return !checker.anyone_inside(); },
+                       std::max<Duration>(Checker::kReclaimLimit, longest_stay))) {
     checker.fail("a live peer still holds a domain that no caller has");
   }
   start(client(world.random(setting.peers)), {&Client::try_all});

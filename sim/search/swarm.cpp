@@ -32,7 +32,8 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
       setting.remote = Remote::all;
       setting.world.servers = {.round_trip = one_of<Duration>(chance, {2us, 8us, 50us}),
                                .mirrors = one_of(chance, {1U, 1U, 3U}),
-                               .sync_time = one_of<Duration>(chance, {2us, 20us})};
+                               .sync_time = one_of<Duration>(chance, {2us, 20us}),
+                               .judged = true};
     }
   }
   if (chance.one_in(6)) setting.world.longest_yield = one_of<Duration>(chance, {20us, 20us, 2ms});
@@ -44,6 +45,15 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.plain_domains = 1;
     setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
     setting.patient = chance.one_in(3);
+  }
+  if (trial.scenario == "servers") {
+    setting.remote = Remote::all;
+    setting.format.dead_after = one_of(chance, {100ms, 200ms});
+    setting.world.servers = {.round_trip = one_of<Duration>(chance, {50us, 500us, 2ms}),
+                             .mirrors = one_of(chance, {1U, 3U, 3U, 3U}),
+                             .sync_time = one_of<Duration>(chance, {20us, 500us}),
+                             .judged = true};
+    setting.columns = one_of(chance, {0U, 1U, 2U});
   }
   if (trial.scenario == "all") {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
@@ -101,8 +111,9 @@ class Swarm {
         longest_rest_(one_of<Duration>(chance_, {0us, 4us, 20us, 100us}) * stage_.setting.peers),
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),
         wavering_odds_(stage_.setting.remote == Remote::even ? one_of(chance_, {0U, 8U, 200U}) : 0),
+        server_fault_odds_(trial.scenario == "servers" ? 1 + chance_.below(2) : 8),
         calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) *
-                         (trial.scenario == "all" || trial.scenario == "offers" ? 1 : 5)) {
+                         (trial.scenario == "locks" || trial.scenario == "network" ? 5 : 1)) {
     stage_.world.on_step([this](Process& process, const Step& step) { on_step(process, step); });
     stage_.world.on_mark(
         [this](Process& process, std::string_view branch, std::uint64_t) { on_mark(process, branch); });
@@ -181,7 +192,7 @@ class Swarm {
 
   void strike(Process& process) {
     aim_ = chance_.one_in(2) ? Aim::at_mark : Aim::nowhere;  // At the recovery.
-    if (stage_.setting.world.servers && chance_.one_in(8)) return stage_.strike_a_server();
+    if (stage_.setting.world.servers && chance_.one_in(server_fault_odds_)) return stage_.strike_a_server();
     stage_.inject(process, faults_[chance_.below(faults_.size())]);
   }
 
@@ -194,6 +205,7 @@ class Swarm {
   const Duration longest_rest_;
   const std::uint64_t hiccup_odds_;
   const std::uint64_t wavering_odds_;
+  const std::uint64_t server_fault_odds_;
   const unsigned calls_per_fault_;
   Aim aim_ = Aim::nowhere;
   std::uint64_t steps_to_wait_ = 0;

@@ -138,6 +138,7 @@ std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
   Platform& platform = applicant.platform;
   const std::uint32_t seats = applicant.layout.seats();
   const auto observer = applicant.pool.observe();
+  observer->expedite();  // So that it does not take a server's slow disk for everybody's silence.
   Evictor evictor(platform, applicant.pool, applicant.layout, *observer, applicant.who);
   // Each joiner has an order of its own, so that two who collide once do not go on colliding.
   auto stride = static_cast<std::uint32_t>(platform.random() % seats);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "fabric/word/url.hpp"
+#include "platform/system.hpp"
 #include "server/core/front_end.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/server_mark.hpp"
@@ -101,7 +102,7 @@ class Server::Parts {
 
  private:
   std::unique_ptr<server::Consensus> make_lone(server::StoreOptions store) {
-    server::LoneOptions lone{.report = options_.report};
+    server::LoneOptions lone{.seed = system_platform().random(), .report = options_.report};
     mark_.emplace(file_->medium(), file_->label(), options_.stripe).connect(store, lone);
     return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);
   }

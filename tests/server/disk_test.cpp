@@ -3,6 +3,7 @@
 
 #include <sys/resource.h>
 #include "server/core/ledger.hpp"
+#include "server/core/lineage.hpp"
 #include "server/io/stripe_file.hpp"
 #include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
@@ -114,17 +115,37 @@ TEST(OldDisk, IsRefusedByAPeerThatSawMoreAndThenServesNobodyEvenAfterARestart) {
   Served served(small_table(), durable());
   const std::string backup = served.back_up();
   const auto witness = served.pool();
-  const auto writer = witness->attach(0, 1);
-  for (std::uint64_t word = 0; word < 20; ++word) publish(*writer, data_line(*witness, 0), word);
+  publish(*witness->attach(0, 1), data_line(*witness, 0), 1);
   served.start(0, backup);
 
+  // A newcomer takes the old disk further than the witness ever saw the real one go.
   const auto newcomer = served.pool();
   const auto fabric = newcomer->attach(1, 1);
-  publish(*fabric, data_line(*newcomer, 0), 2);
+  for (std::uint64_t word = 0; word < 20; ++word) publish(*fabric, data_line(*newcomer, 0), word);
   EXPECT_THAT(failure_of([&] { witness->revoked_through(0); }), fails_with(Errc::refused, "old disk"));
   EXPECT_THAT(failure_of([&] { fabric->complete(); }), fails_with(Errc::revoked, "old disk"));
   served.start(0, backup);
   EXPECT_THAT(failure_of([&] { served.pool(); }), fails_with(Errc::refused, "old disk"));
+}
+
+TEST(OldDisk, ThatLacksOnlyARevocationOfThisVeryStartIsRefusedHoweverFarItHasGoneSince) {
+  Served served(small_table(), durable());
+  const auto witness = served.pool();
+  const std::string snapshot = served.path() + ".snapshot";
+  copy_sparse(served.path(), snapshot);
+  revoke_fully(*witness, 0, 1);
+  served.start(0, snapshot);
+  for (Life life = 1; life < 20; ++life) revoke_fully(*served.pool(), 1, life);
+  EXPECT_THAT(failure_of([&] { witness->revoked_through(0); }), fails_with(Errc::refused, "old disk"));
+}
+
+TEST(Lineage, TakesAClientsWordForATermThatItHasForgotten) {
+  server::Lineage lineage;
+  for (std::uint64_t term = 1; term <= server::Lineage::kMaxTerms + 1; ++term) lineage.open(10 * term, term);
+  EXPECT_TRUE(lineage.includes(19, 1));
+  EXPECT_TRUE(lineage.includes(29, 2));
+  EXPECT_FALSE(lineage.includes(30, 2));
+  EXPECT_FALSE(lineage.includes(29, 3));
 }
 
 // Each copy keeps the file's inode, so only the mark can tell.
@@ -162,7 +183,7 @@ TEST(OldDisk, IsNotAssumedOnTheWordOfAClientThatDoesNotKnowTheRegion) {
   served.pool();
   word::Attach attach;
   attach.role = word::Role::observer;
-  attach.seen = 1000;
+  attach.seen.index = 1000;
   RawChannel(served.address()).ask(word::message(word::Verb::attach, attach));
   EXPECT_TRUE(served.table().domain("orders")->lock());
 }

@@ -78,8 +78,9 @@ TEST(ServedWorld, AThousandTasksTakeAsLongAsOne) {
 class Outages {
  public:
   Outages(std::uint64_t seed, std::uint32_t mirrors)
-      : world_(
-            {.seed = seed, .servers = {{.round_trip = Duration(100'000 << seed % 5), .mirrors = mirrors}}}) {
+      : world_({.seed = seed,
+                .servers = {
+                    {.round_trip = Duration(100'000 << seed % 5), .mirrors = mirrors, .judged = true}}}) {
     for (int peer = 0; peer < 3; ++peer) {
       Process& process = world_.start_process();
       const Table table = process.open().value();
@@ -93,10 +94,10 @@ class Outages {
 
   void strike() {
     const Duration length = 1ms * (1 << world_.random(10));
-    Server& server = world_.servers().strike_at_random(length);
+    world_.servers().strike_at_random(length);
     if (world_.random(4) == 0) world_.process(world_.random(3)).cut_link();
     world_.run_for(length);
-    server.start();
+    world_.servers().start_all();
     const std::size_t before = appended_;
     ASSERT_TRUE(world_.run_until([&] { return appended_ > before + 10; }));
   }
@@ -109,6 +110,7 @@ class Outages {
     std::size_t rows = 0;
     for (const char* const name : {"a", "b"}) rows += Column(reader.find(name).value()).read()->rows.size();
     EXPECT_EQ(rows, appended_);
+    EXPECT_GT(world_.servers().history()->words_checked(), appended_);
     EXPECT_EQ(checker_.dirty_grants(), 0);
     EXPECT_EQ(checker_.report(), "");
   }
@@ -175,6 +177,19 @@ TEST(ServedWorld, AStalledStripeHoldsUpARevocationAndNoHeartbeat) {
     const Identity life = world.process(peer).identity();
     EXPECT_EQ(world.revoked_through(life.seat) >= life.life, peer == 0) << peer;
     EXPECT_EQ(world.revoked_through(life.seat) > 0, peer == 0) << peer;
+  }
+}
+
+TEST(ServedWorld, AJoinerDoesNotTakeAStalledDiskForTheSilenceOfEveryPeer) {
+  for (const std::uint32_t mirrors : {1, 3}) {
+    World world({.servers = {{.mirrors = mirrors}}});
+    world.format({.peers = 2, .domains = 2, .size = 64 << 20, .dead_after = 20ms});
+    const std::array tables{world.start_process().open().value(), world.start_process().open().value()};
+    for (std::uint32_t mirror = 0; mirror < mirrors; ++mirror)
+      world.servers().server(0, mirror).stall_disk_for(100ms);
+    EXPECT_TRUE(world.start_process().open().is(Errc::no_seat));
+    world.run_for(200ms);
+    for (const Seat seat : {0, 1}) EXPECT_EQ(world.revoked_through(seat), 0);
   }
 }
 

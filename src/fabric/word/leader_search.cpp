@@ -103,8 +103,7 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
   if (reply.status == Status::working) return true;
   if (reply.status == Status::ok) {
     const auto welcome = Reader(reply.rest).take<Welcome>();
-    remote_.saw(attach_.stripe, reply.position);
-    remote_.found_leader(attach_.stripe, {target.address, call.choice}, welcome.term);
+    remote_.found_leader(attach_.stripe, {target.address, call.choice}, welcome, reply.position);
     found_ = {std::move(call.connection), target.address, welcome};
     return false;
   }

@@ -23,7 +23,7 @@ void Remote::expect(const RegionId& region) {
 Attach Remote::introduce(Attach attach) const {
   const std::lock_guard lock(mutex_);
   attach.region = region_;
-  attach.seen = stripes_[attach.stripe].position;
+  attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
   return attach;
@@ -38,11 +38,14 @@ Route Remote::leader(std::uint32_t stripe) const {
   return stripes_[stripe].leader;
 }
 
-void Remote::found_leader(std::uint32_t stripe, const Route& route, std::uint64_t term) {
+void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome,
+                          std::uint64_t position) {
   const std::lock_guard lock(mutex_);
-  if (term < stripes_[stripe].term) return;
+  if (welcome.term < stripes_[stripe].term) return;
   stripes_[stripe].leader = route;
-  stripes_[stripe].term = term;
+  stripes_[stripe].term = welcome.term;
+  stripes_[stripe].term_name = welcome.term_name;
+  saw(stripe, position);
 }
 
 // A moving average, in which one stall counts for little.

@@ -40,7 +40,7 @@ class Remote {
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
   Route leader(std::uint32_t stripe) const;
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
-  void found_leader(std::uint32_t stripe, const Route& route, std::uint64_t term);
+  void found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome, std::uint64_t position);
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
@@ -55,6 +55,7 @@ class Remote {
   struct Stripe {
     std::vector<std::string> mirrors;
     Route leader{};
+    std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};
     std::atomic<std::uint64_t> position{0};
   };
@@ -64,7 +65,7 @@ class Remote {
   const Secret secret_;
   const bool restoring_;
   std::deque<Stripe> stripes_;
-  mutable std::mutex mutex_;  // For the region and the leaders.
+  mutable std::mutex mutex_;  // For the region, the leaders and their terms' names.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
   std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()};

@@ -64,9 +64,15 @@ struct RegionId {
   bool operator==(const RegionId&) const = default;
 };
 
+// The furthest that a client has seen a stripe go. A server whose past lacks it has an old disk.
+struct Seen {
+  std::uint64_t index = 0;
+  std::uint64_t term_name = 0;
+};
+
 struct Attach {
   RegionId region;
-  std::uint64_t seen = 0;    // The highest position that this client has heard from the stripe.
+  Seen seen;
   std::uint64_t stream = 0;  // Random, and the same on each of the stream's connections.
   std::uint32_t stripe = 0;
   std::uint32_t stripes = 1;
@@ -80,7 +86,8 @@ struct Attach {
 
 struct Welcome {
   RegionId region;
-  std::uint64_t term = 0;  // Greater for each new leader, and each start of a lone server.
+  std::uint64_t term = 0;       // Greater for each new leader, and each start of a lone server.
+  std::uint64_t term_name = 0;  // Random.
   std::uint64_t stripe_bytes = 0;
   std::uint64_t table_bytes = 0;
   std::uint64_t first_served = 0;  // Seconds since 1970.

@@ -33,7 +33,7 @@ void identify(word::Attach& client, const Store& store) {
   const std::uint64_t restore = store.machine().state().access.restore;
   if (client.region.format == 0) {
     client.region = {format, restore};
-    client.seen = 0;
+    client.seen = {};
   }
   if (client.region.format != format) {
     fail(Errc::refused, "it holds another region: its disk was emptied, formatted anew or swapped");
@@ -41,14 +41,16 @@ void identify(word::Attach& client, const Store& store) {
   // A restore starts from whatever each stripe has.
   if (client.restoring != 0 && client.region.restore == 0) {
     client.region.restore = restore;
-    client.seen = 0;
+    client.seen = {};
   }
 }
 
 bool has_seen_more(const word::Attach& client, const Store& store) {
-  const std::uint64_t restore = store.machine().state().access.restore;
-  return client.region.restore > restore ||
-         (client.region.restore == restore && client.seen > store.applied().index);
+  const State& state = store.machine().state();
+  if (client.region.restore != state.access.restore) return client.region.restore > state.access.restore;
+  // A restore's own connection lasts from one term into the next.
+  return client.seen.index > store.applied().index ||
+         (client.restoring == 0 && !state.lineage.includes(client.seen.index, client.seen.term_name));
 }
 
 void answer(const word::Attach& client, const Request& request, const Store& store, Duration settling,
@@ -67,8 +69,9 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
     word::put(reply, machine.words().next_written(request.range));
   } else if (request.verb == Verb::attach) {
     const PoolSpec& spec = store.options().label.spec;
-    word::put(reply, word::Welcome{client.region, store.applied().term, spec.stripe_bytes, spec.table_bytes,
-                                   state.first_served, spec.seats, static_cast<std::uint32_t>(spec.profile),
+    word::put(reply, word::Welcome{client.region, store.applied().term, state.lineage.newest(),
+                                   spec.stripe_bytes, spec.table_bytes, state.first_served, spec.seats,
+                                   static_cast<std::uint32_t>(spec.profile),
                                    static_cast<std::uint64_t>(settling / std::chrono::microseconds(1))});
   }
 }

@@ -39,10 +39,12 @@ class Consensus {
   // Deposes the listener and closes the store.
   virtual void stop(std::function<void(Result<>)> done) = 0;
 
-  // These three are called only while it leads.
+  // These four are called only while it leads.
 
   // Whether the pipeline has room. While it has none, requests gather for the next entry.
   virtual bool wants_entry() const = 0;
+  // Whether another server will take over what a full disk holds up here.
+  virtual bool gives_way() const { return false; }
   virtual Index propose(Bytes payload) = 0;
   // Calls `confirmed`, perhaps at once, when no other server can have led between on_leading() and this call.
   // Confirmations come in the order of asking.

@@ -24,9 +24,9 @@ inline constexpr std::size_t kMaxPayloadBytes = 512 << 10;
 
 struct Entry {
   static constexpr std::uint8_t kCommands = 0;
+  static constexpr std::uint8_t kOpening = 1;  // A term's first. Its payload is the term's name: see Lineage.
 
   Position position;
-  // Entries of any other kind belong to the Consensus. They are stored, and applying one changes nothing.
   std::uint8_t kind = kCommands;
   // One whole group commit, as commands.hpp encodes it. Never null, and it may be empty.
   std::shared_ptr<const Bytes> payload;

@@ -10,7 +10,10 @@ namespace {
 using word::Role;
 using word::Verb;
 
-bool may_be_logged(const Request& request) { return request.control || !request.recorded.empty(); }
+// An urgent read is a look at heartbeats. If it passed those that wait for the disk, they would seem to stop.
+bool needs_turn(const word::Attach& client, const Request& request) {
+  return request.control || !request.recorded.empty() || (request.verb == Verb::run && client.urgent != 0);
+}
 
 Bytes not_now(std::string reason) { return word::Redirect{0, "", std::move(reason)}.reply(); }
 
@@ -81,7 +84,7 @@ void FrontEnd::take(Client& client, View message) {
   client.weight += request.weight();
   client.pending.push_back({std::move(request), asked_ + 1});
   // A run that is sent again needs the round too, and only judging it will tell.
-  if (!may_be_logged(client.pending.back().request)) awaiting_round_.push_back(client.id);
+  if (!needs_turn(*client.attach, client.pending.back().request)) awaiting_round_.push_back(client.id);
   pace(client);
   line_up(client);
   turn_soon();
@@ -140,9 +143,10 @@ void FrontEnd::on_applied() {
 
 void FrontEnd::on_room() { turn(); }
 
-// Requests that will not be logged need no judging, so they never wait for room in the log.
+// Plain reads need no judging, so they never wait for room in the log.
 void FrontEnd::line_up(Client& client) {
-  while (client.judged < client.pending.size() && !may_be_logged(client.pending[client.judged].request)) {
+  while (client.judged < client.pending.size() &&
+         !needs_turn(*client.attach, client.pending[client.judged].request)) {
     ++client.judged;
   }
   if (client.judged == client.pending.size() || client.failed || std::exchange(client.in_line, true)) return;
@@ -164,7 +168,8 @@ void FrontEnd::turn() {
     for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) fill_entry(*line);
     return;
   }
-  if (const std::optional<Error> full = store_->lack_of_space()) refuse_for_space(*full);
+  if (const std::optional<Error> full = store_->lack_of_space(); full && !consensus_.gives_way())
+    refuse_for_space(*full);
   while (consensus_.wants_entry() && !store_->fault()) {
     fill_entry(urgent_line_);
     if (!store_->crowded()) fill_entry(ordinary_line_);
@@ -271,7 +276,7 @@ void FrontEnd::make_reply(const Client& client) {
   const Store& store = *store_for(client);
   if (first.verdict.refusal) throw Error(*first.verdict.refusal);
   if (first.request.verb == Verb::attach && store_ != nullptr && has_seen_more(*client.attach, store)) {
-    consensus_.disk_is_old(client.attach->seen);
+    consensus_.disk_is_old(client.attach->seen.index);
     fail(Errc::refused, "it has an old disk: this client has seen later state");
   }
   answer(*client.attach, first.request, store,

@@ -3,6 +3,7 @@
 //
 //   A request that is logged is answered when its command has been applied.
 //   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
+//   An urgent one also waits for the urgent writes that arrived before it.
 //
 // Whatever is wrong with a request ends its connection, so no later one overtakes it.
 #pragma once

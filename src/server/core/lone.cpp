@@ -31,7 +31,7 @@ void Lone::start(Consensus::Listener& listener) {
 // The first entry puts the term on disk, and takes the mark past every copy that was made before.
 void Lone::open_term() {
   ++last_.term;
-  propose({});
+  append(Entry::kOpening, word::message(options_.seed + last_.term));
 }
 
 void Lone::stop(std::function<void(Result<>)> done) {
@@ -43,9 +43,9 @@ void Lone::stop(std::function<void(Result<>)> done) {
   });
 }
 
-Index Lone::propose(Bytes payload) {
+Index Lone::append(std::uint8_t kind, Bytes payload) {
   ++last_.index;
-  proposed_.push_back({last_, Entry::kCommands, std::make_shared<Bytes>(std::move(payload))});
+  proposed_.push_back({last_, kind, std::make_shared<Bytes>(std::move(payload))});
   store_.append(proposed_.back());
   return last_.index;
 }

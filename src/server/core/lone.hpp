@@ -13,6 +13,7 @@ namespace fablock::detail::server {
 
 struct LoneOptions {
   Index mark = 0;                // As it was found. StoreOptions::note_flush moves it on.
+  std::uint64_t seed = 0;        // Different at each start.
   std::optional<Fault> fault{};  // One that was found outside the store.
   std::function<void(Index)> save_mark = [](Index) {};  // Durably. It may block and throw.
   std::function<void(const std::string&)> report = [](const std::string&) {};
@@ -27,7 +28,7 @@ class Lone : public Consensus, private Store::Listener {
   void stop(std::function<void(Result<>)> done) override;
 
   bool wants_entry() const override { return proposed_.empty() && !store_.congested(); }
-  Index propose(Bytes payload) override;
+  Index propose(Bytes payload) override { return append(Entry::kCommands, std::move(payload)); }
   void confirm(Step confirmed) override { confirmed(); }
   Bytes turn_away() const override;
 
@@ -41,6 +42,7 @@ class Lone : public Consensus, private Store::Listener {
   void on_fault() override;
 
   void open_term();
+  Index append(std::uint8_t kind, Bytes payload);
   void refuse(const Fault& fault);
   std::string explanation() const;
 

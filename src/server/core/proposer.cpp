@@ -27,6 +27,7 @@ Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) 
 }
 
 bool Proposer::is_new(const word::Attach& client, const Request& run) const {
+  if (run.recorded.empty()) return false;
   const auto in_flight = streams_.find(client.stream);
   const std::optional<std::uint64_t> newest = in_flight != streams_.end()
                                                   ? in_flight->second.number

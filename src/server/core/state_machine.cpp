@@ -9,6 +9,7 @@ Bytes State::save() const {
             static_cast<Seat>(access.ended.size()));
   word::put_bytes(bytes, std::as_bytes(std::span(access.ended)));
   streams.save(bytes);
+  lineage.save(bytes);
   return bytes;
 }
 
@@ -21,10 +22,14 @@ State State::load(View bytes) {
   for (auto seats = reader.take<Seat>(); seats > 0; --seats)
     state.access.ended.push_back(reader.take<word::Ended>());
   state.streams = Streams::load(reader);
+  state.lineage = Lineage::load(reader);
   return state;
 }
 
 void StateMachine::apply(const Entry& entry) {
+  if (entry.kind == Entry::kOpening) {
+    state_.lineage.open(entry.position.index, word::Reader(*entry.payload).take<std::uint64_t>());
+  }
   for (CommandReader commands(entry); !commands.done();) {
     const Command command = commands.take();
     const std::uint64_t restore = state_.access.restore;

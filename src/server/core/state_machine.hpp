@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "server/core/access_control.hpp"
+#include "server/core/lineage.hpp"
 #include "server/core/streams.hpp"
 #include "server/core/words.hpp"
 
@@ -14,6 +15,7 @@ struct State {
   AccessControl access;
   std::uint64_t first_served = 0;  // Seconds since 1970.
   Streams streams{};
+  Lineage lineage{};
 
   Bytes save() const;
   static State load(View bytes);

@@ -491,7 +491,8 @@ bool Store::short_of_space() {
   const std::uint64_t log_blocks = parts.options.memory ? parts.log->blocks() : 0;
   const std::uint64_t owed =
       parts.pages->unsaved_pages() + log_blocks - std::min(log_blocks, parts.log->head());
-  return parts.checkpoint_trouble || parts.free_bytes < owed * kPageBytes + kSpareBytes;
+  return parts.checkpoint_trouble || parts.log->trouble() ||
+         parts.free_bytes < owed * kPageBytes + kSpareBytes;
 }
 
 }  // namespace fablock::detail::server

@@ -67,7 +67,7 @@ void Mirror::check_role() {
     save([this] { work_soon(); });
   }
   if (!raft_->leading() || leader_) return;
-  leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning);
+  leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning, chance_());
   work_soon();
 }
 

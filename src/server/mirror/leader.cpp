@@ -1,14 +1,9 @@
 #include "server/mirror/leader.hpp"
 
 namespace fablock::detail::server::mirror {
-namespace {
-
-constexpr std::uint8_t kFirstOfTerm = 1;
-
-}  // namespace
 
 Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard,
-               const Tuning& tuning)
+               const Tuning& tuning, std::uint64_t term_name)
     : raft_(raft),
       replica_(replica),
       links_(links),
@@ -17,7 +12,7 @@ Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const St
       term_(raft.term()),
       first_(replica.tail().last().index + 1),
       feeds_{Feed(others(self)[0], replica, links, tuning), Feed(others(self)[1], replica, links, tuning)} {
-  append(kFirstOfTerm, {});
+  append(Entry::kOpening, word::message(term_name));
 }
 
 Index Leader::append(std::uint8_t kind, Bytes payload) {
@@ -32,9 +27,12 @@ bool Leader::fit(const Feed& feed) const {
   return links_.reaches(feed.follower()) && report && report->fit;
 }
 
-// Its disk is full and another's is not, so requests wait for that one, and are not refused.
 bool Leader::must_give_way() const {
-  return replica_.store().short_of_space() && (fit(feeds_[0]) || fit(feeds_[1]));
+  const auto has_room = [this](const Feed& feed) {
+    const std::optional<Report>& report = heard_.report(feed.follower());
+    return links_.reaches(feed.follower()) && report && report->has_room;
+  };
+  return replica_.store().short_of_space() && std::ranges::any_of(feeds_, has_room);
 }
 
 std::optional<Time> Leader::next_entry() const {

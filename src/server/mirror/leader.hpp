@@ -14,7 +14,8 @@ namespace fablock::detail::server::mirror {
 class Leader {
  public:
   // The library has just counted the term's first entry, which this adds to the log.
-  Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard, const Tuning& tuning);
+  Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard, const Tuning& tuning,
+         std::uint64_t term_name);
 
   // Its first entry is applied, and so is all that earlier leaders committed.
   bool established() const { return replica_.applied() >= first_; }
@@ -27,6 +28,8 @@ class Leader {
   // Some follower has stored an entry of this term.
   bool seconded() const { return std::max(feeds_[0].matched(), feeds_[1].matched()) >= first_; }
 
+  // Its disk is full and another's is not, so requests wait for that one.
+  bool must_give_way() const;
   // The earliest time at which it wants another entry, if the pipeline has room.
   std::optional<Time> next_entry() const;
   Index propose(Bytes payload, Time now);
@@ -55,7 +58,6 @@ class Leader {
   Index append(std::uint8_t kind, Bytes payload);
   void consider_handing_over();
   bool fit(const Feed& feed) const;
-  bool must_give_way() const;
   bool may_wipe(const Feed& feed) const;
 
   Raft& raft_;

@@ -69,11 +69,12 @@ struct Report {
   Position last;     // Zero if it has no log that it can trust.
   Position remains;  // What a restore could salvage from it.
   Standing standing = Standing::starting;
-  std::uint8_t lost = 0;    // It has no log, and may have acknowledged entries.
-  std::uint8_t fit = 0;     // It is whole, and its disk keeps up.
-  std::uint8_t bids = 0;    // It would like to lead.
-  std::uint8_t sought = 0;  // Clients keep coming to it, though it sends them to the leader.
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint8_t lost = 0;      // It has no log, and may have acknowledged entries.
+  std::uint8_t fit = 0;       // It is whole, and its disk keeps up.
+  std::uint8_t bids = 0;      // It would like to lead.
+  std::uint8_t sought = 0;    // Clients keep coming to it, though it sends them to the leader.
+  std::uint8_t has_room = 0;  // It has a log, and space on its disk.
+  std::array<std::uint8_t, 2> reserved{};
 };
 
 struct VoteRequest {

@@ -39,6 +39,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void start(Consensus::Listener& listener) override;
   void stop(std::function<void(Result<>)> done) override;
   bool wants_entry() const override;
+  bool gives_way() const override { return leader_->must_give_way(); }
   Index propose(Bytes payload) override;
   void confirm(Step confirmed) override;
   Bytes turn_away() const override;

@@ -27,6 +27,7 @@ Report Mirror::report() const {
   report.lost = lost();
   report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded() &&
                !replica_.short_of_space();
+  report.has_room = replica_.has_log() && !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_;
   report.sought = ticks_ <= last_sought_ + options_.tuning.shunned &&
                   last_sought_ >= first_sought_ + options_.tuning.shunned;
