@@ -23,9 +23,16 @@ counted showed that callers expect all the rows that fit.
 
 ## Epochs
 
-Nothing in a backup says how far the epochs went, or that it has been restored before. A clock can only guess. A restore now keeps a note outside the region, in two
-places. Demanding `--above` whenever there is no note was rejected: a first restore never has one, and a file needs a restore after every restart of its machine.
-So a second restore of one backup, far from both notes, can still repeat epochs unless the operator gives `--above`.
+Nothing in a backup says how far the epochs went, or that it has been restored before. A clock can only guess. So a note outside the region does.
+At first only a restore wrote one, and a missing note meant "never restored". One backup restored twice, far from its notes, then repeated epochs.
+Now the format writes the note, so a missing one means "forgotten" and needs `--above`, while the restore after a restart needs nothing.
+
+| Also tried | Why not |
+|---|---|
+| Trusting a note in the user's own state folder | Another user's restore leaves it too low. It now only raises the floor, and holds a link to the real note |
+| Trusting any note beside the file | A backup of the whole folder brings an old one back. The note names its own inode |
+
+`--above` gives no position, so positions are raised by as many restores as it takes to reach that epoch.
 
 Epochs stay at 48 bits, since every lock line is full. A fixed step of 2^40 gave 255 restores. A step of 1/256 of what is left starts the
 same and gives about 1,400 before it falls under 2^32. A test runs 1,000.

@@ -10,6 +10,7 @@
 #include <random>
 
 #include "cli/command.hpp"
+#include "restore/notes.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
@@ -154,6 +155,7 @@ detail::Label find_region(const ClusterArguments& arguments) {
                               .dead_after = 250ms,
                               .stripes = arguments.servers};
   Table::format(arguments.region, options).value();
+  detail::NoteFiles(arguments.region).link();
   const detail::Medium file(arguments.region);
   detail::Label label = detail::read_label(file);
   label.mirrored = arguments.mirrors != 1U;

@@ -3,7 +3,12 @@
 #include "cli/command.hpp"
 #include "fablock/table.hpp"
 #include "fabric/file/label.hpp"
+#include "fabric/locate.hpp"
+#include "fabric/word/client.hpp"
 #include "platform/fail.hpp"
+#include "restore/format.hpp"
+#include "restore/notes.hpp"
+#include "server/server.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -26,17 +31,26 @@ void add_choice(CLI::App& command, const std::string& name, Value& value,
       ->type_name("");
 }
 
+// A stopped server's file is read through a server.
+detail::OldTable read_any_table(const std::string& region) {
+  if (detail::word::is_remote(region) || detail::opens_by_path(region)) return detail::read_old_table(region);
+  const detail::word::LocalServers servers({.region = region, .threads = 1});
+  return detail::read_old_table(servers.url());
+}
+
 int init(InitArguments& arguments) {
   const bool mirrored = arguments.mirrors > 1;
   if (mirrored && (arguments.region.starts_with("tcp://") || arguments.options.backend == Backend::direct)) {
     detail::fail(Errc::invalid_argument, "--mirrors is for a file that word servers will serve");
   }
   arguments.options.dead_after = std::chrono::milliseconds(arguments.dead_after_ms);
-  const Result<> formatted = Table::format(arguments.region, arguments.options);
+  const Result<> formatted =
+      detail::attempt([&] { detail::format_region(arguments.region, arguments.options, read_any_table); });
   if (formatted.is(Errc::already_exists) && !arguments.options.overwrite) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");
   }
   formatted.value();
+  detail::NoteFiles(arguments.region).link();
   if (mirrored) {
     const detail::Medium file(arguments.region);
     detail::Label label = detail::read_label(file);
@@ -84,7 +98,7 @@ Action declare_init(CLI::App& command) {
   command.add_flag("--force", options.overwrite, "Replace what is there, revoking its peers");
   command
       .add_option("--above", options.epochs_above, "An epoch known to have been granted; new ones are higher")
-      ->transform(whole_number())
+      ->transform(whole_number(detail::low_bits(detail::kEpochBits)))
       ->type_name("EPOCH");
   add_examples(command, {"fablock init /dev/shm/pool",
                          "fablock init /dev/shm/pool --peers 64 --domains 4096 --size 2T",

@@ -55,7 +55,7 @@ void refuse_early(const std::string& region, const OpenOptions& open, RestoreNot
 
 Restored restore_region(const RegionArguments& region, const RestoreOptions& options) {
   const bool remote = word::is_remote(region.path);
-  NoteFiles notes(remote ? std::nullopt : std::optional(region.path));
+  NoteFiles notes(region.path);
   Restored restored;
   const auto rewrite = [&](Pool& pool, auto...) {
     restored = restore_table(system_platform(), pool, notes, options);

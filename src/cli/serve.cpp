@@ -10,6 +10,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
+#include "restore/notes.hpp"
 #include "server/mirror/servers.hpp"
 
 namespace fablock::cli {
@@ -69,6 +70,7 @@ void announce(const word::ServerOptions& options, const std::string& url, bool m
 }
 
 int serve(ServeArguments& arguments) {
+  detail::NoteFiles(arguments.options.region).link();
   word::ServerOptions& options = arguments.options;
   options.report = [](const std::string& news) { complain("word server: " + news); };
   allow_many_connections();

@@ -104,6 +104,21 @@ void require_latest_copy(const Pool& pool) {
   if (mapped != nullptr && mapped->file().visits()) mapped->file().visits()->require_latest();
 }
 
+bool has_every_write(const Pool& pool) {
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  return mapped == nullptr || attempt([&] { mapped->file().require_sound(); });
+}
+
+bool has_had_a_table(const std::string& region) {
+  if (word::is_remote(region)) return true;
+  if (std::error_code unknown; !std::filesystem::exists(region, unknown)) return false;
+  const Medium medium(region);
+  refuse_served(medium);
+  const Result<Label> label = attempt([&] { return read_label(medium); });
+  // Only a device is formatted over in place.
+  return label ? label->ready || medium.is_device() : has_damaged_label(medium);
+}
+
 bool opens_by_path(const std::string& path) {
   const Medium medium(path);
   return medium.is_device() || read_ready_label(medium).medium_bytes() == medium.size();

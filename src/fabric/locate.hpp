@@ -19,6 +19,12 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 // Fails with Errc::bad_region if the pool is a file that is behind its mark, and so lacks writes.
 void require_latest_copy(const Pool& pool);
 
+// False for a copy, and for a file that was in use when its machine restarted.
+bool has_every_write(const Pool& pool);
+
+// Whether a format would destroy a table, even one that cannot be read. It fails for a file that is being served.
+bool has_had_a_table(const std::string& region);
+
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);
 

@@ -1,9 +1,10 @@
 #include "restore/notes.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <set>
 
 #include "platform/descriptor.hpp"
 #include "platform/hash.hpp"
@@ -13,29 +14,85 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The table's id, the two floors, and their checksum.
-using Note = std::array<std::uint64_t, 4>;
+constexpr std::string_view kSuffix = ".fablock-restores";
 
-std::uint64_t checksum(const Note& note) { return hash(std::span(note).first<3>()); }
+struct Note {
+  std::uint64_t table_id = 0;
+  Floors floors{};
+  std::uint64_t inode = 0;
+  std::uint64_t checksum = 0;
+
+  std::uint64_t sum() const {
+    const std::array words{table_id, floors.epoch, floors.position, inode};
+    return hash(std::span(words));
+  }
+};
+
+struct Found {
+  Note note;
+  bool original = false;
+};
+
+std::uint64_t inode_of(const Descriptor& file) {
+  struct statx found {};
+  statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found);
+  const auto birth = std::to_array<std::uint64_t>(
+      {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec});
+  return hash(std::span(birth));
+}
+
+// A damaged note is as good as none.
+std::optional<Found> read_note(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
+  Note note;
+  if (!file || read(file.get(), &note, sizeof note) != sizeof note || note.checksum != note.sum()) return {};
+  return Found{note, note.inode == inode_of(file)};
+}
 
 bool sync_folder(const fs::path& folder) {
   const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return opened.get() >= 0 && fsync(opened.get()) == 0;
+  return opened && fsync(opened.get()) == 0;
 }
 
-bool replace(const fs::path& path, const Note& note) {
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
+// It gets the owner and the mode of its region's file, as far as this process may give them.
+void share_like_region(const fs::path& note, const Descriptor& file) {
+  struct stat region {};
+  if (stat(fs::path(note).replace_extension().c_str(), &region) != 0) return;
+  if (fchown(file.get(), region.st_uid, region.st_gid) != 0)
+    std::ignore = fchown(file.get(), -1, region.st_gid);
+  fchmod(file.get(), region.st_mode & DEFFILEMODE);
+}
+
+bool write_note(const fs::path& path, Note note) {
   std::string fresh = path.string() + ".XXXXXX";
   const Descriptor file(mkostemp(fresh.data(), O_CLOEXEC));
-  if (file.get() < 0) return false;
-  if (write(file.get(), note.data(), sizeof(note)) == sizeof(note) && fsync(file.get()) == 0 &&
+  if (!file) return false;
+  share_like_region(path, file);
+  note.inode = inode_of(file);
+  note.checksum = note.sum();
+  if (write(file.get(), &note, sizeof note) == sizeof note && fsync(file.get()) == 0 &&
       rename(fresh.c_str(), path.c_str()) == 0) {
     return sync_folder(path.parent_path());
   }
   unlink(fresh.c_str());
   return false;
 }
+
+std::vector<fs::path> files_in(const fs::path& folder) {
+  std::vector<fs::path> files;
+  std::error_code unreadable;
+  for (fs::directory_iterator next(folder, unreadable), end; next != end; next.increment(unreadable))
+    files.push_back(next->path());
+  return files;
+}
+
+fs::path in_state_folder(const std::string& name) {
+  const fs::path folder = state_folder();
+  return folder.empty() ? folder : folder / name;
+}
+
+// What this user's last restore did. Somebody else may have gone higher since, so it is only a lower bound.
+fs::path own_note(std::uint64_t table_id) { return in_state_folder(text("restores-", std::hex, table_id)); }
 
 }  // namespace
 
@@ -46,35 +103,86 @@ fs::path state_folder() {
   return home != nullptr && *home != '\0' ? fs::path(home) / ".local/state/fablock" : fs::path();
 }
 
-std::vector<fs::path> NoteFiles::places(std::uint64_t table_id) const {
-  std::vector<fs::path> paths;
-  if (region_path_) paths.push_back(fs::weakly_canonical(fs::absolute(*region_path_)) += ".fablock-restores");
-  if (const fs::path folder = state_folder(); !folder.empty())
-    paths.push_back(folder / text("restores-", std::hex, table_id));
+NoteFiles::NoteFiles(const std::string& region) {
+  std::error_code unknown;
+  if (region.starts_with("tcp://") || fs::is_character_file(region, unknown)) return;
+  file_ = fs::weakly_canonical(fs::absolute(region, unknown), unknown);
+  if (!file_.empty()) beside_ = fs::path(file_) += kSuffix;
+}
+
+std::vector<fs::path> NoteFiles::search() const {
+  std::set<fs::path> notes;
+  for (const fs::path& file : files_in(file_.parent_path())) {
+    if (file.extension() == kSuffix) notes.insert(file);
+  }
+  std::error_code no_link;
+  for (const fs::path& link : files_in(in_state_folder("regions")))
+    notes.insert(fs::read_symlink(link, no_link));
+  return {notes.begin(), notes.end()};
+}
+
+std::vector<fs::path> NoteFiles::originals(std::uint64_t table_id) const {
+  std::vector<fs::path> paths = search();
+  std::erase_if(paths, [&](const fs::path& path) {
+    const std::optional<Found> found = read_note(path);
+    return !found || !found->original || found->note.table_id != table_id;
+  });
   return paths;
 }
 
-Floors NoteFiles::recall(std::uint64_t table_id) {
-  Floors floors;
-  for (const fs::path& path : places(table_id)) {
-    std::ifstream file(path, std::ios::binary);
-    if (!file) continue;
-    Note note{};
-    if (!file.read(reinterpret_cast<char*>(note.data()), sizeof(note)) || note[3] != checksum(note)) {
-      fail(Errc::corrupt, path.string(),
-           " is damaged: remove it, and give the highest epoch that was granted as --above");
-    }
-    if (note[0] == table_id) floors = floors.raised_to({note[1], note[2]});
+std::optional<Floors> NoteFiles::left_beside() const {
+  const std::optional<Found> found = read_note(beside_);
+  return found ? std::optional(found->note.floors) : std::nullopt;
+}
+
+Recalled NoteFiles::recall(std::uint64_t table_id) {
+  Recalled recalled{.floors = left_beside().value_or(Floors{})};
+  const fs::path own = own_note(table_id);
+  std::vector<fs::path> paths = search();
+  paths.push_back(own);
+  for (const fs::path& path : paths) {
+    const std::optional<Found> found = read_note(path);
+    if (!found || found->note.table_id != table_id) continue;
+    recalled.floors = recalled.floors.raised_to(found->note.floors);
+    if (found->original && path != own) recalled.complete = true;
   }
-  return floors;
+  return recalled;
 }
 
 bool NoteFiles::keep(std::uint64_t table_id, const Floors& floors) {
-  Note note{table_id, floors.epoch, floors.position};
-  note[3] = checksum(note);
-  bool kept = false;
-  for (const fs::path& path : places(table_id)) kept = replace(path, note) || kept;
+  const Note note{table_id, floors};
+  const std::vector<fs::path> paths = originals(table_id);
+  bool kept = true;
+  for (const fs::path& path : paths) kept = write_note(path, note) && kept;
+  if (!beside_.empty() && std::ranges::count(paths, beside_) == 0) write_note(beside_, note);
+  link();
+  if (const fs::path own = own_note(table_id); !own.empty()) {
+    std::error_code optional;
+    fs::create_directories(own.parent_path(), optional);
+    write_note(own, note);
+  }
   return kept;
+}
+
+void NoteFiles::begin(std::uint64_t table_id, const Floors& floors,
+                      std::optional<std::uint64_t> replaced) const {
+  if (!beside_.empty()) {
+    write_note(beside_, {table_id, floors});
+  } else if (replaced) {
+    // Through a server, it is not known which of several copies was formatted.
+    if (const auto paths = originals(*replaced); paths.size() == 1) write_note(paths[0], {table_id, floors});
+  }
+}
+
+void NoteFiles::link() const {
+  const fs::path folder = in_state_folder("regions");
+  if (beside_.empty() || folder.empty()) return;
+  std::error_code optional;
+  fs::create_directories(folder, optional);
+  for (const fs::path& link : files_in(folder)) {
+    if (fs::status(link, optional).type() == fs::file_type::not_found) fs::remove(link, optional);
+  }
+  fs::create_symlink(beside_, folder / text(std::hex, hash(std::span(beside_.native()))), optional);
 }
 
 }  // namespace fablock::detail

@@ -1,5 +1,8 @@
-// Keeps a restore's floors in small files: one in the user's state folder, and one beside the region if that
-// has a path. Either is enough.
+// Remembers how high restores have raised a table, in a small file beside the region's. It is made with the
+// region, so a restore that finds none knows that earlier ones may have been forgotten.
+//
+// A note names its own inode, so one that came back with a backup is known for a copy. A restore of a copy,
+// or through a server, finds the original's note in the same folder or by a link in the user's state folder.
 #pragma once
 
 #include <filesystem>
@@ -13,16 +16,25 @@ std::filesystem::path state_folder();
 
 class NoteFiles final : public RestoreNotes {
  public:
-  explicit NoteFiles(std::optional<std::string> region_path) : region_path_(std::move(region_path)) {}
+  // `region` is a path or a URL.
+  explicit NoteFiles(const std::string& region);
 
-  // Fails with Errc::corrupt if a note is damaged.
-  Floors recall(std::uint64_t table_id) override;
+  Recalled recall(std::uint64_t table_id) override;
   bool keep(std::uint64_t table_id, const Floors& floors) override;
 
- private:
-  std::vector<std::filesystem::path> places(std::uint64_t table_id) const;
+  // What the note beside the file says, of whichever table.
+  std::optional<Floors> left_beside() const;
+  // For a new table, which takes over the notes of the one that it replaces.
+  void begin(std::uint64_t table_id, const Floors& floors, std::optional<std::uint64_t> replaced) const;
+  // Lets this user's restores find the note from elsewhere, if there is a state folder.
+  void link() const;
 
-  std::optional<std::string> region_path_;
+ private:
+  std::vector<std::filesystem::path> search() const;
+  std::vector<std::filesystem::path> originals(std::uint64_t table_id) const;
+
+  std::filesystem::path file_;    // Empty for a URL or a device.
+  std::filesystem::path beside_;  // The same.
 };
 
 }  // namespace fablock::detail

@@ -5,44 +5,33 @@
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
-#include "column/gaps.hpp"
 #include "lock/protocol.hpp"
 #include "migrate/migrate.hpp"
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "restore/entries.hpp"
+#include "restore/margins.hpp"
 #include "restore/restored_column.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// Nothing says how many grants were lost, so each restore leaves room for 2^40 at first: a month of the
-// fastest traffic on one domain. It takes that share of what is left, so the epochs last for over a thousand.
-constexpr Epoch kShareOfEpochsLeft = 256;
-constexpr Epoch kLeastLostGrants = Epoch{1} << 32;
-
-Floors raised(const Floors& found, const Floors& noted, std::optional<Epoch> above) {
-  const Epoch highest = std::max({found.epoch, noted.epoch, above.value_or(0)});
-  const Epoch margin = (low_bits(kEpochBits) - std::min(highest, low_bits(kEpochBits))) / kShareOfEpochsLeft;
-  if (margin == 0) fail(Errc::exhausted, "the region's epochs cannot be raised any further");
-  if (margin < kLeastLostGrants && !above) {
-    fail(Errc::invalid_argument,
-         "the region has few epochs left: give the highest that was granted as --above");
-  }
-  const Position position = (std::max(found.position, noted.position) / kGapGrid + 2) * kGapGrid;
-  if (position + kGapGrid > kMaxPosition)
-    fail(Errc::exhausted, "the region's positions cannot be raised any further");
-  return {highest + margin + 1, position};
-}
-
-void keep_note(RestoreNotes& notes, const Layout& layout, const Floors& floors,
-               const RestoreOptions& options) {
-  if (!notes.keep(layout.salt(), floors) && !options.above) {
-    fail(Errc::invalid_argument,
-         "there is nowhere to note how high restores have raised the epochs, so earlier ones may have been "
-         "forgotten: set XDG_STATE_HOME, or give the highest epoch that was granted as --above");
-  }
+// The floors, once the notes have them.
+Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& found, std::optional<Epoch> above,
+                    bool rehearsal = false) {
+  const Recalled noted = notes.recall(layout.salt());
+  const Floors known = found.raised_to(noted.floors);
+  const Floors floors = past_lost_writes(known, above);
+  const auto require_above = [&](std::string_view why) {
+    if (above) return;
+    fail(Errc::invalid_argument, why, ", so give the highest epoch that was granted as --above; that is ",
+         known.epoch, " or more, unless a restore printed a higher one");
+  };
+  if (!noted.complete) require_above("no note is left to say how high earlier restores raised the epochs");
+  if ((!rehearsal || !above) && !notes.keep(layout.salt(), rehearsal ? noted.floors : floors))
+    require_above("this user may not write the note of how high restores have raised the epochs");
+  return floors;
 }
 
 class Restorer {
@@ -60,8 +49,7 @@ class Restorer {
     for_each_column([&](RestoredColumn& column) { column.salvage(); });
     Floors found = read_floors(*fabric_, layout_, salvage_.highest);
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
-    const Floors floors = raised(found, notes.recall(layout_.salt()), options.above);
-    keep_note(notes, layout_, floors, options);
+    const Floors floors = noted_floors(notes, layout_, found, options.above);
 
     make_sound(floors);
     for_each_column([&](RestoredColumn& column) { column.settle_tail(); });
@@ -149,9 +137,8 @@ class Restorer {
 void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
   const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
   const Layout layout = read_layout(*fabric, pool.spec());
-  const Floors noted = notes.recall(layout.salt());
-  raised(read_floors(*fabric, layout, salvage_highest_index(*fabric, layout)), noted, options.above);
-  keep_note(notes, layout, noted, options);
+  const Floors found = read_floors(*fabric, layout, salvage_highest_index(*fabric, layout));
+  noted_floors(notes, layout, found, options.above, /*rehearsal=*/true);
 }
 
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {

@@ -32,13 +32,18 @@ struct Restored {
   std::vector<Loss> losses{};
 };
 
+struct Recalled {
+  Floors floors{};
+  bool complete = false;  // If not, a restore may have gone higher.
+};
+
 // Remembers how high restores have raised a table, outside the region, where no backup takes it back.
 class RestoreNotes {
  public:
   virtual ~RestoreNotes() = default;
 
-  virtual Floors recall(std::uint64_t table_id) = 0;
-  // False if there is nowhere to keep it.
+  virtual Recalled recall(std::uint64_t table_id) = 0;
+  // False if a note that a later restore would trust cannot be written.
   virtual bool keep(std::uint64_t table_id, const Floors& floors) = 0;
 };
 

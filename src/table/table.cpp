@@ -1,9 +1,7 @@
 #include "catalogue/side_by_side.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
-#include "migrate/preview.hpp"
 #include "platform/system.hpp"
-#include "region/header.hpp"
 #include "table/assemble.hpp"
 #include "table/open_domain.hpp"
 
@@ -12,34 +10,6 @@ namespace fablock {
 using namespace detail;
 
 namespace {
-
-// What has no table has granted nothing. Fails if there is one that cannot be read.
-Floors floors_in(const std::string& region) {
-  const auto pool = attempt([&] { return open_pool(region, {}); });
-  if (!pool && !pool.is(Errc::refused)) return {};
-  const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), **pool);
-  const Layout layout = read_layout(*fabric, (*pool)->spec());
-  return read_floors(*fabric, layout, highest_index(*fabric, layout));
-}
-
-// Above the table that is about to be replaced, with room for what its peers may do until they are revoked.
-Floors floors_for(const std::string& region, const FormatOptions& options) {
-  constexpr std::uint64_t kMargin = std::uint64_t{1} << 32;
-  const Result<Floors> old = attempt([&] { return options.overwrite ? floors_in(region) : Floors(); });
-  if (!old && !options.epochs_above) {
-    fail(Errc::invalid_argument, "cannot tell how high the epochs in ", region,
-         " went, so give the highest that was granted as --above (", old.error().what(), ")");
-  }
-  Floors floors = old ? *old : Floors();
-  if (floors.epoch != 0) floors.epoch += kMargin;
-  if (floors.position != 0) floors.position += kMargin;
-  floors.epoch = std::max(floors.epoch, options.epochs_above.value_or(0));
-  if (floors.epoch > low_bits(kEpochBits) - kMargin || floors.position > low_bits(kPositionBits) - kMargin) {
-    fail(Errc::exhausted, "the epochs or positions in ", region,
-         " cannot be raised any further: make a new region");
-  }
-  return floors;
-}
 
 // Runs `body(tenure, deadline)` for a name, as a public call.
 template <class Body>
@@ -110,16 +80,6 @@ Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEnt
 }
 
 }  // namespace
-
-Result<> Table::format(const std::string& region, const FormatOptions& options) {
-  return attempt([&] {
-    const Layout layout = plan_layout(system_platform(), options, default_protocol());
-    const Floors floors = floors_for(region, options);
-    create_pool(
-        region, pool_spec(layout, options), options.overwrite,
-        [&](Pool& pool) { format_table(pool, layout, default_protocol(), floors); }, options.hosts);
-  });
-}
 
 Result<Table> Table::open(const std::string& region, const OpenOptions& options) {
   return attempt(

@@ -232,18 +232,5 @@ TEST(DamagedRow, NamesWhereTheRestGoOnAndCanBeSkipped) {
   }
 }
 
-TEST(NoteFiles, RememberThroughEitherFileAndRefuseADamagedOne) {
-  const TemporaryFolder folder;
-  setenv("XDG_STATE_HOME", folder.file("state").c_str(), 1);
-  detail::NoteFiles by_path(folder.file("region"));
-  ASSERT_TRUE(by_path.keep(7, {100, 200}));
-  EXPECT_EQ(detail::NoteFiles(std::nullopt).recall(7).epoch, 100U);
-  std::filesystem::remove_all(folder.file("state"));
-  EXPECT_EQ(by_path.recall(7).position, 200U);
-  EXPECT_EQ(by_path.recall(8).epoch, 0U);
-  std::filesystem::resize_file(folder.file("region.fablock-restores"), 5);
-  EXPECT_TRUE(detail::attempt([&] { by_path.recall(7); }).is(Errc::corrupt));
-}
-
 }  // namespace
 }  // namespace fablock::test

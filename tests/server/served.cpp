@@ -1,6 +1,7 @@
 #include "tests/server/served.hpp"
 
 #include <fcntl.h>
+#include "restore/notes.hpp"
 
 namespace fablock::test {
 namespace {
@@ -28,6 +29,7 @@ Served::Served(const FormatOptions& format, ServerOptions options)
     : region_(format), options_(std::move(options)), servers_(format.stripes) {
   options_.threads = 2;
   options_.log_bytes = 4 << 20;
+  detail::NoteFiles(path()).link();  // As `fablock serve` does.
   for (std::uint32_t stripe = 0; stripe < format.stripes; ++stripe) {
     addresses_.push_back(private_address());
     start(stripe);

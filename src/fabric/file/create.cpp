@@ -112,9 +112,7 @@ class Format {
 
   // The new file takes the old one's name before any peer is revoked, and is opened only after.
   void over_file(const Medium& medium) const {
-    if (locked_from(medium, kRegionOffset)) {
-      fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
-    }
+    refuse_served(medium);
     const auto old = open_old(medium);
     const std::string target = fs::canonical(medium.path());
     const std::string draft_path = target + ".fablock-new";
@@ -165,6 +163,11 @@ class Format {
 };
 
 }  // namespace
+
+void refuse_served(const Medium& medium) {
+  if (locked_from(medium, kRegionOffset))
+    fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
+}
 
 void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps) {
   check_spec(spec, Errc::invalid_argument, path);

@@ -24,6 +24,9 @@ struct FormatSteps {
   std::function<void(Medium, const Label&)> fill;
 };
 
+// Fails with Errc::already_exists while a word server has the file.
+void refuse_served(const Medium& medium);
+
 // If it fails, what was there still works. An old file is replaced, never cut short: its peers have it
 // mapped.
 void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps);

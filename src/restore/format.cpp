@@ -1,0 +1,70 @@
+#include "restore/format.hpp"
+
+#include "fabric/locate.hpp"
+#include "migrate/preview.hpp"
+#include "platform/system.hpp"
+#include "region/header.hpp"
+#include "restore/margins.hpp"
+#include "restore/notes.hpp"
+#include "table/assemble.hpp"
+
+namespace fablock {
+namespace detail {
+namespace {
+
+void require_above(const std::string& region, const FormatOptions& options, std::string_view why) {
+  if (options.epochs_above) return;
+  fail(Errc::invalid_argument, "cannot tell how high the epochs in ", region,
+       " went, so give the highest that was granted as --above (", why, ")");
+}
+
+Floors past_old_table(const std::string& region, const FormatOptions& options, NoteFiles& notes,
+                      const Result<OldTable>& old) {
+  if (!old) {
+    require_above(region, options, old.error().what());
+    return past_lost_writes(notes.left_beside().value_or(Floors{}), options.epochs_above);
+  }
+  const Recalled noted = notes.recall(old->id);
+  const Floors known = old->floors.raised_to(noted.floors);
+  if (old->latest && old->floors.epoch >= noted.floors.epoch)
+    return past_live_table(known, options.epochs_above);
+  if (!noted.complete) require_above(region, options, "it may be an older copy, and its note is gone");
+  return past_lost_writes(known, options.epochs_above);
+}
+
+}  // namespace
+
+OldTable read_old_table(const std::string& region) {
+  const std::shared_ptr<Pool> pool = open_pool(region, {});
+  const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), *pool);
+  const Layout layout = read_layout(*fabric, pool->spec());
+  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(*pool)};
+}
+
+void format_region(const std::string& region, const FormatOptions& options,
+                   const std::function<OldTable(const std::string&)>& read_old) {
+  const Layout layout = plan_layout(system_platform(), options, default_protocol());
+  NoteFiles notes(region);
+  Floors floors = past_live_table({}, options.epochs_above);
+  std::optional<std::uint64_t> replaced;
+  if (options.overwrite && has_had_a_table(region)) {
+    const Result<OldTable> old = attempt([&] { return read_old(region); });
+    if (old.is(Errc::unavailable)) old.value();
+    floors = past_old_table(region, options, notes, old);
+    if (old) replaced = old->id;
+  } else if (const std::optional<Floors> left = notes.left_beside(); left && options.overwrite) {
+    floors = past_lost_writes(*left, options.epochs_above);
+  }
+  create_pool(
+      region, pool_spec(layout, options), options.overwrite,
+      [&](Pool& pool) { format_table(pool, layout, default_protocol(), floors); }, options.hosts);
+  notes.begin(layout.salt(), floors, replaced);
+}
+
+}  // namespace detail
+
+Result<> Table::format(const std::string& region, const FormatOptions& options) {
+  return detail::attempt([&] { detail::format_region(region, options); });
+}
+
+}  // namespace fablock

@@ -1,0 +1,114 @@
+"""No restore and no format grants an epoch or a position again. Where nothing says how high they went, it asks."""
+import json
+import os
+import pathlib
+import shutil
+
+import pytest
+
+from harness import EX_USAGE, fablock
+
+SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
+REGION_AT = 2 << 20
+
+
+@pytest.fixture(autouse=True)
+def state(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+@pytest.fixture(params=["shim", "direct"])
+def pool(request, tmp_path):
+    """A region with a row in it, and a backup of its whole folder."""
+    path = tmp_path / "live" / "pool"
+    path.parent.mkdir()
+    fablock("init", path, "--fabric", request.param, *SHAPE)
+    append(path)
+    shutil.copytree(path.parent, tmp_path / "backup")
+    return path
+
+
+def append(region):
+    fablock("append", region, "events", stdin=b"row")
+    row = json.loads(fablock("cat", "--json", region, "events").stdout.splitlines()[-1])
+    return row["epoch"], row["position"]
+
+
+def put_back(pool):
+    shutil.copy(pool.parents[1] / "backup" / pool.name, pool)
+
+
+def note(pool):
+    return pathlib.Path(f"{pool}.fablock-restores")
+
+
+def assert_higher(later, earlier):
+    assert later[0] > earlier[0] and later[1] > earlier[1]
+
+
+def assert_asks(*arguments):
+    assert b"--above" in fablock(*arguments, status=EX_USAGE).stderr
+
+
+@pytest.mark.parametrize("command", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "init"])
+@pytest.mark.parametrize("loss", ["deleted", "damaged", "came back with the backup"])
+def test_without_its_note_a_backup_needs_the_highest_epoch(pool, command, loss, tmp_path):
+    for _ in range(2):
+        fablock("restore", pool)
+    highest = append(pool)
+    put_back(pool)
+    shutil.rmtree(tmp_path / "state")
+    if loss == "deleted":
+        note(pool).unlink()
+    else:
+        note(pool).write_bytes(b"x" * 40 if loss == "damaged" else note(tmp_path / "backup/pool").read_bytes())
+    before = pool.read_bytes()[REGION_AT:]
+    assert_asks(*command, pool)
+    assert pool.read_bytes()[REGION_AT:] == before
+    fablock(*command, "--above", highest[0], pool)
+    assert_higher(append(pool), highest)
+    fablock("restore", pool)
+
+
+def test_what_one_user_remembers_does_not_stand_for_the_note(pool):
+    fablock("restore", pool)
+    note(pool).unlink()
+    put_back(pool)
+    assert_asks("restore", pool)
+
+
+def test_copies_elsewhere_share_the_originals_note(pool, tmp_path):
+    highest = append(pool)
+    for name in "first", "second":
+        copy = shutil.copy(tmp_path / "backup/pool", tmp_path / name)
+        fablock("restore", copy)
+        earlier, highest = highest, append(copy)
+        assert_higher(highest, earlier)
+        os.unlink(note(copy))
+
+
+@pytest.mark.parametrize("change", [put_back, os.unlink], ids=["an older copy", "no file"])
+def test_a_format_goes_above_the_note(pool, change):
+    fablock("restore", pool)
+    highest = append(pool)
+    change(pool)
+    fablock("init", "--force", pool, *SHAPE)
+    assert_higher(append(pool), highest)
+
+
+@pytest.mark.parametrize("size", [100, 3 << 20])
+def test_a_format_over_a_file_that_is_cut_short_asks(pool, size):
+    os.truncate(pool, size)
+    assert_asks("init", "--force", pool, *SHAPE)
+
+
+def test_a_served_region_asks_too_and_its_file_is_formatted_above_its_epochs(regions, tmp_path):
+    region = regions(True)
+    fablock("restore", region)
+    highest = append(region)
+    shutil.rmtree(tmp_path / "state")
+    assert_asks("restore", region)
+    assert_higher(append(region), highest)
+    region.close()
+    fablock("init", "--force", region.path, *SHAPE)
+    assert_higher(append(region.path), highest)
