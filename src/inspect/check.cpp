@@ -100,6 +100,8 @@ class Checker {
   // True if there is a domain, and its record can be trusted for the tail of its column.
   bool check_lock(const DomainEntry& entry, const Census& census) {
     for (const std::string& damage : census.damage) add("lock", title(entry), damage);
+    for (const Seat seat : census.stray_tags)
+      add("lock", title(entry), "the slot of seat ", seat, " has a damaged tag");
     if (census.torn && census.damage.empty()) {
       const Result<Record> record =
           attempt([&] { return read_undamaged_record(fabric_, layout_, entry.index); });

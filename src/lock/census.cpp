@@ -69,6 +69,7 @@ void Survey::load_slot_of(Seat seat, Census& census) {
     const bool may_hold = slot.may_hold(seat, census.record);
     if (may_hold || slot.reports_death(census.record)) census.holders.push_back({seat, slot});
     if (slot.waiting() && !may_hold) census.waiters.push_back({seat, slot});
+    if (slot.stray_tag) census.stray_tags.push_back(seat);
     if (slot.repairer()) census.repairers.push_back({seat, slot});
   });
 }

@@ -30,6 +30,7 @@ struct Census {
   std::vector<SeatedSlot> holders{};
   std::vector<SeatedSlot> waiters{};    // Revoked lives among them.
   std::vector<SeatedSlot> repairers{};  // Likewise.
+  Seats stray_tags{};                   // Slots that can be read, but only as a write that is unfinished.
 
   // Whoever enters without a grant shuts the door, unless the record is biased.
   bool idle() const { return !record.owned && sign == Sign::open_door(record); }

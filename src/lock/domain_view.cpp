@@ -23,7 +23,7 @@ Record DomainView::inherit_slot() {
 Slot DomainView::load_slot(Seat seat) {
   // [until-swept]
   Slot slot = detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
-  // The write that this tear may hide only lowers the flag.
+  // The write that this tear may hide only repeats the flag, or lowers it.
   if (slot.repairing && !member_.roster.known_revoked(seat, slot.life)) slot.torn = false;
   const std::uint64_t version = slot.request << kSeatBits | seat;
   if (!slot.torn) {

@@ -75,10 +75,17 @@ class DomainView {
   void post_slot(Slot slot) {
     if (slot.request != mine_.request) slot.since_beat = member_.beats;
     mine_ = slot;
-    my_slot_.post(fabric(), pack(slot));
+    my_slot_.post(fabric(), pack(slot), Cell::Parity::even);
   }
   void write_slot(const Slot& slot) {
     post_slot(slot);
+    fence();
+  }
+
+  // A write of the slot on which this life does not act: write_slot() repeats it first. So others need not
+  // wait out a tear of this one, and a tear of that one hides nothing new.
+  void rehearse_slot(const Slot& slot) {
+    my_slot_.post(fabric(), pack(slot), Cell::Parity::odd);
     fence();
   }
 

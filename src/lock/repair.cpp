@@ -55,6 +55,7 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
       writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {
   Member& member = view_.member();
   member.keep_roster_recent();  // Or a joiner would make this start over.
+  if (company_ == kAlone) member.repair_lives.require_one();
   life_ = member.repair_lives.present();
   if (!life_) return;
   view_.mark("repair.began");
@@ -83,6 +84,9 @@ void Repair::set_flag(bool repairing, Life offset) {
   slot.entry = Entry::none;  // [repairer-unclaims]
   slot.repairing = repairing;
   slot.repair_offset = offset;
+  // Or a peer that stopped in the middle of this line would keep others out for its lease. A server never
+  // tears one.
+  if (repairing && !view_.tuning().network()) view_.rehearse_slot(slot);
   view_.write_slot(slot);
 }
 

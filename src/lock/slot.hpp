@@ -33,6 +33,7 @@ struct Slot {
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
   // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
   bool torn = false;
+  bool stray_tag = false;  // Not stored, and only for `check`.
 
   bool operator==(const Slot&) const = default;
   bool waiting() const { return queue != Queue::none; }
@@ -100,7 +101,10 @@ inline void request_slots(Fabric& fabric, const DomainLines& lines, std::span<co
 inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat, Life swept) {
   Cell cell(layout.domain(index).slot(seat), layout.salt());
   auto slot = unpack<Slot>(cell.load(fabric));
-  slot.torn = cell.torn();
+  if (cell.torn()) {
+    slot.torn = !cell.torn_by_an_odd_write();  // See DomainView::rehearse_slot().
+    slot.stray_tag = cell.has_a_stray_tag();
+  }
   slot.expire(swept);
   return slot;
 }

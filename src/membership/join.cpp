@@ -7,6 +7,7 @@
 #include "membership/patience.hpp"
 #include "membership/swept.hpp"
 #include "platform/fail.hpp"
+#include "platform/job.hpp"
 #include "region/header.hpp"
 
 namespace fablock::detail {
@@ -117,6 +118,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
   Platform& platform = applicant.platform;
   auto member = std::make_unique<Member>(platform, applicant.pool, applicant.layout, std::move(fabric), seat,
                                          life, applicant.lease);
+  member->runs_a_job = JobName::of_peer(applicant.who.process, applicant.who.lifeline).has_value();
   const ScopedDeadline bounded(member->fabric, platform.now() + patience::kJoin);
   if (!win_life(*member, is_open)) {
     platform.mark("join.lost_seat", seat);

@@ -5,15 +5,27 @@
 
 namespace fablock::detail {
 
+bool has_repair_lives(const Pool& pool) { return pool.spec().backend != Backend::direct; }
+
 std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked) {
   const Life next = std::max(revoked, last_ended(peer - 1)) + 1;
-  if (revoked >= peer || next == peer || pool.spec().backend == Backend::direct) return std::nullopt;
+  if (revoked >= peer || next == peer || !has_repair_lives(pool)) return std::nullopt;
   return next;
 }
 
+// Only its lease protects a job, so a peer that runs one never stakes its own life on a repair.
+bool RepairLives::must_abstain() const {
+  return member_.runs_a_job && has_repair_lives(member_.pool) &&
+         !repair_life(member_.pool, member_.life, member_.roster.state(member_.seat).revoked);
+}
+
+void RepairLives::require_one() const {
+  if (must_abstain()) fail(Errc::revoked, "this life has no repair life left");
+}
+
 std::shared_ptr<RepairLife> RepairLives::present() {
-  if (in_doubt()) return nullptr;
   const Life revoked = member_.roster.state(member_.seat).revoked;
+  if (in_doubt() || must_abstain()) return nullptr;
   const Life life = repair_life(member_.pool, member_.life, revoked).value_or(member_.life);
   std::shared_ptr<RepairLife> last;  // Outlives the mutex, since a fabric may go with it.
   std::unique_lock lock(mutex_);

@@ -19,8 +19,10 @@ struct RepairLife {
   std::unique_ptr<Fabric> attachment{};  // Null if this is the peer's own life.
 };
 
-// The repair life that the peer with this life uses while its seat is revoked this far. Empty if it has run
-// out of them, or if the back end fences a life by ending its process. The peer then repairs as itself.
+// Not so where the back end fences a life by ending its process.
+bool has_repair_lives(const Pool& pool);
+// The repair life that the peer with this life uses while its seat is revoked this far. Empty if there are
+// none, or it has run out. The peer then repairs as itself, and in the second case a stall costs it its life.
 std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked);
 
 class RepairLives {
@@ -29,6 +31,8 @@ class RepairLives {
 
   // For a repair that is about to begin. Null if there is none just now. It may fail with Errc::timeout.
   std::shared_ptr<RepairLife> present();
+  // For a caller that waits for a lock. Fails with Errc::revoked if it needs a new life to repair.
+  void require_one() const;
   // After a write that failed, and so may still land. No repair begins until that life is revoked.
   void give_up(Life life);
   bool in_doubt() const;
@@ -36,6 +40,8 @@ class RepairLives {
   void revoke_given_up();
 
  private:
+  bool must_abstain() const;
+
   Member& member_;
   std::atomic<Life> given_up_{0};
   std::mutex mutex_;

@@ -64,8 +64,7 @@ bool Sweep::note_deaths() {
 bool Sweep::leaves_it_to_others() const {
   const Roster& roster = member_.roster;
   return !deaths_.empty() && roster.live_count() > 1 &&
-         member_.lease > member_.layout.geometry().dead_after &&
-         !repair_life(member_.pool, member_.life, roster.state(member_.seat).revoked) &&
+         member_.lease > member_.layout.geometry().dead_after && !has_repair_lives(member_.pool) &&
          member_.platform.now() < first_death_at_ + kLeftToOthers;
 }
 
@@ -129,7 +128,8 @@ bool Sweep::retry() {
   return found.empty();
 }
 
-// A peer may go on beating while its repair stands still, as when it is cut off from one stripe.
+// A peer may go on beating while its repair stands still, as when it is cut off from one stripe. One that
+// has run out of repair lives has named its own.
 void Sweep::fence_slow_repairers(const Suspects& found) {
   const Time now = member_.platform.now();
   const Duration patience = patience::kSlowRepairer + 10 * member_.pool.costs().access;
@@ -140,7 +140,7 @@ void Sweep::fence_slow_repairers(const Suspects& found) {
       const std::tuple sighting(suspect.index, suspect.record.epoch, repairer);
       const Time since = before.contains(sighting) ? before.at(sighting) : now;
       in_the_way_since_.emplace(sighting, since);
-      if (now - since >= patience && last_ended(repairer.life) != repairer.life) slow.insert(repairer);
+      if (now - since >= patience && has_repair_lives(member_.pool)) slow.insert(repairer);
     }
   }
   for (const SeatedLife& who : slow) {

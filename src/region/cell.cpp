@@ -17,8 +17,8 @@ constexpr unsigned kLinkAt = 40;
 
 // A tag is a 7-bit sequence number above the number of the half being filled.
 using Tag = std::uint8_t;
-// Sequence numbers wrap, so they can be ordered only while fewer than this many writes in a row are cut
-// short.
+// Sequence numbers wrap, so they can be ordered only while the writes that are cut short in a row span fewer
+// than this many.
 constexpr int kMaxSpread = 32;
 
 Tag tag_of(std::uint64_t word) { return static_cast<Tag>(word >> kBodyBits); }
@@ -43,6 +43,19 @@ struct Tags {
 
   unsigned current_half() const { return (newest & 1U) ^ (agree ? 0U : 1U); }
 };
+
+bool is_odd(Tag tag) { return (tag & 2U) != 0; }
+
+std::ptrdiff_t words_with(const Line& line, Tag tag) { return std::ranges::count(line, tag, tag_of); }
+
+// Whether the words that lack the newest tag are all of a finished write, at most `steps` numbers before it.
+bool torn_once(const Line& line, Tag newest, int steps) {
+  for (int step = 1; step <= steps; ++step) {
+    const std::ptrdiff_t old_words = words_with(line, static_cast<Tag>((newest - 2 * step) ^ 1));
+    if (old_words != 0) return old_words + words_with(line, newest) == std::ssize(line);
+  }
+  return false;
+}
 
 Half bodies(const Line& line, unsigned half) {
   Half result;
@@ -100,18 +113,25 @@ Cell::Payload Cell::read(Fabric& fabric) {
 
 bool Cell::torn() const { return !Tags(image_).agree; }
 
-bool Cell::torn_repeatedly() const {
+bool Cell::torn_repeatedly() const { return torn() && !torn_once(image_, Tags(image_).newest, 1); }
+
+bool Cell::torn_by_an_odd_write() const {
   const Tag newest = Tags(image_).newest;
-  const auto before = static_cast<Tag>((newest - 2) ^ 1);
-  return std::ranges::any_of(
-      image_, [&](std::uint64_t word) { return tag_of(word) != newest && tag_of(word) != before; });
+  return is_odd(newest) && torn_once(image_, newest, 2);
 }
 
-void Cell::post(Fabric& fabric, const Payload& payload) {
+bool Cell::has_a_stray_tag() const {
+  const std::ptrdiff_t most =
+      std::max(words_with(image_, tag_of(image_[0])), words_with(image_, tag_of(image_[1])));
+  return most == std::ssize(image_) - 1 && !torn_once(image_, Tags(image_).newest, 2);
+}
+
+void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
   const Tags tags(image_);
   const unsigned kept = tags.current_half();
   const unsigned filled = kept ^ 1U;
-  const auto tag = static_cast<Tag>((tags.newest & ~1U) + 2 + filled);
+  auto tag = static_cast<Tag>((tags.newest & ~1U) + 2 + filled);
+  if (parity != Parity::any && is_odd(tag) != (parity == Parity::odd)) tag += 2;
   const Half old_half = bodies(image_, kept);
   const Half new_half = encode(payload, salt_ + address_, old_half, tag);
   for (std::size_t i = 0; i < new_half.size(); ++i) {

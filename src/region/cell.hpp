@@ -19,6 +19,9 @@ class Cell {
  public:
   static constexpr unsigned kPayloadBits = 184;
   using Payload = Bits;
+  // Every word of a write shows the parity of its sequence number. So a writer can tell a reader one bit
+  // about a write that has not finished.
+  enum class Parity : std::uint8_t { any, even, odd };
 
   // `salt` and the address go into the checksums, so that zeros or a line from elsewhere read as damage.
   Cell(Address address, std::uint64_t salt) : address_(address), salt_(salt) {}
@@ -36,9 +39,14 @@ class Cell {
   bool torn() const;
   // Whether it found a mix of tags that one write alone cannot leave.
   bool torn_repeatedly() const;
+  // Whether it found a finished write under a part of one with an odd number.
+  bool torn_by_an_odd_write() const;
+  // Whether one word's tag stands alone in a way that no write leaves, unless the one before was cut short
+  // too.
+  bool has_a_stray_tag() const;
 
   // Starts a write, which a fence finishes.
-  void post(Fabric& fabric, const Payload& payload);
+  void post(Fabric& fabric, const Payload& payload, Parity parity = Parity::any);
   // The same, over garbage. Nobody may read the line until it is done.
   void post_first(Fabric& fabric, const Payload& payload);
 

@@ -74,6 +74,19 @@ TEST_F(Check, NamesEachDamagedRecordAndSlot) {
                           fault("lock", "second", "slot of seat 3")));
 }
 
+TEST_F(Check, NamesEveryFlippedBitOfASlotOrARecord) {
+  for (const Address address : {lines("first").record(), lines("first").slot(0), lines("first").slot(3)}) {
+    const Line whole = read_line(*region.fabric, address);
+    for (unsigned bit = 0; bit < 8 * kLineBytes; ++bit) {
+      Line damaged = whole;
+      damaged.at(bit / 64) ^= 1ULL << bit % 64;
+      overwrite(address, damaged);
+      ASSERT_THAT(faults(), ElementsAre(fault("lock", "first", "damaged"))) << bit;
+    }
+    overwrite(address, whole);
+  }
+}
+
 TEST_F(Check, NamesDamageToTheLockOfADeletedDomain) {
   const Address record = lines("first").record();
   Table::open(file.path()).value().remove("first").value();

@@ -119,6 +119,30 @@ TEST_F(CellTest, ReportsAFlippedBitAsDamageOrAsATornWrite) {
   }
 }
 
+TEST_F(CellTest, ShowsAnOddWriteByAnyOfItsWordsAndNeverByDamageThatHidesAnEvenOne) {
+  Cell writer(kAddress, kSalt), reader(kAddress, kSalt);
+  writer.read(memory());
+  for (std::uint64_t number = 1; number < 80; ++number) {
+    writer.post(memory(), payload(number), Cell::Parity::even);
+    const Line even = line();
+    for (std::uint64_t tag = 1; tag < 256; ++tag) {
+      Line damaged = even;
+      damaged[number % 8] ^= tag << 56;
+      set_line(damaged);
+      const auto seen = detail::attempt([&] { return reader.read(memory()); });
+      ASSERT_TRUE(!seen || !reader.torn_by_an_odd_write() || *seen == payload(number));
+      ASSERT_TRUE(!seen || !std::has_single_bit(tag) || reader.has_a_stray_tag());
+    }
+    writer.post(memory(), payload(0), Cell::Parity::odd);
+    const Line odd = line();
+    for (unsigned landed = 1; landed < 0xFF; ++landed) {
+      set_line(mix(even, odd, landed));
+      ASSERT_EQ(reader.read(memory()), payload(number));
+      ASSERT_TRUE(reader.torn_by_an_odd_write() && !reader.has_a_stray_tag());
+    }
+  }
+}
+
 TEST_F(CellTest, ReportsZerosAndLinesFromAnotherPlaceOrTableAsDamage) {
   Cell(0, kSalt).post_first(memory(), payload(1));
   set_line(detail::read_line(memory(), 0));

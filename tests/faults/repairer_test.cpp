@@ -25,15 +25,25 @@ class StruckRepairer : public Trio {
       ann.process.at_step(
           step, [=, this] { suffer(mishap); }, "fablock-sweep");
     });
+    const std::uint64_t sweeps = marks("sweep.finished");
     crash(eve);
     revoked_at = world.now();
-    await([&] { return struck || marks("sweep.finished") > 0; });
+    await([&] { return struck || marks("sweep.finished") > sweeps; });
     return std::exchange(struck, true);
   }
 
+  void use_up_repair_lives(const Peer& peer) {
+    const std::uint64_t sweeps = marks("sweep.finished");
+    world.revoke(peer.seat(), detail::kLifeStep - 1);
+    detail::ring_roster_bell(peer.process.platform(), world.memory());
+    await([&] { return marks("sweep.finished") > sweeps; });
+    world.run_for(100ms);
+  }
+
   bool flag_is_half_raised() {
-    const detail::Slot slot = load_slot(world.memory(), world.layout(), kDomainIndex, ann.seat(), 0);
-    return slot.torn && !slot.repairing;
+    detail::Cell cell(slot(ann), world.layout().salt());
+    cell.read(world.memory());
+    return cell.torn_by_an_odd_write();
   }
 
   Guard own = ann.table.domain("own")->lock().value();
@@ -53,14 +63,14 @@ class StruckRepairer : public Trio {
 class Repairer : public testing::TestWithParam<Mishap> {};
 
 TEST_P(Repairer, ThatStopsAtAnyStepHoldsNobodyUpAndKeepsItsOwnLocks) {
-  int torn_records = 0;
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+  int torn_records = 0, half_raised_flags = 0;
+  // Whether a line tears is the seed's choice.
+  for (std::uint64_t seed = 1; seed <= 6 || (seed <= 30 && torn_records * half_raised_flags == 0); ++seed) {
     SCOPED_TRACE(detail::text("seed ", seed));
     at_every_step([&](std::uint64_t step) {
       StruckRepairer scene({.seed = seed, .hazard_one_in = seed % 2 == 0 ? 2 : 0});
       if (!scene.strike(step, GetParam())) return false;
-      // That looks like damage which hides a claim, so it is waited out. docs/membership.md lists the limit.
-      if (scene.flag_is_half_raised()) return true;
+      half_raised_flags += scene.flag_is_half_raised() ? 1 : 0;
       scene.world.run_until(scene.revoked_at + kLimit);
       Result<Guard> next = scene.bob.domain.try_lock();
       EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
@@ -76,6 +86,20 @@ TEST_P(Repairer, ThatStopsAtAnyStepHoldsNobodyUpAndKeepsItsOwnLocks) {
     });
   }
   EXPECT_GT(torn_records, 0);
+  EXPECT_GT(half_raised_flags, 0);
+}
+
+TEST_P(Repairer, ThatHasNoRepairLifeLeftAndStopsAtAnyStepHoldsNobodyUp) {
+  at_every_step([&](std::uint64_t step) {
+    StruckRepairer scene({.hazard_one_in = 2});
+    scene.use_up_repair_lives(scene.ann);
+    if (!scene.strike(step, GetParam())) return false;
+    scene.world.run_until(scene.revoked_at + kLimit);
+    const Result<Guard> next = scene.bob.domain.try_lock();
+    EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
+    scene.world.run_for(1s);
+    return true;
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(, Repairer, testing::Values(Mishap::paused, Mishap::killed, Mishap::thread_stalled));
