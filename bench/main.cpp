@@ -65,6 +65,10 @@ void declare_load(CLI::App& app, Settings& settings) {
       ->check(between(1e-6, 86'400));
   add("--seed", settings.seed, "Fixes the load and the faults, and on sim the whole run");
   add("--busy", settings.busy, "Other programs that each want a whole core")->check(between(0, 4096));
+  add("--steal", settings.steal_percent, "Percent of each core to take away, in pieces of 2 ms")
+      ->check(between(0, 50));
+  app.add_flag("--consume", settings.consume,
+               "Truncate columns under --api submit too, however short the run");
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));
@@ -158,8 +162,8 @@ void complete(const CLI::App& app, Command& command) {
   if (app.count("--seconds") == 0 && !settings.simulated()) settings.seconds = 5;
   if (app.count("--peers") == 0 && !settings.trace.empty()) settings.peers = 0;
   if (app.count("--api") == 0 && settings.workers > 1) settings.api = Api::append;
-  if (settings.busy != 0 && settings.simulated()) {
-    throw CLI::ValidationError("--busy needs real processes: give --fabric shm or tcp");
+  if ((settings.busy != 0 || settings.steal_percent != 0) && settings.simulated()) {
+    throw CLI::ValidationError("--busy and --steal need real processes: give --fabric shm or tcp");
   }
   complete_servers(app, settings);
   const bool served = settings.fabric.starts_with("tcp://");

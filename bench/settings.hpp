@@ -36,8 +36,10 @@ struct Settings {
   std::uint32_t timeout_ms = 2000;
   std::uint64_t pool_gb = 2048;
   std::uint64_t column_bytes = 0;  // 0 sizes each column by its traffic.
+  bool consume = false;            // Submits too go to columns that must be truncated as the run goes on.
 
-  std::uint32_t busy = 0;  // Other programs, each of which wants a whole core.
+  std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.
+  double steal_percent = 0;  // Of each core's time, which is taken from the peers in pieces of 2 ms.
   std::vector<Fault> faults{};
   double fault_rate = 6;
   std::uint32_t pause_ms = 80;

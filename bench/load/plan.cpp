@@ -52,7 +52,7 @@ void Plan::generate() {
   const auto row = static_cast<double>(Column::footprint(settings_.bytes));
   // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
   const double room = settings_.fabric == "tcp" ? kRoomInServers / settings_.mirrors : kRoomInMemory;
-  const bool all_fit = settings_.rate * settings_.seconds * row <= room;
+  const bool all_fit = !settings_.consume && settings_.rate * settings_.seconds * row <= room;
   for (const double weight : weights) {
     const double rate = settings_.rate * weight / popularity_.back();
     const double all = rate * settings_.seconds;

@@ -13,6 +13,7 @@
 #include "platform/system.hpp"
 #include "run/collector.hpp"
 #include "run/gather.hpp"
+#include "run/neighbours.hpp"
 #include "run/real_cluster.hpp"
 #include "run/run.hpp"
 #include "server/server.hpp"
@@ -57,23 +58,12 @@ class Session {
   Session(const Session&) = delete;
   ~Session() {
     if (director_ != 0) kill_and_reap(director_);
-    for (const pid_t program : busy_) kill_and_reap(program);
     server_.reset();
     std::error_code ignored;
     if (!folder_.empty()) std::filesystem::remove_all(folder_, ignored);
   }
 
-  // These two fork, so they come before anything that starts a thread.
-  void start_busy_programs() {
-    while (busy_.size() < board.settings.busy) {
-      busy_.push_back(start_child(board, [&] {
-        cores_.join_peers();
-        while (board.signals().start.load() == Duration{}) std::this_thread::sleep_for(10 * kCollectEvery);
-        while (board.loading()) continue;
-      }));
-    }
-  }
-
+  // It forks, so it comes before anything that starts a thread.
   void start(const std::function<void(Director&)>& direct) {
     director_ = start_child(board, [&] {
       cores_.join_harness();
@@ -164,7 +154,7 @@ class Session {
   Cores cores_{board.settings};
   std::string folder_;
   pid_t director_ = 0;
-  std::vector<pid_t> busy_;
+  Neighbours neighbours_{board, cores_};
   std::optional<detail::word::LocalServers> server_;
 };
 
@@ -173,7 +163,6 @@ class Session {
 Results run_processes(const Plan& plan) {
   const bool whole = plan.settings().parts == 0;
   Session session(plan);
-  session.start_busy_programs();
   session.start([&](Director& director) { whole ? director.run_all() : director.run_load(); });
   const std::shared_ptr<detail::Pool> pool = session.open();
   Collector collector(session.board, whole ? pool.get() : nullptr, rules_for(plan), Clock::now,
