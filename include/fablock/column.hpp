@@ -223,7 +223,8 @@ Result<Bounds> bounds(Guard& guard);
 Result<Rows> read_rows(Guard& guard, const Range& range = {});
 // Copies the last bytes of the rows' contents to the start of `into`. Gives how many there were.
 Result<std::size_t> read_last(Guard& guard, std::span<std::byte> into);
-// Drops the rows before `position`, erases them, and gives their space back.
+// Drops the rows before `position`, erases them, and gives their space back. If others wait for the column,
+// the guard's unlock does most of the erasing, in turn with them.
 Result<> truncate(Guard& guard, Position position);
 // Drops every row.
 Result<> truncate(Guard& guard);

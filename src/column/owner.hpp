@@ -25,6 +25,10 @@ class Owner {
 
   const Grant& grant() const { return holding_.hold().grant(); }
   Position tail() const { return tail_of(grant().cargo); }
+  // The tail, unless this grant has written past it.
+  Position end_of_draft() const {
+    return memory.drafted_in == grant().epoch ? std::max(memory.draft_end, tail()) : tail();
+  }
   Bounds bounds() const { return {ring.read_head(), tail()}; }
   Cargo cargo_with(std::uint64_t value) const { return {value, grant().cargo.stamp}; }
   // Names the commit of rows that start at the tail.

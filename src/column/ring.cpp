@@ -58,11 +58,14 @@ void Ring::read(Position at, std::span<std::byte> lines) const {
 
 // On memory, giving a page back unmaps it in every peer, and each must fault it in again on the next lap. For
 // a small ring that costs far more than the space is worth, so it is overwritten with zeros.
-void Ring::erase_before(Pool& pool, Position end, std::uint64_t lines) const {
+bool Ring::keeps_space(const Pool& pool) const {
   constexpr std::uint64_t kSmallRingBytes = std::uint64_t{8} << 20;
-  const bool keeps_space = entry.extent.size <= kSmallRingBytes && !pool.costs().network;
+  return entry.extent.size <= kSmallRingBytes && !pool.costs().network;
+}
+
+void Ring::erase_before(Pool& pool, Position end, std::uint64_t lines) const {
   for_each_piece(*this, end - lines, lines * kLineBytes, [&](Address address, std::size_t, std::size_t size) {
-    if (keeps_space) return fabric.Fabric::discard(address, size);
+    if (keeps_space(pool)) return fabric.Fabric::discard(address, size);
     erase(pool, fabric, {address, address + size});
   });
 }

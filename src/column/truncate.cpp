@@ -1,5 +1,6 @@
-// Dropping rows, from one column or from several at once, and erasing them.
+// Dropping rows, from one column or from several at once.
 #include "catalogue/truncation.hpp"
+#include "column/erasure.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
 
@@ -35,23 +36,32 @@ void Owner::drop_and_erase(Position head) {
   const std::uint64_t free = std::min(ring.capacity() - kept, head - ring.entry.origin);
   const std::uint64_t dropped = std::min(lines_used(ring, {line.head, tail()}) - kept, free);
   std::uint64_t lines = dropped;
-  const bool has_draft = memory.drafted_in == grant().epoch && memory.draft_end > tail();
+  const bool has_draft = end_of_draft() > tail();
   if (!has_draft && free != 0) {
     // Back to the start of a page, or many small truncations would never free one.
     const std::uint64_t in_page = ring.place(head - dropped) % (Layout::kPageBytes / kLineBytes);
     lines = line.erasing ? free : std::min(dropped + in_page, free);
   }
 
-  const bool left_over = std::exchange(line.erasing, true) && has_draft;
+  const bool overdue = std::exchange(line.erasing, true);
   ring.write_head_line(line);
   line.head = head;
   ring.write_head_line(line);
-  ring.erase_before(holding_.tenure().member->pool, head, lines);
-  ring.fabric.fence();
-  line.erasing = left_over;
-  ring.write_head_line(line);
-  ring.fabric.complete();
   memory.known_head = tail() - kept;
+
+  Erasure erasure{.extent = ring.entry.extent,
+                  .head = head,
+                  .lines = lines,
+                  .lap_end = tail() + ring.capacity() - kept,
+                  .is_all = !overdue || !has_draft};
+  // Over a network it is one access. And truncations that each left the rest to the next might never finish.
+  if (overdue || holding_.tenure().member->pool.costs().network) {
+    holding_.chore = nullptr;
+    erasure.erase(*this, holding_.tenure().member->pool, lines);
+    return erasure.finish(ring, line);
+  }
+  holding_.chore = erasure;
+  holding_.work_until_wanted();
 }
 
 }  // namespace detail

@@ -52,6 +52,8 @@ class Hold {
   bool wanted();
   // Whether a thread of this peer waits for the domain.
   bool wanted_locally() const { return local_->gate.has_waiters(); }
+  // Whether the thread that asked for it holds no other.
+  bool is_only_one() const { return *local_->holds == 1; }
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 

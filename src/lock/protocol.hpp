@@ -77,10 +77,10 @@ class DomainLock {
   virtual bool can_serve() const { return false; }
   // From the next commit on, the record says that this hold is serving. Only its end takes that back.
   virtual void serve() {}
-  // Whether another peer is announced and waiting. Each call needs request_bell() and a fence before it. It
-  // reads a few slots at a time, so a waiter that is not running may take several calls to find.
+  // Whether another peer may be waiting. Each call needs request_bell() and a fence before it. It reads a few
+  // slots at a time, so a waiter that is not running may take several calls to find.
   virtual void request_bell() {}
-  virtual bool wanted() { return false; }
+  virtual bool wanted() { return true; }
 
   // Whether the last release went to a life that is now known to be revoked. Any thread may ask.
   virtual bool handed_to_the_dead() const { return false; }

@@ -62,11 +62,52 @@ Grant Holding::noting_repair(Grant outcome) const {
 }
 
 void Holding::release(Grant outcome) {
+  // It must not queue again while it has other locks.
+  if (chore && !hold_->is_only_one()) finish_chore(outcome.cargo);
+  Chore rest = std::exchange(chore, nullptr);
   outcome = noting_repair(outcome);
   take_hold().release(outcome);
+  if (rest) work_in_turns(std::move(rest));
+}
+
+void Holding::work_until_wanted(Time not_before) {
+  for (Chore step = std::exchange(chore, nullptr); step(*this);) {
+    if (peer_->platform().now() < not_before) continue;
+    hold_->request_bell();
+    fabric().fence();
+    if (!hold_->wanted_locally() && !hold_->wanted()) continue;
+    chore = std::move(step);
+    return;
+  }
+}
+
+// The chore must see what this hold has added. If it fails, so will the release.
+void Holding::finish_chore(Cargo cargo) {
+  std::ignore = attempt([&] {
+    hold_->post_commit(cargo);
+    work_until_wanted(kNever);
+  });
+}
+
+// The release has succeeded, so a failure here is not its caller's. After a long wait it does more, so that a
+// slow queue cannot keep it for long.
+void Holding::work_in_turns(Chore rest) {
+  Platform& platform = peer_->platform();
+  const Result<> done = attempt([&] {
+    for (Time asked = platform.now(); rest && acquire(asked + kChoresPatience); asked = platform.now()) {
+      platform.mark("chore.turn", entry_->index);
+      chore = std::move(rest);
+      std::ignore = attempt([&] { work_until_wanted(platform.now() + (platform.now() - asked) / 4); });
+      rest = std::exchange(chore, nullptr);
+      Hold hold = take_hold();
+      hold.release(hold.grant());
+    }
+  });
+  if (done.is(Errc::revoked)) tenure_->member->over = true;
 }
 
 void Holding::post_release(Grant outcome) {
+  if (chore) finish_chore(outcome.cargo);
   outcome = noting_repair(outcome);
   take_hold().post_release(outcome);
 }
@@ -80,6 +121,7 @@ void Holding::give_back(Time deadline) {
 Hold Holding::take_hold() {
   Hold hold = std::move(*hold_);
   hold_.reset();
+  chore = nullptr;
   return hold;
 }
 

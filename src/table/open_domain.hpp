@@ -43,12 +43,23 @@ class Holding {
     return peer_->call([&] { return peer_->during(*tenure_, body); });
   }
 
+  // Long work that needs the lock but can be done in steps, each of which says whether there is more. What is
+  // left at the release is done in further grants, between those of the waiters. If one of them keeps the
+  // lock for kChoresPatience, the chore is dropped.
+  using Chore = std::function<bool(Holding&)>;
+  static constexpr std::chrono::milliseconds kChoresPatience{250};
+  Chore chore;
+  // Takes one step of it, and goes on until `not_before` and then until somebody waits.
+  void work_until_wanted(Time not_before = Time::min());
+
   Attachment attachment;
   Epoch repaired_in = 0;      // The last grant in which its column was repaired.
   std::thread::id locked_by;  // Set only if that thread was handling an exception.
 
  private:
   bool keep(Hold hold, Time deadline);
+  void finish_chore(Cargo cargo);
+  void work_in_turns(Chore rest);
   Grant noting_repair(Grant outcome) const;
   bool exists(const Grant& grant, Time deadline) const;
   [[noreturn]] void fail_deleted() const;

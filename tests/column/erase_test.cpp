@@ -70,6 +70,69 @@ TEST(Erasing, ThatACrashCutShortIsFinishedByTheNextOwner) {
   }
 }
 
+// A truncation of many pages, with a second peer that has come to wait for the lock meanwhile.
+struct ContendedTruncation : testing::Test {
+  static constexpr std::size_t kPages = 32;
+
+  ContendedTruncation() {
+    while (column.append(bytes("secret" + pattern(1000)))) continue;
+    guard = column.domain().lock().value();
+  }
+
+  template <class Body>
+  auto queue_up(Body body) {
+    auto waiting = other.process.async(body);
+    scene.world.run_for(100us);
+    return waiting;
+  }
+  bool has_secret() { return holds_secret(scene, scene.entry("x").extent); }
+
+  Scene scene{1, {.peers = 6, .domains = 4, .size = 8 << 20}};
+  Peer& truncator = scene.join();
+  Peer& other = scene.join();
+  const Column column = truncator.column("x", kPages* kPage);
+  const Column theirs = other.column("x");
+  Guard guard;
+};
+
+TEST_F(ContendedTruncation, LetsOthersAppendMeanwhileAndErasesNoneOfTheirRows) {
+  Texts rows{pattern(3 * kPage)};
+  bool saw_secret = false;
+  auto appending = queue_up([&] {
+    for (std::uint64_t row = 1; row <= 12; ++row) {
+      Guard mine = theirs.domain().lock().value();
+      saw_secret |= row == 2 && has_secret();
+      Draft(mine, bytes(rows.emplace_back(pattern(2 * kPage, row)))).commit_and_unlock().value();
+    }
+  });
+  truncate(guard).value();
+  Draft(guard, bytes(rows.front())).commit_and_unlock().value();
+  EXPECT_FALSE(has_secret());
+  scene.world.run_until([&] { return appending.done(); });
+  EXPECT_TRUE(saw_secret);
+  EXPECT_EQ(rows_locked(column), rows);
+}
+
+TEST_F(ContendedTruncation, IsFinishedWithinTheHoldByAThreadThatHasOtherLocks) {
+  const Guard second = truncator.column("y").domain().lock().value();
+  auto looking = queue_up([&] { return theirs.domain().lock() && !has_secret(); });
+  truncate(guard).value();
+  const std::string row = pattern(3 * kPage);
+  Draft(guard, bytes(row)).commit_and_unlock().value();
+  EXPECT_TRUE(looking.get());
+  EXPECT_THAT(rows_locked(column), ElementsAre(row));
+}
+
+TEST_F(ContendedTruncation, DoesNotWaitForAHolderThatStaysAndIsFinishedByTheNext) {
+  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
+  truncate(guard).value();
+  guard.unlock().value();
+  Guard kept = staying.get();
+  ASSERT_TRUE(has_secret());
+  truncate(kept).value();
+  EXPECT_FALSE(has_secret());
+}
+
 // Three full columns, whose rows have different lengths. Gives the positions of their second rows.
 std::vector<Position> fill(const std::vector<Column>& columns) {
   std::vector<Position> seconds;

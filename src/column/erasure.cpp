@@ -1,0 +1,35 @@
+#include "column/erasure.hpp"
+
+namespace fablock::detail {
+
+bool Erasure::operator()(Holding& holding) {
+  // Zeros cost by the line. Giving space back costs a system call, which must be worth making.
+  constexpr std::uint64_t kZeroedLines = Layout::kPageBytes / kLineBytes;
+  constexpr std::uint64_t kFreedLines = 128 * kZeroedLines;
+  if (holding.entry().extent != extent) return false;
+  Owner owner(holding);
+  Pool& pool = holding.tenure().member->pool;
+  // A dead holder may have committed a row that the tail does not show yet.
+  owner.repair(holding.peer().platform().now() + Holding::kChoresPatience);
+  erase(owner, pool, owner.ring.keeps_space(pool) ? kZeroedLines : kFreedLines);
+  if (lines == 0) finish(owner.ring, owner.ring.read_head_line());
+  return lines != 0;
+}
+
+void Erasure::erase(const Owner& owner, Pool& pool, std::uint64_t most) {
+  lines = std::min(lines, lap_end - std::min(owner.end_of_draft(), lap_end));
+  if (lines == 0) return;
+  // Pieces end where pages do, so that whole pages are freed.
+  const std::uint64_t piece = lines <= most ? lines : most - owner.ring.place(head - lines) % most;
+  owner.ring.erase_before(pool, head - lines + piece, piece);
+  owner.ring.fabric.fence();
+  lines -= piece;
+}
+
+void Erasure::finish(const Ring& ring, HeadLine line) const {
+  line.erasing = false;
+  if (is_all && line.head == head) ring.write_head_line(line);
+  ring.fabric.complete();
+}
+
+}  // namespace fablock::detail

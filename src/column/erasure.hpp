@@ -1,0 +1,24 @@
+// Wiping the rows that a truncation has dropped. That can take milliseconds, so it goes a piece at a time, as
+// a chore of the truncating peer (see Holding). The head line says "erasing" until it is done.
+#pragma once
+
+#include "column/owner.hpp"
+
+namespace fablock::detail {
+
+struct Erasure {
+  Extent extent{};  // If the column moves, its old extent is wiped whole.
+  Position head = 0;
+  std::uint64_t lines = 0;  // Those still to wipe, which come just before `head`.
+  Position lap_end = 0;     // The tail at which new rows will have overwritten them all.
+  bool is_all = true;       // The ring has no other dropped rows.
+
+  // Wipes a piece, and says whether there is more.
+  bool operator()(Holding& holding);
+  // Wipes the oldest `most`, but for any that new rows have reached.
+  void erase(const Owner& owner, Pool& pool, std::uint64_t most);
+  // `line` is the head line as it stands.
+  void finish(const Ring& ring, HeadLine line) const;
+};
+
+}  // namespace fablock::detail
