@@ -17,7 +17,10 @@ struct DomainEntry {
   std::uint64_t generation = 0;  // Tells apart the domains that have used this index.
   Extent extent{};
   std::uint64_t origin = 0;  // The position of its first row. No deleted column had a higher one.
+  bool dataset = false;
 
+  // How much of the extent, from its start, is the ring of rows. A dataset keeps its blocks in the rest.
+  std::uint64_t ring_bytes() const;
   // What the record's cargo carries for as long as this domain exists.
   std::uint32_t stamp() const { return static_cast<std::uint32_t>(generation & low_bits(Cargo::kStampBits)); }
   // What it carries afterwards. It is far from the next domains' stamps, or a restore could take an old
@@ -27,6 +30,8 @@ struct DomainEntry {
 
 // Fails with Errc::invalid_argument, naming the fault, unless a domain may have this name.
 void check_name(std::string_view name);
+// Fails with Errc::invalid_argument if it is a dataset, which a call for columns would damage or misread.
+void require_no_dataset(const DomainEntry& entry);
 
 // These fail with Errc::corrupt if a damaged entry may be the one asked for.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name);

@@ -1,6 +1,7 @@
 #include "catalogue/lines.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "platform/fail.hpp"
@@ -10,7 +11,8 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::size_t kSizeWord = kMaxNameLength / sizeof(std::uint64_t);
-constexpr std::size_t kPageWord = kSizeWord + 1;  // The first page, with the checksum above it.
+constexpr std::size_t kPageWord = kSizeWord + 1;               // The first page, with the checksum above it.
+constexpr std::uint64_t kDatasetBit = std::uint64_t{1} << 63;  // In the size word.
 
 std::uint64_t name_checksum(const Layout& layout, DomainIndex index, std::uint64_t generation, Line line) {
   line[kPageWord] &= low_bits(kPageBits);
@@ -64,6 +66,20 @@ void check_name(std::string_view name) {
     fail(Errc::invalid_argument, "a domain's name may hold only A-Z a-z 0-9 _ . / -, but character ",
          stray - name.begin() + 1, " is byte 0x", std::hex, unsigned{static_cast<unsigned char>(*stray)});
   }
+}
+
+std::uint64_t DomainEntry::ring_bytes() const {
+  constexpr std::uint64_t kShareOfLog = 16;
+  constexpr std::uint64_t kSmallestLog = 1 << 10;
+  constexpr std::uint64_t kLargestLog = 1 << 20;
+  if (!dataset) return extent.size;
+  return std::min(extent.size,
+                  std::clamp(std::bit_floor(extent.size / kShareOfLog), kSmallestLog, kLargestLog));
+}
+
+void require_no_dataset(const DomainEntry& entry) {
+  if (entry.dataset)
+    fail(Errc::invalid_argument, "domain '", entry.name, "' is a dataset, so open it as one");
 }
 
 void fail_damaged_line(Address address) {
@@ -129,7 +145,7 @@ Line unused_state_line(const Layout& layout, DomainIndex index) {
 Line encode_name(const Layout& layout, const DomainEntry& entry) {
   Line line{};
   std::memcpy(line.data(), entry.name.data(), entry.name.size());
-  line[kSizeWord] = entry.extent.size;
+  line[kSizeWord] = entry.extent.size | (entry.dataset ? kDatasetBit : 0);
   line[kPageWord] = entry.extent.address / Layout::kPageBytes;
   line[kPageWord] |= name_checksum(layout, entry.index, entry.generation, line) << kPageBits;
   return line;
@@ -139,8 +155,13 @@ std::optional<DomainEntry> decode_name(const Layout& layout, DomainIndex index, 
                                        const Line& line) {
   if (line[kPageWord] >> kPageBits != name_checksum(layout, index, generation, line)) return {};
   const std::string_view padded(reinterpret_cast<const char*>(line.data()), kMaxNameLength);
-  const Extent extent{(line[kPageWord] & low_bits(kPageBits)) * Layout::kPageBytes, line[kSizeWord]};
-  return DomainEntry{std::string(padded.substr(0, padded.find('\0'))), index, generation, extent};
+  const Extent extent{(line[kPageWord] & low_bits(kPageBits)) * Layout::kPageBytes,
+                      line[kSizeWord] & ~kDatasetBit};
+  return DomainEntry{.name = std::string(padded.substr(0, padded.find('\0'))),
+                     .index = index,
+                     .generation = generation,
+                     .extent = extent,
+                     .dataset = (line[kSizeWord] & kDatasetBit) != 0};
 }
 
 std::optional<std::uint64_t> decode_origin(const Layout& layout, const DomainEntry& entry,

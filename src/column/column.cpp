@@ -16,6 +16,7 @@ template <class Read>
 auto without_lock(const Domain& domain, Deadline deadline, Read&& read) {
   const OpenDomain& open = *Access::open(domain);
   return open.peer().call([&] {
+    require_no_dataset(open.entry());
     const Time until = resolve(domain, deadline);
     const std::shared_ptr<Tenure> tenure = open.peer().tenure(until);
     return open.peer().during(*tenure, [&] {
@@ -76,6 +77,7 @@ Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline
   const Result<> looked = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
     for (const Guard& guard : guards) {
       Owner owner(holding_of(guard));
+      require_no_dataset(owner.ring.entry);
       owner.repair(until);
       all.push_back(without_leading_gap(owner.ring, owner.bounds()));
     }

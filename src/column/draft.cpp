@@ -177,6 +177,7 @@ Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row
     if (!same_row && rows.size() != guards.size()) {
       fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", guards.size(), " columns");
     }
+    for (const Guard& guard : guards) require_no_dataset(holding_of(guard).entry());
     for (const Guard& guard : guards) receipt_.dirty |= holding_of(guard).hold().grant().dirty;
     if (guards.size() == 1) {
       write_alone(guards.front(), rows.front());

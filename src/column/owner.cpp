@@ -121,6 +121,7 @@ namespace {
 template <class Read>
 auto read_as_owner(Guard& guard, Read&& read) {
   return as_owner(guard, [&](Owner& owner) {
+    require_no_dataset(owner.ring.entry);
     auto result = attempt([&] { return read(owner); });
     owner.ring.fabric.complete();
     return std::move(result).value();

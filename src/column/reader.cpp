@@ -19,6 +19,7 @@ class detail::SeatlessColumn {
         layout_(read_layout(*fabric_, pool_->spec())) {
     const std::optional<DomainEntry> entry = find_domain(*fabric_, layout_, name);
     if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
+    require_no_dataset(*entry);
     entry_ = *entry;
   }
 

@@ -14,7 +14,7 @@ namespace {
 std::uint64_t bytes_ever_written(Holding& holding) {
   const Owner owner(holding);
   const Ring& ring = owner.ring;
-  if (owner.grant().dirty || (owner.grant().cargo.value & Cargo::kCutShort) != 0)
+  if (ring.entry.dataset || owner.grant().dirty || (owner.grant().cargo.value & Cargo::kCutShort) != 0)
     return ring.entry.extent.size;
   Position end = owner.tail();
   while (const auto abandoned = read_header(ring, end)) end += frame_lines(abandoned->size);

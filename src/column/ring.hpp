@@ -19,7 +19,7 @@ struct Ring {
   const Layout& layout;
   const DomainEntry& entry;
 
-  std::uint64_t capacity() const { return entry.extent.size / kLineBytes; }
+  std::uint64_t capacity() const { return entry.ring_bytes() / kLineBytes; }
   // Which line of the extent a position lies in.
   std::uint64_t place(Position at) const { return (at - entry.origin) % capacity(); }
 

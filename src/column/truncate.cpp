@@ -8,6 +8,7 @@ namespace fablock {
 namespace detail {
 
 bool Owner::has_rows_before(Position position) {
+  require_no_dataset(ring.entry);
   if (position > tail()) {
     fail(Errc::out_of_range, "position ", position, " is past the tail of the column '", ring.entry.name,
          "', ", tail());
@@ -21,6 +22,7 @@ bool Owner::has_rows_before(Position position) {
 }
 
 void Owner::truncate(Position head) {
+  require_no_dataset(ring.entry);
   if (head == tail() || has_rows_before(head)) drop_and_erase(head);
 }
 

@@ -19,6 +19,7 @@ Error forked_error() {
 Peer& peer_of(const Column& column) { return Access::open(column.domain())->peer(); }
 
 Job::Part part_for(Submitter& submitter, const Column& column) {
+  require_no_dataset(Access::open(column.domain())->entry());
   return {&submitter.queue_of(column.domain()), column.on_dirty()};
 }
 

@@ -43,6 +43,7 @@ Result<> use(Holding& holding, detail::GuardCount& count, Body&& body) {
 }
 
 Address locate(const Holding& holding, std::uint64_t offset, std::size_t size) {
+  require_no_dataset(holding.entry());
   const detail::Extent& extent = holding.entry().extent;
   if (offset > extent.size || size > extent.size - offset) {
     detail::fail(Errc::out_of_range, size, " bytes at offset ", offset, " do not fit in domain '",

@@ -101,6 +101,10 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   std::shared_ptr<Holding> holding_;
 };
 
+// Table::domain(), which can also create a dataset's. One that exists is opened whatever it is.
+Result<Domain> open_or_create(Peer& peer, std::string_view name, std::uint64_t size, bool dataset,
+                              Deadline deadline);
+
 // The way between the public handles and what stands behind them.
 struct Access {
   static Table table(std::shared_ptr<Peer> peer) { return Table(std::move(peer)); }

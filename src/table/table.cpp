@@ -37,7 +37,7 @@ void require_size(const DomainEntry& entry, std::uint64_t size) {
 }
 
 std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::string> names,
-                                        std::uint64_t size, Time deadline) {
+                                        std::uint64_t size, Time deadline, bool dataset = false) {
   const Member& member = *tenure.member;
   std::vector<DomainEntry> entries(names.size());
   side_by_side(member, names.size(), [&](std::size_t i) {
@@ -49,7 +49,7 @@ std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::str
     if (entries[i].index != 0) {
       require_size(entries[i], size);
     } else {
-      creations.push_back({{.name = names[i], .extent = {.size = size}}});
+      creations.push_back({{.name = names[i], .extent = {.size = size}, .dataset = dataset}});
     }
   }
   tenure.catalogue.create(creations, deadline);
@@ -87,10 +87,15 @@ Result<Table> Table::open(const std::string& region, const OpenOptions& options)
 }
 
 Result<Domain> Table::domain(std::string_view name, std::uint64_t size, Deadline deadline) const {
-  return with_name(*peer_, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
+  return open_or_create(*peer_, name, size, false, deadline);
+}
+
+Result<Domain> detail::open_or_create(Peer& peer, std::string_view name, std::uint64_t size, bool dataset,
+                                      Deadline deadline) {
+  return with_name(peer, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
     return until_found(
-        [&] { return find_or_create(*tenure, std::array{std::string(name)}, size, until).front(); },
-        [&](const DomainEntry& entry) { return handle(*peer_, tenure, entry, until); });
+        [&] { return find_or_create(*tenure, std::array{std::string(name)}, size, until, dataset).front(); },
+        [&](const DomainEntry& entry) { return handle(peer, tenure, entry, until); });
   });
 }
 
