@@ -107,11 +107,12 @@ Thread& Stage::start(Client& client, const Script& script) {
 bool Stage::await_threads() {
   Scheduler& scheduler = world.scheduler();
   const Time start = world.now();
+  const Duration limit = at_least_round_trips(kProgressLimit, 2500);
   while (!threads_.empty() && !checker.failed()) {
     Thread& thread = *threads_.back();
     if (thread.finished) {
       threads_.pop_back();
-    } else if (world.now() > std::max(start, faults_until_) + kProgressLimit) {
+    } else if (world.now() > std::max(start, faults_until_) + limit) {
       checker.fail("no progress: a call has not returned, a second after the last fault");
     } else {
       scheduler.wait(thread.joiners, world.now() + std::chrono::milliseconds(1));
@@ -175,6 +176,10 @@ void Stage::strike_a_server() {
   checker.disturbed_until(faults_until_);
 }
 
+Duration Stage::at_least_round_trips(Duration limit, int count) const {
+  return setting.world.servers ? std::max(limit, count * setting.world.servers->round_trip) : limit;
+}
+
 void Stage::hold_up(Process& process, Duration length) {
   faults_until_ = std::max(faults_until_, world.now() + length);
   checker.disturbed_until(faults_until_);
@@ -199,9 +204,7 @@ void Stage::calm_down() {
   checker.await_reclaim();
   // A call that timed out may have left its locks for the library's own thread to give back.
   // And over a slow network an idle holder stays for offers, for many round trips.
-  const Duration longest_stay = setting.world.servers ? 600 * setting.world.servers->round_trip : Duration{};
-  if (!world.run_until([&] { return !checker.anyone_inside(); },
-                       std::max<Duration>(Checker::kReclaimLimit, longest_stay))) {
+  if (!world.run_until([&] { return !checker.anyone_inside(); }, at_least_round_trips(Checker::kReclaimLimit, 600))) {
     checker.fail("a live peer still holds a domain that no caller has");
   }
   start(client(world.random(setting.peers)), {&Client::try_all});

@@ -75,6 +75,7 @@ class Stage {
   NameBook names{checker};
 
  private:
+  Duration at_least_round_trips(Duration limit, int count) const;
   void hold_up(Process& process, Duration length);
   void check_revocation(Seat seat, const detail::Revocation& revocation);
   void note_sweeps();
