@@ -14,6 +14,8 @@ class Framing {
 
   void set_limit(std::size_t limit) { limit_ = limit; }
 
+  bool shaking_hands() const { return tls_ && !tls_->ready(); }
+
   // Queues one message, given in up to two parts. It need not wait for the handshake.
   void send(View head, View tail = {});
   // The bytes that are ready for the wire, and then how many of them it took. Ask after receive() too, even

@@ -36,7 +36,7 @@ Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes,
 
 std::byte* Pages::find_slowly(PageNumber number) {
   const Node* const node = descend(number, false);
-  if (node == nullptr) return nullptr;
+  if (node == nullptr) return (shortcut(number) = {number << 1, nullptr}).bytes;
   const bool changeable = node->dirty && !node->shared;
   return (shortcut(number) = {number << 1 | changeable, reinterpret_cast<std::byte*>(node->page)}).bytes;
 }

@@ -53,10 +53,10 @@ class Pages {
   }
   // Nearly every access misses the processor's caches twice. Doing each of these for a whole run, in turn,
   // lets the misses overlap.
-  void prefetch_shortcut(PageNumber number) { __builtin_prefetch(&shortcut(number)); }
+  void prefetch_shortcut(PageNumber number) { prefetch_line(&shortcut(number)); }
   void prefetch(PageNumber number, std::size_t offset) {
     const Shortcut& known = shortcut(number);
-    if (known.tag >> 1 == number) __builtin_prefetch(known.bytes + offset);
+    if (known.tag >> 1 == number && known.bytes != nullptr) prefetch_line(known.bytes + offset);
   }
   void discard(PageRange range);
   // The first page of the range that is not a hole, or its end.
@@ -95,8 +95,14 @@ class Pages {
   // Spares the way down the tree, as a TLB does.
   struct Shortcut {
     std::uint64_t tag = ~std::uint64_t{0};  // The page's number, above a bit that says it may be changed.
-    std::byte* bytes = nullptr;
+    std::byte* bytes = nullptr;             // Null for a hole.
   };
+
+  // GCC deletes a function that does nothing but prefetch, unless it has some other effect.
+  static void prefetch_line(const void* line) {
+    __builtin_prefetch(line);
+    asm volatile("");
+  }
 
   Shortcut& shortcut(PageNumber number) {
     return shortcuts_[(number * 0x9E3779B97F4A7C15 >> 32) & (shortcuts_.size() - 1)];

@@ -7,6 +7,8 @@ using word::Operation;
 using word::Role;
 using word::Verb;
 
+constexpr std::size_t kUsualReads = 128;
+
 class Parser {
  public:
   Parser(View message, const PoolSpec& spec, std::uint32_t stripe)
@@ -44,6 +46,7 @@ class Parser {
     if (reader_.rest().size() > word::kMaxRunBytes) {
       fail(Errc::refused, "a run may have at most ", word::kMaxRunBytes, " bytes");
     }
+    request_.reads.reserve(std::min(reader_.rest().size() / 4, kUsualReads));
     word::AccessWriter recorder;
     std::uint64_t discarded = 0;
     for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {

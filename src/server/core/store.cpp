@@ -79,6 +79,10 @@ class Store::Parts : public Log::Listener {
   void on_flushed(std::optional<Position> last) override;
   void on_flush_failed(const Error& error) override;
 
+  template <class T>
+  T hastened(T limit) const {
+    return limit * (100 - options.haste_percent) / 100;
+  }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
 
   EventLoop& loop;
@@ -167,7 +171,7 @@ void Store::Parts::tidy() {
 void Store::Parts::after_use() {
   tidy();
   if (machine.take_discarded() && !std::exchange(discarded, true)) {
-    loop.post_at(loop.now() + kEraseWithin, [this] {
+    loop.post_at(loop.now() + hastened(kEraseWithin), [this] {
       checkpoint_wanted |= discarded;
       consider_checkpoint();
     });
@@ -206,8 +210,9 @@ void Store::Parts::go_on() {
 
 void Store::Parts::consider_checkpoint() {
   if (!log || under_way || stopping || (fault && !filling)) return;
-  const bool log_is_long = log->used_blocks() > log->blocks() / 3 && applied != ledger.position && !filling;
-  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < max_dirty_pages() / 3) return;
+  const bool log_is_long =
+      log->used_blocks() > hastened(log->blocks() / 3) && applied != ledger.position && !filling;
+  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < hastened(max_dirty_pages() / 3)) return;
   begin_checkpoint({});
   // What is copied in has no log, and is worth nothing until it is whole.
   filling ? launch_checkpoint() : go_on();

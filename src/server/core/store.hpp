@@ -46,6 +46,8 @@ struct StoreOptions {
   bool moved = true;       // A copy is no fault.
   std::size_t cache_bytes = std::size_t{256}
                             << 20;  // Of pages as they are on disk, and as many of changed ones.
+  // Checkpoints begin this much sooner, so that mirrors' disks are not all busy at once.
+  unsigned haste_percent = 0;
   std::pmr::memory_resource* page_memory = std::pmr::new_delete_resource();
   // Hears on any thread how far the log is on disk, before the listener does. It may block and throw.
   std::function<void(Index)> note_flush{};

@@ -1,5 +1,7 @@
 #include "server/core/words.hpp"
 
+#include <algorithm>
+
 #include "fabric/lines.hpp"
 
 namespace fablock::detail::server {
@@ -31,10 +33,12 @@ void toggle_masks(const Label& label, Address stripe_start, Address address, std
 }
 
 void Words::read(Address address, std::span<std::byte> into) const {
+  static constexpr Page kZeros{};
   for_each_part<kPageBytes>(address, into, [&](Address page, std::size_t offset, std::span<std::byte> part) {
     const std::byte* const stored = pages_.find(page_of(page));
-    stored != nullptr ? std::memcpy(part.data(), stored + offset, part.size())
-                      : std::memset(part.data(), 0, part.size());
+    std::ranges::copy(stored != nullptr ? View(stored + offset, part.size())
+                                        : std::as_bytes(std::span(kZeros)).first(part.size()),
+                      part.begin());
   });
   toggle_masks(label_, start_, address, into);
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
@@ -15,11 +16,9 @@ namespace {
 // process still acknowledges, but only until its buffer is full.
 constexpr std::chrono::milliseconds kLinkTimeout{3000};
 constexpr std::size_t kSmallReadBytes = 4 << 10, kLargeReadBytes = 256 << 10;
-constexpr std::size_t kMaxInboxWeight = 512 << 10;
+constexpr std::size_t kMaxInboxBytes = 256 << 10;
 // A sender that has queued this much may be waiting to hear that it has gone.
 constexpr std::size_t kBacklogBytes = 64 << 10;
-
-std::size_t weight(View message) { return message.size() + 64; }
 
 void configure(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
@@ -84,18 +83,36 @@ void Channel::begin() {
 void Channel::read() {
   socket_.async_read_some(asio::buffer(input_.data(), input_.size()),
                           [self = shared_from_this()](const std::error_code& code, std::size_t size) {
-                            code ? self->end(broken(code)) : self->receive(View(self->input_).first(size));
+                            code ? self->end(broken(code)) : self->receive(size);
                           });
 }
 
-void Channel::receive(View bytes) {
-  const Result<bool> has_output = attempt([&] {
+void Channel::receive(std::size_t size) {
+  if (!framing_.shaking_hands()) return go_on(decrypt(size));
+  asio::post(handshakes_, [self = shared_from_this(), size] {
+    Result<bool> has_output = self->abandoned() ? broken(asio::error::eof) : self->decrypt(size);
+    asio::post(self->socket_.get_executor(), [self, has_output] { self->go_on(has_output); });
+  });
+}
+
+// A server that answered calls which were given up would never reach those that are not.
+bool Channel::abandoned() {
+  const std::lock_guard lock(wire_mutex_);
+  pollfd caller{socket_.native_handle(), POLLRDHUP, 0};
+  return !open_ || (screen_ && poll(&caller, 1, 0) > 0);
+}
+
+Result<bool> Channel::decrypt(std::size_t size) {
+  return attempt([&] {
     const std::lock_guard lock(wire_mutex_);
-    framing_.receive(bytes);
+    framing_.receive(View(input_).first(size));
+    if (size == input_.size() && !screen_) input_.resize(std::min(4 * size, kLargeReadBytes));
     return !framing_.output().empty();
   });
+}
+
+void Channel::go_on(const Result<bool>& has_output) {
   if (!has_output) return end(has_output.error());
-  if (bytes.size() == input_.size() && !screen_) input_.resize(std::min(4 * input_.size(), kLargeReadBytes));
   if (*has_output) write();  // The handshake's.
   parse();
 }
@@ -107,14 +124,14 @@ void Channel::parse() {
     std::unique_lock lock(mutex_);
     if (max_message_bytes_ != 0) framing_.set_limit(max_message_bytes_);
     while (const std::optional<View> message = framing_.take_message()) {
-      lock.unlock();
-      if (screen_) std::exchange(screen_, {})(socket_);
-      Bytes copy(message->begin(), message->end());
-      lock.lock();
-      inbox_weight_ += weight(copy);
-      inbox_.push_back(std::move(copy));
+      if (screen_) {
+        lock.unlock();
+        std::exchange(screen_, {})(socket_);
+        lock.lock();
+      }
+      inbox_.push(*message);
       arrived = true;
-      stalled = stalled_ = max_message_bytes_ == 0 || inbox_weight_ >= kMaxInboxWeight;
+      stalled = stalled_ = max_message_bytes_ == 0 || inbox_.bytes() >= kMaxInboxBytes;
       if (stalled) break;
     }
   });
@@ -123,16 +140,13 @@ void Channel::parse() {
   if (!stalled) read();
 }
 
-std::optional<Bytes> Channel::take_message() {
-  const std::lock_guard lock(mutex_);
-  if (inbox_.empty()) return std::nullopt;
-  Bytes message = std::move(inbox_.front());
-  inbox_.pop_front();
-  inbox_weight_ -= weight(message);
-  if (max_message_bytes_ != 0 && inbox_weight_ < kMaxInboxWeight / 2 && std::exchange(stalled_, false)) {
-    on_own_thread(&Channel::parse);
+std::optional<View> Channel::take_message() {
+  if (taking_.bytes() == 0) {
+    const std::lock_guard lock(mutex_);
+    taking_.refill_from(inbox_);
+    if (max_message_bytes_ != 0 && std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
   }
-  return message;
+  return taking_.pop();
 }
 
 void Channel::let_in(std::size_t max_message_bytes) {
@@ -142,18 +156,14 @@ void Channel::let_in(std::size_t max_message_bytes) {
 }
 
 void Channel::send(View head, View body) {
-  Bytes message;
-  message.reserve(head.size() + body.size());
-  for (const View part : {head, body}) word::put_bytes(message, part);
   const std::lock_guard lock(mutex_);
-  outbox_bytes_ += message.size();
-  outbox_.push_back(std::move(message));
-  backlogged_ |= outbox_bytes_ + framed_bytes_ >= kBacklogBytes;
+  outbox_.push(head, body);
+  backlogged_ |= outbox_.bytes() + framed_bytes_ >= kBacklogBytes;
 }
 
 std::size_t Channel::unsent_bytes() const {
   const std::lock_guard lock(mutex_);
-  return outbox_bytes_ + framed_bytes_;
+  return outbox_.bytes() + framed_bytes_;
 }
 
 void Channel::flush_here() {
@@ -179,10 +189,10 @@ Result<bool> Channel::write_some() {
   Result<bool> done = attempt([&] {
     const std::lock_guard wire_lock(wire_mutex_);
     std::unique_lock lock(mutex_);
-    const std::vector<Bytes> messages = std::exchange(outbox_, {});
-    framed_bytes_ += std::exchange(outbox_bytes_, 0);
+    sending_.refill_from(outbox_);
+    framed_bytes_ += sending_.bytes();
     lock.unlock();
-    for (const Bytes& message : messages) framing_.send(message);
+    while (const std::optional<View> message = sending_.pop()) framing_.send(*message);
     const View output = open_ ? framing_.output() : View();
     const ssize_t size = output.empty() ? 0
                                         : ::send(socket_.native_handle(), output.data(), output.size(),

@@ -1,13 +1,14 @@
-// One TCP connection that carries messages. Its socket's thread does the system calls and the cryptography,
-// and any thread may make the public calls.
+// One TCP connection that carries messages. Its socket's thread does the system calls and the encryption,
+// and any thread may make the public calls. Handshakes take far longer than messages and come in storms, so
+// they are left to another thread.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
-#include <deque>
 #include <mutex>
 
 #include "fabric/word/framing.hpp"
 #include "server/core/environment.hpp"
+#include "server/io/message_queue.hpp"
 
 namespace fablock::detail::server {
 
@@ -25,15 +26,20 @@ class Channel : public std::enable_shared_from_this<Channel> {
     std::function<void(const Error&)> broke;
   };
 
-  Channel(tcp::socket socket, word::Side side, const word::Secret& secret, Events events)
-      : events_(std::move(events)), socket_(std::move(socket)), framing_(side, secret) {}
+  Channel(tcp::socket socket, asio::io_context& handshakes, word::Side side, const word::Secret& secret,
+          Events events)
+      : events_(std::move(events)),
+        handshakes_(handshakes),
+        socket_(std::move(socket)),
+        framing_(side, secret) {}
 
   // One of these comes first. The second takes HOST:PORT.
   void accept(Screen screen);
   void connect(const std::string& address);
 
   // It reads on only as messages are taken, and past the first one only after let_in().
-  std::optional<Bytes> take_message();
+  // A message lasts until the next is taken.
+  std::optional<View> take_message();
   void let_in(std::size_t max_message_bytes);
 
   void send(View head, View body);
@@ -51,7 +57,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void on_own_thread(void (Channel::*step)());
   void begin();
   void read();
-  void receive(View bytes);
+  void receive(std::size_t size);
+  // Says whether there is something to send.
+  Result<bool> decrypt(std::size_t size);
+  void go_on(const Result<bool>& has_output);
+  bool abandoned();
   void parse();
   void write();
   // What the socket takes at once. True if that was all that it has to take for now.
@@ -59,8 +69,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void end(const Error& error);
 
   const Events events_;
+  asio::io_context& handshakes_;
+  MessageQueue taking_;  // Only for take_message().
 
-  // Only for the socket's thread.
+  // Only for the socket's thread, or for a handshake that it waits for.
   Screen screen_;
   Bytes input_;
   bool awaiting_room_ = false, closed_ = false;
@@ -68,12 +80,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::mutex wire_mutex_;  // For these, and held across system calls.
   tcp::socket socket_;
   word::Framing framing_;
+  MessageQueue sending_;
   bool open_ = false;
 
   mutable std::mutex mutex_;  // For the rest. It is taken second.
-  std::deque<Bytes> inbox_;
-  std::vector<Bytes> outbox_;
-  std::size_t inbox_weight_ = 0, outbox_bytes_ = 0, framed_bytes_ = 0;
+  MessageQueue inbox_, outbox_;
+  std::size_t framed_bytes_ = 0;
   std::size_t max_message_bytes_ = 0;  // 0 until it is let in.
   bool stalled_ = false, backlogged_ = false;
 };

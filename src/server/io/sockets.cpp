@@ -63,7 +63,8 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler)
   Channel::Events events{
       [this, id] { loop_.dispatch([this, id] { deliver(id); }); }, [this, drained] { loop_.post(drained); },
       [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); }};
-  connections_[id] = {std::make_shared<Channel>(std::move(socket), side, secret_, std::move(events)),
+  connections_[id] = {std::make_shared<Channel>(std::move(socket), loop_.handshake_context(), side, secret_,
+                                                std::move(events)),
                       &handler};
   return id;
 }
@@ -127,7 +128,8 @@ void Sockets::hand_over(ConnectionId connection, Handler& handler) {
 
 void Sockets::deliver(ConnectionId connection) {
   for (Connection* found = find(connection); found != nullptr && !found->paused;) {
-    const std::optional<Bytes> message = found->channel->take_message();
+    const std::shared_ptr<Channel> channel = found->channel;  // The handler may close it.
+    const std::optional<View> message = channel->take_message();
     if (!message) return;
     const bool first = strangers_.erase(connection) > 0;
     found->handler->on_message(connection, *message);

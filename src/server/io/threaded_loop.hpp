@@ -27,6 +27,7 @@ class ThreadedLoop : public EventLoop {
   // For waits that are rare. A handler reaches the core only by post() or dispatch(), as one of a socket
   // does.
   asio::io_context& own_context() { return core_.context; }
+  asio::io_context& handshake_context() { return handshakes_.context; }
   asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
 
   // Any thread may call these two. The second may run the step, and a few more, before it returns.
@@ -49,7 +50,7 @@ class ThreadedLoop : public EventLoop {
   void run_rounds();
 
   std::deque<Thread> sockets_;  // They outlive whatever may hold one of their sockets.
-  Thread core_, log_, checkpoint_;
+  Thread core_, log_, checkpoint_, handshakes_;
   std::mutex mutex_;
   std::vector<Step> queue_;
   bool busy_ = false;  // Some thread runs the queue, or is about to.

@@ -84,7 +84,7 @@ void Mirror::stop_leading() {
 // A mirror that cannot get or keep the lead asks for it ever less often.
 void Mirror::bid_later() {
   bid_at_ = ticks_ + bid_wait_;
-  bid_wait_ = std::min(2 * bid_wait_, 128 * options_.tuning.bid);
+  bid_wait_ = std::min(2 * bid_wait_, 32 * options_.tuning.bid);
 }
 
 // More than one disk has gone back. Beginning a restore shuts everybody out, on every mirror and for good,

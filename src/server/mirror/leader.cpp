@@ -1,5 +1,7 @@
 #include "server/mirror/leader.hpp"
 
+#include <algorithm>
+
 namespace fablock::detail::server::mirror {
 
 Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard,
@@ -35,17 +37,30 @@ bool Leader::must_give_way() const {
   return replica_.store().short_of_space() && std::ranges::any_of(feeds_, has_room);
 }
 
+Duration Leader::gap() const {
+  return std::clamp(commit_time_ / tuning_.in_a_commit, tuning_.shortest_gap, tuning_.longest_gap);
+}
+
+// A moving average, in which one stall counts for little.
+void Leader::time_commits(Time now) {
+  if (timed_ && raft_.committed() >= timed_->index) {
+    commit_time_ += (std::min(now - timed_->proposed, 2 * tuning_.in_a_commit * gap()) - commit_time_) / 8;
+    timed_.reset();
+  }
+}
+
 std::optional<Time> Leader::next_entry() const {
   const Index out = replica_.tail().last().index - replica_.applied();
   if (hand_over_ || out >= tuning_.depth || replica_.store().congested() || must_give_way())
     return std::nullopt;
-  return out == 0 ? Time{} : proposed_at_ + tuning_.gap;
+  return out == 0 ? Time{} : proposed_at_ + gap();
 }
 
 Index Leader::propose(Bytes payload, Time now) {
   proposed_at_ = now;
   used_at_ = ticks_;
   raft_.submit();
+  if (!timed_) timed_ = {replica_.tail().last().index + 1, now};
   return append(Entry::kCommands, std::move(payload));
 }
 
@@ -58,7 +73,7 @@ std::optional<Time> Leader::next_round() const {
   if (reads_.empty() || reads_.back().round <= round_ || round_ - answered_ >= tuning_.depth) {
     return std::nullopt;
   }
-  return answered_ == round_ ? Time{} : round_at_ + tuning_.gap;
+  return answered_ == round_ ? Time{} : round_at_ + gap();
 }
 
 void Leader::hear(Number follower, const Ack& ack) {
@@ -117,7 +132,9 @@ bool Leader::may_wipe(const Feed& feed) const {
 }
 
 bool Leader::send(Time now) {
-  if (const std::optional<Time> due = next_round(); due && *due <= now) {
+  time_commits(now);
+  // A round costs nothing beside an entry.
+  if (const std::optional<Time> due = next_round(); due && (*due <= now || proposed_at_ > round_at_)) {
     ++round_;
     round_at_ = now;
   }

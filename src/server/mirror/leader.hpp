@@ -19,6 +19,7 @@ class Leader {
 
   // Its first entry is applied, and so is all that earlier leaders committed.
   bool established() const { return replica_.applied() >= first_; }
+  Ticks age() const { return ticks_; }
   Feed& feed(Number follower) { return feeds_[feeds_[0].follower() == follower ? 0 : 1]; }
   const std::array<Feed, 2>& feeds() const { return feeds_; }
   Index shared() const { return std::min(feeds_[0].passed(), feeds_[1].passed()); }
@@ -55,6 +56,13 @@ class Leader {
     bool invited = false;
   };
 
+  struct Timed {
+    Index index;
+    Time proposed;
+  };
+
+  Duration gap() const;
+  void time_commits(Time now);
   Index append(std::uint8_t kind, Bytes payload);
   void consider_handing_over();
   bool fit(const Feed& feed) const;
@@ -69,6 +77,8 @@ class Leader {
   Index first_;
   std::array<Feed, 2> feeds_;
   Time proposed_at_{}, round_at_{};
+  std::optional<Timed> timed_;
+  Duration commit_time_{};
   std::uint64_t round_ = 1, answered_ = 0;
   std::deque<Read> reads_;
   Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, next_hand_over_ = 0;

@@ -4,6 +4,15 @@
 
 namespace fablock::detail::server::mirror {
 
+namespace {
+
+StoreOptions out_of_step(StoreOptions store, Number mirror) {
+  store.haste_percent = 11 * mirror;
+  return store;
+}
+
+}  // namespace
+
 Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store,
                MirrorOptions options)
     : loop_(loop),
@@ -12,7 +21,7 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       self_(options_.self),
       rank_((self_ + kMirrors - store.stripe % kMirrors) % kMirrors),
       chance_(options_.seed),
-      replica_(loop, disk, store, *this),
+      replica_(loop, disk, out_of_step(store, self_), *this),
       links_(network, self_, options_.addresses, options_.tuning, *this),
       roster_(self_, hash(std::as_bytes(std::span(options_.addresses[self_]))), replica_.saved().starts),
       addresses_(options_.addresses),
@@ -122,6 +131,7 @@ void Mirror::tick() {
   if (links_.tick() || ticks_ % between_reports == 0) send_report();
   if (leader_) {
     leader_->tick();
+    if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
     check_role();
   }
   hopeless_ = best_remains() == kNobody ? 0 : hopeless_ + 1;

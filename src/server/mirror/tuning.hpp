@@ -23,12 +23,16 @@ struct Tuning {
   Ticks stagger = 2;         // Between one candidate and the next, so that votes are seldom split.
   Ticks patience = 20;       // A leader that hears from nobody steps down.
   Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each try doubles it.
+  Ticks proven = 500;        // Once it has led for so long, the wait is short again.
   Ticks shunned =
       20;  // A leader that no client has reached for so long hands over to a mirror that they try.
   Ticks slow_disk = 8;  // It does not ask after a write has taken this long.
 
-  Duration gap = std::chrono::microseconds(200);  // Between entries, and between rounds, while any is out.
-  std::size_t depth = 64;                         // Of each.
+  // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
+  // Each costs all three mirrors some packets and wake-ups, however little it carries.
+  int in_a_commit = 4;
+  Duration shortest_gap = std::chrono::microseconds(200), longest_gap = std::chrono::milliseconds(2);
+  std::size_t depth = 64;  // Of each.
 
   std::size_t window_bytes = 32 << 20;  // Sent to a follower, and not yet stored.
   std::size_t unsent_bytes = 1 << 20;   // In a connection, ahead of the next heartbeat.

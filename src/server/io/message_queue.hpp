@@ -1,0 +1,43 @@
+// Messages end to end in one buffer. Two threads swap a pair of these, and so allocate nothing.
+#pragma once
+
+#include <optional>
+
+#include "fabric/word/bytes.hpp"
+
+namespace fablock::detail::server {
+
+class MessageQueue {
+ public:
+  void push(word::View head, word::View body = {}) {
+    word::put(buffer_, static_cast<Length>(head.size() + body.size()));
+    word::put_bytes(buffer_, head);
+    word::put_bytes(buffer_, body);
+  }
+
+  // Valid until the next call of any kind.
+  std::optional<word::View> pop() {
+    if (bytes() == 0) return std::nullopt;
+    word::Reader rest(word::View(buffer_).subspan(popped_));
+    const word::View message = rest.take_bytes(rest.take<Length>());
+    popped_ += sizeof(Length) + message.size();
+    return message;
+  }
+
+  std::size_t bytes() const { return buffer_.size() - popped_; }
+
+  // Drops its own messages, and takes all of the other's.
+  void refill_from(MessageQueue& other) {
+    buffer_.clear();
+    popped_ = 0;
+    std::swap(*this, other);
+  }
+
+ private:
+  using Length = std::uint32_t;
+
+  word::Bytes buffer_;
+  std::size_t popped_ = 0;
+};
+
+}  // namespace fablock::detail::server
