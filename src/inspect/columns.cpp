@@ -2,6 +2,7 @@
 
 #include "column/gaps.hpp"
 #include "column/scan.hpp"
+#include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::inspect {
@@ -35,7 +36,8 @@ void count(const Rows& rows, Verdict& verdict) {
 std::optional<Bounds> short_bounds(const Ring& ring, const Cargo& cargo) {
   const Result<Bounds> bounds = attempt([&] { return Bounds{ring.read_head(), tail_of(cargo)}; });
   const Result<Position> promised = attempt([&] { return ring.read_head_line(), ring.read_promise(); });
-  if (!bounds || !promised || *promised > bounds->tail || is_promising(cargo)) return std::nullopt;
+  if (ring.entry.dataset || !bounds || !promised || *promised > bounds->tail || is_promising(cargo))
+    return std::nullopt;
   const bool is_short = bounds->tail - bounds->head <= std::min(kShortColumnLines, ring.capacity());
   return is_short ? std::optional(*bounds) : std::nullopt;
 }
@@ -52,6 +54,12 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
 void read_to_tail(const Ring& ring, Verdict& verdict) {
   ring.read_head_line();
   ring.read_promise();
+  if (ring.entry.dataset) {
+    const DatasetTotals totals = verify_dataset(ring);
+    verdict.rows += totals.rows;
+    verdict.row_bytes += totals.bytes;
+    return;
+  }
   const Bounds bounds = bounds_unlocked(ring);
   for (Position from = bounds.head; from < bounds.tail;) {
     const Result<Rows> rows = attempt([&] { return read_unlocked(ring, {from, kBytesPerRead}); });
@@ -64,7 +72,8 @@ void read_to_tail(const Ring& ring, Verdict& verdict) {
 void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdict) {
   const Result<> read = attempt([&] { read_to_tail({*region.fabric, region.layout, entry}, verdict); });
   if (read.is(Errc::corrupt) || read.is(Errc::out_of_range)) {
-    if (still_there(region, entry)) verdict.faults.push_back({"column", entry.name, read.error().what()});
+    if (still_there(region, entry))
+      verdict.faults.push_back({entry.dataset ? "dataset" : "column", entry.name, read.error().what()});
   } else if (!read.is(Errc::deleted)) {
     read.value();
   }
@@ -84,6 +93,7 @@ std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const R
   Fabric& fabric = *region.fabric;
   for (const RecordedColumn& column : columns) {
     if (has_had_rows(column)) request_line(fabric, head_line(region.layout, column.entry->index));
+    if (has_had_rows(column) && column.entry->dataset) request_heads({fabric, region.layout, *column.entry});
   }
   fabric.fence();
   std::vector<std::uint64_t> bytes;
@@ -93,7 +103,10 @@ std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const R
       const DomainEntry& entry = *column.entry;
       const Position head =
           decode_head(region.layout, entry, load_line(fabric, head_line(region.layout, entry.index)));
-      return lines_used({fabric, region.layout, entry}, {head, std::max(head, tail_of(column.cargo))});
+      const Ring ring{fabric, region.layout, entry};
+      const Heads blocks = entry.dataset ? load_heads(ring) : Heads();
+      return lines_used(ring, {head, std::max(head, tail_of(column.cargo))}) + blocks.written -
+             std::min(blocks.erased, blocks.written);
     });
     bytes.push_back(lines.is(Errc::corrupt) ? 0 : *lines * kLineBytes);
   }

@@ -18,8 +18,8 @@ namespace fablock::detail {
 namespace {
 
 // The floors, once the notes have them.
-Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& found, std::optional<Epoch> above,
-                    bool rehearsal = false) {
+Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& found,
+                    std::optional<Epoch> above, bool rehearsal = false) {
   const Recalled noted = notes.recall(layout.salt());
   const Floors known = found.raised_to(noted.floors);
   const Floors floors = past_lost_writes(known, above);
@@ -120,6 +120,7 @@ class Restorer {
     root_.position_floor = floors.position;
     write_root(*fabric_, layout_, root_);
     for_each_column([&](RestoredColumn& column) { column.lift(floors); });
+    for_each_column([&](RestoredColumn& column) { column.mend_if_dataset(pool_, floors.epoch); });
     fabric_->complete();
   }
 

@@ -6,6 +6,7 @@
 #include "column/scan.hpp"
 #include "lock/protocol.hpp"
 #include "restore/bounds.hpp"
+#include "restore/dataset.hpp"
 #include "restore/mend.hpp"
 
 namespace fablock::detail {
@@ -27,6 +28,11 @@ auto decode_one_bit_off(const Ring& ring, const Line& stored, Decode decode) {
 std::string rows_text(std::size_t count) { return text(count, count == 1 ? " row" : " rows"); }
 
 }  // namespace
+
+Floors RestoredColumn::highest() const {
+  const Position highest = std::max(bounds().tail, entry().dataset ? end_of_rows(ring_, bounds()) : 0);
+  return {domain_.record ? domain_.record->epoch : 0, highest};
+}
 
 void RestoredColumn::salvage() {
   const Line first = read_line(ring_.fabric, head_line(ring_.layout, entry().index));
@@ -132,7 +138,7 @@ void RestoredColumn::scan(SplitRows& split) {
     from = rows.next;
   }
   if (!first) return;
-  if (!damaged.empty()) {
+  if (!damaged.empty() && !entry().dataset) {
     losses.push_back(text("it has damaged rows between positions ", damaged.front().head, " and ",
                           damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest"));
   }
@@ -198,6 +204,16 @@ void RestoredColumn::lift(const Floors& floors) {
   line_.erasing = false;
   log_cut(ring_, line_, {floors.epoch, tail});
   post_record(floors.epoch);
+}
+
+void RestoredColumn::mend_if_dataset(Pool& pool, Epoch epoch) {
+  const Position tail = bounds().tail;
+  if (!entry().dataset || tail == entry().origin || !mend_dataset(pool, ring_, bounds(), losses)) return;
+  cargo_.value = tail + kManifestLines;
+  post_record(epoch);
+  ring_.fabric.fence();
+  // The log of cuts knows nothing of the appends that were taken out.
+  ring_.write_head_line(line_ = {.head = tail, .erasing = true, .horizon = epoch});
 }
 
 }  // namespace fablock::detail

@@ -17,7 +17,7 @@ class RestoredColumn {
 
   const DomainEntry& entry() const { return domain_.entry; }
   Bounds bounds() const { return {line_.head, tail_of(cargo_)}; }
-  Floors highest() const { return {domain_.record ? domain_.record->epoch : 0, bounds().tail}; }
+  Floors highest() const;
 
   // Works out what its lock and its two lines should say.
   void salvage();
@@ -30,6 +30,7 @@ class RestoredColumn {
   // Withdraws the split rows, and erases all the free space, where a stale position could find a lost row.
   void take_out_rows(Pool& pool, Epoch epoch);
   void lift(const Floors& floors);
+  void mend_if_dataset(Pool& pool, Epoch epoch);
 
   std::vector<std::string> losses;
 

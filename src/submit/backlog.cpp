@@ -82,6 +82,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->part.column->charged -= job->charge;
     job->part.column->tries = {};
     job->rows = std::vector<std::byte>();
+    job->bulk.reset();
     if (!job->blocking) account_for(job);
     if (job->receipts) job->receipts->add(job->tag, job->receipt);
     for (const auto& [queue, tag] : job->later_receipts) queue->add(tag, job->receipt);

@@ -29,14 +29,8 @@ void require_size(Bytes row) {
 }
 
 std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column) {
-  auto job = std::make_shared<Job>();
-  job->part = part_for(submitter, column);
-  // Offered or retried, the row could land after the guard's domain has gone to another owner.
-  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
-    job->tied_to = life_id(guards->seat, guards->life);
-    job->may_offer = false;
-  }
-  return job;
+  require_no_dataset(Access::open(column.domain())->entry());
+  return new_job(submitter, column);
 }
 
 void add_rows(Job& job, std::span<const Bytes> rows) {
@@ -50,6 +44,17 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
 }
 
 }  // namespace
+
+std::shared_ptr<Job> detail::new_job(Submitter& submitter, const Column& column) {
+  auto job = std::make_shared<Job>();
+  job->part = {&submitter.queue_of(column.domain()), column.on_dirty()};
+  // Offered or retried, the row could land after the guard's domain has gone to another owner.
+  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
+    job->tied_to = life_id(guards->seat, guards->life);
+    job->may_offer = false;
+  }
+  return job;
+}
 
 Receipt Column::append(Bytes row, Deadline deadline) const {
   Result<Receipt> receipt = peer_of(*this).call([&] {

@@ -18,6 +18,18 @@ void Job::lend_row(Bytes row) {
   may_offer = false;
 }
 
+void Job::add_bulk(std::shared_ptr<const Bulk> rows) {
+  bulk = std::move(rows);
+  lines = kManifestLines;
+  row_count = 1;
+  may_offer = false;
+}
+
+void Job::lend_bulk(std::shared_ptr<const Bulk> rows) {
+  lent.emplace();
+  add_bulk(std::move(rows));
+}
+
 void Traffic::see(Position tail, Time now) {
   constexpr std::chrono::microseconds kShortestSample{200};
   if (now - seen_ < kShortestSample || tail < tail_) return;
@@ -27,15 +39,20 @@ void Traffic::see(Position tail, Time now) {
   seen_ = now;
 }
 
-void require_lines(Owner& owner, Position at, std::uint64_t lines) {
+void require_lines(const ColumnQueue& column, Owner& owner, Position at, std::uint64_t lines) {
+  if (owner.ring.entry.dataset) return column.packer.require_room(owner, at, lines);
   owner.require_room(at, 0, lines - frame_lines(0));
 }
 
-Position store_jobs(Owner& owner, Position at, const Jobs& jobs) {
+Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
+  Owner owner(holding);
   const Token token = owner.token();
   for (const auto& job : jobs) {
     job->receipt = {.epoch = token.epoch, .dirty = owner.grant().dirty};
-    const Result<> room = attempt([&] { require_lines(owner, at, job->lines); });
+    const Result<> room = attempt([&] {
+      require_lines(*job->part.column, owner, at, job->lines);
+      if (job->bulk) job->part.column->packer.store(holding, *job->bulk);
+    });
     if (room.is(Errc::revoked)) room.value();
     if (!room) {
       job->receipt.error = room.error();
@@ -43,7 +60,11 @@ Position store_jobs(Owner& owner, Position at, const Jobs& jobs) {
     }
     job->receipt.token = token;
     job->receipt.position = at;
-    job->for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
+    if (job->bulk) {
+      at += job->lines;
+    } else {
+      job->for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
+    }
     job->stored = job->blocking;
   }
   return at;

@@ -6,6 +6,7 @@
 #include "column/owner.hpp"
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
+#include "packed/packer.hpp"
 #include "submit/pacing.hpp"
 
 namespace fablock::detail {
@@ -27,19 +28,22 @@ struct Job {
 
   void add_row(Bytes row);
   void lend_row(Bytes row);
+  void add_bulk(std::shared_ptr<const Bulk> rows);
+  void lend_bulk(std::shared_ptr<const Bulk> rows);
   template <class Visit>
   void for_each_row(Visit&& visit) const {
     if (lent) return visit(*lent);
     detail::for_each_row(rows, visit);
   }
-  std::size_t bytes() const { return lent ? lent->size() : rows.size(); }
+  std::size_t bytes() const { return bulk ? bulk->bytes : lent ? lent->size() : rows.size(); }
   bool may_land_in(LifeId life) const { return tied_to == 0 || tied_to == life; }
   bool joint() const { return !other_parts.empty(); }
 
   // These are fixed once it is queued.
   std::vector<std::byte> rows;  // Packed. A joint job has one for each column.
   std::optional<Bytes> lent;  // In place of them: the large row of a caller that waits, and writes it itself.
-  std::uint64_t lines = 0;    // That the rows take in a column.
+  std::shared_ptr<const Bulk> bulk;  // In place of them: a dataset's rows that are written as blocks.
+  std::uint64_t lines = 0;           // That the rows take in a column.
   std::uint32_t row_count = 0;
   Part part{};
   std::vector<Part> other_parts;
@@ -152,6 +156,25 @@ struct ColumnQueue {
   std::uint32_t undecided = 0;  // Parcels.
   bool listed = false;          // The exchange knows that it has jobs to offer.
   std::vector<Returned> returned;
+  Packer packer;  // For a dataset. The holder of its lock uses it.
+};
+
+// Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
+// pack it, and jobs that do not fit then wait for the next commit. Bulk goes first, since it packs the rows
+// before it.
+class CommitRoom {
+ public:
+  CommitRoom(ColumnQueue& column, Holding& holding)
+      : free_(holding.entry().dataset ? column.packer.make_room(holding) : kMaxPosition) {}
+
+  bool takes(const Job& job) {
+    const bool first = std::exchange(used_, used_ + job.lines) == 0;
+    return first || (!job.bulk && used_ <= free_);
+  }
+
+ private:
+  std::uint64_t free_;
+  std::uint64_t used_ = 0;
 };
 
 inline Error revoked_error() { return {Errc::revoked, "this peer was revoked and has lost its locks"}; }
@@ -159,10 +182,10 @@ inline Error closed_error() { return {Errc::timeout, "the table was closed befor
 
 // Stores the jobs' rows from `at` on, without flushing them, and returns their end. Each job's receipt then
 // says what a commit would give, or has the error for which the job was left out.
-Position store_jobs(Owner& owner, Position at, const Jobs& jobs);
+Position store_jobs(Holding& holding, Position at, const Jobs& jobs);
 // Fills in the receipts of jobs whose rows lie side by side from the token's position on.
 void place_jobs(const Jobs& jobs, const Token& token, Position position, bool dirty);
 // Fails unless that many lines fit at `at`.
-void require_lines(Owner& owner, Position at, std::uint64_t lines);
+void require_lines(const ColumnQueue& column, Owner& owner, Position at, std::uint64_t lines);
 
 }  // namespace fablock::detail

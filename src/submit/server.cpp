@@ -25,17 +25,18 @@ void Server::fetch() {
 // A large one would hold up the other columns, and a dirty notice is cleared only by a release.
 bool Server::takes(const Job& job, Holding& holding) {
   const bool cleans = holding.hold().grant().dirty && job.part.on_dirty == OnDirty::mark_clean;
-  return !job.joint() && !job.lent && job.bytes() <= pacing::kBatchBytes && !cleans &&
+  return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes && !cleans &&
          job.may_land_in(life_id(*holding.tenure().member));
 }
 
 void Server::take_own_jobs() {
+  for (auto& [index, served] : served_) served.room.emplace(*served.column, *served.holding);
   Lock lock(submitter_.backlog);
   for (auto& [index, served] : served_) {
     if (served.column->waiting.empty()) continue;
-    served.own =
-        submitter_.backlog.take(lock, *served.column, Job::Place::written, pacing::kBatchBytes,
-                                [&holding = *served.holding](const Job& job) { return takes(job, holding); });
+    served.own = submitter_.backlog.take(
+        lock, *served.column, Job::Place::written, pacing::kBatchBytes,
+        [&hold = served](const Job& job) { return takes(job, *hold.holding) && hold.room->takes(job); });
     if (served.own.empty()) served.closing = true;
   }
 }
@@ -54,7 +55,7 @@ void Server::commit(Time now) {
     if (served.declared && served.own.empty() && !addressed()) continue;
     Owner owner(*served.holding);
     served.token = owner.token();
-    served.end = store_jobs(owner, owner.tail(), served.own);
+    served.end = store_jobs(*served.holding, owner.tail(), served.own);
     for (; addressed(); ++parcel) store_parcel(served, owner, *parcel);
     owner.ring.flush(owner.tail(), *served.end);
     if (*served.end != owner.tail()) served.last_row = now;
@@ -86,7 +87,7 @@ void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel) {
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
   std::uint64_t lines = 0;
   for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
-  const Result<> room = attempt([&] { require_lines(owner, *served.end, lines); });
+  const Result<> room = attempt([&] { require_lines(*served.column, owner, *served.end, lines); });
   if (room.is(Errc::revoked)) room.value();
   if (!room || parcel.header.generation != owner.ring.entry.generation ||
       !parcel.header.reaches(*served.end)) {

@@ -52,6 +52,7 @@ class Server {
     Time last_row;
     std::optional<Position> end{};  // Of this pass's commit, if it has one.
     Jobs own{};                     // In that commit.
+    std::optional<CommitRoom> room{};
     Token token{};
     std::uint32_t passes = 0;
     bool declared = false;  // The record says that it is serving.

@@ -89,7 +89,8 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::optional<Call> plan_visit(ColumnQueue& column, const Member& member, const Job* leader, Time deadline);
   void turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit);
   bool worth_serving(ColumnQueue& column, Holding& holding, const Visit& visit);
-  void commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader, Time deadline);
+  void commit_and_leave(ColumnQueue& column, Holding& holding, CommitRoom room, const Job* leader,
+                        Time deadline);
   void release(Holding& holding, const Grant& outcome) const;
   void rest(Member& member, Time now);
   void visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, const Error& error);
@@ -118,5 +119,8 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::deque<Exchange> exchanges_;
   TaskSet tasks_{platform_};
 };
+
+// One with no rows yet, for the calling thread.
+std::shared_ptr<Job> new_job(Submitter& submitter, const Column& column);
 
 }  // namespace fablock::detail

@@ -30,13 +30,15 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
     if (!visit.grant) return turned_away(column, member, *call, visit);
 
     platform_.mark("submit.granted", column.entry().index);
+    std::optional<CommitRoom> room;
     const Result<bool> serves = attempt([&] {
       Owner(*holding).repair(until);
+      room.emplace(column, *holding);
       return worth_serving(column, *holding, visit);
     });
     if (!serves) holding->give_back(until);
     committed = !*serves;
-    if (committed) return commit_and_leave(column, *holding, leader, until);
+    if (committed) return commit_and_leave(column, *holding, *room, leader, until);
     Lock lock(backlog);
     ++backlog.counts.grants;
     column.tries = {};
@@ -145,19 +147,20 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
   return exchange_of(column).find_mailboxes(member);
 }
 
-void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, const Job* leader, Time deadline) {
+void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRoom room, const Job* leader,
+                                 Time deadline) {
   Owner owner(holding);
   const LifeId life = life_id(*holding.tenure().member);
   Jobs jobs = [&] {
     Lock lock(backlog);
     ++backlog.counts.grants;
     return backlog.take(lock, column, Job::Place::written, pacing::kBatchBytes, [&](const Job& job) {
-      return (!job.lent || &job == leader) && job.may_land_in(life);
+      return (!job.lent || &job == leader) && job.may_land_in(life) && room.takes(job);
     });
   }();
   std::optional<Token> token;
   const Result<> committed = attempt([&] {
-    const Position end = store_jobs(owner, owner.tail(), jobs);
+    const Position end = store_jobs(holding, owner.tail(), jobs);
     owner.ring.publish(owner.tail(), end);
     const bool cleans = !jobs.empty() && jobs.front()->part.on_dirty == OnDirty::mark_clean;
     token = owner.token();

@@ -1,0 +1,161 @@
+#include "dataset/arrow_import.hpp"
+
+#include "platform/fail.hpp"
+
+namespace fablock {
+namespace detail {
+namespace {
+
+// Metadata is a count of pairs, and then each key and value behind its length.
+std::optional<std::string_view> extension_of(const ArrowSchema& field) {
+  if (field.metadata == nullptr) return {};
+  const auto* at = reinterpret_cast<const std::byte*>(field.metadata);
+  const auto take_number = [&] {
+    return load_as<std::int32_t>(std::exchange(at, at + sizeof(std::int32_t)));
+  };
+  const auto take_text = [&] {
+    const std::size_t size = take_number();
+    return std::string_view(reinterpret_cast<const char*>(std::exchange(at, at + size)), size);
+  };
+  for (std::int32_t pairs = take_number(); pairs > 0; --pairs) {
+    const std::string_view key = take_text();
+    const std::string_view value = take_text();
+    if (key == "ARROW:extension:name") return value;
+  }
+  return {};
+}
+
+Field import_field(const ArrowSchema& field) {
+  const std::string name = field.name == nullptr ? "" : field.name;
+  if (field.dictionary != nullptr) refuse_type(name, "dictionary");
+  if (const auto extension = extension_of(field)) refuse_type(name, text("extension<", *extension, ">"));
+  return {name, Type::of_format(name, field.format).name, (field.flags & ARROW_FLAG_NULLABLE) != 0};
+}
+
+Shape import_shape(const ArrowSchema& schema) {
+  if (schema.release == nullptr) fail(Errc::invalid_argument, "the Arrow schema has been released");
+  if (std::string_view(schema.format) != "+s")
+    fail(Errc::invalid_argument, "a dataset takes record batches or tables, and not a single array");
+  Schema fields;
+  for (const ArrowSchema* field : std::span(schema.children, schema.n_children))
+    fields.push_back(import_field(*field));
+  return Shape(std::move(fields));
+}
+
+template <class Offset>
+bool rises(const std::byte* offsets, std::size_t rows) {
+  Offset signs = load_as<Offset>(offsets);
+  for (const std::byte* at = offsets; at != offsets + rows * sizeof(Offset); at += sizeof(Offset)) {
+    const auto next = load_as<Offset>(at + sizeof(Offset));
+    signs |= next | static_cast<Offset>(static_cast<std::uint64_t>(next) - load_as<Offset>(at));
+  }
+  return signs >= 0;
+}
+
+bool has_sound_offsets(const ArrayView& view, std::size_t rows) {
+  if (view.offsets == nullptr) return false;
+  const bool rising = view.large
+                          ? rises<std::int64_t>(view.offsets + view.offset * sizeof(std::int64_t), rows)
+                          : rises<std::int32_t>(view.offsets + view.offset * sizeof(std::int32_t), rows);
+  return rising && (view.values != nullptr || view.start(rows) == 0);
+}
+
+// One string that is not would make the whole column unreadable to some engines.
+bool is_all_utf8(const Type& type, const ArrayView& view, std::size_t rows) {
+  std::byte seen{};
+  for (const std::byte byte : Bytes(view.values + view.start(0), view.start(rows) - view.start(0)))
+    seen |= byte;
+  if (seen < std::byte{0x80}) return true;
+  for (std::size_t row = 0; row < rows; ++row) {
+    if (!is_utf8(view.at(type, row).value_or(Bytes()))) return false;
+  }
+  return true;
+}
+
+bool has_nulls(const ArrowArray& array, std::size_t offset, std::size_t rows) {
+  return array.null_count != 0 && array.buffers[0] != nullptr &&
+         count_zeros(static_cast<const std::byte*>(array.buffers[0]), offset, rows) != 0;
+}
+
+}  // namespace
+
+Importer::Importer(const Shape& shape, const ArrowSchema& schema) : shape_(shape) {
+  const Shape given = import_shape(schema);
+  for (std::size_t column = 0; column < shape.size(); ++column) {
+    const std::string& name = shape.schema[column].name;
+    const bool in_place = column < given.size() && given.schema[column].name == name;
+    const std::optional<std::size_t> child = in_place ? column : given.find(name);
+    if (!child) fail(Errc::invalid_argument, "the rows lack the dataset's column '", name, "'");
+    const Type& type = given.types[*child];
+    if (!shape.types[column].accepts(type)) {
+      fail(Errc::invalid_argument, "column '", name, "' is ", shape.types[column].name,
+           " in the dataset, not ", type.name);
+    }
+    sources_.push_back({*child, type.large});
+  }
+  for (const Field& field : std::span(given.schema).first(given.size() == shape.size() ? 0 : given.size())) {
+    if (!shape.find(field.name))
+      fail(Errc::invalid_argument, "the dataset has no column named '", field.name, "'");
+  }
+}
+
+Importer Importer::of(const Shape& shape, ArrowArrayStream& batches) {
+  if (batches.release == nullptr) fail(Errc::invalid_argument, "the Arrow stream has been released");
+  ArrowSchema schema{};
+  check_stream(batches, batches.get_schema(&batches, &schema));
+  const std::unique_ptr<ArrowSchema, void (*)(ArrowSchema*)> released(&schema, schema.release);
+  return {shape, schema};
+}
+
+Slice Importer::view(const ArrowArray& batch) const {
+  if (batch.release == nullptr) fail(Errc::invalid_argument, "the Arrow array has been released");
+  if (batch.length < 0 || batch.offset < 0 || batch.n_buffers != 1 ||
+      std::cmp_not_equal(batch.n_children, shape_.size()))
+    fail(Errc::invalid_argument, "the record batch does not match its schema");
+  if (has_nulls(batch, batch.offset, batch.length))
+    fail(Errc::invalid_argument, "a whole row cannot be null");
+  Slice slice{std::vector<ArrayView>(shape_.size()), static_cast<std::size_t>(batch.length)};
+  for (std::size_t column = 0; column < shape_.size() && slice.rows != 0; ++column)
+    slice.columns[column] = view(column, batch);
+  return slice;
+}
+
+ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
+  const Type& type = shape_.types[column];
+  if (type.kind == Type::null) return {};
+  const auto refuse = [&](std::string_view fault) {
+    fail(Errc::invalid_argument, "column '", shape_.schema[column].name, "' ", fault);
+  };
+  const ArrowArray& array = *batch.children[sources_[column].child];
+  if (array.offset < 0 || array.length < batch.offset + batch.length ||
+      array.n_buffers != (type.varies() ? 3 : 2))
+    refuse("has an array that does not match its batch or its type");
+  const auto buffer = [&](std::int64_t index) { return static_cast<const std::byte*>(array.buffers[index]); };
+  const ArrayView view{.validity = array.null_count == 0 ? nullptr : buffer(0),
+                       .offsets = type.varies() ? buffer(1) : nullptr,
+                       .values = buffer(array.n_buffers - 1),
+                       .offset = static_cast<std::size_t>(array.offset + batch.offset),
+                       .large = sources_[column].large};
+  if (type.varies() ? !has_sound_offsets(view, batch.length) : view.values == nullptr)
+    refuse("has a malformed array");
+  if (!shape_.schema[column].nullable && has_nulls(array, view.offset, batch.length))
+    refuse("cannot hold a null");
+  if (type.kind == Type::string && !is_all_utf8(type, view, batch.length))
+    refuse("cannot hold text that is not UTF-8");
+  return view;
+}
+
+void check_stream(ArrowArrayStream& batches, int status) {
+  if (status == 0) return;
+  const char* const message = batches.get_last_error(&batches);
+  fail(Errc::invalid_argument, "the stream of batches failed: ",
+       message != nullptr ? message : std::generic_category().message(status));
+}
+
+}  // namespace detail
+
+Result<Schema> import_schema(const ArrowSchema& schema) {
+  return detail::attempt([&] { return detail::import_shape(schema).schema; });
+}
+
+}  // namespace fablock

@@ -1,0 +1,131 @@
+// Opening a dataset, and the calls that change one.
+#include "dataset/input.hpp"
+#include "dataset/source.hpp"
+#include "packed/packer.hpp"
+
+namespace fablock {
+
+using namespace detail;
+
+namespace {
+
+std::string describe(const Field& field) { return field.type + (field.nullable ? "" : " not null"); }
+
+void require_same(std::string_view name, const Shape& stored, const Shape& given) {
+  for (const Field& field : stored.schema) {
+    if (!given.find(field.name))
+      fail(Errc::invalid_argument, "the dataset '", name, "' has a column '", field.name,
+           "' that the schema lacks");
+  }
+  for (std::size_t column = 0; column < given.size(); ++column) {
+    const Field& field = given.schema[column];
+    const std::optional<std::size_t> place = stored.find(field.name);
+    if (!place)
+      fail(Errc::invalid_argument, "the dataset '", name, "' has no column named '", field.name, "'");
+    if (stored.schema[*place] != field) {
+      fail(Errc::invalid_argument, "column '", field.name, "' of the dataset '", name, "' is ",
+           describe(stored.schema[*place]), ", not ", describe(field));
+    }
+    if (*place != column) {
+      fail(Errc::invalid_argument, "column '", field.name, "' is number ", *place + 1, " in the dataset '",
+           name, "', not ", column + 1);
+    }
+  }
+}
+
+// Runs `body(holding)` under the dataset's lock.
+template <class Body>
+Result<> with_lock(const Column& log, Deadline deadline, Body&& body) {
+  return with_all_locked({&log, 1}, deadline, [&](std::span<Guard> guards, Time until) {
+    Holding& holding = holding_of(guards.front());
+    Owner(holding).repair(until);
+    body(holding);
+    guards.front().mark_clean();
+  });
+}
+
+template <class... Rows>
+Receipt append_rows(const Dataset& dataset, Deadline deadline, Rows&&... rows) {
+  Result<Receipt> receipt = attempt([&] { return DatasetInput(dataset, rows...).append(deadline); });
+  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
+}
+
+template <class... Rows>
+Result<Submission> submit_rows(const Dataset& dataset, const SubmitOptions& options, Rows&&... rows) {
+  const Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
+  return input ? input->submit(options) : input.error();
+}
+
+}  // namespace
+
+Result<Dataset> Dataset::open(const Table& table, std::string_view name, const Schema& schema,
+                              std::uint64_t size, Deadline deadline) {
+  Peer& peer = Access::peer(table);
+  return peer.call([&] {
+    const Time until = deadline.from(peer.platform().now());
+    const auto stored = std::make_shared<const StoredShape>(Shape(schema));
+    if (size != 0) stored->require_room(name, size);
+    for (;;) {
+      Result<Dataset> opened = attempt([&] {
+        Domain domain = open_or_create(peer, name, size, true, until).value();
+        auto source = attempt([&] { return DatasetSource::of(domain, until); });
+        if (source.is(Errc::not_found)) {
+          with_lock(Column(domain), until, [&](Holding& holding) { Packer(stored).create(holding); }).value();
+          source = DatasetSource::of(domain, until);
+        }
+        require_same(name, source.value()->stored->shape, stored->shape);
+        return Dataset(*std::move(source), std::move(domain));
+      });
+      if (!opened.is(Errc::deleted)) return *std::move(opened);
+    }
+  });
+}
+
+Result<Dataset> Dataset::find(const Table& table, std::string_view name, Deadline deadline) {
+  Peer& peer = Access::peer(table);
+  return peer.call([&] {
+    const Time until = deadline.from(peer.platform().now());
+    const Domain domain = table.find(name, until).value();
+    return Dataset(DatasetSource::of(domain, until), domain);
+  });
+}
+
+Receipt Dataset::append(std::span<const Value> row, Deadline deadline) const {
+  return append_rows(*this, deadline, row);
+}
+
+Receipt Dataset::append(std::initializer_list<Value> row, Deadline deadline) const {
+  return append(std::span(row), deadline);
+}
+
+Receipt Dataset::append(const ArrowSchema& schema, const ArrowArray& batch, Deadline deadline) const {
+  return append_rows(*this, deadline, schema, batch);
+}
+
+Receipt Dataset::append(ArrowArrayStream& batches, Deadline deadline) const {
+  return append_rows(*this, deadline, batches);
+}
+
+Result<Submission> Dataset::submit(std::span<const Value> row, const SubmitOptions& options) const {
+  return submit_rows(*this, options, row);
+}
+
+Result<Submission> Dataset::submit(std::initializer_list<Value> row, const SubmitOptions& options) const {
+  return submit(std::span(row), options);
+}
+
+Result<Submission> Dataset::submit(const ArrowSchema& schema, const ArrowArray& batch,
+                                   const SubmitOptions& options) const {
+  return submit_rows(*this, options, schema, batch);
+}
+
+Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOptions& options) const {
+  return submit_rows(*this, options, batches);
+}
+
+Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
+  return with_lock(log_, deadline,
+                   [&](Holding& holding) { Packer(source()->stored).drop_before(holding, row); });
+}
+
+}  // namespace fablock

@@ -1,0 +1,118 @@
+#include "dataset/input.hpp"
+
+#include "dataset/arrow_import.hpp"
+#include "dataset/row.hpp"
+#include "dataset/source.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
+// kept.
+constexpr std::uint64_t kFewestBulkRows = 512;
+
+OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
+
+bool fits_log(const Dataset& dataset, std::size_t bytes) {
+  return frame_lines(bytes) <= most_loose_lines(open_of(dataset).entry());
+}
+
+std::vector<std::byte> frame_of(const Bulk& bulk) {
+  LooseWriter writer(*bulk.shape, bulk.rows);
+  for (const Slice& slice : bulk.slices) {
+    for (std::size_t row = 0; row < slice.rows; ++row) {
+      for (std::size_t column = 0; column < slice.columns.size(); ++column)
+        writer.add(slice.columns[column].at(bulk.shape->types[column], row));
+    }
+  }
+  return std::move(writer).finish();
+}
+
+// For one row that is too large for the log.
+Bulk bulk_of(const std::shared_ptr<const Shape>& shape, std::vector<std::byte> frame) {
+  Log log;
+  log.frames = {.rows = {{.size = frame.size()}}, .bytes = std::move(frame)};
+  log.loose = {{.rows = 1}};
+  std::vector<Array> columns = arrays_for(shape->types);
+  log.unpack(*shape, 0, 1, pointers_to(columns));
+  Bulk bulk(shape, {slice_of(columns)});
+  bulk.owned.push_back(std::move(columns));
+  return bulk;
+}
+
+}  // namespace
+
+const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.source()->stored->shape; }
+
+DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row)
+    : dataset_(dataset), frame_(encode_row(shape_of(dataset), row)) {
+  if (fits_log(dataset, frame_.size())) return;
+  bulk_ = std::make_shared<Bulk>(bulk_of({dataset.source()->stored, &shape_of(dataset)}, std::move(frame_)));
+}
+
+DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch)
+    : dataset_(dataset) {
+  take({Importer(shape_of(dataset), schema).view(batch)});
+}
+
+DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches) : dataset_(dataset) {
+  const Importer importer = Importer::of(shape_of(dataset), batches);
+  std::vector<Slice> slices;
+  for (;;) {
+    ArrowArray& batch = *batches_.emplace_back(new ArrowArray{});
+    check_stream(batches, batches.get_next(&batches, &batch));
+    if (batch.release == nullptr) break;
+    slices.push_back(importer.view(batch));
+  }
+  take(std::move(slices));
+}
+
+void DatasetInput::Release::operator()(ArrowArray* batch) const {
+  if (batch->release != nullptr) batch->release(batch);
+  delete batch;
+}
+
+void DatasetInput::take(std::vector<Slice> slices) {
+  bulk_ = std::make_shared<Bulk>(std::shared_ptr<const Shape>(dataset_.source()->stored, &shape_of(dataset_)),
+                                 std::move(slices));
+  if (bulk_->rows >= kFewestBulkRows || !fits_log(dataset_, bulk_->bytes)) return;
+  frame_ = frame_of(*bulk_);
+  if (fits_log(dataset_, frame_.size())) bulk_.reset();
+}
+
+Receipt DatasetInput::append(Deadline deadline) const {
+  Peer& peer = open_of(dataset_).peer();
+  Result<Receipt> receipt = peer.call([&] {
+    Submitter& submitter = Submitter::of(peer);
+    ThreadGuards::mine(peer.platform()).require_not_pinned(peer, open_of(dataset_).entry());
+    const std::shared_ptr<Job> job = new_job(submitter, dataset_.log_);
+    if (bulk_) {
+      job->lend_bulk(bulk_);
+    } else {
+      job->add_row(frame_);
+    }
+    const Time until = submitter.resolve(deadline);
+    // An offer that its caller has left can be settled only from its frame, which the log soon overwrites.
+    if (until != kNever) job->may_offer = false;
+    return submitter.append(job, until);
+  });
+  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
+}
+
+Result<Submission> DatasetInput::submit(const SubmitOptions& options) const {
+  Peer& peer = open_of(dataset_).peer();
+  return peer.call([&] {
+    Submitter& submitter = Submitter::of(peer);
+    std::shared_ptr<Job> job = new_job(submitter, dataset_.log_);
+    if (bulk_) {
+      job->add_bulk(bulk_->owned.empty() ? std::make_shared<Bulk>(bulk_->copy()) : bulk_);
+    } else {
+      job->rows.reserve(sizeof(RowSize) + frame_.size());
+      job->add_row(frame_);
+    }
+    return submitter.submit(std::move(job), options);
+  });
+}
+
+}  // namespace fablock::detail

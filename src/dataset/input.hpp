@@ -1,0 +1,38 @@
+// Rows that have been checked against a dataset's schema, on their way to it. A binding may try them several
+// times.
+#pragma once
+
+#include "fablock/dataset.hpp"
+#include "packed/bulk.hpp"
+
+namespace fablock::detail {
+
+struct Job;
+
+class DatasetInput {
+ public:
+  // These fail with Errc::invalid_argument, and name the column. It borrows the dataset and the array.
+  DatasetInput(const Dataset& dataset, std::span<const Value> row);
+  DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch);
+  DatasetInput(const Dataset& dataset, ArrowArrayStream& batches);
+
+  static const Shape& shape_of(const Dataset& dataset);
+  std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
+
+  Receipt append(Deadline deadline) const;
+  Result<Submission> submit(const SubmitOptions& options) const;
+
+ private:
+  struct Release {
+    void operator()(ArrowArray* batch) const;
+  };
+
+  void take(std::vector<Slice> slices);
+
+  const Dataset& dataset_;
+  std::vector<std::unique_ptr<ArrowArray, Release>> batches_;  // Those that it took from a stream.
+  std::vector<std::byte> frame_;                               // Of loose rows, unless it has `bulk_`.
+  std::shared_ptr<const Bulk> bulk_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,147 @@
+// Taking bounds and snapshots with no lock.
+#include "column/gaps.hpp"
+#include "column/scan.hpp"
+#include "dataset/snapshot.hpp"
+#include "packed/seek.hpp"
+
+namespace fablock {
+
+using namespace detail;
+using namespace std::chrono_literals;
+
+namespace {
+
+// A waiter looks again after an eighth of the time that it has waited so far, within these limits.
+constexpr Duration kShortestPause = 50us;
+constexpr Duration kLongestPause = 5ms;
+constexpr int kShareOfTheWait = 8;
+
+// Runs `body(heads, bounds)` on what was true at one moment, and again if a writer has spoiled what it read.
+template <class Body>
+auto at_one_moment(const Store& store, Platform& platform, Time deadline, Body&& body) {
+  for (;;) {
+    const Heads heads = store.read_heads();
+    const Bounds bounds = bounds_unlocked(store.log);
+    if (store.read_heads().same_rows(heads)) {
+      auto result = attempt([&] { return body(heads, bounds); });
+      // Checksums cover positions, so what passes them is right. Only a gap is recognised without one.
+      if (result && !may_have_gaps(bounds.head, bounds.tail)) return *std::move(result);
+      if (store.log.read_head() <= bounds.head && store.read_heads().same_rows(heads))
+        return *std::move(result);
+    }
+    platform.mark("dataset.look_again", store.log.entry.index);
+    if (platform.expired(deadline))
+      fail(Errc::timeout, "writers kept overtaking a look at the dataset '", store.name(), "'");
+  }
+}
+
+RowRange read_bounds(DatasetSource& source, const Store& store, Time deadline) {
+  const auto [first, cursor] =
+      at_one_moment(store, source.platform, deadline, [&](const Heads& heads, const Bounds& bounds) {
+        const Log log = read_log(store.log, bounds, source.last_bounds.get());
+        return std::pair(heads.first_row, static_cast<const LogCursor&>(log));
+      });
+  // Otherwise the frames may have been those of a later domain.
+  if (store.log.exists()) source.last_bounds.set(cursor);
+  return {first, cursor.end};
+}
+
+void choose_columns(SnapshotData& snapshot, const Selection& selection) {
+  const Shape& shape = snapshot.source->stored->shape;
+  const auto choose = [&](const std::string& name) {
+    const std::optional<std::size_t> column = shape.find(name);
+    if (!column) fail(Errc::invalid_argument, "the dataset has no column named '", name, "'");
+    if (std::ranges::count(snapshot.columns, *column) != 0)
+      fail(Errc::invalid_argument, "column '", name, "' is chosen twice");
+    snapshot.columns.push_back(*column);
+    snapshot.schema.push_back(shape.schema[*column]);
+  };
+  if (selection.columns) return void(std::ranges::for_each(*selection.columns, choose));
+  for (const Field& field : shape.schema) choose(field.name);
+}
+
+void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads, const Bounds& bounds,
+                 const Selection& selection) {
+  const RowNumber from = selection.from.value_or(heads.first_row);
+  if (from < heads.first_row) {
+    fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
+         "' was dropped; its rows now start at ", heads.first_row);
+  }
+  LogCursor known = snapshot.source->last_snapshot.get();
+  if (from < known.end) known = {};
+  const Log& log = snapshot.log = read_log(store.log, bounds, known);
+  if (from > log.end)
+    fail(Errc::out_of_range, "row ", from, " is past the end of the dataset '", store.name(), "', ", log.end);
+
+  const Place place = seek(store, log.manifest, heads, from);
+  const auto reaches = [&](const LooseFrame& frame) {
+    return frame.first_row <= from && from <= frame.end_row();
+  };
+  if (!place.known && from != heads.first_row && from != known.end && from != log.end &&
+      std::ranges::none_of(log.loose, reaches)) {
+    const auto later = std::ranges::upper_bound(log.loose, from, {}, &LooseFrame::first_row);
+    const RowNumber next = place.block < log.manifest.tail ? read_block(store, place.block).first_row
+                           : later != log.loose.end()      ? later->first_row
+                                                           : log.end;
+    fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
+         "' was lost in a restore; its rows go on at ", next);
+  }
+  snapshot.range = {from, std::clamp(selection.to.value_or(log.end), from, log.end)};
+  snapshot.may_have_gaps = from < lowest_row_at(store.log.entry, bounds.tail);
+  snapshot.first_block = place.block;
+}
+
+}  // namespace
+
+Result<DatasetReader> DatasetReader::open(const std::string& region, std::string_view name,
+                                          const OpenOptions& options) {
+  return attempt([&] { return DatasetReader(DatasetSource::of(region, name, options)); });
+}
+
+const Schema& DatasetReader::schema() const noexcept { return source_->stored->shape.schema; }
+
+Result<RowRange> DatasetReader::bounds(Deadline deadline) const {
+  return source_->maker.call([&] {
+    const Time until = deadline.from(source_->platform.now());
+    return source_->read(until, [&](const Store& store) { return read_bounds(*source_, store, until); });
+  });
+}
+
+Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline deadline) const {
+  return source_->maker.call([&] {
+    const Time until = deadline.from(source_->platform.now());
+    const auto snapshot = std::make_shared<SnapshotData>();
+    snapshot->source = source_;
+    choose_columns(*snapshot, selection);
+    source_->read(until, [&](const Store& store) {
+      return at_one_moment(store, source_->platform, until, [&](const Heads& heads, const Bounds& bounds) {
+        return choose_rows(*snapshot, store, heads, bounds, selection), true;
+      });
+    });
+    source_->last_snapshot.set(snapshot->log);
+    return Snapshot(snapshot);
+  });
+}
+
+Result<RowRange> DatasetReader::wait(RowNumber row, Deadline deadline) const {
+  return source_->maker.call([&] {
+    Platform& platform = source_->platform;
+    const Time start = platform.now();
+    const Time until = deadline.from(start);
+    for (;;) {
+      const std::optional<RowRange> found =
+          source_->read(until, [&](const Store& store) -> std::optional<RowRange> {
+            const LogCursor known = source_->last_bounds.get();
+            if (known.end <= row && known.next == tail_of(store.log.read_cargo())) return {};
+            return read_bounds(*source_, store, until);
+          });
+      if (found && found->end > row) return *found;
+      if (platform.expired(until)) fail(Errc::timeout, "the dataset has no row ", row, " yet");
+      const Time now = platform.now();
+      platform.sleep_until(
+          std::min(until, now + std::clamp((now - start) / kShareOfTheWait, kShortestPause, kLongestPause)));
+    }
+  });
+}
+
+}  // namespace fablock

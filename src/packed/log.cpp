@@ -1,0 +1,114 @@
+#include "packed/log.hpp"
+
+#include "column/gaps.hpp"
+#include "column/scan.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr RowCount kManifestMark = 0xFFFF;
+constexpr std::size_t kUsualFrameBytes = 96;
+
+using ValueSize = std::uint32_t;
+
+void add_to(std::vector<std::byte>& frame, Bytes bytes) {
+  frame.insert(frame.end(), bytes.begin(), bytes.end());
+}
+
+// Only a bug could put a malformed frame behind a checksum, but it must not make a reader overrun.
+Bytes take(Bytes& rest, std::size_t size) {
+  if (size > rest.size()) fail(Errc::corrupt, "a frame of a dataset's log is malformed");
+  return std::exchange(rest, rest.subspan(size)).first(size);
+}
+
+template <class T>
+T take(Bytes& rest) {
+  return load_as<T>(take(rest, sizeof(T)).data());
+}
+
+Bytes take_value(Bytes& rest, const Type& type) {
+  if (type.width != 0) return take(rest, type.width);
+  return take(rest, type.kind == Type::boolean ? 1 : take<ValueSize>(rest));
+}
+
+}  // namespace
+
+LooseWriter::LooseWriter(const Shape& shape, RowCount rows) : shape_(shape) {
+  frame_.reserve(kUsualFrameBytes);
+  add_to(frame_, bytes_of(rows));
+}
+
+void LooseWriter::add(std::optional<Bytes> value) {
+  if (column_ == 0) {
+    nulls_at_ = frame_.size();
+    frame_.resize(nulls_at_ + bytes_for_bits(shape_.size()));
+  }
+  if (value) {
+    if (shape_.types[column_].varies()) add_to(frame_, bytes_of(static_cast<ValueSize>(value->size())));
+    add_to(frame_, *value);
+  } else {
+    frame_[nulls_at_ + column_ / 8] |= std::byte{1} << column_ % 8;
+  }
+  if (++column_ == shape_.size()) column_ = 0;
+}
+
+std::vector<std::byte> encode_manifest(const Manifest& manifest) {
+  std::vector<std::byte> frame(sizeof kManifestMark + sizeof manifest);
+  std::memcpy(frame.data(), &kManifestMark, sizeof kManifestMark);
+  std::memcpy(&frame[sizeof kManifestMark], &manifest, sizeof manifest);
+  return frame;
+}
+
+RowNumber lowest_row_at(const DomainEntry& entry, Position at) {
+  return may_have_gaps(entry.origin, at) ? at / kGapGrid * kGapGrid : 0;
+}
+
+void Log::note(const DomainEntry& entry, std::size_t index) {
+  Bytes rest = frames[index];
+  const auto count = take<RowCount>(rest);
+  if (count == kManifestMark) {
+    manifest = take<Manifest>(rest);
+    manifest_at = frames.rows[index].position;
+    end = manifest.next_row;
+    loose.clear();
+  } else if (count != 0) {
+    const RowNumber first = std::max(end, lowest_row_at(entry, frames.rows[index].position));
+    end = loose.emplace_back(LooseFrame{first, count, index}).end_row();
+  }
+}
+
+std::size_t Log::run_from(std::size_t first) const {
+  std::size_t last = first;
+  while (last + 1 < loose.size() && loose[last].end_row() == loose[last + 1].first_row) ++last;
+  return last + 1 - first;
+}
+
+void Log::unpack(const Shape& shape, std::size_t first, std::size_t count,
+                 std::span<Array* const> into) const {
+  for (const LooseFrame& frame : std::span(loose).subspan(first, count)) {
+    Bytes rest = frames[frame.index].subspan(sizeof(RowCount));
+    for (RowCount row = 0; row < frame.rows; ++row) {
+      const Bytes nulls = take(rest, bytes_for_bits(shape.size()));
+      for (std::size_t column = 0; column < shape.size(); ++column) {
+        std::optional<Bytes> value;
+        if (!bit_at(nulls.data(), column)) value = take_value(rest, shape.types[column]);
+        if (into[column] != nullptr) into[column]->add(value);
+      }
+    }
+  }
+}
+
+Log read_log(const Ring& log, const Bounds& bounds, const LogCursor& known) {
+  const bool goes_on = known.manifest_at && known.next >= bounds.head && known.next <= bounds.tail;
+  Log read{goes_on ? known : LogCursor{.next = bounds.head}};
+  for (read.frames.next = read.next; read.frames.next < bounds.tail;)
+    add_rows(read.frames, read_owned(log, bounds, {.from = read.frames.next}));
+  read.loose.reserve(read.frames.rows.size());
+  for (std::size_t index = 0; index < read.frames.rows.size(); ++index) read.note(log.entry, index);
+  if (!read.manifest_at) fail(Errc::corrupt, "the dataset '", log.entry.name, "' has lost its manifest");
+  read.next = bounds.tail;
+  read.end = std::max(read.end, lowest_row_at(log.entry, bounds.tail));
+  return read;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,222 @@
+#include "packed/packer.hpp"
+
+#include "column/gaps.hpp"
+#include "packed/seek.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Every snapshot reads the loose rows, and fewer of them make smaller blocks. journal/datasets.md has
+// figures.
+constexpr std::uint64_t kPackAfterLines = (512 << 10) / kLineBytes;
+// A block is put together in the processor's cache.
+constexpr std::uint64_t kBlockBytes = 512 << 10;
+// Space comes back a block at a time, so a small dataset has smaller ones.
+constexpr std::uint64_t kFewestBlocks = 16;
+// A run of large appends moves the log's head only now and then.
+constexpr std::uint64_t kStaleLines = 32;
+
+// It costs no access while what is known of the head shows fewer than `enough` lines in use.
+std::uint64_t lines_in_log(Owner& owner, std::uint64_t enough) {
+  Position& head = owner.memory.known_head;
+  if (owner.tail() - std::max(head, owner.ring.entry.origin) > enough)
+    head = owner.tail() - lines_used(owner.ring, owner.bounds());
+  return owner.tail() - std::max(head, owner.ring.entry.origin);
+}
+
+// The frames before it are not erased until rows are dropped, so tokens can be settled for longer.
+void move_log_head(Owner& owner, Position head) {
+  HeadLine line = owner.ring.read_head_line();
+  if (head <= line.head) return;
+  if (!std::exchange(line.erasing, true)) owner.ring.write_head_line(line);
+  line.head = head;
+  owner.ring.write_head_line(line);
+  owner.memory.known_head = owner.tail() - lines_used(owner.ring, {head, owner.tail()});
+}
+
+// Returns where it lies.
+Position commit_manifest(Holding& holding, const Manifest& manifest) {
+  Owner owner(holding);
+  const Position at = owner.tail();
+  owner.require_room(at, 0, kManifestLines - frame_lines(0));
+  const Position end = owner.store(at, {}, encode_manifest(manifest));
+  owner.ring.publish(at, end);
+  holding.hold().commit(owner.cargo_with(end));
+  return at;
+}
+
+// Gives back the space of the blocks that have been dropped (D3).
+Heads reclaim(Holding& holding, const Store& store, Heads heads, const Manifest& manifest) {
+  if (const Position kept = seek(store, manifest, heads, heads.first_row).block; kept > heads.first_block) {
+    heads.first_block = kept;
+    store.write_heads(heads);
+  }
+  if (heads.erased == heads.first_block) return heads;
+  store.erase(holding.tenure().member->pool, heads.erased, heads.first_block);
+  heads.erased = heads.first_block;
+  store.write_heads(heads);
+  return heads;
+}
+
+// Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
+// again.
+template <class Body>
+Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body&& body) {
+  const auto write = [&](Heads heads) {
+    BlockWriter writer(store, heads, log.manifest, Owner(holding).tail());
+    body(writer);
+    heads.written = writer.manifest().tail;
+    store.write_heads(heads);
+    return writer.manifest();
+  };
+  const Heads heads = store.read_heads();
+  const Result<Manifest> written = attempt([&] { return write(heads); });
+  if (!written) store.log.fabric.fence();
+  if (!written.is(Errc::column_full)) return *written;
+  const Heads reclaimed = reclaim(holding, store, heads, log.manifest);
+  return reclaimed.erased == heads.erased ? *written : write(reclaimed);
+}
+
+}  // namespace
+
+void BlockWriter::add(const Log& log) {
+  std::vector<Array> columns = arrays_for(store_.shape.types);
+  std::size_t first = 0;
+  while (first < log.loose.size() && log.loose[first].end_row() <= heads_.first_row) ++first;
+  while (first < log.loose.size()) {
+    const std::size_t count = log.run_from(first);
+    for (Array& column : columns) column.clear();
+    log.unpack(store_.shape, first, count, pointers_to(columns));
+    add(columns, log.loose[first].first_row, false, false);
+    first += count;
+  }
+  manifest_.next_row = log.end;
+}
+
+void BlockWriter::add(const Bulk& bulk) {
+  require_room(bulk.bytes / kLineBytes);
+  if (manifest_.next_row + bulk.rows > kMaxPosition)
+    fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its row numbers");
+  bool continues = false;
+  bulk.for_each_part(std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks),
+                     [&](std::vector<Array>& columns, bool last) {
+                       add(columns, manifest_.next_row, std::exchange(continues, true), !last);
+                     });
+}
+
+void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued) {
+  require_room(lines_for(columns));
+  extend(manifest_, post_block(store_,
+                               {.position = manifest_.tail,
+                                .first_row = first_row,
+                                .commit = commit_,
+                                .continued = continued,
+                                .continues = continues,
+                                .links = manifest_.links},
+                               columns));
+}
+
+void BlockWriter::require_room(std::uint64_t lines) const {
+  if (manifest_.tail + lines > kMaxPosition)
+    fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its positions");
+  const std::uint64_t free = store_.capacity() - std::min(store_.capacity(), manifest_.tail - heads_.erased);
+  if (lines <= free) return;
+  fail(Errc::column_full, "the dataset '", store_.name(), "' is full: its next rows need ",
+       lines * kLineBytes, " bytes, and ", free * kLineBytes, " of its ", store_.log.entry.extent.size,
+       " are free");
+}
+
+Store Packer::store_of(const Owner& owner) {
+  if (!stored_) stored_ = StoredShape::read(owner.ring);
+  return {owner.ring, *stored_};
+}
+
+void Packer::create(Holding& holding) {
+  const Owner owner(holding);
+  if (owner.tail() != owner.ring.entry.origin) return;
+  const Store store = store_of(owner);
+  store.write_shape();
+  store.write_heads({});
+  commit_manifest(holding, {});
+}
+
+std::uint64_t Packer::make_room(Holding& holding) {
+  Owner owner(holding);
+  const std::uint64_t capacity = owner.ring.capacity();
+  const std::uint64_t limit = std::min(capacity / 4 * 3, kPackAfterLines);
+  std::uint64_t used = capacity;
+  std::uint64_t progress = 0;
+  const Result<> packed = attempt([&] {
+    if (used = lines_in_log(owner, limit); used <= limit) return obstacle_.reset();
+    const Store store = store_of(owner);
+    const Heads heads = store.read_heads();
+    progress = heads.first_row + heads.erased;
+    if (obstacle_ && obstacle_->progress == progress &&
+        obstacle_->extent_bytes == owner.ring.entry.extent.size)
+      return;
+    pack(holding, store, read_log(owner.ring, owner.bounds()));
+    used = lines_in_log(owner, limit);
+    obstacle_.reset();
+  });
+  if (packed.is(Errc::column_full) || packed.is(Errc::corrupt) || packed.is(Errc::exhausted)) {
+    obstacle_ = {packed.error(), progress, owner.ring.entry.extent.size};
+  } else if (packed.is(Errc::no_space)) {
+    obstacle_ = {packed.error(), progress, 0};
+  } else {
+    packed.value();
+  }
+  return capacity - std::min(capacity, used + kManifestLines);
+}
+
+void Packer::pack(Holding& holding, const Store& store, const Log& log) {
+  Owner owner(holding);
+  move_log_head(owner, *log.manifest_at);
+  if (*log.manifest_at + kManifestLines == owner.tail()) return;
+  holding.peer().platform().mark("dataset.pack", owner.ring.entry.index);
+  const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) { writer.add(log); });
+  move_log_head(owner, commit_manifest(holding, manifest));
+}
+
+void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
+  const Result<> room = attempt([&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); });
+  if (room.is(Errc::column_full) && obstacle_) throw Error(obstacle_->error);
+  room.value();
+}
+
+void Packer::store(Holding& holding, const Bulk& bulk) {
+  Owner owner(holding);
+  const Store store = store_of(owner);
+  const Bounds bounds = owner.bounds();
+  const Log log = read_log(owner.ring, bounds);
+  if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, *log.manifest_at);
+  holding.peer().platform().mark("dataset.bulk", owner.ring.entry.index);
+  const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) {
+    writer.add(log);
+    writer.add(bulk);
+  });
+  owner.store(owner.tail(), {}, encode_manifest(manifest));
+}
+
+void Packer::drop_before(Holding& holding, RowNumber row) {
+  Owner owner(holding);
+  const Store store = store_of(owner);
+  Heads heads = store.read_heads();
+  const Log log = read_log(owner.ring, owner.bounds());
+  if (row > log.end) {
+    fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ", log.end);
+  }
+  if (row > heads.first_row) {
+    heads.first_row = row;
+    store.write_heads(heads);
+    holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
+  }
+  reclaim(holding, store, heads, log.manifest);
+  if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
+    pack(holding, store, log);
+  } else {
+    move_log_head(owner, *log.manifest_at);
+  }
+  owner.drop_and_erase(owner.ring.read_head());
+}
+
+}  // namespace fablock::detail

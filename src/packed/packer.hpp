@@ -1,0 +1,64 @@
+// What a dataset's owner does: it packs the log, writes large appends as blocks, and drops rows.
+#pragma once
+
+#include "column/owner.hpp"
+#include "packed/bulk.hpp"
+#include "packed/log.hpp"
+
+namespace fablock::detail {
+
+// Starts the writes of blocks past a manifest's tail. They mean nothing until manifest() is committed at
+// `commit`. Whatever does not fit fails with Errc::column_full.
+class BlockWriter {
+ public:
+  BlockWriter(const Store& store, const Heads& heads, const Manifest& manifest, Position commit)
+      : store_(store), heads_(heads), manifest_(manifest), commit_(commit) {}
+
+  // The log's loose rows, but for frames that have been dropped. Later rows are numbered from the log's end.
+  void add(const Log& log);
+  void add(const Bulk& bulk);
+  const Manifest& manifest() const { return manifest_; }
+
+ private:
+  void add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued);
+  void require_room(std::uint64_t lines) const;
+
+  const Store& store_;
+  Heads heads_;
+  Manifest manifest_;
+  Position commit_;
+};
+
+// One peer's way of writing a dataset. Only the thread that holds the lock uses it.
+class Packer {
+ public:
+  Packer() = default;
+  explicit Packer(std::shared_ptr<const StoredShape> stored) : stored_(std::move(stored)) {}
+
+  // Stores the schema and commits the first manifest, unless the dataset has them.
+  void create(Holding& holding);
+  // Comes before rows are stored. It packs a log that is filling, in a commit of its own, and gives the lines
+  // that rows may then take. Those are at least most_loose_lines(), unless the dataset is full or damaged.
+  std::uint64_t make_room(Holding& holding);
+  // Fails unless that many lines of rows fit at `at`, and a manifest after them.
+  void require_room(Owner& owner, Position at, std::uint64_t lines) const;
+  // Writes the blocks, and stores their manifest at the tail without flushing it.
+  void store(Holding& holding, const Bulk& bulk);
+  void drop_before(Holding& holding, RowNumber row);
+
+ private:
+  // Why the log could not be packed, and what must change before another try.
+  struct Obstacle {
+    Error error;
+    std::uint64_t progress;  // A sum of heads, so it grows when either does.
+    std::uint64_t extent_bytes;
+  };
+
+  Store store_of(const Owner& owner);
+  void pack(Holding& holding, const Store& store, const Log& log);
+
+  std::shared_ptr<const StoredShape> stored_;
+  std::optional<Obstacle> obstacle_;
+};
+
+}  // namespace fablock::detail

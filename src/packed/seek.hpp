@@ -1,0 +1,17 @@
+// Finding a row among a dataset's blocks.
+#pragma once
+
+#include "packed/block.hpp"
+
+namespace fablock::detail {
+
+struct Place {
+  Position block = 0;  // The first block that has that row or later ones, or else the manifest's tail.
+  // The row is in that block, or just after an earlier one. If not, it is loose or was lost in a restore.
+  bool known = false;
+};
+
+// It follows links back from the manifest, so it reads few headers, and none of earlier rows but the nearest.
+Place seek(const Store& store, const Manifest& manifest, const Heads& heads, RowNumber row);
+
+}  // namespace fablock::detail

@@ -1,0 +1,198 @@
+#include "packed/store.hpp"
+
+#include "catalogue/erase.hpp"
+#include "packed/array.hpp"
+#include "platform/hash.hpp"
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::array kHeadFields{&Heads::first_row, &Heads::first_block, &Heads::erased, &Heads::written};
+
+// Each copy of the schema starts with this. Then come each column's name, type and '0' or '1', ended by
+// zeros.
+struct SchemaHeader {
+  std::uint64_t checksum;
+  std::uint64_t size;
+};
+
+Address heads_line(const DomainEntry& entry) { return entry.extent.address + entry.ring_bytes(); }
+
+std::uint64_t seed_of(const Ring& log) {
+  return log.layout.salt() ^ (log.entry.generation * kMaxDomains * 2 + log.entry.index);
+}
+
+// The word does not depend on its address, which changes when the dataset grows.
+CheckedWord head_word(const Ring& log, std::size_t word) { return {0, word, kPositionBits, seed_of(log)}; }
+
+std::uint64_t schema_checksum(const Ring& log, Bytes copy) {
+  return hash(copy.subspan(sizeof(SchemaHeader::checksum)), seed_of(log));
+}
+
+// The copies' lines take turns, so that either can be found without the other.
+std::vector<std::byte> read_copy(const Ring& log, std::size_t copy, std::uint64_t lines) {
+  const Address first = heads_line(log.entry) + (1 + copy) * kLineBytes;
+  log.fabric.invalidate(first, (2 * lines - 1) * kLineBytes);
+  log.fabric.fence();
+  std::vector<std::byte> bytes(lines * kLineBytes);
+  for (std::uint64_t line = 0; line < lines; ++line)
+    log.fabric.load(first + 2 * line * kLineBytes, std::span(bytes).subspan(line * kLineBytes, kLineBytes));
+  return bytes;
+}
+
+Schema decode_schema(Bytes copy) {
+  std::string_view rest(reinterpret_cast<const char*>(copy.data()), copy.size());
+  rest.remove_prefix(sizeof(SchemaHeader));
+  const auto take = [&] {
+    std::string word(rest.substr(0, rest.find('\0')));
+    rest.remove_prefix(std::min(word.size() + 1, rest.size()));
+    return word;
+  };
+  Schema schema;
+  while (rest.find_first_not_of('\0') != std::string_view::npos)
+    schema.push_back({take(), take(), take() == "1"});
+  return schema;
+}
+
+}  // namespace
+
+void request_heads(const Ring& log) { request_line(log.fabric, heads_line(log.entry)); }
+
+Heads load_heads(const Ring& log) {
+  const Line line = load_line(log.fabric, heads_line(log.entry));
+  Heads heads;
+  for (std::size_t word = 0; word < kHeadFields.size(); ++word) {
+    const auto value = head_word(log, word).get(line);
+    if (!value) fail(Errc::corrupt, "the heads of the dataset '", log.entry.name, "' are damaged");
+    heads.*kHeadFields[word] = *value;
+  }
+  return heads;
+}
+
+StoredShape::StoredShape(Shape shape) : shape(std::move(shape)), encoded(sizeof(SchemaHeader)) {
+  for (const Field& field : this->shape.schema) {
+    for (const std::string& word : {field.name, field.type, std::string(field.nullable ? "1" : "0")}) {
+      const Bytes bytes = std::as_bytes(std::span(word.c_str(), word.size() + 1));
+      encoded.insert(encoded.end(), bytes.begin(), bytes.end());
+    }
+  }
+  encoded.resize((encoded.size() + kLineBytes - 1) / kLineBytes * kLineBytes);
+  const SchemaHeader header{0, encoded.size()};
+  std::memcpy(encoded.data(), &header, sizeof header);
+}
+
+std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
+  constexpr std::uint64_t kMostBytes = 1 << 20;
+  const std::uint64_t room =
+      std::min(kMostBytes, (log.entry.extent.size - log.entry.ring_bytes() - kLineBytes) / 2);
+  for (const std::size_t copy : {0, 1}) {
+    const auto header = load_as<SchemaHeader>(read_copy(log, copy, 1).data());
+    if (header.size < kLineBytes || header.size > room) continue;
+    const std::vector<std::byte> bytes = read_copy(log, copy, header.size / kLineBytes);
+    if (schema_checksum(log, bytes) == header.checksum)
+      return std::make_shared<StoredShape>(Shape(decode_schema(bytes)));
+  }
+  fail(Errc::corrupt, "the schema of the dataset '", log.entry.name, "' is damaged");
+}
+
+void StoredShape::require_room(std::string_view name, std::uint64_t bytes) const {
+  const std::uint64_t least = std::max(kMinDatasetBytes, 4 * lines() * kLineBytes);
+  if (bytes < least)
+    fail(Errc::invalid_argument, "the dataset '", name, "' needs at least ", least, " bytes, not ", bytes);
+}
+
+Store::Store(const Ring& log, const StoredShape& stored)
+    : log(log),
+      shape(stored.shape),
+      stored_(stored),
+      base_(heads_line(log.entry) + stored.lines() * kLineBytes) {
+  const Extent& extent = log.entry.extent;
+  stored.require_room(name(), extent.size);
+  bytes_ = (extent.address + extent.size - base_) / kLineBytes * kLineBytes;
+}
+
+std::uint64_t Store::seed() const { return seed_of(log); }
+
+Heads Store::read_heads() const {
+  request_heads(log);
+  log.fabric.fence();
+  const Heads heads = load_heads(log);
+  log.fabric.secure(heads_line(log.entry));
+  return heads;
+}
+
+std::optional<RowNumber> Store::read_first_row_if_intact() const {
+  return head_word(log, 0).get(read_line(log.fabric, heads_line(log.entry)));
+}
+
+void Store::write_heads(const Heads& heads) const {
+  Line line{};
+  for (std::size_t word = 0; word < kHeadFields.size(); ++word)
+    head_word(log, word).put(line, heads.*kHeadFields[word]);
+  write_line(log.fabric, heads_line(log.entry), line);
+}
+
+void Store::write_shape() const {
+  std::vector<std::byte> copy = stored_.encoded;
+  const std::uint64_t checksum = schema_checksum(log, copy);
+  std::memcpy(copy.data(), &checksum, sizeof checksum);
+  for (std::size_t line = 0; line + 1 < stored_.lines(); ++line) {
+    post_line(log.fabric, heads_line(log.entry) + (1 + line) * kLineBytes,
+              load_as<Line>(&copy[line / 2 * kLineBytes]));
+  }
+  log.fabric.fence();
+}
+
+bool Store::has_both_copies_of_shape() const {
+  const std::uint64_t lines = stored_.encoded.size() / kLineBytes;
+  return read_copy(log, 0, lines) == read_copy(log, 1, lines);
+}
+
+// Calls `visit(address, offset, size)` once, or twice if the range wraps.
+template <class Visit>
+void Store::for_each_piece(std::uint64_t place, std::size_t size, Visit&& visit) const {
+  if (size == 0) return;
+  if (size > bytes_) fail(Errc::corrupt, "the dataset '", name(), "' claims more rows than its extent holds");
+  const std::size_t before_the_end = std::min(size, bytes_ - place % bytes_);
+  visit(base_ + place % bytes_, 0, before_the_end);
+  if (before_the_end < size) visit(base_, before_the_end, size - before_the_end);
+}
+
+void Store::request(std::uint64_t place, std::size_t size) const {
+  for_each_piece(place, size, [&](Address address, std::size_t, std::size_t part) {
+    log.fabric.invalidate(address, part);
+  });
+}
+
+void Store::load(std::uint64_t place, std::span<std::byte> into) const {
+  for_each_piece(place, into.size(), [&](Address address, std::size_t offset, std::size_t part) {
+    log.fabric.load(address, into.subspan(offset, part));
+  });
+}
+
+void Store::post(Position at, Bytes lines) const {
+  for_each_piece(at * kLineBytes, lines.size(), [&](Address address, std::size_t offset, std::size_t part) {
+    const Result<> stored = attempt([&] { log.fabric.store(address, lines.subspan(offset, part)); });
+    // Even after a failure. Lines left in the cache could land later, on another owner's blocks.
+    log.fabric.flush(address, part);
+    if (!stored) log.fabric.fence();
+    stored.value();
+  });
+}
+
+std::vector<AddressRange> Store::ranges(Position from, Position to) const {
+  std::vector<AddressRange> ranges;
+  for_each_piece(from * kLineBytes, (to - from) * kLineBytes,
+                 [&](Address address, std::size_t, std::size_t part) {
+                   ranges.push_back({address, address + part});
+                 });
+  return ranges;
+}
+
+void Store::erase(Pool& pool, Position from, Position to) const {
+  for (const AddressRange range : ranges(from, to)) detail::erase(pool, log.fabric, range);
+  log.fabric.fence();
+}
+
+}  // namespace fablock::detail

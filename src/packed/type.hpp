@@ -1,0 +1,56 @@
+// The types that a dataset can hold, under their own names and under Arrow's.
+#pragma once
+
+#include "fablock/schema.hpp"
+
+namespace fablock::detail {
+
+struct Type {
+  enum Kind : std::uint8_t {
+    null,
+    boolean,
+    signed_integer,
+    unsigned_integer,
+    floating,
+    date,
+    timestamp,
+    decimal,
+    string,
+    binary
+  };
+
+  // Both fail with Errc::invalid_argument, naming the column and the type.
+  static Type named(std::string_view column, std::string_view name);
+  static Type of_format(std::string_view column, std::string_view format);
+
+  // Its values have lengths of their own.
+  bool varies() const { return width == 0 && (kind == string || kind == binary); }
+  // Values of that type are stored as its own are.
+  bool accepts(const Type& other) const {
+    return name == other.name || (varies() && other.varies() && kind == other.kind);
+  }
+
+  std::string name;
+  std::string format;  // Arrow's.
+  Kind kind = null;
+  std::uint32_t width = 0;  // Of a value in bytes, or 0 if that is not a fixed number of them.
+  bool large = false;       // Arrow gives it offsets of 64 bits.
+  int precision = 0;
+  int scale = 0;  // A decimal's digits after the point, or a timestamp's after the second.
+};
+
+// A schema that has been checked, with its types spelled one way.
+struct Shape {
+  explicit Shape(Schema fields);
+
+  std::size_t size() const { return types.size(); }
+  std::optional<std::size_t> find(std::string_view column) const;
+
+  Schema schema;
+  std::vector<Type> types;
+};
+
+[[noreturn]] void refuse_type(std::string_view column, std::string_view type);
+bool is_utf8(Bytes text);
+
+}  // namespace fablock::detail

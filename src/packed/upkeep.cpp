@@ -1,0 +1,98 @@
+#include "packed/upkeep.hpp"
+
+#include <numeric>
+
+#include "column/scan.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kLinesPerCopy = 4096;
+
+bool has_schema(const Ring& log) { return tail_of(log.read_cargo()) != log.entry.origin; }
+
+Log read_live_log(const Ring& log) {
+  for (;;) {
+    const Bounds bounds = bounds_unlocked(log);
+    Result<Log> read = attempt([&] { return read_log(log, bounds); });
+    if (read || log.read_head() <= bounds.head) return *std::move(read);
+  }
+}
+
+}  // namespace
+
+void verify_block(const Store& store, const Block& block) {
+  std::vector<std::size_t> all(store.shape.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<Array> columns = arrays_for(store.shape.types);
+  read_chunks(store, {&block, 1}, all, columns);
+}
+
+DatasetTotals verify_dataset(const Ring& ring) {
+  if (!has_schema(ring)) return {};
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(ring);
+  const Store store(ring, *stored);
+  if (!store.has_both_copies_of_shape())
+    fail(Errc::corrupt, "one copy of the schema of the dataset '", store.name(), "' is damaged");
+  const Heads heads = store.read_heads();
+  const Log log = read_live_log(ring);
+  const Position tail = log.manifest.tail;
+  if (heads.first_row > log.end || heads.first_block > tail || heads.erased > heads.first_block ||
+      store.read_heads().written < tail)
+    fail(Errc::corrupt, "the heads of the dataset '", store.name(), "' do not match its log");
+
+  DatasetTotals totals{.bytes = log.frames.bytes.size()};
+  const auto count = [&](RowNumber first, RowNumber end) {
+    totals.rows += std::max(end, heads.first_row) - std::max(first, heads.first_row);
+  };
+  for (const LooseFrame& frame : log.loose) count(frame.first_row, frame.end_row());
+  for (Position at = heads.first_block; at < tail;) {
+    const Result<> verified = attempt([&] {
+      const Block block = read_block(store, at);
+      if (block.commit > *log.manifest_at || block.end_row() > log.manifest.next_row)
+        fail(Errc::corrupt, "the blocks of the dataset '", store.name(), "' do not match its log");
+      verify_block(store, block);
+      count(block.first_row, block.end_row());
+      totals.bytes += block.lines * kLineBytes;
+      at = block.end();
+    });
+    // A drop may have overtaken it.
+    const Position first = verified.is(Errc::corrupt) ? store.read_heads().first_block : 0;
+    if (first <= at) verified.value();
+    at = std::max(at, first);
+  }
+  return totals;
+}
+
+std::vector<AddressRange> ranges_beside_log(const Ring& log) {
+  if (!has_schema(log)) return {};
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(log);
+  const Store store(log, *stored);
+  const Heads heads = store.read_heads();
+  std::vector<AddressRange> ranges = store.ranges(heads.first_block, heads.written);
+  ranges.push_back(store.preamble());
+  return ranges;
+}
+
+void copy_beside_log(const Ring& from, const Ring& to) {
+  if (!has_schema(from)) return;
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(from);
+  const Store source(from, *stored);
+  const Store target(to, *stored);
+  const Heads heads = source.read_heads();
+  if (heads.written - heads.erased > target.capacity())
+    fail(Errc::invalid_argument, "the dataset '", source.name(),
+         "' must grow by more, to make room for its larger log");
+  target.write_shape();
+  target.write_heads(heads);
+  std::vector<std::byte> lines;
+  for (Position at = heads.first_block; at < heads.written; at += kLinesPerCopy) {
+    lines.resize(std::min(kLinesPerCopy, heads.written - at) * kLineBytes);
+    source.request(at * kLineBytes, lines.size());
+    from.fabric.fence();
+    source.load(at * kLineBytes, lines);
+    target.post(at, lines);
+  }
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,26 @@
+// What checking, growing and backing up a dataset need beyond what they do for its log, as for any column.
+// A dataset that has no schema yet has nothing more.
+#pragma once
+
+#include "packed/log.hpp"
+
+namespace fablock::detail {
+
+struct DatasetTotals {
+  std::uint64_t rows = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Reads all of it, with no lock, and fails with Errc::corrupt at the first damage.
+DatasetTotals verify_dataset(const Ring& log);
+// Fails with Errc::corrupt unless each of its chunks is intact.
+void verify_block(const Store& store, const Block& block);
+
+// The rest is for the dataset's owner.
+
+// What it uses of its extent, beside its log.
+std::vector<AddressRange> ranges_beside_log(const Ring& log);
+// Starts the writes that copy all that to the same dataset in a larger extent.
+void copy_beside_log(const Ring& from, const Ring& to);
+
+}  // namespace fablock::detail

@@ -1,0 +1,126 @@
+// Datasets that are taken back to a backup, or damaged, and then restored.
+#include "tests/dataset/ids.hpp"
+#include "tests/restore/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kSize = 16 << 10;
+
+Dataset events(const Rig& rig) { return samples(rig.open(), kSize); }
+
+// Each append's ids. Some are dropped, some packed, and the last are loose.
+std::vector<Ids> furnish(const Dataset& dataset, sim::SampleId next = 0) {
+  std::vector<Ids> appends;
+  for (const sim::SampleId count : {100, 1, 1, 150, 1, 70, 1, 2, 1}) {
+    append_samples(dataset, next, count).value();
+    appends.push_back(ids_from(next, next + count));
+    next += count;
+  }
+  return appends;
+}
+
+// True if the ids are some of the appends, each whole, in order.
+bool is_made_of(const Ids& ids, const std::vector<Ids>& appends) {
+  auto rest = ids.begin();
+  for (const Ids& append : appends) {
+    if (ids.end() - rest >= std::ssize(append) && std::equal(append.begin(), append.end(), rest))
+      rest += std::ssize(append);
+  }
+  return rest == ids.end();
+}
+
+void expect_usable(const Rig& rig, const Ids& ids) {
+  EXPECT_THAT(rig.faults(), IsEmpty());
+  const Dataset dataset = events(rig);
+  const RowNumber end = dataset.bounds()->end;
+  append_singly(dataset, 5000, 5020);
+  EXPECT_EQ(ids_in(dataset), ids + ids_from(5000, 5020));
+  dataset.drop_before(end + 1).value();
+  EXPECT_EQ(ids_in(dataset), ids_from(5001, 5020));
+}
+
+TEST(DatasetRestore, RowsKeepTheirNumbersAndNoLostRowsNumberIsUsedAgain) {
+  Rig rig;
+  furnish(events(rig));
+  const Rig::Copy backup = rig.copy_stripe();
+  append_singly(events(rig), 327, 330);
+  for (int restores = 0; restores < 2; ++restores) {
+    if (restores == 0) rig.put_back(backup);
+    EXPECT_THAT(rig.restore().losses, IsEmpty());
+    const Dataset dataset = events(rig);
+    const sim::SampleId first = 1000 + 100 * restores;
+    const RowNumber end = dataset.bounds()->end;
+    for (const sim::SampleId last : {first + 1, first + 30}) {
+      append_singly(dataset, last == first + 1 ? first : first + 1, last);
+      const Ids later = restores == 0 ? ids_from(1000, last) : ids_from(1000, 1030) + ids_from(first, last);
+      EXPECT_EQ(ids_in(dataset, {.from = 320}), ids_from(320, 327) + later);
+      EXPECT_EQ(ids_in(dataset, {.from = 327}), later);
+      EXPECT_EQ(ids_in(dataset, {.from = end}), ids_from(first, last));
+      EXPECT_THAT(refusal(dataset.snapshot({.from = 329}), Errc::truncated), HasSubstr("lost in a restore"));
+    }
+  }
+  expect_usable(rig, ids_from(0, 327) + ids_from(1000, 1030) + ids_from(1100, 1130));
+}
+
+TEST(DatasetRestore, DamageToAnyLineIsNamedOrHarmlessAndCostsOnlyWholeAppends) {
+  Rig rig;
+  std::vector<Ids> appends = furnish(events(rig));
+  const Ids all = ids_in(events(rig));
+  const detail::Extent extent = rig.entry("events").extent;
+  const Rig::Copy backup = rig.copy_stripe();
+  std::size_t harmful = 0;
+  for (detail::Address line = extent.address; line < extent.address + kSize / 2 && !HasFailure();
+       line += detail::kLineBytes) {
+    SCOPED_TRACE(line - extent.address);
+    rig.put_back(backup);
+    rig.flip(line, 9);
+    const auto read =
+        detail::attempt([&] { return ids_in(DatasetReader::open(rig.path(), "events").value()); });
+    EXPECT_TRUE(read.is(Errc::corrupt) ? !rig.faults().empty() : *read == all);
+    if (rig.faults().empty()) continue;
+    ++harmful;
+    const bool named = names(rig.restore(), "events");
+    const Ids left = ids_in(events(rig));
+    EXPECT_TRUE(is_made_of(left, appends));
+    EXPECT_GE(left.size() + 150, all.size());
+    EXPECT_TRUE(named || left == all);
+    expect_usable(rig, left);
+  }
+  EXPECT_GT(harmful, 80U);
+}
+
+TEST(DatasetRestore, PagesOfDifferentAgesLeaveOnlyWholeAppendsUnderTheirOwnNumbersOrNewOnes) {
+  Rig rig;
+  std::vector<Ids> appends = furnish(events(rig));
+  const Rig::Copy older = rig.copy_stripe();
+  events(rig).drop_before(102).value();
+  std::ranges::copy(furnish(events(rig), 327), std::back_inserter(appends));
+  const Rig::Copy newer = rig.copy_stripe();
+  const detail::Extent extent = rig.entry("events").extent;
+  const auto age = [&](detail::Address from, std::uint64_t size) {
+    rig.put_back({from, {older.second.begin() + from, older.second.begin() + from + size}});
+  };
+  // The table, the log, and then the rest in three pieces.
+  const std::array<std::uint64_t, 5> starts{0, 1 << 10, 4 << 10, 8 << 10, kSize};
+  for (unsigned old = 0; old < 1U << starts.size() && !HasFailure(); ++old) {
+    SCOPED_TRACE(old);
+    rig.put_back(newer);
+    if (old % 2 != 0) age(0, extent.address);
+    for (std::size_t piece = 1; piece < starts.size(); ++piece) {
+      if ((old >> piece) % 2 != 0) age(extent.address + starts[piece - 1], starts[piece] - starts[piece - 1]);
+    }
+    rig.restore();
+    const Dataset dataset = events(rig);
+    for (const auto& [row, id] : sim::read_samples(dataset.snapshot().value()).value())
+      EXPECT_TRUE(row == RowNumber(id) || row > 1U << 30);
+    EXPECT_TRUE(is_made_of(ids_in(dataset), appends));
+    expect_usable(rig, ids_in(dataset));
+  }
+}
+
+}  // namespace
+}  // namespace fablock::test
