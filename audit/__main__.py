@@ -25,7 +25,7 @@ from audit.scenarios import IDLE_SCENARIOS, SCENARIOS, Scenario, run_idle_scenar
 PARTS = [scenario.name for scenario in SCENARIOS + IDLE_SCENARIOS] + ["drills"]
 FAULTS = sorted({fault.__name__ for scenario in SCENARIOS for fault in scenario.faults()})
 SIDE_BY_SIDE = 3  # Scenarios at one time. Most of their time goes on waiting.
-LOAD_CLIENTS = ["c++", "c", "python", "command"]
+LOAD_CLIENTS = ["c++", "c", "python", "command", "pulse"]
 
 
 def parse() -> argparse.Namespace:
@@ -80,7 +80,7 @@ def parse() -> argparse.Namespace:
                 "--clients",
                 nargs="+",
                 choices=LOAD_CLIENTS,
-                default=["c++", "c++", "c", "python", "command"],
+                default=["c++", *LOAD_CLIENTS],
             )
         if name in ("reclaim", "sweep", "snapshot"):
             step.add_argument("--cut-off", action="store_true", help="the holder is on another machine")

@@ -143,7 +143,7 @@ def run_scenario(
         world, reached_by = build_world(scenario, folder, tuning, stack)
         members = [Member(host, role, reached_by[host]) for host in ROLES for role in ROLES[host]]
         members[0].lease_ms = LONGER_LEASE * scenario.dead_after_ms
-        world.fleet.members = members
+        world.fleet.members = members + [Member(STEADY_HOST, "pulse", world.region)] * scenario.calm
         faults = among(scenario.faults(), wanted)
         end = time.monotonic() + seconds
         while True:

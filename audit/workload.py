@@ -13,7 +13,7 @@ COLUMNS = [f"column/{index}" for index in range(4)]
 COLUMN_BYTES = 1 << 18
 KEPT = [f"kept/{index}" for index in range(8)]  # Held by a peer that is about to be revoked.
 IDLE = "idle/"  # The same, but nobody asks for these afterwards.
-SPARE_DOMAINS = 32  # Room for all but the idle domains.
+SPARE_DOMAINS = 64  # Room for all but the idle domains.
 BLOCK_OFFSET = 40
 BLOCK_WORDS = 24
 

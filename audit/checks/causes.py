@@ -17,6 +17,7 @@ ALSO_POSSIBLE = {
     "append": {"timeout", "column_full", "unknown", "deleted", "killed", "truncated"},
     "flush": {"column_full", "truncated"},
     "settle": {"timeout", "truncated", "deleted", "killed"},
+    "pulse": {"unknown_outcome"},
     "bounds": {"timeout"},
     "rows": {"timeout", "truncated"},
 }

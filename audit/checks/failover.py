@@ -31,6 +31,8 @@ def no_life_ends(history: History, verdict: Verdict) -> None:
     calls = calls_before_a_stall(history)
     for call in calls:
         verdict.require(call["result"] != "revoked", "no fault struck this peer", call)
+        if call["op"] == "pulse":
+            verdict.require(call["result"] != "unknown_outcome", "an append was left in doubt", call)
         if "submission" in call:
             verdict.require(call["outcome"] != "unknown", "only a revocation can leave it in doubt", call)
         if call["op"] == "life":
@@ -56,11 +58,11 @@ def elections(history: History) -> int:
 
 
 def waits_are_short(history: History, verdict: Verdict) -> None:
-    """Appends, submits, and a guard's reads and writes. A ledger's lock may wait for a slow owner too."""
+    """The pulses, and a guard's reads and writes. Other calls wait for other owners too."""
     outages = [call for call in history.calls("fault") if call["kind"] in OUTAGES]
     limit, longest, began = FAILOVER_LIMIT if verdict.quiet else LIMIT_WHEN_BUSY, 0, 0
-    for call in history.calls("append", "read", "write"):
-        if call["result"] == "lost" or call.client.interface == "command":
+    for call in history.calls("pulse", "read", "write"):
+        if call["result"] == "lost":
             continue
         if any(each["start"] <= call["end"] and call["start"] <= each["end"] for each in outages):
             continue

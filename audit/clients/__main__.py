@@ -12,6 +12,7 @@ from audit.clients.command import CommandUser
 from audit.clients.holder import Ending
 from audit.clients.load import python_load
 from audit.clients.peer import Peer
+from audit.clients.pulse import take_the_pulse
 from audit.clients.snapshot import LocalServer
 from audit.record import Recorder, error_name
 from audit.wire import Rejected
@@ -35,6 +36,7 @@ def play(given: argparse.Namespace, recorder: Recorder) -> int:
     take = reclaim.reclaim_after_cut_off if given.cut_off else reclaim.reclaim
     seated: dict[str, Callable[[Peer], None]] = {
         "python": python_load,
+        "pulse": take_the_pulse,
         "prepare": chores.prepare,
         "stand-by": holder.stand_by,
         "sit": holder.sit,
