@@ -1,9 +1,12 @@
 #include "sim/platform.hpp"
 
+#include "platform/interruption.hpp"
+
 namespace fablock::sim {
 namespace {
 
 using detail::Activity;
+using detail::Interruption;
 
 constexpr Duration kYieldTime{50};
 constexpr Duration kTaskStartTime{500};
@@ -48,7 +51,9 @@ class SimulatedPlatform final : public detail::Platform {
   Time now() override { return core_.scheduler.now(); }
   // A dead process waits for nothing that has a limit, such as its submissions as it closes.
   bool expired(Time deadline) override {
-    if (process_.alive() || deadline == kNever) return now() >= deadline;
+    if (deadline == kNever) return false;
+    Interruption* const interruption = Interruption::current();
+    if (process_.alive()) return now() >= deadline || (interruption != nullptr && interruption->poll(now()));
     process_.wait(nullptr, now() + std::chrono::microseconds(100));
     return true;
   }
@@ -67,6 +72,8 @@ class SimulatedPlatform final : public detail::Platform {
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override {
     if (word.load() != expected) return;
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
+    if (Interruption* const interruption = Interruption::current())
+      deadline = interruption->before_sleep(*this, word, deadline);
     process_.wait(&word, deadline);
   }
   void wake(const std::atomic<std::uint32_t>* word) override { process_.wake(word); }

@@ -25,6 +25,8 @@ namespace fablock {
 
 namespace detail {
 class SeatlessColumn;
+class Tie;
+class TiedCall;
 }  // namespace detail
 
 class Submission;
@@ -127,6 +129,12 @@ class Column {
   // The bytes of the extent that a row of this size takes, when it is appended to one column.
   static std::uint64_t footprint(std::size_t row_bytes) noexcept;
 
+  // The same column, tied to a guard of another domain: no append, submit or truncation through it lands once
+  // another owner has that domain. They fail with Errc::revoked after the guard's life, and Errc::not_held
+  // after its unlock, which first sees through those that are committing and ends the rest as
+  // Errc::cancelled. The guard may move meanwhile. docs/leaders.md is the manual.
+  Column under(const Guard& guard) const;
+
   // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the
   // outcome is `unknown` if a holder may still commit it. This peer's own commit is seen through once begun.
   // A row that does not fit fails with Errc::column_full.
@@ -144,8 +152,11 @@ class Column {
   Result<Rows> read(const Range& range = {}, Deadline deadline = Deadline::never()) const;
 
  private:
+  friend class detail::TiedCall;
+
   Domain domain_;
   OnDirty on_dirty_;
+  std::shared_ptr<detail::Tie> tie_;
 };
 
 // Locks all the columns, appends to all or none, and unlocks. `rows` has one row for each column.

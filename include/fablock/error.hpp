@@ -33,6 +33,7 @@ enum class Errc {
   unavailable,       // A word server cannot be reached.
   refused,           // A word server and this peer do not accept each other.
   system,            // The operating system refused; the message has its reason.
+  cancelled,         // A stop ended the wait, or a tied row's guard was unlocked first.
 };
 
 // The enumerator's own spelling, such as "table_full".

@@ -116,6 +116,26 @@ int fablock_check(fablock_guard* guard);
 int fablock_read(fablock_guard* guard, uint64_t offset, void* into, size_t size);
 int fablock_write(fablock_guard* guard, uint64_t offset, const void* bytes, size_t size);
 
+// These tell a holder that makes no call when fablock_check() would begin to fail: with FABLOCK_EREVOKED once
+// the lock is lost, or with EHOSTUNREACH once the peer has been cut off for its lease and at least 2 s.
+// The callback runs once, on a thread of its own, or at once if the lock is lost already. An unlock from
+// another thread waits for its end, and after that it never starts.
+int fablock_on_loss(fablock_guard* guard, void (*callback)(int error, void* context), void* context);
+// For an event loop: it is readable from then on. Do not read or close it. The unlock closes it.
+int fablock_loss_descriptor(fablock_guard* guard, int* descriptor);
+
+// ---- Cancelling waits ----
+
+typedef struct fablock_stop fablock_stop;
+
+int fablock_stop_open(fablock_stop** stop);
+void fablock_stop_close(fablock_stop* stop);
+// From now on, a request of `stop` ends every wait of the calling thread as its timeout would, but with
+// ECANCELED. It replaces the thread's last one. NULL means none.
+int fablock_stop_use(const fablock_stop* stop);
+// For any thread, but not for a signal handler. It cannot be taken back.
+int fablock_stop_request(fablock_stop* stop);
+
 // ---- Columns ----
 
 typedef struct fablock_column fablock_column;
@@ -175,6 +195,10 @@ typedef struct fablock_rows {
 // A column takes the domain's whole extent, so do not mix it with fablock_write().
 int fablock_column_open(const fablock_domain* domain, int on_dirty, fablock_column** column);
 void fablock_column_close(fablock_column* column);
+// Makes another handle, tied to a guard of another domain: no append, submit or truncation through it lands
+// once another owner has that domain. They give FABLOCK_EREVOKED after the guard's life and EPERM after its
+// unlock, which first sees through those that are committing and ends the rest with ECANCELED.
+int fablock_column_under(const fablock_column* column, fablock_guard* guard, fablock_column** tied);
 
 // An append gives 0 if the row was committed, and EINPROGRESS if only settling the receipt's token can tell.
 // After any other value the row is not there and never will be.

@@ -6,5 +6,6 @@
 #include "fablock/error.hpp"
 #include "fablock/mutex.hpp"
 #include "fablock/options.hpp"
+#include "fablock/stop.hpp"
 #include "fablock/submit.hpp"
 #include "fablock/table.hpp"

@@ -16,6 +16,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -24,6 +25,7 @@
 
 #include "fablock/error.hpp"
 #include "fablock/options.hpp"
+#include "fablock/stop.hpp"
 
 namespace fablock {
 
@@ -34,6 +36,8 @@ class OpenDomain;
 class Peer;
 struct GuardCount;
 struct Pin;
+// The end of a wait that has no deadline. Inside a StopScope it is far off, and not for ever.
+std::chrono::steady_clock::time_point no_deadline();
 }  // namespace detail
 
 // When a call gives up: a duration from the start of the call, or a point on the steady clock. It bounds
@@ -50,7 +54,8 @@ class Deadline {
 
   // The point in time, for a call that starts at `now`.
   Clock::time_point from(Clock::time_point now) const {
-    return after_ == Clock::duration::max() ? at_ : now + after_;
+    if (after_ != Clock::duration::max()) return now + after_;
+    return at_ == Clock::time_point::max() ? detail::no_deadline() : at_;
   }
 
  private:
@@ -103,8 +108,17 @@ class Guard {
   Result<> write(std::uint64_t offset, std::span<const std::byte> bytes);
   // Asks the fabric whether this life still has access.
   Result<> check();
-  // A second unlock changes nothing and gives Errc::not_held.
+  // A second unlock changes nothing and gives Errc::not_held. It first ends the work of Column::under().
   Result<> unlock();
+
+  // These tell a holder that makes no call when check() would begin to fail: with Errc::revoked once the lock
+  // is lost, or with Errc::unavailable once the peer has been cut off for its lease and at least 2 s.
+
+  // The callback runs once, on a thread of its own, or at once if the lock is lost already. It must not
+  // throw. An unlock from another thread waits for its end, and after that it never starts.
+  Result<> on_loss(std::function<void(const Error&)> callback);
+  // For an event loop: it is readable from then on. Do not read or close it. The unlock closes it.
+  Result<int> loss_descriptor();
 
  private:
   friend struct detail::Access;
@@ -126,6 +140,8 @@ class Domain {
   // Waits for ownership. A waiting peer is passed by at most N grants, N being the number of peers; a peer's
   // own threads take turns in order of arrival. Fails with timeout, revoked, deleted or corrupt.
   Result<Guard> lock(Deadline deadline = Deadline::never()) const;
+  // The same inside a StopScope, so a stop ends the wait with Errc::cancelled.
+  Result<Guard> lock(std::stop_token stop, Deadline deadline = Deadline::never()) const;
   // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy, as it also
   // does while this peer is rejoining or a word server is silent.
   Result<Guard> try_lock() const;

@@ -13,12 +13,14 @@ from fablock._native import (
     Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
     read_all, submit_all, truncate_all, version,
 )
-from fablock.errors import Busy, Error, Pending, Revoked, Timeout, UnknownOutcome
+from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, UnknownOutcome
+from fablock.leader import Stop
 from fablock.table import AppendCounts, Guards, Identity, Table
 
 __version__ = version
 
 __all__ = [
+    "Cancelled", "Stop",
     "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
     "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",

@@ -1,7 +1,8 @@
 """The compiled part. Timeouts are in seconds, and None waits for ever."""
 
 import os
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextvars import ContextVar
 from types import TracebackType
 from typing import Any, Literal, TypeAlias
 
@@ -75,6 +76,12 @@ class Guard:
 
     def check(self) -> None:
         """Raises Revoked if this life has lost its access."""
+
+    def on_loss(self, callback: Callable[[Error], object]) -> None:
+        """Calls back once, on a thread of its own, if check() would begin to fail before the unlock."""
+
+    def loss_fileno(self) -> int:
+        """It is readable from that moment on. Do not read or close it. The unlock closes it."""
 
     def unlock(self) -> None: ...
     def __enter__(self) -> Guard: ...
@@ -165,18 +172,26 @@ class Column:
     @property
     def domain(self) -> Domain: ...
 
-    def append(self, row: ReadableBuffer, timeout: float | None = ...) -> Receipt:
+    def under(self, guard: Guard) -> Column:
+        """The same column, tied to a guard of another domain, as the argument `under` does for one call.
+
+        Nothing lands through it once another owner has that domain. The unlock cancels what is still waiting.
+        """
+
+    def append(
+        self, row: ReadableBuffer, timeout: float | None = ..., *, under: Guard | None = ...
+    ) -> Receipt:
         """Locks, appends and unlocks. See UnknownOutcome."""
 
     def submit(
         self, row: ReadableBuffer, timeout: float | None = ..., *,
-        receipts: Receipts | None = ..., tag: int = ...,
+        receipts: Receipts | None = ..., tag: int = ..., under: Guard | None = ...,
     ) -> Submission:
         """Copies the row, and returns without waiting for another peer. `timeout` is for a full queue."""
 
     def submit_many(
         self, rows: Sequence[ReadableBuffer], timeout: float | None = ..., *,
-        receipts: Receipts | None = ..., tag: int = ...,
+        receipts: Receipts | None = ..., tag: int = ..., under: Guard | None = ...,
     ) -> Submission:
         """Submits rows that are committed side by side, or not at all."""
 
@@ -195,7 +210,8 @@ class Column:
 
 
 def append_all(
-    columns: Sequence[Column], rows: Sequence[ReadableBuffer], timeout: float | None = ...
+    columns: Sequence[Column], rows: Sequence[ReadableBuffer], timeout: float | None = ..., *,
+    under: Guard | None = ...,
 ) -> Receipt:
     """Appends one row to each column, to all or to none."""
 
@@ -216,7 +232,7 @@ def truncate_all(
 
 def submit_all(
     columns: Sequence[Column], rows: Sequence[ReadableBuffer], timeout: float | None = ..., *,
-    receipts: Receipts | None = ..., tag: int = ...,
+    receipts: Receipts | None = ..., tag: int = ..., under: Guard | None = ...,
 ) -> Submission:
     """Submits one row for each column, to all or to none."""
 
@@ -252,6 +268,19 @@ class Peer:
     @property
     def key(self) -> int: ...
     def identity(self) -> tuple[int, int]: ...
+
+
+class StopSource:
+    def request(self) -> None: ...
+    def requested(self) -> bool: ...
+
+
+stops: ContextVar[tuple[StopSource, ...]]
+
+
+class LossWatch:
+    def wait(self) -> Error | None:
+        """Gives None once the guard is unlocked."""
 
 
 class Errand:

@@ -61,18 +61,18 @@ async def receipt(submission: Submission) -> Receipt:
     return submission.wait()
 
 
-async def submit(column: Column, row: ReadableBuffer) -> Submission:
+async def submit(column: Column, row: ReadableBuffer, *, under: Guard | None = None) -> Submission:
     """Column.submit(), which lets the loop run while the queue is full."""
     while True:
         try:
-            return column.submit(row, timeout=0)
+            return column.submit(row, timeout=0, under=under)
         except Timeout:
             await asyncio.sleep(_LOOK_FOR_ROOM_EVERY)
 
 
-async def append(column: Column, row: ReadableBuffer) -> Receipt:
+async def append(column: Column, row: ReadableBuffer, *, under: Guard | None = None) -> Receipt:
     """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
-    return await (await submit(column, row))
+    return await (await submit(column, row, under=under))
 
 
 async def _result_of(errand: Errand) -> list[Guard]:

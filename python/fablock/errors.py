@@ -111,5 +111,9 @@ class Refused(Error):
     """A word server and this peer do not accept each other."""
 
 
+class Cancelled(Error):
+    """A Stop ended the wait, or a tied row's guard was unlocked first."""
+
+
 class System(Error):
     """The operating system refused; the message has its reason."""

@@ -89,6 +89,8 @@ class SharedGuard {
   auto use(std::size_t bytes, Body&& body) {
     return is_quick(get(), bytes) ? body(guard_) : use(body);
   }
+  // For a call after which an unlock may have to wait for other threads.
+  Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
   Result<> unlock() {
     return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
@@ -106,6 +108,11 @@ class SharedGuard {
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 
+// The argument `under`.
+using Under = std::optional<SharedGuard*>;
+Column tied(const Column& column, Under guard);
+std::vector<Column> tied(std::vector<Column> columns, Under guard);
+
 // It knows its table, for an event loop to listen to, but does not keep it open.
 struct SharedSubmission {
   Submission submission;
@@ -121,16 +128,18 @@ struct SharedReceipts {
 };
 
 class Errand;
+class LossWatch;
 
 template <class T, class... Classes>
 concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
 concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
-                       SharedReceipts, Errand>;
+                       SharedReceipts, Errand, LossWatch, std::stop_source>;
 
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);
+void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClass<Column>& column);
 void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
 

@@ -8,7 +8,8 @@ using namespace py::literals;
 using Start = std::optional<Position>;
 using Limit = std::optional<std::size_t>;
 
-Receipt append_alone(const Column& column, py::handle row, Timeout timeout) {
+Receipt append_alone(const Column& column, py::handle row, Timeout timeout, Under under) {
+  if (under) return append_alone(tied(column, under), row, timeout, {});
   const Buffer buffer(row);
   const auto within = [&](Deadline deadline) { return column.append(buffer.bytes(), deadline); };
   deadline_for(timeout);  // Refuses a bad one.
@@ -20,7 +21,8 @@ Receipt append_alone(const Column& column, py::handle row, Timeout timeout) {
 }
 
 Receipt append_to_all(const std::vector<Column>& columns, const std::vector<py::object>& rows,
-                      Timeout timeout) {
+                      Timeout timeout, Under under) {
+  if (under) return append_to_all(tied(columns, under), rows, timeout, {});
   const Buffers buffers(rows);
   return committed(wait_in_line(
       timeout, [&](Deadline deadline) { return append_all(columns, buffers.bytes(), deadline); }));
@@ -165,6 +167,7 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   const py::arg_v max_bytes = "max_bytes"_a = py::none();
   const py::arg_v stop = "stop"_a = py::none();
   const py::arg_v skip_damage = "skip_damage"_a = false;
+  const py::arg_v under = "under"_a = py::none();
   const py::arg_v timeout = "timeout"_a = py::none();
 
   py::class_<Receipt>(module, "Receipt")
@@ -189,10 +192,10 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   HandleClass<Column> column(module, "Column");
   column.def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
       .def_property_readonly("domain", &Column::domain)
-      .def("append", append_alone, "row"_a, timeout)
+      .def("append", append_alone, "row"_a, timeout, py::kw_only(), under)
       .def("read", read_column, start, max_bytes, timeout, py::kw_only(), stop, skip_damage)
       .def("bounds", bounds_of, timeout);
-  module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout);
+  module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout, py::kw_only(), under);
   module.def("bounds_all", bounds_of_all, "columns"_a, timeout);
   module.def("read_all", rows_of_all, "columns"_a, timeout);
   module.def("truncate_all", truncate_together, "columns"_a, "positions"_a = py::none(), timeout);

@@ -66,6 +66,26 @@ class SignalWatch {
   std::optional<detail::Interruption> interruption_;
 };
 
+// The Stops of the `with` blocks that the caller is in. Making one needs the interpreter's lock.
+class Stops {
+ public:
+  Stops();
+
+  // The context variable that holds them.
+  static py::handle variable();
+
+  // Runs `body` so that a request of any of them cancels its waits.
+  template <class Body>
+  auto around(Body&& body, std::size_t first = 0) const -> std::invoke_result_t<Body> {
+    if (first == tokens_.size()) return body();
+    const StopScope scope(tokens_[first]);
+    return around(body, first + 1);
+  }
+
+ private:
+  std::vector<std::stop_token> tokens_;
+};
+
 template <class T>
 bool may_be_repeated(const Result<T>& result) {
   return result.is(Errc::timeout) || result.is(Errc::busy);
@@ -79,6 +99,7 @@ inline bool may_be_repeated(const Receipt& receipt) {
 template <class Body>
 auto wait_in_line(Timeout timeout, Body&& body) {
   const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
+  const Stops stops;
   // It doubles, so that a timer cannot send a waiter to the back of the queue for ever.
   for (detail::Duration patience = detail::Interruption::kPeriod;; patience *= 2) {
     std::optional<decltype(body(until))> result;
@@ -87,7 +108,7 @@ auto wait_in_line(Timeout timeout, Body&& body) {
       const SignalWatch watch(patience);
       Unlocked unlocked;
       unlocked.drop_if_stopped(result);
-      result.emplace(body(until));
+      result.emplace(stops.around([&] { return body(until); }));
       interrupted = watch.interrupted();
     }
     if (PyErr_CheckSignals() != 0) {
@@ -115,9 +136,10 @@ class HandlersInPlace {
 template <class Body>
 auto call(Body&& body) {
   {
+    const Stops stops;
     const Unlocked unlocked;
     const HandlersInPlace handlers;
-    auto result = body();
+    auto result = stops.around(body);
     if (!handlers.raised()) return result;
   }
   throw py::error_already_set();

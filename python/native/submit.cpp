@@ -24,21 +24,24 @@ SharedSubmission submit_by(const Column& first, std::size_t bytes, Timeout timeo
 }
 
 SharedSubmission submit_one(const Column& column, py::handle row, Timeout timeout, OptionalReceipts receipts,
-                            std::uint64_t tag) {
+                            std::uint64_t tag, Under under) {
+  if (under) return submit_one(tied(column, under), row, timeout, receipts, tag, {});
   const Buffer buffer(row);
   return submit_by(column, buffer.bytes().size(), timeout, receipts, tag,
                    [&](const SubmitOptions& options) { return column.submit(buffer.bytes(), options); });
 }
 
 SharedSubmission submit_many(const Column& column, const std::vector<py::object>& rows, Timeout timeout,
-                             OptionalReceipts receipts, std::uint64_t tag) {
+                             OptionalReceipts receipts, std::uint64_t tag, Under under) {
+  if (under) return submit_many(tied(column, under), rows, timeout, receipts, tag, {});
   const Buffers buffers(rows);
   return submit_by(column, buffers.size(), timeout, receipts, tag,
                    [&](const SubmitOptions& options) { return column.submit(buffers.bytes(), options); });
 }
 
 SharedSubmission submit_to_all(const std::vector<Column>& columns, const std::vector<py::object>& rows,
-                               Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
+                               Timeout timeout, OptionalReceipts receipts, std::uint64_t tag, Under under) {
+  if (under) return submit_to_all(tied(columns, under), rows, timeout, receipts, tag, {});
   if (columns.empty()) throw Error(Errc::invalid_argument, "a row needs at least one column");
   const Buffers buffers(rows);
   return submit_by(
@@ -50,7 +53,7 @@ Receipt wait(const SharedSubmission& shared, Timeout timeout) {
   const auto within = [&](Deadline deadline) { return shared.submission.wait(deadline); };
   Result<Receipt> receipt =
       shared.submission.done() ? within(deadline_for(timeout)) : wait_in_line(timeout, within);
-  if (receipt.is(Errc::timeout)) raise("pending", receipt.error());
+  if (receipt.is(Errc::timeout) || receipt.is(Errc::cancelled)) raise("pending", receipt.error());
   return committed(*std::move(receipt));
 }
 
@@ -110,7 +113,7 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
 
   const auto define = [](auto& scope, const char* name, auto function, auto... rows) {
     scope.def(name, function, rows..., "timeout"_a = py::none(), py::kw_only(), "receipts"_a = py::none(),
-              "tag"_a = 0);
+              "tag"_a = 0, "under"_a = py::none());
   };
   define(column, "submit", submit_one, "row"_a);
   define(column, "submit_many", submit_many, "rows"_a);

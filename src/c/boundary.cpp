@@ -38,6 +38,7 @@ int errno_for(Errc code) {
     case Errc::unavailable:      return EHOSTUNREACH;
     case Errc::refused:          return EACCES;
     case Errc::system:           return EIO;
+    case Errc::cancelled:        return ECANCELED;
   }
   // clang-format on
   return EIO;

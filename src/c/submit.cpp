@@ -73,8 +73,9 @@ int fablock_submission_wait(const fablock_submission* submission, int64_t timeou
   return boundary([&] {
     *required(receipt, "receipt") = {};
     const Result<Receipt> ready = required(submission, "submission")->wait(after(timeout));
-    if (!ready)
-      return ready.is(Errc::timeout) ? report(EAGAIN, ready.error().what(), true) : report(ready.error());
+    if (ready.is(Errc::timeout) || ready.is(Errc::cancelled))
+      return report(EAGAIN, ready.error().what(), ready.error().transient());
+    if (!ready) return report(ready.error());
     *receipt = convert(*ready);
     return status(*ready);
   });

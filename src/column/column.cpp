@@ -1,6 +1,7 @@
 // The calls that take their own locks, or none.
 #include "column/owner.hpp"
 #include "column/scan.hpp"
+#include "column/tied_call.hpp"
 
 namespace fablock {
 
@@ -35,14 +36,19 @@ Rows read_whole(const Column& column, const Bounds& bounds, Time deadline) {
 }
 
 template <class RowOrRows>
-Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadline deadline) {
+Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadline deadline) try {
+  const TiedCall tied(columns);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
-  const Time until = domains.empty() ? kNever : resolve(domains.front(), deadline);
+  if (domains.empty()) return Draft(std::span<Guard>(), rows).commit();
+  Peer& peer = Access::open(domains.front())->peer();
+  const Time began = peer.platform().now();
+  const Time until = deadline.from(began);
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return {.error = guards.error()};
-  if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards); }); !own)
+  if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
+      !own)
     return {.error = own.error()};
   // Here, since a draft's own repair has no deadline.
   for (Guard& guard : *guards) {
@@ -55,7 +61,11 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].on_dirty() == OnDirty::mark_clean) (*guards)[i].mark_clean();
   }
-  return draft.commit_and_unlock();
+  Receipt receipt = draft.commit_and_unlock();
+  if (receipt) peer.tally.count_commit(peer.platform().now() - began);
+  return receipt;
+} catch (const Error& error) {
+  return {.error = error};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/scan.hpp"
+#include "column/tied_call.hpp"
 
 namespace fablock {
 namespace detail {
@@ -91,15 +92,16 @@ void require_no_revoked_guard(std::span<const Guard> taken) {
 }
 
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
-                         const std::function<void(std::span<Guard>, Time)>& body) {
+                         const std::function<void(std::span<Guard>, Time)>& body) try {
   if (columns.empty()) return {};
+  const TiedCall tied(columns);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
   const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return guards.error();
-  Result<> done = attempt([&] { require_no_revoked_guard(*guards); });
+  Result<> done = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
   if (done) done = holding_of(guards->front()).call([&] { body(*guards, until); });
   for (Guard& guard : *guards) {
     if (!done) {
@@ -109,6 +111,8 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
     }
   }
   return done;
+} catch (const Error& error) {
+  return error;
 }
 
 }  // namespace detail

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "platform/fail.hpp"
+#include "platform/interruption.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -93,6 +94,7 @@ void Fiber::create() {
 void Fiber::depart(Fiber& next, [[maybe_unused]] bool for_ever) {
   if (next.running_exceptions_ == nullptr) next.create();
   next.previous_ = this;
+  interruption_ = Interruption::exchange_current(next.interruption_);
   std::memcpy(&exceptions_, running_exceptions_, sizeof exceptions_);
 #ifdef __SANITIZE_ADDRESS__
   __sanitizer_start_switch_fiber(for_ever ? nullptr : &sanitizer_state_, next.stack_bottom_,

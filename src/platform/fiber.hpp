@@ -8,6 +8,8 @@
 
 namespace fablock::detail {
 
+class Interruption;
+
 // Stacks with a guard page. Mapping one costs far more than most fibers run for, so they are used again.
 class Stacks {
  public:
@@ -54,6 +56,7 @@ class Fiber {
   Fiber* previous_ = nullptr;
   Exceptions exceptions_;
   void* running_exceptions_ = nullptr;  // The runtime's copy.
+  Interruption* interruption_ = nullptr;
   Stacks* stacks_ = nullptr;
   std::function<Fiber&()> body_;
   boost::context::stack_context stack_;

@@ -2,9 +2,17 @@
 #pragma once
 
 #include "platform/fail.hpp"
-#include "platform/platform.hpp"
+#include "platform/interruption.hpp"
 
 namespace fablock::detail {
+
+// As attempt(), for a public call.
+template <class Body>
+auto attempt_call(Body&& body) -> Result<std::invoke_result_t<Body>> {
+  auto result = attempt(body);
+  if (result.is(Errc::timeout)) return Interruption::explain(result.error());
+  return result;
+}
 
 // Remembers the process that made it.
 class Maker {
@@ -18,7 +26,7 @@ class Maker {
   auto call(Body&& body) const -> Result<std::invoke_result_t<Body>> {
     if (forked())
       return Error(Errc::forked, "this handle belongs to the parent process; open the table anew");
-    return attempt(body);
+    return attempt_call(body);
   }
 
   // A child never destroys the object. It has none of the threads that a destructor would wait for, and

@@ -2,38 +2,63 @@
 
 #include <utility>
 
-#include "platform/tasks.hpp"
+#include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// The calling thread's, or its task's.
-Interruption*& innermost() {
-  struct OfATask {
-    Interruption* interruption = nullptr;
-  };
-  thread_local constinit Interruption* of_the_thread = nullptr;
-  Task* const task = Task::current();
-  return task != nullptr ? task->locals().get<OfATask>().interruption : of_the_thread;
-}
+// A stop cannot change the word that a thread sleeps on, so it is missed if it comes just as the thread lies
+// down.
+constexpr Duration kLongestDeafness = std::chrono::milliseconds(250);
+
+thread_local constinit Interruption* innermost = nullptr;
 
 }  // namespace
 
 Interruption::Interruption(std::function<bool()> asked)
-    : asked_(std::move(asked)), outer_(std::exchange(innermost(), this)) {}
+    : asked_(std::move(asked)), outer_(exchange_current(this)) {}
 
-Interruption::~Interruption() { innermost() = outer_; }
+Interruption::Interruption(std::stop_token stop, const char* why)
+    : stop_(std::move(stop)), why_(why), outer_(exchange_current(this)) {}
 
-Interruption* Interruption::current() { return innermost(); }
+Interruption::~Interruption() { innermost = outer_; }
+
+Interruption* Interruption::current() { return innermost; }
+
+Interruption* Interruption::exchange_current(Interruption* next) { return std::exchange(innermost, next); }
 
 bool Interruption::poll(Time now) {
+  if (happened_) return true;
+  if (has_token()) return happened_ = stop_.stop_requested() || (outer_ != nullptr && outer_->poll(now));
   if (!next_poll_) next_poll_ = now + kPeriod;  // A short wait never asks.
-  if (happened_ || now < *next_poll_) return happened_;
+  if (now < *next_poll_) return false;
   next_poll_ = now + kPeriod;
-  innermost() = nullptr;  // `asked` may call the library itself.
+  Interruption* const running = exchange_current(nullptr);  // `asked` may call the library itself.
   happened_ = asked_();
-  innermost() = this;
+  innermost = running;
   return happened_;
+}
+
+Time Interruption::before_sleep(Platform& platform, const std::atomic<std::uint32_t>& word, Time deadline) {
+  const Time now = platform.now();
+  if (!has_token()) return std::min(deadline, now + kPeriod);
+  waker_.platform = &platform;
+  waker_.word = &word;
+  if (!happened_ && stop_.stop_requested()) return happened_ = true, now;
+  if (outer_ != nullptr) deadline = outer_->before_sleep(platform, word, deadline);
+  return std::min(deadline, now + kLongestDeafness);
+}
+
+void Interruption::Waker::operator()() const {
+  if (const auto* const sleeping_on = word.load()) platform.load()->wake(sleeping_on);
+}
+
+Error Interruption::explain(Error error) {
+  if (error.code() != Errc::timeout) return error;
+  for (const Interruption* each = innermost; each != nullptr && each->has_token(); each = each->outer_) {
+    if (each->stop_.stop_requested()) return {Errc::cancelled, text(each->why_, ": ", error.what())};
+  }
+  return error;
 }
 
 }  // namespace fablock::detail

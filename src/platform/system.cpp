@@ -101,7 +101,8 @@ void SystemPlatform::yield() {
 }
 
 void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
-  if (Interruption::current() != nullptr) deadline = std::min(deadline, now() + Interruption::kPeriod);
+  if (Interruption* const interruption = Interruption::current())
+    deadline = interruption->before_sleep(*this, word, deadline);
   wait_for_word(word, expected, deadline);
 }
 

@@ -51,11 +51,14 @@ void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
 }
 
 void Backlog::commit(Lock& lock, Jobs& jobs) {
+  if (jobs.empty()) return;
+  const Time now = platform_.now();
   for (const auto& job : jobs) {
     if (job->receipt.error) continue;
     job->receipt.outcome = Outcome::committed;
     const std::uint64_t rows = job->row_count;
     counts.rows += rows;
+    tally_.count_commit(now - job->queued_at);
     if (job->place == Job::Place::offered) counts.offered += rows;
   }
   finish(lock, jobs);

@@ -58,7 +58,7 @@ class Backlog {
     std::string describe() const;
   };
 
-  explicit Backlog(Platform& platform) : platform_(platform) {}
+  Backlog(Platform& platform, Tally& tally) : platform_(platform), tally_(tally) {}
 
   bool empty(const Lock& /*lock*/) const { return pending_ == 0; }
   bool has_room(const Lock& lock, const Job& job) const;
@@ -95,6 +95,7 @@ class Backlog {
   void account_for(const std::shared_ptr<Job>& job);
 
   Platform& platform_;
+  Tally& tally_;
   std::mutex mutex_;
   std::uint64_t serial_ = 0;
   std::uint64_t pending_ = 0;  // Submissions. A blocking job's caller answers for it.

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "submit/submitter.hpp"
+#include "submit/tied.hpp"
 
 namespace fablock {
 
@@ -28,9 +29,11 @@ void require_size(Bytes row) {
     fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", row.size());
 }
 
-std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column) {
+std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
   require_no_dataset(Access::open(column.domain())->entry());
-  return new_job(submitter, column);
+  std::shared_ptr<Job> job = new_job(submitter, column);
+  tie_job(tied, *job);
+  return job;
 }
 
 void add_rows(Job& job, std::span<const Bytes> rows) {
@@ -41,6 +44,13 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
   }
   job.rows.reserve(bytes);
   for (const Bytes row : rows) job.add_row(row);
+}
+
+Submission submit_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
+                      const TiedCall& tied) {
+  Submission submission = submitter.submit(job, options);
+  hand_to_guard(tied, submitter, job);
+  return submission;
 }
 
 }  // namespace
@@ -61,14 +71,20 @@ Receipt Column::append(Bytes row, Deadline deadline) const {
     Submitter& submitter = Submitter::of(peer_of(*this));
     ThreadGuards::mine(peer_of(*this).platform())
         .require_not_pinned(peer_of(*this), Access::open(domain_)->entry());
-    const std::shared_ptr<Job> job = job_for(submitter, *this);
+    const TiedCall tied({this, 1});
+    const std::shared_ptr<Job> job = job_for(submitter, *this, tied);
     if (row.size() <= kMaxCopiedBytes) {
       add_rows(*job, {&row, 1});
     } else {
       require_size(row);
       job->lend_row(row);
     }
-    return submitter.append(job, submitter.resolve(deadline));
+    const Time until = submitter.resolve(deadline);
+    Receipt ended = submitter.append(job, until);
+    if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
+    if (ended.is(Errc::timeout) && ended.outcome == Outcome::not_committed && until > job->queued_at)
+      ended.error = Access::open(domain_)->timed_out();
+    return ended;
   });
   return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
 }
@@ -85,9 +101,10 @@ Result<Submission> Column::submit(std::span<const Bytes> rows, const SubmitOptio
   return peer_of(*this).call([&] {
     if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
     Submitter& submitter = Submitter::of(peer_of(*this));
-    std::shared_ptr<Job> job = job_for(submitter, *this);
+    const TiedCall tied({this, 1});
+    const std::shared_ptr<Job> job = job_for(submitter, *this, tied);
     add_rows(*job, rows);
-    return submitter.submit(std::move(job), options);
+    return submit_job(submitter, job, options, tied);
   });
 }
 
@@ -103,7 +120,8 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
       fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", columns.size(), " columns");
     }
     Submitter& submitter = Submitter::of(peer);
-    std::shared_ptr<Job> job = job_for(submitter, columns.front());
+    const TiedCall tied(columns);
+    const std::shared_ptr<Job> job = job_for(submitter, columns.front(), tied);
     std::set<const ColumnQueue*> named{job->part.column};
     for (const Column& column : columns.subspan(1)) {
       if (&peer_of(column) != &peer)
@@ -115,7 +133,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     }
     if (job->joint()) job->may_offer = false;
     add_rows(*job, rows);
-    return submitter.submit(std::move(job), options);
+    return submit_job(submitter, job, options, tied);
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <stop_token>
 
 #include "column/owner.hpp"
 #include "fablock/submit.hpp"
@@ -49,7 +50,9 @@ struct Job {
   std::vector<Part> other_parts;
   bool blocking = false;  // Its caller waits in append().
   bool may_offer = true;
-  LifeId tied_to = 0;  // It is committed in that life or never.
+  LifeId tied_to = 0;         // It is committed in that life or never.
+  std::stop_token unlocking;  // Of the guard that it is tied to, if it is.
+  Time queued_at{};
   std::shared_ptr<Submitter> submitter;
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;

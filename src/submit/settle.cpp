@@ -1,5 +1,6 @@
 // The work that waits for locks in the ordinary way, in tasks of its own: settling commits that are in doubt,
 // and committing rows to several columns.
+#include "column/tied_call.hpp"
 #include "column/token.hpp"
 #include "submit/submitter.hpp"
 
@@ -111,6 +112,7 @@ void Submitter::park(Lock& lock, ColumnQueue& column) {
     if (part.column->stage != Stage::parked || part.column->waiting.front() != job) first_everywhere = false;
   });
   if (!first_everywhere) return;
+  job->place = Job::Place::written;
   for_each_part(*job, [](const Job::Part& part) { part.column->stage = Stage::claimed; });
   start_task(
       lock, [this, job] { commit_joint(job); },
@@ -135,7 +137,10 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
                             : Outcome::not_committed;
       if (receipt) return receipt.error.reset();
     }
-    std::vector<Guard> guards = lock_all(domains, kCloseTimeout).value();
+    std::vector<Guard> guards = [&] {
+      const Interruption unlocking(job->unlocking, kGuardUnlocked);
+      return lock_all(domains, kCloseTimeout).value();
+    }();
     if (!job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
       receipt = {.error = revoked_error()};
       return;

@@ -2,6 +2,8 @@
 
 #include <iostream>
 
+#include "column/tied_call.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -28,7 +30,7 @@ Submitter& Submitter::of(Peer& peer) {
 
 Submitter::Submitter(Peer& peer)
     : maker(peer.platform()),
-      backlog(peer.platform()),
+      backlog(peer.platform(), peer.tally),
       peer_(peer),
       platform_(peer.platform()),
       layout_(peer.layout()),
@@ -133,6 +135,7 @@ void Submitter::start_work(Lock& lock, ColumnQueue& column, std::function<void()
 }
 
 void Submitter::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
+  job->queued_at = now;
   backlog.add(lock, job);
   const auto tell = [&](ColumnQueue& column) {
     if (column.stage == Stage::idle) return dispatch(lock, column, now);
@@ -236,6 +239,7 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
   const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
   job->blocking = true;
   ThreadGuards::mine(platform_).require_none_revoked(peer_, *tenure->member);
+  if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
   job->tied_to = life_id(*tenure->member);
   const Time now = platform_.now();
   if (deadline != kNever &&
@@ -246,6 +250,7 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
     enqueue(lock, job, now);
   }
   bool seen_through = false;
+  std::optional<Interruption> held_off;
   for (bool tried = false; job->state != Job::kDone; tried = true) {
     if (job->state == Job::kWaiting) {
       const QueuedThreads::Entry seen_waiting(tenure->member->queued_threads, now);
@@ -262,6 +267,7 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
       deadline =
           seen_through ? platform_.now() + pacing::kSlowTick : platform_.now() + pacing::kCommitAfterDeadline;
       seen_through = true;
+      if (!held_off && Interruption::current() != nullptr) held_off.emplace([] { return false; });
     }
   }
   leave_work_to_tasks();

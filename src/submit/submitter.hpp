@@ -30,6 +30,8 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   bool wait(Job& job, Time deadline);
   std::size_t take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
   void flush(Time deadline);
+  // tied.cpp. Ends a submission with that error, unless it is being committed or settled.
+  void cancel(const std::shared_ptr<Job>& job, const Error& error);
   // On memory: does the work that is due, and leaves the rest to a task.
   void help();
   ColumnQueue& queue_of(const Domain& domain);

@@ -28,12 +28,17 @@ std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool
   return std::move(holding).value();
 }
 
-Result<Guard> lock_by(OpenDomain& domain, Time deadline, Errc if_taken) {
-  auto holding = domain.peer().call([&] { return acquire(domain, deadline, if_taken != Errc::busy); });
-  if (holding.is(Errc::timeout)) return Error(if_taken, holding.error().what());
-  if (!holding) return holding.error();
-  if (!*holding) return Error(if_taken, domain.not_granted());
-  return Access::guard(*std::move(holding));
+// A call with no time is a poll, which must stay cheap, and which no operator wants counted.
+Result<Guard> lock_by(OpenDomain& domain, Deadline deadline, Errc if_taken) {
+  const Time began = domain.peer().platform().now();
+  const Time until = deadline.from(began);
+  auto holding = domain.peer().call([&] { return acquire(domain, until, if_taken != Errc::busy); });
+  if (holding && *holding) return Access::guard(*std::move(holding));
+  if (!holding && !holding.is(Errc::timeout)) return holding.error();
+  if (until <= began) return Error(if_taken, holding ? domain.not_granted() : holding.error().what());
+  if (holding) return domain.timed_out();
+  domain.peer().tally.count_timeout();
+  return holding.error();
 }
 
 // Everyone locks in order of index, so nobody waits in a circle.
@@ -61,15 +66,24 @@ std::vector<std::size_t> locking_order(std::span<const Domain> domains) {
 
 }  // namespace
 
+Time detail::no_deadline() {
+  constexpr Time kFarOff(std::chrono::years(200));
+  const Interruption* const interruption = Interruption::current();
+  return interruption != nullptr && interruption->has_token() ? kFarOff : kNever;
+}
+
 const std::string& Domain::name() const noexcept { return open_->entry().name; }
 
 std::uint64_t Domain::size() const noexcept { return open_->entry().extent.size; }
 
-Result<Guard> Domain::lock(Deadline deadline) const {
-  return lock_by(*open_, deadline.from(open_->peer().platform().now()), Errc::timeout);
+Result<Guard> Domain::lock(Deadline deadline) const { return lock_by(*open_, deadline, Errc::timeout); }
+
+Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
+  const StopScope scope(std::move(stop));
+  return lock(deadline);
 }
 
-Result<Guard> Domain::try_lock() const { return lock_by(*open_, open_->peer().platform().now(), Errc::busy); }
+Result<Guard> Domain::try_lock() const { return lock_by(*open_, detail::Duration(), Errc::busy); }
 
 Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline deadline) {
   std::vector<Guard> guards(domains.size());

@@ -67,7 +67,11 @@ std::size_t in_use(Holding& holding, std::uint64_t offset, std::size_t size) {
 
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
 std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
-  if (guard.holding_->peer().forked()) std::ignore = new std::shared_ptr<Holding>(guard.holding_);
+  if (guard.holding_->peer().forked()) {
+    std::ignore = new std::shared_ptr<Holding>(guard.holding_);
+  } else {
+    guard.holding_->end_guard();
+  }
   --std::exchange(guard.count_, nullptr)->held;
   if (guard.pin_) std::exchange(guard.pin_, nullptr)->held = false;
   return std::exchange(guard.holding_, nullptr);
@@ -184,6 +188,18 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
 Result<> Guard::check() {
   if (!holding_) return not_held();
   return use(*holding_, *count_, [&] { holding_->fabric().complete(); });
+}
+
+Result<> Guard::on_loss(std::function<void(const Error&)> callback) {
+  if (!holding_) return not_held();
+  if (!callback) return Error(Errc::invalid_argument, "the callback is empty");
+  const std::shared_ptr<Holding> holding = holding_;  // The callback may run at once, and unlock.
+  return holding->peer().call([&] { holding->loss_notice().listen(std::move(callback)); });
+}
+
+Result<int> Guard::loss_descriptor() {
+  if (!holding_) return not_held();
+  return holding_->peer().call([&] { return holding_->loss_notice().descriptor(); });
 }
 
 Result<> Guard::unlock() {

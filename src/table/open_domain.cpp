@@ -1,6 +1,7 @@
 #include "table/open_domain.hpp"
 
 #include "fabric/access.hpp"
+#include "table/holder.hpp"
 
 namespace fablock::detail {
 
@@ -125,6 +126,21 @@ Hold Holding::take_hold() {
   return hold;
 }
 
+const std::shared_ptr<Tie>& Holding::tie() {
+  if (!tie_) tie_ = std::make_shared<Tie>(*peer_, *tenure_->member, entry_->index);
+  return tie_;
+}
+
+LossNotice& Holding::loss_notice() {
+  if (!loss_notice_) loss_notice_ = tenure_->losses.add();
+  return *loss_notice_;
+}
+
+void Holding::end_guard() {
+  if (tie_) std::exchange(tie_, nullptr)->close(*tenure_->member);
+  if (loss_notice_) std::exchange(loss_notice_, nullptr)->withdraw();
+}
+
 std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure, Time deadline) {
   std::unique_lock lock(mutex_);
   if (holding_ && &holding_->tenure() == tenure.get()) return holding_;
@@ -153,12 +169,27 @@ std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
   });
 }
 
+std::shared_ptr<Holding> OpenDomain::bound() {
+  const std::lock_guard lock(mutex_);
+  return holding_;
+}
+
 std::string OpenDomain::not_granted() {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Holding> holding = holding_;
-  lock.unlock();
+  const std::shared_ptr<Holding> holding = bound();
   const std::string trouble = holding ? holding->fabric().trouble() : "";
   return trouble.empty() ? text("domain '", entry_->name, "' is held by another owner") : trouble;
+}
+
+Error OpenDomain::timed_out() {
+  std::string cause = not_granted();
+  const std::shared_ptr<Holding> holding = bound();
+  if (holding && holding->fabric().trouble().empty()) {
+    const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_->index); });
+    if (holder && !holder->empty()) cause += ": " + *holder;
+  }
+  const Error error = Interruption::explain({Errc::timeout, cause});
+  if (error.code() == Errc::timeout) peer_->tally.count_timeout();
+  return error;
 }
 
 }  // namespace fablock::detail

@@ -8,6 +8,7 @@
 #include "table/blank.hpp"
 #include "table/peer.hpp"
 #include "table/thread_guards.hpp"
+#include "table/tie.hpp"
 
 namespace fablock::detail {
 
@@ -36,6 +37,12 @@ class Holding {
   // Ends the grant unchanged, for a call that is failing and must keep its deadline.
   void give_back(Time deadline);
   Hold take_hold();
+
+  // Those of the present guard, made at their first use.
+  const std::shared_ptr<Tie>& tie();
+  LossNotice& loss_notice();
+  // Ends both, before that guard's release.
+  void end_guard();
 
   // Runs `body` as a public call: it refuses a forked child, and turns an Error into a Result.
   template <class Body>
@@ -69,6 +76,8 @@ class Holding {
   std::shared_ptr<const DomainEntry> entry_;
   LocalLock& local_;
   std::optional<Hold> hold_;
+  std::shared_ptr<Tie> tie_;
+  std::shared_ptr<LossNotice> loss_notice_;
   Epoch existed_at_ = 0;
   Blank blank_{*tenure_->member, *entry_};
 };
@@ -91,10 +100,14 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   std::shared_ptr<Holding> acquire(Time deadline);
   // Why the deadline has passed.
   std::string not_granted();
+  // The error of a wait that has run out, which it counts. It reads the region to name the holder.
+  Error timed_out();
 
   Attachment attachment;
 
  private:
+  std::shared_ptr<Holding> bound();
+
   std::shared_ptr<Peer> peer_;
   std::shared_ptr<const DomainEntry> entry_;
   std::mutex mutex_;

@@ -27,6 +27,15 @@ std::chrono::milliseconds checked_lease(std::chrono::milliseconds lease) {
   return lease;
 }
 
+// A short lease runs out in every failover, in which nobody is revoked.
+void warn_if_cut_off(Tenure& tenure) {
+  const Member& member = *tenure.member;
+  const Duration beyond_lease = std::max<Duration>(patience::kRelease - member.lease, {});
+  if (member.platform.now() < member.unaccused_until() + beyond_lease) return;
+  tenure.losses.give({Errc::unavailable,
+                      text("this peer is cut off, and may have lost its locks: ", member.fabric.trouble())});
+}
+
 Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
   return timeout.from(platform.now() + 2 * layout.geometry().dead_after + kLeastTimeToJoin);
 }
@@ -187,6 +196,7 @@ void Peer::live_one_life() {
     if (std::exchange(tenure_, nullptr)) untold_ = identity_;
   }
   tenure->locks.shut();
+  tenure->losses.give({Errc::revoked, "this peer was revoked and has lost its locks", false});
   retire(*tenure->member, served && leaving_ ? Cause::left : Cause::link_lost);
   served.value();
 }
@@ -201,6 +211,7 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
     const Time began = platform_.now();
     const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
+    if (!answered) warn_if_cut_off(*tenure);
     Time next_beat = began + heartbeat.interval();
     if (answered && !sweeper) {
       if (platform_.now() >= noticed || member.roster.live_count() == 1) {

@@ -6,6 +6,7 @@
 #include "membership/fork_grace.hpp"
 #include "membership/heartbeat.hpp"
 #include "membership/swept.hpp"
+#include "membership/tally.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "table/attachment.hpp"
@@ -52,6 +53,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // The one OpenDomain of this peer for that domain.
   std::shared_ptr<OpenDomain> open(const DomainEntry& entry);
 
+  Tally tally;
   Attachment attachment;
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
   // a higher layer can keep some until then.

@@ -82,7 +82,7 @@ Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEnt
 }  // namespace
 
 Result<Table> Table::open(const std::string& region, const OpenOptions& options) {
-  return attempt(
+  return attempt_call(
       [&] { return open_table(system_platform(), open_pool(region, options), default_protocol(), options); });
 }
 

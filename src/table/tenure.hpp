@@ -3,6 +3,7 @@
 
 #include "catalogue/writer.hpp"
 #include "lock/lock_table.hpp"
+#include "table/loss.hpp"
 
 namespace fablock::detail {
 
@@ -13,6 +14,7 @@ struct Tenure {
   const std::unique_ptr<Member> member;
   LockTable locks;
   CatalogueWriter catalogue{locks};
+  LossNotices losses;
 };
 
 }  // namespace fablock::detail

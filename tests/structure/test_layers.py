@@ -16,6 +16,7 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
+          "stop.hpp": "platform",
           "column.hpp": "column", "submit.hpp": "submit", "schema.hpp": "packed",
           "dataset.hpp": "dataset", "fablock.hpp": "dataset", "fablock.h": "dataset"}
 

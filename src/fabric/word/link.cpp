@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/interruption.hpp"
+
 namespace fablock::detail::word {
 namespace {
 
@@ -100,10 +102,13 @@ void Link::send_stray_writes() {
 
 bool Link::wait(const Request& request, Time deadline) {
   if (request.finished()) return true;
-  if (deadline != kNever) deadline = std::max(deadline, platform_.now() - silence() + remote_.patience());
+  const Time patient_until = deadline == kNever ? kNever : platform_.now() - silence() + remote_.patience();
+  deadline = std::max(deadline, patient_until);
   while (!request.finished()) {
-    if (platform_.expired(deadline)) return false;
-    platform_.wait(request.done, 0, deadline);
+    const bool expired = platform_.expired(deadline);
+    // An interruption, like a deadline, does not give up on a server that answers.
+    if (expired && (Interruption::current() == nullptr || platform_.now() >= patient_until)) return false;
+    platform_.wait(request.done, 0, expired ? patient_until : deadline);
   }
   return true;
 }

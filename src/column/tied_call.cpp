@@ -1,0 +1,66 @@
+#include "column/tied_call.hpp"
+
+#include "column/owner.hpp"
+
+namespace fablock {
+
+Column Column::under(const Guard& guard) const {
+  Column tied = *this;
+  detail::Holding* const holding = detail::Access::holding(guard);
+  tied.tie_ = holding != nullptr ? holding->tie() : std::make_shared<detail::Tie>();
+  return tied;
+}
+
+namespace detail {
+namespace {
+
+void require_fenced(const Tie& tie, const OpenDomain& column) {
+  if (tie.peer != &column.peer())
+    fail(Errc::invalid_argument,
+         "a column and the guard that it is tied to must come from one Table::open call");
+  if (tie.index == column.entry().index) {
+    fail(Errc::invalid_argument, "domain '", column.entry().name,
+         "' is tied to its own guard, so it would wait for itself: append through the guard");
+  }
+}
+
+}  // namespace
+
+TiedCall::TiedCall(std::span<const Column> columns) {
+  for (const Column& column : columns) {
+    if (!column.tie_) continue;
+    if (tie_ != nullptr && tie_ != column.tie_.get())
+      fail(Errc::invalid_argument, "the columns of one call are tied to different guards");
+    tie_ = column.tie_.get();
+  }
+  if (tie_ == nullptr) return;
+  const Result<> checked = Access::open(columns.front().domain())->peer().call([&] {
+    if (!tie_->unlocking().stop_requested()) {
+      for (const Column& column : columns) require_fenced(*tie_, *Access::open(column.domain()));
+    }
+    tie_->enter();
+  });
+  checked.value();
+  unlocking_.emplace(tie_->unlocking(), kGuardUnlocked);
+}
+
+TiedCall::~TiedCall() {
+  if (tie_ != nullptr) tie_->leave();
+}
+
+void TiedCall::writes_under(std::span<const Guard> taken) const {
+  if (tie_ == nullptr) return;
+  for (const Guard& guard : taken) {
+    const Holding& holding = holding_of(guard);
+    const Member& member = *holding.tenure().member;
+    if (tie_->life != SeatedLife{member.seat, member.life}) throw guard_revoked();
+    tie_->outlast(holding.entry().index, guard.epoch());
+  }
+}
+
+Error guard_revoked() {
+  return {Errc::revoked, "the column is tied to a guard whose peer has been revoked since", false};
+}
+
+}  // namespace detail
+}  // namespace fablock

@@ -1,0 +1,32 @@
+// A call on columns of which some may be tied to a guard. With no tie it does nothing.
+#pragma once
+
+#include "fablock/column.hpp"
+#include "platform/interruption.hpp"
+#include "table/tie.hpp"
+
+namespace fablock::detail {
+
+inline constexpr const char* kGuardUnlocked = "the guard that the column is tied to was unlocked";
+
+// While it lasts, the guard's unlock cancels the call's waits, and waits for its end.
+class TiedCall {
+ public:
+  // Fails if the guard has been unlocked, or cannot fence these columns.
+  explicit TiedCall(std::span<const Column> columns);
+  TiedCall(const TiedCall&) = delete;
+  ~TiedCall();
+
+  Tie* tie() const { return tie_; }
+  // For a call that has locked the columns by itself. Fails with Errc::revoked in another life (T1).
+  void writes_under(std::span<const Guard> taken) const;
+
+ private:
+  Tie* tie_ = nullptr;
+  std::optional<Interruption> unlocking_;
+};
+
+// What a tied call gives in a later life than its guard's.
+Error guard_revoked();
+
+}  // namespace fablock::detail

@@ -1,0 +1,49 @@
+// What peers count for operators. Nothing else reads it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail {
+
+// The upper bounds of the histogram of commit times. One more bucket takes the rest.
+inline constexpr std::array<Duration, 12> kCommitBounds = [] {
+  using namespace std::chrono_literals;
+  return std::array<Duration, 12>{10us, 30us, 100us, 300us, 1ms, 3ms, 10ms, 30ms, 100ms, 300ms, 1s, 10s};
+}();
+
+// A process's own counts, since it joined. Any thread may add to them.
+class Tally {
+ public:
+  enum Counter : std::size_t {
+    kTimeouts,
+    kCommitNanoseconds,
+    kFirstBucket,
+    kCounters = kFirstBucket + kCommitBounds.size() + 1
+  };
+  using Counts = std::array<std::uint64_t, kCounters>;
+
+  void count_timeout() { add(kTimeouts, 1); }
+  void count_commit(Duration took) {
+    add(kFirstBucket + (std::ranges::lower_bound(kCommitBounds, took) - kCommitBounds.begin()), 1);
+    add(kCommitNanoseconds, took.count());
+  }
+
+  Counts read() const {
+    Counts counts{};
+    std::ranges::transform(counts_, counts.begin(), [](const auto& count) { return count.load(); });
+    return counts;
+  }
+
+ private:
+  void add(std::size_t counter, std::uint64_t amount) {
+    counts_[counter].fetch_add(amount, std::memory_order_relaxed);
+  }
+
+  std::array<std::atomic<std::uint64_t>, kCounters> counts_{};
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,61 @@
+#include "submit/tied.hpp"
+
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+class TiedJob final : public Tie::Pending {
+ public:
+  TiedJob(Submitter& submitter, std::shared_ptr<Job> job)
+      : submitter_(submitter.shared_from_this()), job_(std::move(job)) {}
+
+  void cancel() override {
+    if (job_->state != Job::kDone && !job_->blocking)
+      submitter_->cancel(job_, {Errc::cancelled, kGuardUnlocked});
+  }
+
+  bool has_ended(Tie& tie) override {
+    if (job_->state != Job::kDone) return false;
+    const Receipt& receipt = job_->receipt;
+    if (receipt.outcome == Outcome::unknown) tie.outlast(receipt.token.domain, receipt.token.epoch);
+    return true;
+  }
+
+ private:
+  const std::shared_ptr<Submitter> submitter_;
+  const std::shared_ptr<Job> job_;
+};
+
+}  // namespace
+
+void tie_job(const TiedCall& call, Job& job) {
+  if (call.tie() == nullptr) return;
+  const LifeId life = life_id(call.tie()->life.seat, call.tie()->life.life);
+  if (!job.may_land_in(life)) throw guard_revoked();
+  job.tied_to = life;
+  job.may_offer = false;
+  job.unlocking = call.tie()->unlocking();
+}
+
+void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared_ptr<Job>& job) {
+  if (call.tie() != nullptr) call.tie()->add(std::make_unique<TiedJob>(submitter, job));
+}
+
+// Whoever has claimed one of its columns finds the job gone, as after a caller's deadline.
+void Submitter::cancel(const std::shared_ptr<Job>& job, const Error& error) {
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  if (job->state == Job::kDone || job->place != Job::Place::queued) return;
+  std::vector<ColumnQueue*> columns{job->part.column};
+  for (const Job::Part& part : job->other_parts) columns.push_back(part.column);
+  for (ColumnQueue* column : columns) column->waiting.erase(std::ranges::find(column->waiting, job));
+  Jobs jobs{job};
+  backlog.refuse(lock, jobs, error);
+  // No column may be found parked behind a job that has gone.
+  std::erase_if(columns, [](ColumnQueue* column) { return column->stage != ColumnQueue::Stage::parked; });
+  for (ColumnQueue* column : columns) column->stage = ColumnQueue::Stage::idle;
+  for (ColumnQueue* column : columns) dispatch(lock, *column, now);
+}
+
+}  // namespace fablock::detail

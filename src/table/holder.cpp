@@ -1,0 +1,42 @@
+#include "table/holder.hpp"
+
+#include "fabric/access.hpp"
+#include "lock/census.hpp"
+#include "membership/seats.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A host's name comes from the region, and goes to logs and terminals.
+std::string printable(std::string name) {
+  std::ranges::replace_if(
+      name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return name;
+}
+
+std::string name_process(Member& member, Seat seat, Life life) {
+  if (seat == member.seat && life == member.life) return "this process";
+  const std::optional<Occupant> occupant = read_occupants(member.fabric, member.layout, {&seat, 1}).front();
+  if (!occupant || occupant->life != life) return "a peer that has gone";
+  return text("pid ", occupant->process.number, " on ", printable(occupant->host));
+}
+
+}  // namespace
+
+std::string name_holder(Member& member, DomainIndex index) {
+  const ScopedDeadline bounded(member.fabric, member.platform.now());
+  const Roster& roster = member.roster;
+  const Census census =
+      take_census(member.fabric, member.layout, {&index, 1}, roster.present_seats(), [&](Seat seat) {
+        return roster.state(seat).swept;
+      }).front();
+  if (census.holders.empty()) return {};
+  const auto revoked = [&](const SeatedSlot& holder) {
+    return roster.known_revoked(holder.seat, holder.slot.life);
+  };
+  const SeatedSlot& holder = *std::ranges::min_element(census.holders, {}, revoked);
+  return text(name_process(member, holder.seat, holder.slot.life), ", in seat ", holder.seat, ", epoch ",
+              census.record.holder_epoch(), revoked(holder) ? ", revoked and not yet reclaimed" : "");
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,69 @@
+#include "table/tie.hpp"
+
+#include "fabric/access.hpp"
+#include "membership/patience.hpp"
+
+namespace fablock::detail {
+
+using namespace std::chrono_literals;
+
+void Tie::enter() {
+  const std::lock_guard lock(mutex_);
+  if (unlocking_.stop_requested()) fail(Errc::not_held, "the column is tied to a guard that holds no lock");
+  ++calls_;
+}
+
+void Tie::add(std::unique_ptr<Pending> work) {
+  const std::lock_guard lock(mutex_);
+  if (pending_.size() >= forget_at_) forget_ended();
+  pending_.push_back(std::move(work));
+}
+
+void Tie::forget_ended() {
+  std::erase_if(pending_, [this](const auto& work) { return work->has_ended(*this); });
+  forget_at_ = 2 * pending_.size() + 8;
+}
+
+void Tie::outlast(DomainIndex column, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  grants_[column] = std::max(grants_[column], epoch);
+}
+
+void Tie::close(Member& member) {
+  Platform& platform = member.platform;
+  unlocking_.request_stop();
+  Time heard = platform.now();
+  for (Duration nap = 10us;; nap = std::min<Duration>(2 * nap, 5ms)) {
+    const Result<bool> decided = attempt([&] { return all_decided(member); });
+    if (decided ? *decided : decided.is(Errc::revoked)) return;
+    platform.mark("tie.waits", index);
+    if (member.fabric.trouble().empty()) heard = platform.now();
+    if (platform.now() - heard > patience::kRelease || !(decided || decided.is(Errc::timeout))) {
+      platform.mark("tie.ends_life", index);
+      member.over = true;
+      member.fabric.shut();
+    }
+    platform.sleep_until(platform.now() + nap);
+  }
+}
+
+// Fails with Errc::revoked if some work is undecided and the life can write no more, not even the release.
+bool Tie::all_decided(Member& member) {
+  const ScopedDeadline bounded(member.fabric, member.platform.now());
+  std::unique_lock lock(mutex_);
+  const bool calls_left = calls_ == 0;
+  lock.unlock();
+  if (calls_left) {
+    for (const auto& work : pending_) work->cancel();
+    forget_ended();
+    if (!grants_.empty()) member.fabric.complete();
+    std::erase_if(grants_, [&](const auto& grant) {
+      return read_record(member.fabric, member.layout, grant.first).holder_epoch() > grant.second;
+    });
+    if (pending_.empty() && grants_.empty()) return true;
+  }
+  member.fabric.complete();
+  return false;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,65 @@
+// The work that is tied to one guard. None of it may land once another owner has the guard's domain.
+//
+// T1  Tied work writes only in the guard's life, so a revocation fences it before the domain is reclaimed.
+// T2  The guard is released only when no tied write can land any more, or its life can write no more.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <stop_token>
+
+#include "lock/record.hpp"
+#include "membership/member.hpp"
+
+namespace fablock::detail {
+
+class Peer;
+
+class Tie {
+ public:
+  // Work that outlasts its call.
+  class Pending {
+   public:
+    virtual ~Pending() = default;
+
+    // Gives it up, unless it is being committed.
+    virtual void cancel() = 0;
+    // Whether it is over. If its commit is in doubt, it first calls outlast().
+    virtual bool has_ended(Tie& tie) = 0;
+  };
+
+  // For a guard that is not held.
+  Tie() { unlocking_.request_stop(); }
+  Tie(const Peer& peer, const Member& member, DomainIndex index)
+      : peer(&peer), life{member.seat, member.life}, index(index) {}
+
+  const Peer* const peer = nullptr;
+  const SeatedLife life{};
+  const DomainIndex index = 0;
+
+  // Stopped when the unlock begins.
+  std::stop_token unlocking() const { return unlocking_.get_token(); }
+  // Counts a call until leave(). Fails with Errc::not_held once the unlock has begun.
+  void enter();
+  void leave() { --calls_; }
+  // These two are for a call that has entered.
+  void add(std::unique_ptr<Pending> work);
+  // Makes the unlock wait until that grant has ended, since a write of it may still be on its way.
+  void outlast(DomainIndex column, Epoch epoch);
+
+  // Before the guard's release (T2). If a server stays silent meanwhile, it ends the life.
+  void close(Member& member);
+
+ private:
+  bool all_decided(Member& member);
+  void forget_ended();
+
+  std::stop_source unlocking_;
+  std::atomic<std::uint32_t> calls_{0};
+  std::recursive_mutex mutex_;  // Guards the rest, until the last call has left a closed tie.
+  std::vector<std::unique_ptr<Pending>> pending_;
+  std::size_t forget_at_ = 0;
+  std::map<DomainIndex, Epoch> grants_;
+};
+
+}  // namespace fablock::detail

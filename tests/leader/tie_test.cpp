@@ -1,0 +1,130 @@
+// Columns that are tied to a guard, in the simulator.
+#include "tests/submit/serving.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Ties : public testing::Test {
+ protected:
+  Guard block(std::string_view name) { return bob.column(name).domain().lock().value(); }
+  Texts rows_in_the_end(std::string_view name) {
+    scene.world.run_for(100ms);
+    return rows_locked(bob.column(name));
+  }
+
+  Scene scene{1, table_with_offers()};
+  Peer& ann = scene.join();
+  Peer& bob = scene.join();
+  Guard leading = ann.table.domain("leader", kPage)->lock().value();
+  std::array<Column, 2> both{ann.column("x").under(leading), ann.column("y")};
+  const Column& tied = both[0];
+  std::array<Bytes, 2> pair{bytes("left"), bytes("right")};
+};
+
+TEST_F(Ties, EveryKindOfCallLandsWhileTheGuardIsHeldWhereverItHasMoved) {
+  Guard moved = std::move(leading);
+  tied.append(bytes("dropped")).value();
+  truncate_all(both).value();
+  tied.append(bytes("a")).value();
+  tied.submit(bytes("b"))->wait()->value();
+  append_all(both, pair).value();
+  submit_all(both, pair)->wait()->value();
+  moved.unlock().value();
+  EXPECT_THAT(rows_in_the_end("x"), ElementsAre("a", "b", "left", "left"));
+}
+
+TEST_F(Ties, EveryKindOfCallIsRefusedAfterTheUnlockThoughThePeerHasTheLockAgain) {
+  leading.unlock().value();
+  EXPECT_TRUE(ann.column("x").under(leading).append(bytes("a")).is(Errc::not_held));
+  leading = ann.table.domain("leader")->lock().value();
+  EXPECT_TRUE(tied.append(bytes("a")).is(Errc::not_held));
+  EXPECT_TRUE(tied.submit(bytes("a")).is(Errc::not_held));
+  EXPECT_TRUE(append_all(both, pair).is(Errc::not_held));
+  EXPECT_TRUE(submit_all(both, pair).is(Errc::not_held));
+  EXPECT_TRUE(truncate_all(both).is(Errc::not_held));
+  EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
+}
+
+TEST_F(Ties, AThreadThatHoldsNothingLandsNothingInALaterLife) {
+  ann.column("x").append(bytes("kept")).value();
+  scene.revoke(ann);
+  auto other_thread = ann.process.async([&] {
+    while (!ann.column("y").append(bytes("untied"))) continue;
+    EXPECT_TRUE(tied.append(bytes("a")).is(Errc::revoked));
+    EXPECT_TRUE(tied.submit(bytes("a"))->wait()->is(Errc::revoked));
+    EXPECT_TRUE(append_all(both, pair).is(Errc::revoked));
+    EXPECT_TRUE(submit_all(both, pair)->wait()->is(Errc::revoked));
+    EXPECT_TRUE(truncate_all(both).is(Errc::revoked));
+  });
+  scene.world.run_for(100ms);
+  std::ignore = ann.table.list();
+  other_thread.get();
+  EXPECT_THAT(rows_in_the_end("x"), ElementsAre("kept"));
+}
+
+TEST_F(Ties, TheUnlockCancelsSubmissionsThatWaitAndLeavesTheOthersInOrder) {
+  Guard blocker = block("x");
+  const Column plain = ann.column("x");
+  const std::array cancelled{submit_all(both, pair).value(), tied.submit(bytes("a")).value()};
+  plain.submit(bytes("b")).value();
+  const Submission parked = submit_all(both, pair).value();
+  both[1].submit(bytes("behind")).value();
+  plain.submit(bytes("c")).value();
+  scene.world.run_for(5ms);
+  leading.unlock().value();
+  for (const Submission& each : {cancelled[0], cancelled[1], parked}) {
+    const Receipt receipt = each.wait(0s).value();
+    EXPECT_TRUE(receipt.is(Errc::cancelled));
+    EXPECT_EQ(receipt.outcome, Outcome::not_committed);
+  }
+  blocker.unlock().value();
+  EXPECT_THAT(rows_in_the_end("x"), ElementsAre("b", "c"));
+  EXPECT_THAT(rows_in_the_end("y"), ElementsAre("behind"));
+}
+
+TEST_F(Ties, TheUnlockCancelsOtherThreadsCalls) {
+  Guard blocker = block("x");
+  auto first = ann.process.async([&] { return tied.append(bytes("a")); });
+  auto second = ann.process.async([&] { return tied.append(bytes("b")); });
+  auto joint = ann.process.async([&] { return append_all(both, pair); });
+  auto truncation = ann.process.async([&] { return truncate_all(both); });
+  scene.world.run_for(1s);
+  leading.unlock().value();
+  for (const Receipt& receipt : {first.get(), second.get(), joint.get()}) {
+    ASSERT_TRUE(receipt.is(Errc::cancelled));
+    EXPECT_THAT(receipt.error->what(), HasSubstr("was unlocked"));
+  }
+  EXPECT_TRUE(truncation.get().is(Errc::cancelled));
+  blocker.unlock().value();
+  EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
+}
+
+TEST_F(Ties, AGuardThatCannotFenceTheColumnIsRefused) {
+  EXPECT_TRUE(bob.column("x").under(leading).append(bytes("a")).is(Errc::invalid_argument));
+  EXPECT_TRUE(ann.column("leader").under(leading).submit(bytes("a")).is(Errc::invalid_argument));
+  const Guard second = ann.table.domain("second", kPage)->lock().value();
+  both[1] = both[1].under(second);
+  EXPECT_TRUE(append_all(both, pair).is(Errc::invalid_argument));
+}
+
+TEST(TiedRows, AreNeverOffered) {
+  Scene scene(1, table_with_offers());
+  Serving serving(scene);
+  Domain office = serving.sender.table.domain("leader", kPage).value();
+  Guard leading = serving.sender.process.async([&] { return office.lock().value(); }).get();
+  serving.start();
+  serving.sender.process.at_mark("offer.sent", [] { ADD_FAILURE() << "it was offered"; });
+  const Submission submission = serving.sent.under(leading).submit(bytes("tied")).value();
+  scene.world.run_for(1ms);
+  serving.resume();
+  submission.wait()->value();
+  EXPECT_EQ(append_counts(serving.sender.table).offered, 0U);
+  EXPECT_THAT(rows_locked(serving.other), ElementsAre("first", "tied"));
+}
+
+}  // namespace
+}  // namespace fablock::test
