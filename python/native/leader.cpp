@@ -32,7 +32,7 @@ class LossWatch {
 Column tied(const Column& column, Under guard) { return guard ? column.under((*guard)->entangle()) : column; }
 
 std::vector<Column> tied(std::vector<Column> columns, Under guard) {
-  for (Column& column : columns) column = tied(column, guard);
+  if (!columns.empty()) columns.front() = tied(columns.front(), guard);  // Which ties the whole call.
   return columns;
 }
 

@@ -266,6 +266,7 @@ void Client::audit() {
     }
   }
   stage_.rows.audit();
+  stage_.reigns.audit(stage_.rows);
   list();
   for (const std::string& fault : detail::check_catalogue(world_.memory(), world_.layout())) {
     stage_.checker.fail("the catalogue is damaged: " + fault);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fablock/submit.hpp"
-#include "sim/search/oracles.hpp"
+#include "sim/search/reigns.hpp"
 
 namespace fablock::sim {
 
@@ -63,6 +63,10 @@ class Client {
   void flush();
   void await_submissions();  // With no call of the library.
 
+  // Leaders.
+  void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
+  void lock_until_stopped();
+
   // After the faults: is served everywhere, and reads everything.
   void try_all();  // While nobody else is asking.
   void visit_all();
@@ -77,6 +81,12 @@ class Client {
   struct Pending {
     std::vector<RowBook::RowId> rows;
     Submission submission;
+  };
+  struct Term {
+    ReignBook::ReignId reign;
+    RowBook::Sender sender;
+    std::vector<Column> columns{};
+    std::vector<Submission> submissions{};
   };
   using ColumnId = RowBook::ColumnId;
   static constexpr std::uint64_t kDomainBytes = 4096;
@@ -108,6 +118,7 @@ class Client {
   void use_and_unlock(const Domain& domain, std::optional<Guard> guard, Duration hold = {});
   RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }
   void keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission);
+  void work_for(Term& term);
   void conclude(RowBook::RowId row, const Receipt& receipt);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
 

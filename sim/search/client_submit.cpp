@@ -65,7 +65,7 @@ void Client::collect() {
 void Client::flush() {
   const Table table = session()->table;
   const std::vector<Pending> earlier = pending_;
-  if (!succeeded(fablock::flush(table), {Errc::column_full, Errc::truncated})) return;
+  if (!succeeded(fablock::flush(table), {Errc::column_full, Errc::truncated, Errc::cancelled})) return;
   if (!std::ranges::all_of(earlier, [](const Pending& pending) { return pending.submission.done(); }))
     stage_.checker.fail("a flush returned before an earlier submission had its receipt");
 }

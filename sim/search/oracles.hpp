@@ -65,6 +65,8 @@ class RowBook {
   void acknowledge(RowId row, const Receipt& receipt);
   void settle(RowId row, Outcome outcome);
 
+  // Where it has been seen.
+  const std::map<ColumnId, Position>& places(RowId row) const { return attempts_[row].places; }
   // A read that starts now and goes to the end must get at least this far.
   Position known_tail(ColumnId column) const;
   void observe(ColumnId column, const Rows& rows, Position known_tail);

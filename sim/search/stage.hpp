@@ -73,6 +73,7 @@ class Stage {
   Witness witness{world, checker};
   RowBook rows{checker};
   NameBook names{checker};
+  ReignBook reigns{world, checker};
 
  private:
   Duration at_least_round_trips(Duration limit, int count) const;

@@ -41,10 +41,10 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});
   setting.plain_domains = one_of(chance, {1U, 2U, 4U, std::min(2 * peers, 64U)});
-  if (trial.scenario == "offers") {
+  if (trial.scenario == "offers" || trial.scenario == "leaders") {
     setting.plain_domains = 1;
     setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
-    setting.patient = chance.one_in(3);
+    setting.patient = trial.scenario == "offers" && chance.one_in(3);  // A cancelled row gives up too.
   }
   if (trial.scenario == "servers") {
     setting.remote = Remote::all;
@@ -89,6 +89,15 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
   return acts;
 }
 
+// A leader's other threads outlast its act, so it must not leave its seat under them.
+Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const std::string& mix) {
+  if (mix != "leaders") return draw_acts(chance, setting, threads, mix == "offers");
+  Script acts = draw_acts(chance, setting, threads + 1, true);
+  acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}), &Client::lead);
+  acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 5, 50}), &Client::lock_until_stopped);
+  return acts;
+}
+
 std::vector<Fault> draw_faults(Chance& chance) {
   std::vector<Fault> faults;
   while (faults.empty()) {
@@ -106,7 +115,7 @@ class Swarm {
         calls_left_(trial.numbers.at(1)),
         stage_(draw_setting(chance_, trial, static_cast<std::uint32_t>(trial.numbers.at(0))), tally),
         threads_(one_of(chance_, {1U, 1U, 2U, 3U})),
-        acts_(draw_acts(chance_, stage_.setting, threads_, trial.scenario == "offers")),
+        acts_(draw_acts(chance_, stage_.setting, threads_, trial.scenario)),
         faults_(draw_faults(chance_)),
         longest_rest_(one_of<Duration>(chance_, {0us, 4us, 20us, 100us}) * stage_.setting.peers),
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),

@@ -39,7 +39,6 @@ void Tie::close(Member& member) {
     platform.mark("tie.waits", index);
     if (member.fabric.trouble().empty()) heard = platform.now();
     if (platform.now() - heard > patience::kRelease || !(decided || decided.is(Errc::timeout))) {
-      platform.mark("tie.ends_life", index);
       member.over = true;
       member.fabric.shut();
     }

@@ -1,6 +1,1 @@
 fablock_tests(leader_tests fablock_sim fablock_server)
-
-# These make thousands of simulations, each on one real thread: slow under ThreadSanitizer, with nothing to find.
-if(FABLOCK_SANITIZE MATCHES thread)
-  set_source_files_properties(tie_fault_test.cpp PROPERTIES HEADER_FILE_ONLY ON)
-endif()

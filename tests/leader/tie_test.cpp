@@ -52,16 +52,15 @@ TEST_F(Ties, EveryKindOfCallIsRefusedAfterTheUnlockThoughThePeerHasTheLockAgain)
 TEST_F(Ties, AThreadThatHoldsNothingLandsNothingInALaterLife) {
   ann.column("x").append(bytes("kept")).value();
   scene.revoke(ann);
+  scene.world.run_for(100ms);
   auto other_thread = ann.process.async([&] {
-    while (!ann.column("y").append(bytes("untied"))) continue;
+    while (!both[1].append(bytes("untied"))) continue;
     EXPECT_TRUE(tied.append(bytes("a")).is(Errc::revoked));
     EXPECT_TRUE(tied.submit(bytes("a"))->wait()->is(Errc::revoked));
     EXPECT_TRUE(append_all(both, pair).is(Errc::revoked));
     EXPECT_TRUE(submit_all(both, pair)->wait()->is(Errc::revoked));
     EXPECT_TRUE(truncate_all(both).is(Errc::revoked));
   });
-  scene.world.run_for(100ms);
-  std::ignore = ann.table.list();
   other_thread.get();
   EXPECT_THAT(rows_in_the_end("x"), ElementsAre("kept"));
 }

@@ -66,7 +66,7 @@ def test_the_unlock_cancels_tied_rows_that_wait(table, other):
 
 def test_a_holder_hears_of_its_loss(table, revoke):
     causes = queue.SimpleQueue()
-    with table.lock("unlocked first") as guard:
+    with table.lock("unlocked") as guard:
         guard.on_loss(causes.put)
     guard = table.lock("leader")
     guard.on_loss(causes.put)
