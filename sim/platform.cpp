@@ -52,8 +52,7 @@ class SimulatedPlatform final : public detail::Platform {
   // A dead process waits for nothing that has a limit, such as its submissions as it closes.
   bool expired(Time deadline) override {
     if (deadline == kNever) return false;
-    Interruption* const interruption = Interruption::current();
-    if (process_.alive()) return now() >= deadline || (interruption != nullptr && interruption->poll(now()));
+    if (process_.alive()) return now() >= deadline || interrupted();
     process_.wait(nullptr, now() + std::chrono::microseconds(100));
     return true;
   }
@@ -111,6 +110,13 @@ class SimulatedPlatform final : public detail::Platform {
     });
     thread.core = &core;
     return std::make_unique<LibraryThread>(core_, process_, thread);
+  }
+
+  bool interrupted() {
+    Interruption* const interruption = Interruption::current();
+    if (interruption == nullptr || !interruption->poll(now())) return false;
+    process_.mark("wait.interrupted", 0);  // For the checker, to which this is the waiter's deadline.
+    return true;
   }
 
   void hurry_the_dead() {

@@ -37,6 +37,8 @@ Checker::Checker(World& world, const FormatOptions& options, const detail::Proto
   world.on_mark([this](Process&, std::string_view branch, std::uint64_t subject) {
     if (branch == "lock.announced") announced(static_cast<DomainIndex>(subject));
     if (branch == "lock.left_queue") withdrew(static_cast<DomainIndex>(subject));
+    if (branch != "wait.interrupted") return;
+    for (const auto& [index, ledger] : ledgers_) withdrew(index);
   });
   world.on_revoked([this](Seat seat, const detail::Revocation& ended) { note_revocation(seat, ended); });
   world.on_landing([this](const Landing& landing) { note_landing(landing); });
