@@ -152,6 +152,8 @@ def take_step(given: argparse.Namespace, machine: Machine, tuning: list[str]) ->
     elif given.step == "load":
         tuning = tuning + ["--streams"] * given.streams
         machine.load(given.clients, given.faults, given.seconds, tuning, given.busy)
+    elif given.step == "finish":
+        machine.finish()
     else:
         options = ["--cut-off"] * given.cut_off
         if given.step == "snapshot":

@@ -58,6 +58,10 @@ class Machine:
                     strike(world, random.choice(faults))
             fleet.stop()
 
+    def finish(self) -> None:
+        with self._conducting([], []) as (_, fleet):
+            fleet.finish(self.region, self.host)
+
     def chore(self, role: str, *options: str) -> None:
         with self._conducting([], []) as (_, fleet):
             fleet.chore(role, self.region, self.host, *options)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.checks import causes, columns, doctor, failover, histories, ledger, locks, progress, submits
+from audit.checks import causes, columns, datasets, doctor, failover, histories, ledger, locks, progress, submits
 from audit.checks.doctor import Doctor, changing
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History
@@ -120,6 +120,14 @@ OF_SUBMITS = [
     Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
 ]
 
+OF_DATASETS = [
+    Promise("dataset-rows", datasets.rows_land_once, changing("ingest", COMMITTED, outcome="not_committed")),
+    Promise("dataset-scans", datasets.snapshots_are_consistent, doctor.drop_a_run),
+    Promise(
+        "retention", datasets.retention_drops_what_it_names, changing("scan", {"result": "ok"}, range=[-1, 0])
+    ),
+]
+
 OF_MIRRORS = [
     Promise("failover", failover.stripe_is_served, changing("probe", {"result": "ok"}, status=69))
 ]
@@ -143,7 +151,7 @@ def under_load(history: History) -> list[Promise]:
     return (
         OF_LOCKS
         + OF_SNAPSHOTS * bool(history.calls("snapshot"))
-        + (OF_COLUMNS + OF_SUBMITS) * finished
+        + (OF_COLUMNS + OF_SUBMITS + OF_DATASETS) * finished
         + OF_MIRRORS * bool(history.calls("probe"))
         + OF_CALM * history.setting("calm", False)
     )

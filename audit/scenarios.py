@@ -159,7 +159,7 @@ def run_scenario(
         if scenario.streams:
             await_condition(partial(has_offers, folder), "a row to be offered")
         world.fleet.stop()
-        world.fleet.chore("finish", world.region)
+        world.fleet.finish(world.region)
     remove_disks(folder)
 
 

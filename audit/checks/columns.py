@@ -7,6 +7,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
 
+from audit.checks import datasets
 from audit.checks.verdict import HighWater, Verdict
 from audit.record import Call, History
 
@@ -82,10 +83,10 @@ def rows_are_whole(history: History, verdict: Verdict) -> None:
 
 
 def settling_is_right(history: History, verdict: Verdict) -> None:
-    archive = Archive(history)
+    archive, ingested = Archive(history), datasets.starts(history)
     for call in history.calls("settle"):
         if call.ok:
-            there = bool(archive.places(call["row"]))
+            there = bool(archive.places(call["row"]) or ingested[call["row"]])
             verdict.require((call["outcome"] == "committed") == there, "the columns say otherwise", call)
 
 

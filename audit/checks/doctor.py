@@ -202,6 +202,12 @@ def land_after_the_next_owner(history: History) -> Forgeries:
         yield look, {"tail": 0}
 
 
+def drop_a_run(history: History) -> Forgeries:
+    for scan in history.calls("scan"):
+        if scan.get("runs"):
+            yield scan, {"runs": scan["runs"][1:]}
+
+
 def drop_too_much(history: History) -> Forgeries:
     for call in history.calls("truncate"):
         if call.ok:

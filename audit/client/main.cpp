@@ -55,7 +55,7 @@ void run(const Settings& settings, const std::vector<Action>& actions,
 void run_cpp(const Settings& settings) {
   const std::chrono::milliseconds lease(settings.lease_ms);
   const auto table = fablock::Table::open(settings.region, {.host = settings.host, .lease = lease}).value();
-  Handles handles{table, settings.region, {}, {}, {}, table.find("sprint").value()};
+  Handles handles{table, settings.region, {}, {}, {}, table.find("sprint").value(), open_dataset(table)};
   for (std::size_t i = 0; i < kLedgers; ++i) {
     handles.ledgers.push_back(table.find("ledger/" + std::to_string(i)).value());
     handles.mutexes.push_back(make_mutex(handles.ledgers.back()));
@@ -78,10 +78,13 @@ void run_cpp(const Settings& settings) {
        {10, with(append_draft)},
        {15, with(follow_column)},
        {1, with(read_without_seat)},
+       {30, with(ingest)},
+       {6, with(follow_dataset)},
+       {1, with(archive_dataset)},
        {settings.streams ? 40U : 5U, with(archive_column)},
        {settings.streams ? 150U : 1U, with(submit_burst)},
        {settings.streams ? 30U : 4U, with(submit_under_guard)}},
-      [&] { return static_cast<bool>(handles.ledgers.back().lock(kUsualTimeout)); });
+      [&] { return scan_dataset(handles) && handles.ledgers.back().lock(kUsualTimeout); });
 }
 
 void run_c(const Settings& settings) {
@@ -105,7 +108,8 @@ int main(int count, char** words) {
   app.add_option("--record", settings.record, "A file that does not exist yet")->required();
   app.add_option("--host", settings.host)->required();
   app.add_option("--interface", settings.interface)->check(CLI::IsMember({"c++", "c"}));
-  app.add_option("--threads", settings.threads)->check(CLI::Range(1, 256));
+  app.add_option("--threads", settings.threads, "With none it only scans the dataset")
+      ->check(CLI::Range(0, 256));
   app.add_option("--rest-ms", settings.rest_ms, "The mean rest between bursts")->check(CLI::Range(0, 10'000));
   app.add_option("--lease-ms", settings.lease_ms, "By default the region's dead_after");
   app.add_flag("--streams", settings.streams, "Mostly submit, to one hot column");

@@ -49,6 +49,7 @@ struct Handles {
   std::vector<std::unique_ptr<fablock::Mutex>> mutexes;  // Of the ledgers. All threads share them.
   std::vector<fablock::Column> columns;
   fablock::Domain sprint;
+  fablock::Dataset dataset;
 };
 
 // A guard, and the number of the call that won it.
@@ -79,6 +80,13 @@ void append_draft(const Handles& handles);
 void follow_column(const Handles& handles);
 void read_without_seat(const Handles& handles);
 void archive_column(const Handles& handles);
+
+fablock::Dataset open_dataset(const fablock::Table& table);
+void ingest(const Handles& handles);
+void follow_dataset(const Handles& handles);
+void archive_dataset(const Handles& handles);
+// Gives whether all its rows are now in the record.
+bool scan_dataset(const Handles& handles);
 
 void submit_burst(const Handles& handles);
 void submit_under_guard(const Handles& handles);

@@ -117,6 +117,11 @@ class Fleet:
         if chore.returncode != 0:
             raise RuntimeError(f"the {role} client ended with status {chore.returncode}")
 
+    def finish(self, region: str, host: str = STEADY_HOST) -> None:
+        """Puts all that is left in the region on record."""
+        self.chore("c++", region, host, "--threads", "0")
+        self.chore("finish", region, host)
+
     def stop(self) -> None:
         """Has every client lock once more and exit."""
         self.await_joined(self.members)
