@@ -56,6 +56,7 @@ OF_RECLAIM = [
         needs_quiet=True,
     ),
     Promise("revoke", locks.revocation_is_complete, doctor.outlive_a_revocation),
+    Promise("loss-notices", locks.losses_are_told, changing("listen", {"heard": True}, heard=False)),
 ]
 
 OF_LOCKS = [

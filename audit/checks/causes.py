@@ -15,7 +15,7 @@ ALSO_POSSIBLE = {
     "open": {"timeout"},
     "remove": {"timeout", "not_found"},
     "append": {"timeout", "column_full", "unknown", "deleted", "killed", "truncated"},
-    "flush": {"column_full", "truncated"},
+    "flush": {"column_full", "truncated", "cancelled"},
     "settle": {"timeout", "truncated", "deleted", "killed"},
     "ingest": {"timeout", "column_full"},
     "scan": {"timeout", "truncated"},
@@ -38,6 +38,8 @@ def only_documented_errors(history: History, verdict: Verdict) -> None:
     for call in history.calls():
         if call["result"] != "ok" and call["op"] != "drill":
             documented = call["result"] in always or call["result"] in ALSO_POSSIBLE.get(call["op"], ())
+            documented |= call["result"] == "cancelled" and (call.get("stops", False) or "tied" in call)
+            documented |= call["result"] == "not_held" and "tied" in call
             misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
             if call["op"] == "append" and call["result"] == "truncated":
                 misplaced = call["outcome"] != "unknown"

@@ -105,10 +105,21 @@ def dead_guards_stay_dead(history: History, verdict: Verdict) -> None:
         for call in grant.under:
             if call["op"] == "unlock_again":
                 verdict.require(call["result"] in ("not_held", "lost"), "a second unlock did something", call)
-            elif death is not None and call["n"] > death["n"]:
+            elif death is not None and call["n"] > death["n"] and call["op"] not in ("notice", "listen"):
                 verdict.require(
                     call["result"] in ("revoked", "lost", "unseen"), "a guard revived", death, call
                 )
+
+
+def losses_are_told(history: History, verdict: Verdict) -> None:
+    """A holder that makes no call hears of its loss, and once. "dead-guards" rejects a false alarm."""
+    for grant in history.calls("lock"):
+        notices = [call for call in grant.under if call["op"] == "notice"]
+        if notices:
+            verdict.require(len(notices) == 1, "it was told twice", *notices)
+        if any(call["result"] == "revoked" for call in grant.under):
+            for wait in (call for call in grant.under if call["op"] == "listen" and call.ok):
+                verdict.require(wait["heard"], "the lock was lost, and no notice came", grant, wait)
 
 
 def calls_after_revocation(history: History) -> list[tuple[Call, Call]]:

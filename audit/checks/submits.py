@@ -99,6 +99,7 @@ def refusals_are_true(history: History, verdict: Verdict) -> None:
             verdict.require(room.may_have_lacked(call, call["end"]), "the column had room", call)
         elif "submission" in call and call["result"] != "lost":
             lasting = call["result"] in ["ok", "refused", *["revoked"] * ("holding" in call)]
+            lasting |= "tied" in call and call["result"] in ("cancelled", "not_held")
             unsettled = call["outcome"] == "unknown" and call["result"] == "truncated"
             in_doubt += unsettled
             verdict.require(lasting or unsettled, "the library should have settled it and tried again", call)

@@ -85,11 +85,14 @@ void settle_if_need_be(const Handles& handles, const Text& text, const fablock::
   }
 }
 
-void append_to(const Handles& handles, const Column& column) {
+void append_to(const Handles& handles, const Column& column, Json more) {
   const Text text;
   const auto timeout = some_timeout();
-  const Call call = begin_append({column}, text, {{"timeout", timeout.count()}, {"queued", true}});
+  std::optional<Impatience> impatience(std::in_place);
+  more.update({{"timeout", timeout.count()}, {"queued", true}, {"stops", impatience->stops()}});
+  const Call call = begin_append({column}, text, more);
   const auto receipt = column.append(text.bytes(), timeout);
+  impatience.reset();
   end_append(call, receipt);
   settle_if_need_be(handles, text, receipt);
 }

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <mutex>
 
 #include "section.hpp"
@@ -22,6 +23,10 @@ thread_local bool recovered = false;
 Json describe(const Guard& guard) { return {{"epoch", guard.epoch()}, {"dirty", guard.dirty()}}; }
 
 void work(const Handles& handles, Guard& guard, std::uint64_t call) {
+  const auto note_loss = [call](const fablock::Error& error) {
+    Call("notice", {{"guard", call}}).end(std::string(fablock::name(error.code())));
+  };
+  if (one_in(8)) (void)guard.on_loss(note_loss);
   run_section({.call = call,
                .epoch = guard.epoch(),
                .read = [&](auto offset, auto into) { return result_of(guard.read(offset, into)); },
@@ -69,6 +74,19 @@ int misbehave_in_child(const Domain& domain, Guard& inherited) {
 
 }  // namespace
 
+Impatience::Impatience() {
+  if (!one_in(16)) return;
+  const std::stop_source source;
+  scope_.emplace(source.get_token());
+  stopper_ = std::jthread([source](const std::stop_token& needless) {
+    std::mutex mutex;
+    std::unique_lock held(mutex);
+    const std::chrono::microseconds delay(below(2000));
+    std::condition_variable_any().wait_for(held, needless, delay, [] { return false; });
+    source.request_stop();
+  });
+}
+
 std::string Grant::unlock() {
   const Call unlocking("unlock", {{"guard", call}, {"dirty", guard.dirty()}});
   std::string result = result_of(guard.unlock());
@@ -79,7 +97,8 @@ std::string Grant::unlock() {
 std::optional<Grant> lock(const Domain& domain, std::uint64_t handle) {
   const bool at_once = one_in(8);
   const auto timeout = some_timeout();
-  Json arguments{{"domain", domain.name()}};
+  const Impatience impatience;
+  Json arguments{{"domain", domain.name()}, {"stops", impatience.stops()}};
   if (!at_once) arguments["timeout"] = timeout.count();
   if (handle != 0) arguments["handle"] = handle;
   const Call call("lock", arguments);

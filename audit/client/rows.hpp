@@ -12,6 +12,6 @@ void end_append(const Call& call, const fablock::Receipt& receipt);
 // Settles every unknown outcome, and a few known ones.
 void settle_if_need_be(const Handles& handles, const Text& text, const fablock::Receipt& receipt);
 // A blocking append, with a deadline that is often too near.
-void append_to(const Handles& handles, const fablock::Column& column);
+void append_to(const Handles& handles, const fablock::Column& column, Json more = Json::object());
 
 }  // namespace audit

@@ -114,19 +114,29 @@ void submit_burst(const Handles& handles) {
   note_counts(handles);
 }
 
-// Each owner of the last ledger looks at the hot column's tail, and keeps the lock until its own row is
-// decided.
+// Each owner of the last ledger looks at the hot column's tail, and then adds a row. Either it keeps the lock
+// until that is decided, or another thread adds it, tied to the guard.
 void submit_under_guard(const Handles& handles) {
   const Column& column = handles.columns[0];
   auto grant = lock(handles.ledgers.back());
   if (!grant) return;
-  const Json holding{{"holding", grant->call}};
+  Json holding{{"holding", grant->call}};
   const Call look("bounds", {{"domain", column.domain().name()}, {"holding", grant->call}});
   const auto bounds = column.bounds(kUsualTimeout);
   look.end(result_of(bounds), bounds ? Json{{"head", bounds->head}, {"tail", bounds->tail}} : Json{});
   if (one_in(4)) std::this_thread::sleep_for(std::chrono::microseconds(below(2000)));
-  const Sent sent = submit({column}, 1, {}, holding);
-  if (sent.submission) sent.end(sent.submission->wait().value());
+  if (one_in(2)) {
+    const Sent sent = submit({column}, 1, {}, holding);
+    if (sent.submission) sent.end(sent.submission->wait().value());
+    return void(grant->unlock());
+  }
+  holding["tied"] = true;
+  const std::jthread worker([&, tied = column.under(grant->guard)] {
+    append_to(handles, tied, holding);
+    const Sent sent = submit({tied}, 1, {}, holding);
+    if (sent.submission) sent.end(sent.submission->wait().value());
+  });
+  std::this_thread::sleep_for(std::chrono::microseconds(below(one_in(2) ? 500 : 20'000)));
   grant->unlock();
 }
 

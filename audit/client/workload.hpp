@@ -8,6 +8,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "record.hpp"
@@ -31,6 +32,17 @@ inline std::size_t skewed(std::size_t limit) { return one_in(2) ? 0 : below(limi
 inline std::chrono::nanoseconds some_timeout() {
   return one_in(4) ? std::chrono::microseconds(below(2000)) : kUsualTimeout;
 }
+
+// Now and then, another thread cancels this one's waits within 2 ms.
+class Impatience {
+ public:
+  Impatience();
+  bool stops() const { return scope_.has_value(); }
+
+ private:
+  std::optional<fablock::StopScope> scope_;
+  std::jthread stopper_;
+};
 
 // A row is one word over and over, so any mixture of two rows shows.
 struct Text {

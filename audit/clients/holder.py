@@ -1,9 +1,11 @@
 """A process that holds domains, and the ways in which its life is ended."""
 
 import json
+import select
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +20,7 @@ from audit.clients.chores import insist
 from audit.clients.peer import Peer, status
 from audit.record import Fields, Recorder
 from audit.wire import Connection, Role, every_stripe, leader
-from audit.workload import IDLE, KEPT, LEDGERS, client_command, command, revoked_processes
+from audit.workload import IDLE, KEPT, LEDGERS, PATIENCE, client_command, command, revoked_processes
 
 REVOKED_ALREADY = 66
 
@@ -46,12 +48,18 @@ def stand_by(peer: Peer) -> None:
 
 
 def sit(peer: Peer) -> None:
-    """Holds the kept domains until it is told to go on, and then tries its dead guards."""
+    """Holds the kept domains until it is told to go on. Then it awaits the notice, and tries its dead guards."""
     identity = peer.table.identity
     grants = [insist(peer, name, 1.0) for name in KEPT]
     for grant in grants:
         peer.work(grant)
+    called, descriptor = threading.Event(), grants[1].guard.loss_fileno()
+    grants[0].guard.on_loss(lambda _: called.set())
     await_revocation(peer.table, identity)
+    with peer.call("listen", guard=grants[0].call) as outputs:
+        outputs["heard"] = called.wait(PATIENCE / 3)
+    with peer.call("listen", guard=grants[1].call) as outputs:
+        outputs["heard"] = bool(select.select([descriptor], [], [], PATIENCE / 3)[0])
     for grant in grants:
         peer.stamp(grant, 3)
     peer.unlock(insist(peer, LEDGERS[-1], 1.0))
