@@ -3,7 +3,18 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.checks import causes, columns, datasets, doctor, failover, histories, ledger, locks, progress, submits
+from audit.checks import (
+    causes,
+    columns,
+    datasets,
+    doctor,
+    failover,
+    histories,
+    ledger,
+    locks,
+    progress,
+    submits,
+)
 from audit.checks.doctor import Doctor, changing
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History

@@ -48,7 +48,7 @@ def stand_by(peer: Peer) -> None:
 
 
 def sit(peer: Peer) -> None:
-    """Holds the kept domains until it is told to go on. Then it awaits the notice, and tries its dead guards."""
+    """Holds the kept domains until told to go on. Then it awaits the notice, and tries its dead guards."""
     identity = peer.table.identity
     grants = [insist(peer, name, 1.0) for name in KEPT]
     for grant in grants:
