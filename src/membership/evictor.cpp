@@ -1,7 +1,12 @@
 #include "membership/evictor.hpp"
 
+#include "membership/strain.hpp"
+
 namespace fablock::detail {
 namespace {
+
+// A silent peer may delay a joiner by 250 ms.
+constexpr std::chrono::milliseconds kLongestGrace{200};
 
 // Joiners that collide leave a life that nobody won, which is nothing for an operator to see. On `direct`
 // they cannot collide.
@@ -19,12 +24,17 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
   const Time now = platform_.now();
 
   interval_ = beat_interval(layout_.geometry().dead_after);
+  // A joiner that has not made its first beat could not ask for any.
+  const auto dead_after = std::chrono::ceil<std::chrono::milliseconds>(layout_.geometry().dead_after);
+  const Duration grace =
+      std::min(Strain::grace_in_a_crowd(dead_after, static_cast<double>(lives.size())), kLongestGrace);
   std::vector<Sighting> beating;
   for (std::size_t i = 0; i < lives.size(); ++i) {
     const SeatedLife who = lives[i];
     Suspect& watched = suspect(who);
     Silence& silence = watched.silence;
     silence.observe(beats[i], now, pool_.recovered_at());
+    silence.allow(grace);
     interval_ = std::min(interval_, silence.interval());
     if (silence.beating()) beating.push_back({who, beats[i]});
     if (silence.length() > Duration::zero() && !silence.beating() && !watched.exit_watch)

@@ -7,9 +7,10 @@
 namespace fablock::detail {
 namespace {
 
-// Every peer reads every seat after a ring. So while a crowd joins or leaves, each waits this long for each
-// seat and peer between two readings, and together they take a few cores at most.
+// Every peer reads every seat after a ring. So each waits this long for each seat and peer between two
+// readings, and together they take ten cores at most, or one under strain.
 constexpr Duration kPauseBetweenReadings{120};
+constexpr int kLongerUnderStrain = 10;
 constexpr std::chrono::seconds kRestfulLease{2};
 
 }  // namespace
@@ -21,7 +22,9 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const ScopedDeadline bounded(fabric, began + patience::kBeat);
   // A peer that hears no answers cannot release its locks, so it must not seem alive either.
   if (fabric.heartbeat_unanswered()) fabric.complete();
-  strain_grace_ = strain_.note(began, announced_, member_.lease);
+  const bool knows_roster = next_reading_ != Time::min();
+  strain_grace_ = strain_.note(began, announced_, member_.lease,
+                               knows_roster ? member_.roster.live_count() : member_.peers_at_join);
   grace = std::max(grace, strain_grace_);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
   post_beat(
@@ -66,8 +69,9 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     member_.read_roster();
     member_.bell_heard_ = bell_answered_ = bell;
     member_.revoked_when_heard_ = member_.roster.lives_revoked();
-    not_before = next_reading_ =
-        asked_at + member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
+    const Duration pause = member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
+    not_before = asked_at + pause;
+    next_reading_ = asked_at + (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) * pause;
   }
   member_.heard_at_ = asked_at;
   if (bell == 0) ring_roster_bell(member_.platform, member_.fabric);

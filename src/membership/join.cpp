@@ -5,6 +5,7 @@
 #include "fabric/access.hpp"
 #include "membership/evictor.hpp"
 #include "membership/patience.hpp"
+#include "membership/strain.hpp"
 #include "membership/swept.hpp"
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
@@ -118,6 +119,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
   Platform& platform = applicant.platform;
   auto member = std::make_unique<Member>(platform, applicant.pool, applicant.layout, std::move(fabric), seat,
                                          life, applicant.lease);
+  member->peers_at_join = applicant.peers_seen;
   member->runs_a_job = JobName::of_peer(applicant.who.process, applicant.who.lifeline).has_value();
   const ScopedDeadline bounded(member->fabric, platform.now() + patience::kJoin);
   if (!win_life(*member, is_open)) {
@@ -129,14 +131,14 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
     Occupant me = applicant.who;
     me.life = life;
     write_occupant(member->fabric, applicant.layout, seat, me);
-    post_beat(member->fabric, applicant.layout, seat, {life, 0, member->lease});
+    post_beat(member->fabric, applicant.layout, seat,
+              {life, 0, member->lease, Strain::grace_in_a_crowd(member->lease, applicant.peers_seen)});
     member->fabric.fence();
   });
   return member;
 }
 
-std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
-                                  const std::function<bool()>& keep_trying) {
+std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::function<bool()>& keep_trying) {
   Platform& platform = applicant.platform;
   const std::uint32_t seats = applicant.layout.seats();
   const auto observer = applicant.pool.observe();
@@ -147,6 +149,7 @@ std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
   while (std::gcd(stride, seats) != 1) ++stride;
   do {
     const std::vector<Vacancy> vacancies = read_vacancies(applicant, *observer);
+    applicant.peers_seen = static_cast<std::uint32_t>(std::ranges::count_if(vacancies, &Vacancy::taken));
     for (std::uint32_t i = 0; i < seats; ++i) {
       const Seat seat = (first + i * stride) % seats;
       const Vacancy& vacancy = vacancies[seat];

@@ -12,12 +12,12 @@ struct Applicant {
   const Layout& layout;
   Occupant who;                       // But for the life.
   std::chrono::milliseconds lease{};  // None means the region's.
+  std::uint32_t peers_seen = 0;
 };
 
 // Wins the next life of some seat, trying `first` first, and rings for it. It waits for no other peer. Fails
 // with Errc::no_seat when all seats have live peers or `keep_trying` says no.
-std::unique_ptr<Member> take_seat(const Applicant& applicant, Seat first,
-                                  const std::function<bool()>& keep_trying);
+std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::function<bool()>& keep_trying);
 
 // The contest for one life, as which `fabric` is attached. The winner has made its first beat, and a loser
 // gets null.

@@ -62,6 +62,7 @@ class Member {
   const Life life;
   const std::chrono::milliseconds lease;
   const std::vector<JobLock> job_locks = platform.job_locks();
+  std::uint32_t peers_at_join = 0;
   bool runs_a_job = false;  // It is a `fablock run`.
   QueuedThreads queued_threads;
   Roster roster;

@@ -19,6 +19,15 @@ void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
     ring_roster_bell(member.platform, member.fabric);
 }
 
+// A repair life does not count, or each fence would be the reason for the next.
+bool peer_is_unswept(const Roster& roster) {
+  return roster.lives_swept() != roster.lives_revoked() &&
+         std::ranges::any_of(roster.present_seats(), [&](Seat seat) {
+           const SeatState state = roster.state(seat);
+           return last_ended(state.revoked) > state.swept;
+         });
+}
+
 }  // namespace
 
 std::vector<Seat> SilenceWatch::next_seats() const {
@@ -60,7 +69,8 @@ void SilenceWatch::look(Duration grace) {
   silences_ = std::move(silences);
   adjust_width(next);
   revoke_the_dead();
-  fence_silent_repairers();
+  // Under strain many are late, and each fence would bring a sweep. Sweepers still fence those in their way.
+  if (grace == Duration::zero()) fence_silent_repairers();
   ask_about_the_late();
 }
 
@@ -103,8 +113,7 @@ void SilenceWatch::fence_silent_repairers() {
     const Life life = repair_lives_.try_emplace(seat, now).first->second;
     const bool overdue =
         silence.length() >= std::min<Duration>(silence.lease() / 2, patience::kSilentRepairer);
-    if (!overdue || roster.lives_swept() == roster.lives_revoked() || roster.known_revoked(seat, life))
-      continue;
+    if (!overdue || roster.known_revoked(seat, life) || !peer_is_unswept(roster)) continue;
     member_.platform.mark("watch.fencing_repairer", seat);
     member_.pool.revoke(seat, {life, member_.seat, Cause::silent});
   }

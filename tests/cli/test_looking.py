@@ -101,6 +101,7 @@ def test_status_says_who_revoked_whom_and_why(regions, served):
     survivor, victim = appender(region, "events"), appender(region, "events")
     stop(victim)
     revocation = eventually(lambda: [r for r in region.status()["revocations"] if r["pid"] == victim.pid])[0]
+    assert victim.poll() is None, "a signal from outside the test has ended it"
     assert (revocation["cause"], revocation["by_seat"]) == ("silent", region.seat_of(survivor))
     assert re.search(rb"%d +seat \d+ +it was silent" % victim.pid, fablock("status", region).stdout)
 

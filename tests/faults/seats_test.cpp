@@ -36,6 +36,20 @@ TEST(Seats, GoToACrowdThatFillsThemAllAtOnceWithNoPeerRevoked) {
   RecordProperty("join_ms", static_cast<int>((cluster.world.now() - start) / 1ms));
 }
 
+TEST(Seats, AreKeptThroughAStallWhileACrowdJoinsButNotAfterwards) {
+  Cluster cluster({.seats = 160, .dead_after = 50ms});
+  const std::vector<Peer*> crowd = cluster.join_at_once(150, 200us);
+  const auto survives_a_stall = [&](const Peer& peer) {
+    const Identity life = peer.table.identity();
+    peer.process.pause_for(80ms);
+    cluster.world.run_for(120ms);
+    return cluster.world.revoked_through(life.seat) < life.life;
+  };
+  EXPECT_TRUE(survives_a_stall(*crowd.back()));
+  cluster.world.run_for(1s);
+  EXPECT_FALSE(survives_a_stall(*crowd.front()));
+}
+
 TEST(Seats, AreUntouchedByAJoinerThatStalledInAnEarlierLife) {
   at_every_step([&](std::uint64_t step) {
     Cluster cluster({.seats = 1, .dead_after = 2ms});

@@ -1,7 +1,10 @@
 #include "fabric/mapped/switch_out.hpp"
 
 #include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/sysinfo.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "fabric/file/revocation_word.hpp"
@@ -18,6 +21,30 @@ bool is_absent(unsigned processor) {
   return static_cast<int>(processor) >= get_nprocs_conf() ||
          file_contents("/sys/devices/system/cpu/cpu" + std::to_string(processor) + "/online")
              .starts_with('0');
+}
+
+// A filter of system calls may answer a move with SIGSYS, as systemd's `~@resources` does, and nothing says
+// whether it will. So where there is a filter, a child tries first.
+bool may_move(const cpu_set_t& present) {
+  static constinit std::atomic<bool> forbidden{false};
+  if (prctl(PR_GET_SECCOMP) == 0) return true;
+  if (forbidden) return false;
+  constexpr rlimit kNoCoreDump{1, 1};
+  volatile bool survived = false;  // The program may take the child's status.
+  // NOLINTBEGIN(clang-analyzer-*): fork() would stall a large process, and the child only makes system calls.
+  const pid_t child = vfork();
+  if (child == 0) {
+    prlimit(0, RLIMIT_CORE, &kNoCoreDump, nullptr);
+    sched_setaffinity(0, sizeof present, &present);
+    survived = true;
+    _exit(0);
+  }
+  // NOLINTEND(clang-analyzer-*)
+  if (child < 0) return false;
+  int status = -1;
+  waitpid(child, &status, 0);
+  forbidden = !survived && status != 0;
+  return !forbidden;
 }
 
 }  // namespace
@@ -48,7 +75,7 @@ bool visit(unsigned processor, const std::function<void()>& there) {
   CPU_ZERO(&only);
   CPU_SET(processor, &only);
   if (sched_getaffinity(0, sizeof before, &before) != 0) return false;
-  if (sched_setaffinity(0, sizeof only, &only) != 0) return is_absent(processor);
+  if (!may_move(before) || sched_setaffinity(0, sizeof only, &only) != 0) return is_absent(processor);
   const bool arrived = sched_getcpu() == static_cast<int>(processor);
   there();
   sched_setaffinity(0, sizeof before, &before);
