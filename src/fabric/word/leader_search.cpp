@@ -80,8 +80,9 @@ void LeaderSearch::ask(Target& target, Call& call, Time now) {
   call.connection->send(message(Verb::attach, remote_.introduce(attach_)));
   call.asked = now;
   call.again = kNever;
+  // A server that is slow because everybody calls at once must not get ever more calls.
   target.next_dial =
-      now + (target.calls.size() == 1 ? 1 : 2) * kSilentPause + 4 * remote_.shortest_round_trip();
+      now + (1 << (target.calls.size() - 1)) * kSilentPause + 4 * remote_.shortest_round_trip();
 }
 
 bool LeaderSearch::listen(Target& target, Call& call, Time now) try {

@@ -14,6 +14,8 @@ constexpr std::string_view kIdentity = "fablock";
 constexpr std::string_view kKeyLabel = "fablock word protocol 3";
 constexpr const char* kSuite = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kSuiteId{0x13, 0x01};
+// After a failover every peer shakes hands at once, and the larger curves take twenty times as long.
+constexpr const char* kGroups = "X25519:P-256";
 
 const unsigned char* raw(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -64,7 +66,8 @@ SSL_CTX* shared_context() {
     require(OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
     SSL_CTX* const context = SSL_CTX_new(TLS_method());
     require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-            SSL_CTX_set_ciphersuites(context, kSuite) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
+            SSL_CTX_set_ciphersuites(context, kSuite) == 1 &&
+            SSL_CTX_set1_groups_list(context, kGroups) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_set_psk_use_session_callback(context, offer_key);
     SSL_CTX_set_psk_find_session_callback(context, find_key);
