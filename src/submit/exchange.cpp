@@ -165,7 +165,7 @@ void Exchange::pass(Time now) {
   if (serving && !network) server_->fetch();
   if (serving) server_->commit(now);
   // On memory no answer comes as soon as that.
-  const bool polling = (!sender_.send(member, *map_, stay, now) || network) && sender_.has_parcels();
+  const bool polling = (!sender_.send(member, *map_, stay, now) || network) && sender_.has_work();
   if (!serving && !polling) return;
   if (polling) sender_.request(member, stay);
   if (serving) server_->request(stay);

@@ -126,6 +126,8 @@ struct Route {
   bool dirty = false;
   Time confirmed{};  // When it last showed that it stood.
 
+  bool unread = false;  // It is only a guess that somebody serves the column. The exchange reads its record.
+
   // Only the exchange uses these.
   bool ended = false;
   bool forced = false;  // This peer has asked for the lock, to make it end.
@@ -156,6 +158,7 @@ struct ColumnQueue {
   Position left_tail = 0;
   Traffic traffic;
   std::optional<Route> route;
+  bool may_be_served = true;    // Nothing has shown otherwise since its last route, or its first use.
   std::uint32_t undecided = 0;  // Parcels.
   bool listed = false;          // The exchange knows that it has jobs to offer.
   std::vector<Returned> returned;

@@ -58,6 +58,7 @@ Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map
 bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
                   Time now) {
   const Route& route = *column.route;
+  if (route.unread) return false;
   const auto offerable = [&](const Job& job) {
     return submitter_.may_offer(column, job) && job.may_land_in(life_id(member));
   };
@@ -104,6 +105,12 @@ void Sender::set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, b
 void Sender::request(Member& member, const pacing::Stay& stay) {
   ++pass_;
   checking_.clear();
+  unread_.clear();
+  for (ColumnQueue* column : listed_) {
+    if (!column->route->unread) continue;
+    record_of(member, *column).request(member.fabric);
+    unread_.push_back(column);
+  }
   for (Mailbox* mailbox : busy_) {
     mailbox->outbox.request_verdicts(member.fabric);
     for (Offer& offer : mailbox->offers) {
@@ -142,6 +149,21 @@ void Sender::load(Member& member, Time now) {
     std::erase_if(checking_, [](const ColumnQueue* column) { return column->undecided == 0; });
   }
   for (ColumnQueue* column : checking_) check_route(member, *column, now);
+  for (ColumnQueue* column : unread_) read_route(member, *column, now);
+}
+
+// Whatever is in doubt, such as damage or a seat whose last life may be the holder, is left to a visit.
+void Sender::read_route(Member& member, ColumnQueue& column, Time now) {
+  const auto bits = attempt([&] { return record_of(member, column).try_load(member.fabric); });
+  if (!bits.is(Errc::corrupt)) bits.value();
+  std::optional<Route> route;
+  if (bits && *bits) route = submitter_.route_from(unpack<Record>(**bits), column, member, now);
+  if (route) {
+    const SeatState holder = member.roster.state(route->holder);
+    if (!holder.live() || holder.needs_sweep()) route.reset();
+  }
+  const Lock lock(submitter_.backlog);
+  column.route = route.value_or(Route{.ended = true});
 }
 
 void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now) {
@@ -186,7 +208,10 @@ void Sender::check_route(Member& member, ColumnQueue& column, Time now) {
   if (!*bits) return;
   const auto record = unpack<Record>(**bits);
   route.ended = record.holder_epoch() > route.epoch;
-  if (route.ended) member.platform.mark("offer.hold_ended", column.entry().index);
+  if (!route.ended) return;
+  member.platform.mark("offer.hold_ended", column.entry().index);
+  const Lock lock(submitter_.backlog);
+  column.may_be_served = record.serving();
 }
 
 void Sender::let_go(Lock& lock, ColumnQueue& column, Time now) {

@@ -15,8 +15,7 @@ class Sender {
 
   // The column has a route, and jobs for it.
   void add(ColumnQueue& column) { listed_.push_back(&column); }
-  bool has_parcels() const { return !busy_.empty(); }
-  bool has_work() const { return has_parcels() || !listed_.empty(); }
+  bool has_work() const { return !busy_.empty() || !listed_.empty(); }
   bool is_open() const { return open_mailboxes_ != 0; }
   // When the newest undecided parcel was sent.
   Time last_sent() const { return last_sent_; }
@@ -57,6 +56,7 @@ class Sender {
             Time now);
   void set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open);
   void decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now);
+  void read_route(Member& member, ColumnQueue& column, Time now);
   void check_route(Member& member, ColumnQueue& column, Time now);
   void give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Time now);
   Token token_for(const ColumnQueue& column, Position position) const;
@@ -67,6 +67,7 @@ class Sender {
   std::vector<std::unique_ptr<Mailbox>> mailboxes_;  // By holder.
   std::vector<Mailbox*> busy_;                       // Those with offers.
   std::vector<ColumnQueue*> checking_;               // Those whose records this pass reads.
+  std::vector<ColumnQueue*> unread_;                 // The same, for those with no route yet.
   std::optional<WordTable> openings_;
   std::vector<std::byte> packed_;
   std::uint32_t open_mailboxes_ = 0;

@@ -75,6 +75,14 @@ bool Submitter::may_offer(const ColumnQueue& column, const Job& job) const {
          job.bytes() <= exchanges_[layout_.stripe_of(column.entry().index)].max_offer_bytes();
 }
 
+std::optional<Route> Submitter::route_from(const Record& record, const ColumnQueue& column,
+                                           const Member& member, Time now) const {
+  const bool reachable = record.serving() && record.seat != member.seat &&
+                         record.cargo.stamp == column.entry().stamp() && offers_paused_until_.load() <= now;
+  if (!reachable) return std::nullopt;
+  return Route{record.seat, record.epoch, tail_of(record.cargo), record.dirty, now};
+}
+
 void Submitter::pause_offers(Time now) { offers_paused_until_ = now + pacing::kCloseAfter; }
 
 void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
@@ -87,6 +95,11 @@ void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
   // On memory a holder stays so briefly that looking is cheaper than guessing.
   if (column.route && !over_network_ && now - column.route->confirmed > pacing::kRouteLasts)
     column.route.reset();
+  // Over a network one read in the exchange's pass finds a holder, where a visit takes three round trips.
+  if (over_network_ && std::exchange(column.may_be_served, false) && !column.route &&
+      !column.tries.need_patience(now)) {
+    column.route = Route{.unread = true};
+  }
   if (column.route && may_offer(column, first)) return exchange_of(column).offer(lock, column);
   column.route.reset();
 

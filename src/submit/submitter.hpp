@@ -48,6 +48,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   // The present life. It does not fail merely because the last one has ended.
   Result<std::shared_ptr<Tenure>> life(Time deadline);
   bool may_offer(const ColumnQueue& column, const Job& job) const;
+  // Empty unless the record shows a hold to which this peer may offer.
+  std::optional<Route> route_from(const Record& record, const ColumnQueue& column, const Member& member,
+                                  Time now) const;
   // After a failure such as a full disk, which each column should meet for itself.
   void pause_offers(Time now);
 

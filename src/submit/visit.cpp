@@ -82,10 +82,9 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
 void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit) {
   const std::optional<Record>& record = visit.record;
   const bool serving = record && record->serving();
-  const bool reachable =
-      serving && record->seat != member.seat && record->cargo.stamp == column.entry().stamp() &&
-      offers_paused_until_.load() <= platform_.now() && exchange_of(column).find_mailboxes(member);
   const Time now = platform_.now();
+  std::optional<Route> route = record ? route_from(*record, column, member, now) : std::nullopt;
+  if (route && !exchange_of(column).find_mailboxes(member)) route.reset();
   Lock lock(backlog);
   Tries& tries = column.tries;
   tries.stalled = true;
@@ -105,9 +104,7 @@ void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& cal
     // A wait behind another thread counts as a look. Else, once looking has run out, it would spin there.
     tries.last_look = now;
   }
-  if (reachable && !column.waiting.empty()) {
-    column.route = {record->seat, record->epoch, tail_of(record->cargo), record->dirty, now};
-  }
+  if (route && !column.waiting.empty()) column.route = route;
   const bool offers = column.route && may_offer(column, *column.waiting.front());
   if (serving && !offers) tries.must_wait = true;
   // One that keeps leaving the queue for holds that do not serve it stays there in the end.
