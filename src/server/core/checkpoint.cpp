@@ -1,7 +1,7 @@
 #include "server/core/checkpoint.hpp"
 
 #include <algorithm>
-#include <map>
+#include <utility>
 
 #include "platform/hash.hpp"
 
@@ -10,42 +10,32 @@ namespace {
 
 using Item = PageChanges::Item;
 
-// The log shares the disk, and a commit waits behind whatever a sync has queued there.
-constexpr std::size_t kBytesBetweenSyncs = 2 << 20;
-constexpr std::size_t kMaxWriteBytes = 256 << 10;
+constexpr std::size_t kPieceBytes = 256 << 10;
 
 View bytes_of(const Page& page) { return std::as_bytes(std::span(page)); }
 
-// Joins neighbouring writes, and syncs as it goes.
+// Joins neighbouring writes.
 class Writer {
  public:
   explicit Writer(Disk& disk) : disk_(disk) {}
 
   void write(std::uint64_t offset, View bytes) {
-    if (offset != offset_ + pending_.size() || pending_.size() >= kMaxWriteBytes) {
-      unsynced_ >= kBytesBetweenSyncs ? sync() : write_pending();
+    if (offset != offset_ + pending_.size()) {
+      flush();
       offset_ = offset;
     }
     word::put_bytes(pending_, bytes);
-    unsynced_ += bytes.size();
   }
 
-  void sync() {
-    write_pending();
-    disk_.sync();
-    unsynced_ = 0;
-  }
-
- private:
-  void write_pending() {
+  void flush() {
     if (!pending_.empty()) disk_.write(offset_, pending_);
     pending_.clear();
   }
 
+ private:
   Disk& disk_;
   std::uint64_t offset_ = 0;
   Bytes pending_;
-  std::size_t unsynced_ = 0;
 };
 
 // Children come before their parents, and neighbours together.
@@ -57,51 +47,85 @@ std::vector<Item*> in_order(std::vector<Item>& items) {
   return order;
 }
 
-// Gives every item its sum, and returns the root's.
-Sum write_directories(Writer& writer, const Area& area, const std::vector<Item*>& order, Sum root) {
-  std::map<std::pair<unsigned, std::uint64_t>, Page> directories{{{area.depth() + 1, 0}, Page{root}}};
+}  // namespace
+
+void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger) {
+  if (!planned_) make_plan(area);
+  Writer writer(disk);
+  std::size_t next = std::exchange(next_, 0);
+  for (std::size_t bytes = 0; next < plan_.size() && bytes < kPieceBytes; ++next) {
+    const Action& action = plan_[next];
+    if (action.kind == Action::Kind::write) {
+      writer.write(action.offset, {action.bytes, action.size});
+      bytes += action.size;
+      continue;
+    }
+    writer.flush();
+    if (action.kind == Action::Kind::discard) {
+      disk.discard(action.offset, action.size);
+      bytes += kPageBytes;
+      continue;
+    }
+    disk.sync();
+    ledger.save(word::message(action.kind == Action::Kind::save_midway ? midway : after));
+  }
+  writer.flush();
+  if (next < plan_.size()) disk.write_back();
+  next_ = next;
+}
+
+void Checkpoint::write_all(Disk& disk, const Area& area, TwinRecord& ledger) {
+  while (!done()) write_piece(disk, area, ledger);
+}
+
+void Checkpoint::make_plan(const Area& area) {
+  using enum Action::Kind;
+  plan_.clear();
+  const std::vector<Item*> order = in_order(changes.items);
+  midway.root = after.root = plan_directories(area, order);
+  midway.state_sum = after.state_sum = hash(std::span(state_), area.seed());
+  midway.state_bytes = after.state_bytes = static_cast<std::uint32_t>(state_.size());
+  for (const std::uint64_t copy : {0, 1})
+    plan_write(area.state_at(after.state_place) + copy * kMaxStateBytes, state_);
+
+  plan_.push_back({save_midway});
+
+  plan_.push_back({discard, area.state_at(after.state_place ^ 1), Area::kStatePlaceBytes});
+  for (const auto [first, end] : changes.holes)
+    plan_.push_back({discard, area.page_at(first), (end - first) * kPageBytes});
   for (const Item* item : order) {
-    if (item->level > 0) directories[{item->level, item->number}] = *item->page;
+    if (item->level == 0) plan_write(area.page_at(item->number), bytes_of(*item->page));
+    if (item->sum == kHole)
+      plan_.push_back({discard, area.directory_at(item->level, item->number, 0), 2 * kPageBytes});
+  }
+
+  plan_.push_back({save_after});
+  planned_ = true;
+}
+
+Sum Checkpoint::plan_directories(const Area& area, const std::vector<Item*>& order) {
+  directories_[{area.depth() + 1, 0}] = Page{changes.root};
+  for (const Item* item : order) {
+    if (item->level > 0) directories_[{item->level, item->number}] = *item->page;
   }
   for (Item* item : order) {
-    Sum& in_parent = directories.at({item->level + 1, item->number / kFanOut})[item->number % kFanOut];
-    const Page& page = item->level > 0 ? directories.at({item->level, item->number}) : *item->page;
+    Sum& in_parent = directories_.at({item->level + 1, item->number / kFanOut})[item->number % kFanOut];
+    const Page& page = item->level > 0 ? directories_.at({item->level, item->number}) : *item->page;
     item->sum = sum_of(page, area, item->level, item->number);
     if (item->level > 0 && is_zero(bytes_of(page))) {
       item->sum = kHole;
     } else if (item->level > 0) {
       const unsigned place = ~in_parent & 1;
-      writer.write(area.directory_at(item->level, item->number, place), bytes_of(page));
+      plan_write(area.directory_at(item->level, item->number, place), bytes_of(page));
       item->sum |= place;
     }
     in_parent = item->sum;
   }
-  return directories.rbegin()->second[0];
+  return directories_.rbegin()->second[0];
 }
 
-}  // namespace
-
-void Checkpoint::write(Disk& disk, const Area& area, TwinRecord& ledger) {
-  Writer writer(disk);
-  const std::vector<Item*> order = in_order(changes.items);
-  midway.root = after.root = write_directories(writer, area, order, changes.root);
-  midway.state_sum = after.state_sum = hash(std::span(state), area.seed());
-  midway.state_bytes = after.state_bytes = static_cast<std::uint32_t>(state.size());
-  for (const std::uint64_t copy : {0, 1})
-    writer.write(area.state_at(after.state_place) + copy * kMaxStateBytes, state);
-  writer.sync();
-
-  ledger.save(word::message(midway));
-
-  disk.discard(area.state_at(after.state_place ^ 1), Area::kStatePlaceBytes);
-  for (const auto [first, end] : changes.holes) disk.discard(area.page_at(first), (end - first) * kPageBytes);
-  for (const Item* item : order) {
-    if (item->level == 0) writer.write(area.page_at(item->number), bytes_of(*item->page));
-    if (item->sum == kHole) disk.discard(area.directory_at(item->level, item->number, 0), 2 * kPageBytes);
-  }
-  writer.sync();
-
-  ledger.save(word::message(after));
+void Checkpoint::plan_write(std::uint64_t offset, View bytes) {
+  plan_.push_back({Action::Kind::write, offset, bytes.size(), bytes.data()});
 }
 
 std::optional<Bytes> read_state(Disk& disk, const Area& area, const Ledger& ledger) {

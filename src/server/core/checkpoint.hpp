@@ -5,20 +5,51 @@
 //   2. Have the ledger name them, and still keep the log.
 //   3. Overwrite the pages.
 //   4. Have the ledger let go of the log.
+//
+// The log shares the disk, and a commit waits behind whatever is queued there. So it goes in small pieces.
 #pragma once
+
+#include <map>
 
 #include "server/core/ledger.hpp"
 
 namespace fablock::detail::server {
 
-struct Checkpoint {
+class Checkpoint {
+ public:
+  Checkpoint(PageChanges changes, Bytes state, const Ledger& midway, const Ledger& after)
+      : changes(std::move(changes)), midway(midway), after(after), state_(std::move(state)) {}
+
+  // They block. After a failure it begins again, and repeats every write.
+  void write_piece(Disk& disk, const Area& area, TwinRecord& ledger);
+  void write_all(Disk& disk, const Area& area, TwinRecord& ledger);
+
+  bool done() const { return planned_ && next_ == plan_.size(); }
+  // From 0 to 1.
+  double progress() const { return plan_.empty() ? 0 : static_cast<double>(next_) / plan_.size(); }
+
   PageChanges changes;
-  Bytes state;
-  // For steps 2 and 4. write() adds the checksums to both.
+  // For steps 2 and 4. The first piece adds the checksums to both.
   Ledger midway, after;
 
-  // It blocks. If it fails it may be called again, and repeats every write.
-  void write(Disk& disk, const Area& area, TwinRecord& ledger);
+ private:
+  struct Action {
+    enum class Kind : std::uint8_t { write, discard, save_midway, save_after };
+    Kind kind;
+    std::uint64_t offset = 0, size = 0;
+    const std::byte* bytes = nullptr;
+  };
+
+  void make_plan(const Area& area);
+  // Gives every item its sum, and returns the root's.
+  Sum plan_directories(const Area& area, const std::vector<PageChanges::Item*>& order);
+  void plan_write(std::uint64_t offset, View bytes);
+
+  Bytes state_;
+  std::map<std::pair<unsigned, std::uint64_t>, Page> directories_;  // By level and number.
+  std::vector<Action> plan_;
+  bool planned_ = false;
+  std::size_t next_ = 0;
 };
 
 // Empty if it is damaged.

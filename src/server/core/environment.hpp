@@ -47,6 +47,8 @@ class Disk {
   // Makes a hole. It is a write of zeros that gives the space back.
   virtual void discard(std::uint64_t offset, std::uint64_t size) = 0;
   virtual void sync() = 0;
+  // Leaves the next sync little to do, and promises nothing.
+  virtual void write_back() {}
 
   // The first offset from there on that is not in a hole. Past the file's end if there is none.
   virtual std::uint64_t next_data(std::uint64_t offset) = 0;

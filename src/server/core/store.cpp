@@ -12,7 +12,11 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Fault::Kind;
 
-constexpr Duration kEraseWithin = 1s;
+// Discarded bytes leave the file with a checkpoint. It comes the later, the more pages it has to write.
+constexpr Duration kEraseSoonest = 1s, kEraseLatest = 30s, kEraseLaterForEachPage = 1ms;
+constexpr Duration kLongestPause = 16ms;  // Between a checkpoint's pieces.
+// Of the room that is left in the log and in memory when a checkpoint begins, it aims to end within this.
+constexpr double kRoomUsed = 0.7;
 constexpr Duration kWatchEvery = 500ms;
 constexpr Duration kAskFreeSpaceEvery = 5ms;
 constexpr std::uint64_t kSpareBytes = 2 << 20;
@@ -72,8 +76,12 @@ class Store::Parts : public Log::Listener {
   void rebase(Kind fault_midway, std::optional<Kind> fault_after, Step done);
   void consider_checkpoint();
   void begin_checkpoint(Step done);
+  void consider_erasing(Time discarded_at);
   void launch_checkpoint();
-  void end_checkpoint(const Result<>& outcome);
+  void write_piece();
+  void end_piece(const Result<>& outcome);
+  bool piece_is_due() const;
+  void end_checkpoint();
   void go_on();
 
   void on_flushed(std::optional<Position> last) override;
@@ -84,6 +92,12 @@ class Store::Parts : public Log::Listener {
     return limit * (100 - options.haste_percent) / 100;
   }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
+  // How near the log and the changed pages are to holding writers back, which they do from 1 on.
+  double log_load() const {
+    return static_cast<double>(log->used_blocks()) / (log->blocks() / 8 * 7 - kSpareLogBlocks);
+  }
+  double memory_load() const { return static_cast<double>(pages->unsaved_pages()) / max_dirty_pages(); }
+  double load() const { return std::max(log_load(), memory_load()); }
 
   EventLoop& loop;
   Disk& disk;
@@ -105,13 +119,16 @@ class Store::Parts : public Log::Listener {
   struct UnderWay {
     Checkpoint checkpoint;
     Step done;
+    double first_load = 0;
     bool awaits_log = true;
+    bool paused = false;  // Between two pieces.
     Result<> outcome{};
   };
   std::unique_ptr<UnderWay> under_way;
+  std::uint64_t pauses = 0;
   std::optional<Error> checkpoint_trouble;
   bool checkpoint_wanted = false;
-  bool discarded = false;  // Since the last checkpoint began.
+  std::optional<Time> discarded;  // First, since the last checkpoint began.
   bool unsummed = ledger.unsummed != 0;
   bool filling = false;  // A copy is coming in.
   bool salvaging = false;
@@ -121,6 +138,7 @@ class Store::Parts : public Log::Listener {
 
   std::uint64_t free_bytes = 0;
   Time free_bytes_due{};
+  bool cramped = false;  // What short_of_space() last said.
 };
 
 void Store::Parts::start() {
@@ -170,12 +188,20 @@ void Store::Parts::tidy() {
 
 void Store::Parts::after_use() {
   tidy();
-  if (machine.take_discarded() && !std::exchange(discarded, true)) {
-    loop.post_at(loop.now() + hastened(kEraseWithin), [this] {
-      checkpoint_wanted |= discarded;
-      consider_checkpoint();
-    });
+  if (machine.take_discarded() && !discarded) consider_erasing(discarded.emplace(loop.now()));
+  consider_checkpoint();
+}
+
+void Store::Parts::consider_erasing(Time discarded_at) {
+  if (discarded != discarded_at) return;
+  const Duration wait =
+      kEraseLaterForEachPage * static_cast<Duration::rep>(cramped ? 0 : pages->dirty_pages());
+  const Time due = discarded_at + hastened(std::clamp(wait, kEraseSoonest, kEraseLatest));
+  if (const Time now = loop.now(); now < due) {
+    return loop.post_at(std::min(due, now + kEraseSoonest),
+                        [this, discarded_at] { consider_erasing(discarded_at); });
   }
+  checkpoint_wanted = true;
   consider_checkpoint();
 }
 
@@ -209,10 +235,10 @@ void Store::Parts::go_on() {
 }
 
 void Store::Parts::consider_checkpoint() {
+  if (under_way && under_way->paused && piece_is_due()) write_piece();
   if (!log || under_way || stopping || (fault && !filling)) return;
-  const bool log_is_long =
-      log->used_blocks() > hastened(log->blocks() / 3) && applied != ledger.position && !filling;
-  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < hastened(max_dirty_pages() / 3)) return;
+  const bool log_is_long = log_load() > hastened(0.55) && applied != ledger.position && !filling;
+  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < hastened(max_dirty_pages() / 2)) return;
   begin_checkpoint({});
   // What is copied in has no log, and is worth nothing until it is whole.
   filling ? launch_checkpoint() : go_on();
@@ -223,30 +249,51 @@ void Store::Parts::begin_checkpoint(Step done) {
   midway.position = applied;
   midway.unsummed = unsummed ? 1 : 0;
   midway.state_place ^= 1;
-  if (std::exchange(discarded, false)) midway.erase_below = log->head();
+  if (std::exchange(discarded, std::nullopt)) midway.erase_below = log->head();
   Ledger after = midway;
   after.written = applied.index;
   if (!log->erasing() && after.erase_below == ledger.erase_below) after.erase_below = 0;
   checkpoint_wanted = false;
   under_way = std::make_unique<UnderWay>(
-      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done)});
+      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done), load()});
 }
 
 void Store::Parts::launch_checkpoint() {
-  UnderWay& job = *under_way;
-  job.awaits_log = false;
-  loop.offload(
-      Worker::checkpoint,
-      [this, &job] { job.outcome = attempt([&] { job.checkpoint.write(disk, area, ledger_record); }); },
-      [this, &job] { end_checkpoint(job.outcome); });
+  under_way->awaits_log = false;
+  write_piece();
 }
 
-void Store::Parts::end_checkpoint(const Result<>& outcome) {
+void Store::Parts::write_piece() {
+  UnderWay& job = *under_way;
+  job.paused = false;
+  loop.offload(
+      Worker::checkpoint,
+      [this, &job] { job.outcome = attempt([&] { job.checkpoint.write_piece(disk, area, ledger_record); }); },
+      [this, &job] { end_piece(job.outcome); });
+}
+
+void Store::Parts::end_piece(const Result<>& outcome) {
   if (!outcome) {
     checkpoint_trouble = outcome.error();
-    if (outcome.is(Errc::no_space)) loop.post_at(loop.now() + kRetryAfter, [this] { launch_checkpoint(); });
+    if (outcome.is(Errc::no_space)) loop.post_at(loop.now() + kRetryAfter, [this] { write_piece(); });
     return on_flush_failed(outcome.error());
   }
+  if (under_way->checkpoint.done()) return end_checkpoint();
+  if (piece_is_due()) return write_piece();
+  under_way->paused = true;
+  loop.post_at(loop.now() + kLongestPause, [this, pause = ++pauses] {
+    if (pause == pauses && under_way && under_way->paused) write_piece();
+  });
+}
+
+// It keeps pace with the writers, unless somebody is waiting for it.
+bool Store::Parts::piece_is_due() const {
+  if (under_way->done || !awaiting_quiet.empty() || filling || cramped) return true;
+  const double first = under_way->first_load;
+  return load() - first >= under_way->checkpoint.progress() * kRoomUsed * (1 - first);
+}
+
+void Store::Parts::end_checkpoint() {
   checkpoint_trouble.reset();
   const std::unique_ptr<UnderWay> job = std::move(under_way);
   pages->finish(job->checkpoint.changes);
@@ -299,8 +346,8 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
                      .written = kFirstPosition.index,
                      .log_blocks = log_bytes / kBlockBytes};
   TwinRecord record(disk, area.ledger_at(), area.seed());
-  Checkpoint{{.root = kUnsummed, .holes = {}, .items = {}}, state.save(), first, first}.write(disk, area,
-                                                                                              record);
+  Checkpoint({.root = kUnsummed, .holes = {}, .items = {}}, state.save(), first, first)
+      .write_all(disk, area, record);
 }
 
 Store::Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
@@ -340,10 +387,7 @@ bool Store::congested() const {
          parts_->pages->unsaved_pages() > 2 * parts_->max_dirty_pages();
 }
 
-bool Store::crowded() const {
-  return parts_->log->used_blocks() + kSpareLogBlocks > parts_->log->blocks() / 8 * 7 ||
-         parts_->pages->unsaved_pages() > parts_->max_dirty_pages();
-}
+bool Store::crowded() const { return parts_->load() > 1; }
 
 View Store::hard_state() const { return parts_->hard_state; }
 
@@ -496,8 +540,8 @@ bool Store::short_of_space() {
   const std::uint64_t log_blocks = parts.options.memory ? parts.log->blocks() : 0;
   const std::uint64_t owed =
       parts.pages->unsaved_pages() + log_blocks - std::min(log_blocks, parts.log->head());
-  return parts.checkpoint_trouble || parts.log->trouble() ||
-         parts.free_bytes < owed * kPageBytes + kSpareBytes;
+  return parts.cramped = parts.checkpoint_trouble || parts.log->trouble() ||
+                         parts.free_bytes < owed * kPageBytes + kSpareBytes;
 }
 
 }  // namespace fablock::detail::server

@@ -42,6 +42,11 @@ void FileDisk::sync() {
   if (fdatasync(synced_.get()) != 0) fail_errno(text("cannot write to ", medium_.path()));
 }
 
+void FileDisk::write_back() {
+  if (sync_file_range(synced_.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
+    fail_errno(text("cannot write to ", medium_.path()));
+}
+
 std::uint64_t FileDisk::free_bytes() {
   struct statvfs system {};
   if (fstatvfs(medium_.descriptor(), &system) != 0) fail_errno(medium_.path());

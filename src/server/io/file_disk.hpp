@@ -16,6 +16,7 @@ class FileDisk : public Disk {
   void write_through(std::uint64_t offset, View bytes) override;
   void discard(std::uint64_t offset, std::uint64_t size) override;
   void sync() override;
+  void write_back() override;
   std::uint64_t next_data(std::uint64_t offset) override { return medium_.next_data(offset); }
   std::uint64_t free_bytes() override;
 

@@ -13,7 +13,7 @@ constexpr Duration kPatrolEvery = 250ms;
 constexpr Duration kAcceptRetry = 10ms;
 constexpr std::size_t kMaxMirrorMessageBytes = 8 << 20;
 // Up to here, writing takes the core less time than waking the sockets' threads.
-constexpr std::size_t kFewConnections = 2, kFewBytes = 16 << 10;
+constexpr std::size_t kFewConnections = 2, kFewBytes = 16 << 10, kFewBytesToMirror = 32 << 10;
 
 tcp::acceptor bind(asio::io_context& context, const tcp::endpoint& address) {
   try {
@@ -109,7 +109,8 @@ void Sockets::drop_strangers(Time arrived_before) {
 }
 
 ConnectionId Sockets::connect(const std::string& address, Handler& handler) {
-  const ConnectionId id = add(tcp::socket(next_context()), word::Side::client, handler);
+  const ConnectionId id = add(tcp::socket(loop_.dialling_context()), word::Side::client, handler);
+  find(id)->to_mirror = true;
   Channel& channel = *find(id)->channel;
   channel.let_in(kMaxMirrorMessageBytes);
   if (const Result<> begun = attempt([&] { channel.connect(address); }); !begun) {
@@ -121,7 +122,7 @@ ConnectionId Sockets::connect(const std::string& address, Handler& handler) {
 void Sockets::hand_over(ConnectionId connection, Handler& handler) {
   if (Connection* const found = find(connection)) {
     found->handler = &handler;
-    found->max_message_bytes = kMaxMirrorMessageBytes;
+    found->to_mirror = true;
     found->channel->let_in(kMaxMirrorMessageBytes);
   }
 }
@@ -134,7 +135,8 @@ void Sockets::deliver(ConnectionId connection) {
     const bool first = strangers_.erase(connection) > 0;
     found->handler->on_message(connection, *message);
     found = find(connection);
-    if (first && found != nullptr) found->channel->let_in(found->max_message_bytes);
+    if (first && found != nullptr)
+      found->channel->let_in(found->to_mirror ? kMaxMirrorMessageBytes : word::kMaxMessageBytes);
   }
 }
 
@@ -154,14 +156,21 @@ void Sockets::send(ConnectionId connection, View head, View body) {
   if (unflushed_.size() == 1) loop_.post([this] { flush(); });
 }
 
+// Every client waits for what goes to a mirror, so that leaves first.
 void Sockets::flush() {
-  for (const ConnectionId connection : unflushed_) {
+  std::erase_if(unflushed_, [this](ConnectionId connection) {
     Connection* const found = find(connection);
-    if (found == nullptr) continue;
+    if (found == nullptr) return true;
     found->flush_due = false;
     Channel& channel = *found->channel;
-    unflushed_.size() <= kFewConnections&& channel.unsent_bytes() <= kFewBytes ? channel.flush_here()
-                                                                               : channel.flush();
+    if (found->to_mirror)
+      channel.unsent_bytes() <= kFewBytesToMirror ? channel.flush_here() : channel.flush();
+    return found->to_mirror;
+  });
+  const bool few = unflushed_.size() <= kFewConnections;
+  for (const ConnectionId connection : unflushed_) {
+    Channel& channel = *find(connection)->channel;
+    few&& channel.unsent_bytes() <= kFewBytes ? channel.flush_here() : channel.flush();
   }
   unflushed_.clear();
 }

@@ -40,7 +40,7 @@ class Sockets : public Network {
     std::shared_ptr<Channel> channel;
     Handler* handler = nullptr;
     bool paused = false, flush_due = false;
-    std::size_t max_message_bytes = word::kMaxMessageBytes;
+    bool to_mirror = false;
   };
 
   Connection* find(ConnectionId connection);

@@ -23,7 +23,7 @@ std::uint64_t unfinished_length(const Label& label) { return full_length(label) 
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
   const std::uint64_t stripe_bytes = label.spec.stripe_bytes;
   const std::uint64_t wanted = std::max(std::min(stripe_bytes / 8, 64UL << 20), stripe_bytes / 512);
-  return std::clamp(std::min(wanted, free_bytes / 8 / label.spec.stripes), kMinLogBytes, kMaxLogBytes);
+  return std::clamp(std::min(wanted, free_bytes / 4 / label.spec.stripes), kMinLogBytes, kMaxLogBytes);
 }
 
 StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)

@@ -28,6 +28,8 @@ class ThreadedLoop : public EventLoop {
   // does.
   asio::io_context& own_context() { return core_.context; }
   asio::io_context& handshake_context() { return handshakes_.context; }
+  // For the connections that this server makes, which are to other mirrors.
+  asio::io_context& dialling_context() { return dialled_.context; }
   asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
 
   // Any thread may call these two. The second may run the step, and a few more, before it returns.
@@ -49,7 +51,9 @@ class ThreadedLoop : public EventLoop {
   bool enqueue(Step step);
   void run_rounds();
 
-  std::deque<Thread> sockets_;  // They outlive whatever may hold one of their sockets.
+  // They outlive whatever may hold one of their sockets.
+  std::deque<Thread> sockets_;
+  Thread dialled_;
   Thread core_, log_, checkpoint_, handshakes_;
   std::mutex mutex_;
   std::vector<Step> queue_;

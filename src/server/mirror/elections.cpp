@@ -67,6 +67,7 @@ void Mirror::check_role() {
     save([this] { work_soon(); });
   }
   if (!raft_->leading() || leader_) return;
+  links_.set_leading(true);
   leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning, chance_());
   work_soon();
 }
@@ -74,6 +75,7 @@ void Mirror::check_role() {
 void Mirror::stop_leading() {
   if (!leader_) return;
   leader_.reset();
+  links_.set_leading(false);
   timer_.lose_leader();
   timer_.await_election();
   bid_later();

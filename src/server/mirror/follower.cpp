@@ -66,6 +66,10 @@ Ack Follower::ack() const {
 void Follower::answer() {
   if (!replica_.store().congested()) taken_copy_bytes_ = replica_.copied_bytes();
   const Ack news = ack();
+  // A round can wait for an entry that is about to be stored.
+  Ack with_old_round = news;
+  with_old_round.round = sent_.round;
+  if (with_old_round == sent_ && replica_.about_to_store()) return;
   if (news != std::exchange(sent_, news)) links_.send(leader_, news);
 }
 

@@ -24,7 +24,7 @@ bool Links::tick() {
   bool dialled = false;
   for (const Number mirror : others(self_)) {
     Other& other = others_[mirror];
-    if (other.route != 0 || other.dialled != 0 || other.until_dial-- > 0) continue;
+    if ((other.route != 0 && !leading_) || other.dialled != 0 || other.until_dial-- > 0) continue;
     other.until_dial = tuning_.redial;
     other.dialled = network_.connect(addresses_[mirror], *this);
     links_[other.dialled] = {};
@@ -32,6 +32,11 @@ bool Links::tick() {
     dialled = true;
   }
   return dialled;
+}
+
+void Links::set_leading(bool leading) {
+  leading_ = leading;
+  choose_routes();
 }
 
 void Links::close_all() {
@@ -67,12 +72,15 @@ bool Links::current(const Link& link) const {
   return link.nonce != 0 && link.nonce == others_[link.mirror].nonce;  // rule: hearing only the newest start
 }
 
-// A route stays while it works, so that messages keep their order.
+// Otherwise a route stays while it works, so that messages keep their order.
 void Links::choose_routes() {
   for (const Number mirror : others(self_)) {
+    const auto merit = [&](ConnectionId connection) {
+      return std::pair((connection == others_[mirror].dialled) == leading_, connection == route(mirror));
+    };
     ConnectionId chosen = 0;
     for (const auto& [connection, link] : links_) {
-      if (link.mirror == mirror && current(link) && (chosen == 0 || connection == route(mirror))) {
+      if (link.mirror == mirror && current(link) && (chosen == 0 || merit(connection) > merit(chosen))) {
         chosen = connection;
       }
     }

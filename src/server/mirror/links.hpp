@@ -35,6 +35,9 @@ class Links : private Network::Handler {
   void accept(ConnectionId connection);
   bool tick();
   void close_all();
+  // A leader talks on connections that it has dialled, and the others answer on the same. So TCP's
+  // acknowledgements travel with the messages, and the leader's clients do not share those sockets' thread.
+  void set_leading(bool leading);
 
   void identify(ConnectionId connection, Number mirror, std::uint64_t nonce);
   // Only this start of that mirror is heard from now on.
@@ -89,6 +92,7 @@ class Links : private Network::Handler {
   Listener& listener_;
   std::map<ConnectionId, Link> links_;
   std::array<Other, kMirrors> others_;
+  bool leading_ = false;
   Bytes head_;
 };
 

@@ -79,6 +79,8 @@ class Replica : private Store::Listener {
   // For how long an entry has waited, with none stored meanwhile.
   Ticks disk_wait() const { return disk_wait_; }
 
+  bool about_to_store() const { return !pending_.empty() && disk_wait_ == 0; }
+
   // Reads a little more of the file, until it has read it all, so that damage is found while the others are
   // sound.
   void scrub(std::size_t bytes);

@@ -31,7 +31,7 @@ struct Tuning {
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
   // Each costs all three mirrors some packets and wake-ups, however little it carries.
   int in_a_commit = 4;
-  Duration shortest_gap = std::chrono::microseconds(200), longest_gap = std::chrono::milliseconds(2);
+  Duration shortest_gap = std::chrono::microseconds(300), longest_gap = std::chrono::milliseconds(2);
   std::size_t depth = 64;  // Of each.
 
   std::size_t window_bytes = 32 << 20;  // Sent to a follower, and not yet stored.
