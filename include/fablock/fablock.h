@@ -83,7 +83,13 @@ int fablock_domain_open_all(const fablock_table* table, const char* const* names
 int fablock_domain_remove_all(const fablock_table* table, const char* const* names, size_t count,
                               int64_t timeout);
 void fablock_domain_close(fablock_domain* domain);
+// As of this peer's last look: when it opened, locked or read the domain.
 uint64_t fablock_domain_size(const fablock_domain* domain);
+// Takes the lock, and makes the domain at least `size` bytes. It keeps all that it holds.
+int fablock_domain_grow(const fablock_domain* domain, uint64_t size, int64_t timeout);
+// Calls `visit` for each domain, by name, until it returns false. The name lasts only for that call.
+int fablock_domain_list(const fablock_table* table, int64_t timeout,
+                        bool (*visit)(void* context, const char* name, uint64_t size), void* context);
 
 // ---- Locks ----
 
@@ -115,6 +121,8 @@ int fablock_check(fablock_guard* guard);
 // A write that fails, unless for its arguments, does fablock_inconsistent().
 int fablock_read(fablock_guard* guard, uint64_t offset, void* into, size_t size);
 int fablock_write(fablock_guard* guard, uint64_t offset, const void* bytes, size_t size);
+// fablock_domain_grow(), for the holder.
+int fablock_grow(fablock_guard* guard, uint64_t size, int64_t timeout);
 
 // These tell a holder that makes no call when fablock_check() would begin to fail: with FABLOCK_EREVOKED once
 // the lock is lost, or with EHOSTUNREACH once the peer has been cut off for its lease and at least 2 s.

@@ -106,6 +106,9 @@ class Guard {
   // A write far past all earlier ones takes time to clear whatever the space between them held before.
   // One that fails, as on a full disk, does mark_dirty(). One that is refused for its arguments does not.
   Result<> write(std::uint64_t offset, std::span<const std::byte> bytes);
+  // Domain::grow(), for the holder. The deadline bounds the wait for the catalogue. An open Draft is
+  // abandoned.
+  Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never());
   // Asks the fabric whether this life still has access.
   Result<> check();
   // A second unlock changes nothing and gives Errc::not_held. It first ends the work of Column::under().
@@ -135,6 +138,7 @@ class Guard {
 class Domain {
  public:
   const std::string& name() const noexcept;
+  // As of this peer's last look: when it opened, locked or read the domain.
   std::uint64_t size() const noexcept;
 
   // Waits for ownership. A waiting peer is passed by at most N grants, N being the number of peers; a peer's
@@ -145,6 +149,11 @@ class Domain {
   // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy, as it also
   // does while this peer is rejoining or a word server is silent.
   Result<Guard> try_lock() const;
+
+  // Takes the lock, and makes the domain at least `size` bytes, wholly or not at all. Its bytes, rows,
+  // positions, tokens and handles stay good. Unless the space after it is free, its contents are copied, and
+  // the pool needs room for both extents: else Errc::pool_full. See docs/capacity.md.
+  Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never()) const;
 
  private:
   friend struct detail::Access;

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import builtins
 import os
 import time
 import warnings
@@ -115,7 +116,7 @@ class Table:
         """
         return self._peer.domain(name, size, timeout)
 
-    def domains(self, names: Iterable[str], size: int = 0, timeout: float | None = None) -> list[Domain]:
+    def domains(self, names: Iterable[str], size: int = 0, timeout: float | None = None) -> builtins.list[Domain]:
         """The same for many names, which share their round trips. If it fails, some may have been created."""
         return self._peer.domains(_listed(names), size, timeout)
 
@@ -128,6 +129,10 @@ class Table:
     def find(self, name: str, timeout: float | None = None) -> Domain:
         """Opens the domain, or raises NotFound."""
         return self._peer.find(name, timeout)
+
+    def list(self, timeout: float | None = None) -> dict[str, int]:
+        """Every domain's name, in order, with its size in bytes."""
+        return self._peer.sizes(timeout)
 
     def remove(self, name: str, timeout: float | None = None) -> None:
         """Waits for the domain's lock, then frees its name and space. Its handles raise Deleted."""
@@ -179,10 +184,10 @@ class Table:
 
     def _by_name(
         self,
-        names: list[str],
+        names: builtins.list[str],
         start: float,
         timeout: float | None,
-        lock: Callable[[list[Domain], float | None], T],
+        lock: Callable[[builtins.list[Domain], float | None], T],
     ) -> T:
         """Locks the domains that have these names now, even if earlier ones were deleted."""
 

@@ -29,6 +29,11 @@ void write(SharedGuard& shared, std::uint64_t offset, py::handle data) {
   shared.use(reach, [&](Guard& guard) { return guard.write(offset, buffer.bytes()); }).value();
 }
 
+void grow(SharedGuard& shared, std::uint64_t size, Timeout timeout) {
+  const Deadline deadline = deadline_for(timeout);
+  shared.use([&](Guard& guard) { return guard.grow(size, deadline); }).value();
+}
+
 py::handle enter(py::handle self) {
   held(self.cast<SharedGuard&>()).pin();
   return self;
@@ -76,6 +81,7 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
       .def("mark_dirty", [](SharedGuard& shared) { held(shared).mark_dirty(); })
       .def("read", read, "offset"_a, "size"_a)
       .def("write", write, "offset"_a, "data"_a)
+      .def("grow", grow, "size"_a, "timeout"_a = py::none())
       .def("check", [](SharedGuard& shared) { shared.use(std::mem_fn(&Guard::check)).value(); })
       .def("unlock", [](SharedGuard& shared) { shared.unlock().value(); })
       .def("__enter__", enter)

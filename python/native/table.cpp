@@ -80,6 +80,17 @@ bool settle(const Table& table, const std::string& token, Timeout timeout) {
          Outcome::committed;
 }
 
+py::dict list(const Table& table, Timeout timeout) {
+  const auto domains = wait_in_line(timeout, [&](Deadline deadline) { return table.list(deadline); }).value();
+  py::dict sizes;
+  for (const auto& domain : domains) sizes[py::str(domain.name)] = domain.size;
+  return sizes;
+}
+
+void grow(const Domain& domain, std::uint64_t size, Timeout timeout) {
+  wait_in_line(timeout, [&](Deadline deadline) { return domain.grow(size, deadline); }).value();
+}
+
 std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
   const auto [seat, life] = table.identity();
   return {seat, life};
@@ -126,6 +137,7 @@ void bind_table(py::module_& module) {
       .def_property_readonly("name", &Domain::name)
       .def_property_readonly("size", &Domain::size)
       .def("lock", lock, "timeout"_a = py::none())
+      .def("grow", grow, "size"_a, "timeout"_a = py::none())
       .def("try_lock", try_lock);
   module.def("lock_all", lock_all);
 
@@ -134,6 +146,7 @@ void bind_table(py::module_& module) {
       .def("domain", domain)
       .def("domains", domains)
       .def("remove_all", remove_all)
+      .def("sizes", list)
       .def("find", find)
       .def("remove", remove)
       .def("settle", settle)

@@ -56,6 +56,10 @@ class Client {
   void read_unlocked();
   void hold_column();  // For a while, and writes nothing.
 
+  // Capacity.
+  void grow_plain();  // Or a passing one.
+  void grow_column();
+
   // Submissions.
   void submit();
   void submit_several();
@@ -114,6 +118,7 @@ class Client {
   std::optional<Guard> take(const Domain& domain, Deadline deadline);
   bool tries_within(const Domain& domain, std::uint64_t accesses);
   Guard take_surely(const Domain& domain);
+  void grow_domain(const Domain& domain);
   void use(const Domain& domain, Guard& guard);
   void use_and_unlock(const Domain& domain, std::optional<Guard> guard, Duration hold = {});
   RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }

@@ -59,6 +59,11 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
     setting.passing_names = one_of(chance, {0U, 0U, 1U, 3U});
   }
+  if (trial.scenario == "capacity") {
+    setting.plain_domains = one_of(chance, {1U, 2U});
+    setting.columns = one_of(chance, {1U, 2U, 3U});
+    setting.passing_names = one_of(chance, {0U, 2U});
+  }
   // The costs of a region decide where its mailboxes lie, so its peers must agree on them.
   if (setting.columns != 0 && setting.remote != Remote::none) setting.remote = Remote::all;
   return setting;
@@ -91,6 +96,12 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
 
 // A leader's other threads outlast its act, so it must not leave its seat under them.
 Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const std::string& mix) {
+  if (mix == "capacity") {
+    Script acts = draw_acts(chance, setting, threads, false);
+    for (const Act act : {&Client::grow_plain, &Client::grow_column})
+      acts.insert(acts.end(), 1 + acts.size() / 24, act);
+    return acts;
+  }
   if (mix != "leaders") return draw_acts(chance, setting, threads, mix == "offers");
   Script acts = draw_acts(chance, setting, threads + 1, true);
   acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}), &Client::lead);

@@ -26,7 +26,7 @@ void Witness::exercise(const Domain& domain, Guard& guard) {
 }
 
 Witness::Words Witness::enter(const Domain& domain, const Guard& guard) {
-  const detail::DomainEntry& entry = Access::open(domain)->entry();
+  const detail::DomainEntry& entry = Access::holding(guard)->entry();
   const detail::Line line = load_line(world_.memory(), delivery_line(world_.layout(), entry.index));
   const std::size_t in_use =
       std::min(sizeof(Words), decode_blank_start(world_.layout(), entry, line).value());

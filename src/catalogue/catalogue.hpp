@@ -26,6 +26,9 @@ struct DomainEntry {
   // What it carries afterwards. It is far from the next domains' stamps, or a restore could take an old
   // stripe's leftovers for theirs.
   std::uint32_t vacant_stamp() const { return stamp() ^ 1U << (Cargo::kStampBits - 1); }
+  // What it carries from before a growth until the next release, to make its owners look at the catalogue.
+  std::uint32_t growing_stamp() const { return stamp() ^ 1U << (Cargo::kStampBits - 2); }
+  bool owns(const Cargo& cargo) const { return cargo.stamp == stamp() || cargo.stamp == growing_stamp(); }
 };
 
 // Fails with Errc::invalid_argument, naming the fault, unless a domain may have this name.
@@ -36,7 +39,9 @@ void require_no_dataset(const DomainEntry& entry);
 // These fail with Errc::corrupt if a damaged entry may be the one asked for.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name);
 std::optional<DomainEntry> domain_at(Fabric& fabric, const Layout& layout, DomainIndex index);
-// False once the domain has been deleted.
+// Where the domain is now. Empty once it has been deleted.
+std::optional<Extent> current_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+// False once the domain has been deleted, or has grown. See LatestEntry.
 bool still_exists(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 
 // No index above this one has ever had a domain, or has lock lines that can be read.

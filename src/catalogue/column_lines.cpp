@@ -36,6 +36,8 @@ enum DeliveryWord : std::size_t { kDeliveredTail, kBlank, kDeliveredHead, kPropo
 
 constexpr unsigned kBlankBits = 40;
 constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
+// Format 1 counted the blank lines. With this bit the count is of those before them, and outlasts a growth.
+constexpr std::uint64_t kFromStart = std::uint64_t{1} << (kBlankBits - 1);
 
 std::uint64_t lines_of(const DomainEntry& entry) { return (entry.extent.size + kLineBytes - 1) / kLineBytes; }
 
@@ -93,7 +95,7 @@ Deliveries decode_deliveries(const Layout& layout, const DomainEntry& entry, con
 
 void put_blank_start(const Layout& layout, const DomainEntry& entry, std::optional<std::uint64_t> start,
                      Line& line) {
-  line[kBlank] = blank_word(layout, entry, start ? lines_of(entry) - *start / kLineBytes : kUnknownBlank);
+  line[kBlank] = blank_word(layout, entry, start ? kFromStart | *start / kLineBytes : kUnknownBlank);
 }
 
 std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const DomainEntry& entry,
@@ -102,7 +104,8 @@ std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const Doma
   if (line[kBlank] != blank_word(layout, entry, lines)) {
     fail(Errc::corrupt, "the count of unwritten lines of domain '", entry.name, "' is damaged");
   }
-  return lines == kUnknownBlank ? std::nullopt : std::optional((lines_of(entry) - lines) * kLineBytes);
+  if (lines == kUnknownBlank) return {};
+  return ((lines & kFromStart) != 0 ? lines - kFromStart : lines_of(entry) - lines) * kLineBytes;
 }
 
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {

@@ -101,25 +101,46 @@ Address ExtentAllocator::take(Node host, std::uint64_t pages) { return place(tak
 
 std::uint64_t ExtentAllocator::gap_pages(Node node) { return links(node).gap_pages; }
 
-Address ExtentAllocator::place(Node index, Node host, std::uint64_t pages) {
-  const Links old = links(host);
-  resize_gap(host, 0);
-  change_.put(
-      line_of(index),
-      Links{.before = host, .after = old.after, .gap_address = old.gap_address + pages * Layout::kPageBytes});
-  set(host, &Links::after, index);
-  set(old.after, &Links::before, index);
-  resize_gap(index, old.gap_pages - pages);
-  return old.gap_address;
+Address ExtentAllocator::place(Node node, Node host, std::uint64_t pages) {
+  const Address address = links(host).gap_address;
+  insert(node, host, address, pages);
+  return address;
 }
 
-void ExtentAllocator::give_back(const DomainEntry& entry) {
+void ExtentAllocator::insert(Node node, Node host, Address address, std::uint64_t pages) {
+  const Links old = links(host);
+  const std::uint64_t skipped = (address - old.gap_address) / Layout::kPageBytes;
+  resize_gap(host, skipped);
+  change_.put(line_of(node),
+              Links{.before = host, .after = old.after, .gap_address = address + pages * Layout::kPageBytes});
+  set(host, &Links::after, node);
+  set(old.after, &Links::before, node);
+  resize_gap(node, old.gap_pages - skipped - pages);
+}
+
+std::optional<Address> ExtentAllocator::enlarge(const DomainEntry& entry, std::uint64_t pages,
+                                                bool may_stay) {
+  const Links own = links(entry.index);
+  const bool stays = may_stay && pages <= pages_for(entry.extent.size) + own.gap_pages;
+  const Node host = stays ? entry.index : find_gap(pages);
+  if (host == 0) return {};
+  const Address address = stays ? entry.extent.address : links(host).gap_address;
+  remove(entry);
+  insert(entry.index, host == entry.index ? own.before : host, address, pages);
+  return address;
+}
+
+void ExtentAllocator::remove(const DomainEntry& entry) {
   const Links old = links(entry.index);
   require(old.before != 0, "has no place for a domain's extent");
   resize_gap(entry.index, 0);
   set(old.before, &Links::after, old.after);
   set(old.after, &Links::before, old.before);
   resize_gap(old.before, links(old.before).gap_pages + pages_for(entry.extent.size) + old.gap_pages);
+}
+
+void ExtentAllocator::give_back(const DomainEntry& entry) {
+  remove(entry);
   change_.edit<Indices>(indices_line(), [&](Indices& indices) {
     change_.put(line_of(entry.index), Links{.next_free = std::exchange(indices.first_free, entry.index)});
   });

@@ -33,6 +33,9 @@ class ExtentAllocator {
   Address place(Node node, Node host, std::uint64_t pages);
   std::uint64_t gap_pages(Node node);
   void give_back(const DomainEntry& entry);
+  // Gives the domain that many pages in place of its own, and returns their address. They start where its own
+  // do, if they may and can, and otherwise overlap none of them. Empty if there is no room.
+  std::optional<Address> enlarge(const DomainEntry& entry, std::uint64_t pages, bool may_stay);
 
   // Makes the lists anew, whatever they held. No index above `highest` has had a domain.
   void rebuild(std::span<const DomainEntry> domains, const Extent& offers, DomainIndex highest);
@@ -72,6 +75,8 @@ class ExtentAllocator {
   DomainIndex nth_index(std::uint64_t number) const;
   DomainIndex take_index();
   std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains, const Extent& offers) const;
+  void insert(Node node, Node host, Address address, std::uint64_t pages);
+  void remove(const DomainEntry& entry);
   void resize_gap(Node node, std::uint64_t pages);
   void require(bool holds, std::string_view otherwise) const;
 

@@ -14,6 +14,10 @@ constexpr std::size_t kSizeWord = kMaxNameLength / sizeof(std::uint64_t);
 constexpr std::size_t kPageWord = kSizeWord + 1;               // The first page, with the checksum above it.
 constexpr std::uint64_t kDatasetBit = std::uint64_t{1} << 63;  // In the size word.
 
+std::uint64_t size_word(const DomainEntry& entry) {
+  return entry.extent.size | (entry.dataset ? kDatasetBit : 0);
+}
+
 std::uint64_t name_checksum(const Layout& layout, DomainIndex index, std::uint64_t generation, Line line) {
   line[kPageWord] &= low_bits(kPageBits);
   return hash(std::span(line), layout.salt() ^ (generation << kIndexBits | index)) >> kPageBits;
@@ -35,7 +39,7 @@ CheckedWord root_word(const Layout& layout, std::size_t word) {
 
 // The first word of the line is left to a migration, which reads format 1's state there.
 CheckedWord state_word(const Layout& layout, DomainIndex index) {
-  return {state_line(layout, index), 1, kGenerationBits + 2, layout.salt()};
+  return {state_line(layout, index), 1, kGenerationBits + 3, layout.salt()};
 }
 
 CheckedWord link_word(const Layout& layout, DomainIndex index) {
@@ -121,6 +125,7 @@ void put_link(const Layout& layout, DomainIndex index, const Link& link, Line& l
 
 void put_origin(const Layout& layout, const DomainEntry& entry, Line& line) {
   origin_word(layout, entry).put(line, entry.origin);
+  stage_extent(layout, entry, line);
 }
 
 EntryState decode_state(const Layout& layout, DomainIndex index, const Line& line) {
@@ -142,10 +147,24 @@ Line unused_state_line(const Layout& layout, DomainIndex index) {
   return line;
 }
 
+void stage_extent(const Layout& layout, const DomainEntry& entry, Line& state) {
+  const Line name = encode_name(layout, entry);
+  for (const std::size_t word : {kSizeWord, kPageWord}) state[word] = name[word];
+}
+
+bool stages_size_of(const DomainEntry& entry, const Line& state) {
+  return state[kSizeWord] == size_word(entry);
+}
+
+Line with_staged_extent(const Line& state, Line name) {
+  for (const std::size_t word : {kSizeWord, kPageWord}) name[word] = state[word];
+  return name;
+}
+
 Line encode_name(const Layout& layout, const DomainEntry& entry) {
   Line line{};
   std::memcpy(line.data(), entry.name.data(), entry.name.size());
-  line[kSizeWord] = entry.extent.size | (entry.dataset ? kDatasetBit : 0);
+  line[kSizeWord] = size_word(entry);
   line[kPageWord] = entry.extent.address / Layout::kPageBytes;
   line[kPageWord] |= name_checksum(layout, entry.index, entry.generation, line) << kPageBits;
   return line;
@@ -173,7 +192,8 @@ std::optional<DomainEntry> decode_entry(const Layout& layout, DomainIndex index,
                                         const Line& name) {
   const EntryState found = decode_state(layout, index, state);
   if (!found.live) return {};
-  std::optional<DomainEntry> entry = decode_name(layout, index, found.generation, name);
+  std::optional<DomainEntry> entry =
+      decode_name(layout, index, found.generation, found.moved ? with_staged_extent(state, name) : name);
   if (!entry) fail_damaged_entry("name", index);
   const auto origin = decode_origin(layout, *entry, state);
   if (!origin) fail_damaged_entry("origin", index);

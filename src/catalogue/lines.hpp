@@ -50,14 +50,16 @@ void write_root(Fabric& fabric, const Layout& layout, const Root& root);
 // The one word that says whether an index has a domain. Writing it is what creates or deletes the domain.
 struct EntryState {
   bool live = false;
-  bool erasing = false;  // The domain has been deleted, and its bytes may still be in its extent.
+  bool erasing = false;  // The domain's bytes may be in an extent that it does not have, or no longer has.
   std::uint64_t generation = 0;
+  bool moved = false;  // Its extent is the staged one. See growth.hpp.
 
   bool holds(std::uint64_t wanted) const { return live && generation == wanted; }
   static void fields(auto& self, auto&& field) {
     field(self.live, 1);
     field(self.erasing, 1);
     field(self.generation, kGenerationBits);
+    field(self.moved, 1);
   }
 };
 
@@ -84,6 +86,12 @@ EntryState decode_state(const Layout& layout, DomainIndex index, const Line& lin
 Link decode_link(const Layout& layout, DomainIndex index, const Line& line);
 // That line for an index that has never had a domain.
 Line unused_state_line(const Layout& layout, DomainIndex index);
+
+// That line also has room for the name line's two words of extent. Outside a growth they are the same in
+// both.
+void stage_extent(const Layout& layout, const DomainEntry& entry, Line& state);
+bool stages_size_of(const DomainEntry& entry, const Line& state);
+Line with_staged_extent(const Line& state, Line name);
 
 Line encode_name(const Layout& layout, const DomainEntry& entry);
 // Empty if the line is not that generation's. It leaves out the origin.

@@ -20,17 +20,30 @@ void request_entry(Fabric& fabric, const Layout& layout, DomainIndex index) {
   request_line(fabric, name_line(layout, index));
 }
 
+// Between two equal sights of the first line, no growth has rewritten the second.
+std::optional<DomainEntry> read_steady_entry(Fabric& fabric, const Layout& layout, DomainIndex index,
+                                             std::uint64_t generation) {
+  Line before = read_state_line(fabric, layout, index);
+  while (decode_state(layout, index, before).holds(generation)) {
+    const Line name = read_line(fabric, name_line(layout, index));
+    const Line after = read_state_line(fabric, layout, index);
+    if (std::exchange(before, after) == after) return decode_entry(layout, index, after, name);
+  }
+  return {};
+}
+
 // The entry must have been requested after `state` was read: until it is live, its other words may be those
 // of a creation that failed.
 std::optional<DomainEntry> load_entry(Fabric& fabric, const Layout& layout, DomainIndex index,
                                       const EntryState& state) {
   const Line first = load_line(fabric, state_line(layout, index));
   const Line second = load_line(fabric, name_line(layout, index));
-  auto entry = attempt([&] { return decode_entry(layout, index, first, second); });
+  auto entry = attempt([&] {
+    const bool moving = state.moved || decode_state(layout, index, first).moved;
+    return moving ? std::nullopt : decode_entry(layout, index, first, second);
+  });
   if (entry && *entry && (*entry)->generation == state.generation) return *std::move(entry);
-  const bool deleted =
-      !decode_state(layout, index, read_state_line(fabric, layout, index)).holds(state.generation);
-  return deleted ? std::nullopt : std::move(entry).value();
+  return read_steady_entry(fabric, layout, index, state.generation);
 }
 
 std::optional<DomainEntry> read_entry(Fabric& fabric, const Layout& layout, DomainIndex index,
@@ -64,7 +77,7 @@ Walk walk_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
 std::optional<DomainEntry> search_every_entry(Fabric& fabric, const Layout& layout, std::string_view name) {
   std::vector<std::string> faults;
   for (DomainEntry& entry : list_domains(fabric, layout, &faults)) {
-    if (entry.name == name && still_exists(fabric, layout, entry)) return std::move(entry);
+    if (entry.name == name && current_extent(fabric, layout, entry)) return std::move(entry);
   }
   if (!faults.empty()) fail(Errc::corrupt, "cannot tell whether '", name, "' exists: ", faults.front());
   return {};
@@ -128,9 +141,17 @@ std::vector<DomainEntry> list_domains(Fabric& fabric, const Layout& layout,
   return entries;
 }
 
+// A growth stages its size before anything moves, so one line usually tells.
+std::optional<Extent> current_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  const Line line = read_state_line(fabric, layout, entry.index);
+  if (!decode_state(layout, entry.index, line).holds(entry.generation)) return {};
+  if (stages_size_of(entry, line)) return entry.extent;
+  const std::optional<DomainEntry> now = read_entry(fabric, layout, entry.index, line);
+  return now ? std::optional(now->extent) : std::nullopt;
+}
+
 bool still_exists(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
-  return decode_state(layout, entry.index, read_state_line(fabric, layout, entry.index))
-      .holds(entry.generation);
+  return current_extent(fabric, layout, entry) == entry.extent;
 }
 
 }  // namespace fablock::detail

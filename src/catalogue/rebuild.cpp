@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "catalogue/extent_allocator.hpp"
+#include "catalogue/growth.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/truncation.hpp"
 
@@ -56,6 +57,7 @@ std::vector<DomainEntry> plan_rebuilding(Change& change, DomainIndex highest) {
 void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
   const Layout& layout = change.layout();
   const EntryState state = decode_state(layout, index, change.line(state_line(layout, index)));
+  if (state.live) return finish_growth(pool, change, index);
   if (!state.erasing) return;
   if (const auto entry =
           decode_name(layout, index, state.generation, change.line(name_line(layout, index)))) {

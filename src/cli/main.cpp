@@ -20,6 +20,8 @@ constexpr std::array kSubcommands{
     Subcommand{"settle", "Find out whether an append that was cut short went in", declare_settle},
     Subcommand{"cat", "Print a column's rows", declare_cat},
     Subcommand{"truncate", "Drop a column's rows", declare_truncate},
+    Subcommand{"ls", "List the domains and their sizes", declare_ls},
+    Subcommand{"grow", "Make a domain larger", declare_grow},
     Subcommand{"rm", "Delete a domain", declare_rm},
     Subcommand{"status", "Show holders, waiters, peers and revocations", declare_status},
     Subcommand{"top", "Show the same, live", declare_top},

@@ -23,7 +23,9 @@ auto without_lock(const Domain& domain, Deadline deadline, Read&& read) {
     return open.peer().during(*tenure, [&] {
       const Member& member = *tenure->member;
       const ScopedDeadline bounded(member.fabric, until);
-      return read(Ring{member.fabric, member.layout, open.entry()});
+      return open.latest().use(member.fabric, member.layout, [&](const DomainEntry& entry) {
+        return read(Ring{member.fabric, member.layout, entry});
+      });
     });
   });
 }

@@ -1,5 +1,7 @@
 #include "column/gaps.hpp"
 
+#include <bit>
+
 namespace fablock::detail {
 namespace {
 
@@ -11,21 +13,36 @@ LineBytes line_at(const Ring& ring, Position at) {
   return line;
 }
 
-bool may_end_a_gap(const Ring& ring, Position at) { return at % kGapGrid < ring.capacity(); }
+std::uint64_t stride(const Ring& ring) {
+  return ring.capacity() << (std::bit_width(kGapGrid / 2 - 1) - std::bit_width(ring.capacity()));
+}
+
+// Whether gaps alone may lead from one position to the other.
+bool only_gaps_between(const Ring& ring, Position from, Position to) {
+  return from == to || (to % kGapGrid < stride(ring) && (to - from) % stride(ring) == 0);
+}
 
 }  // namespace
 
+std::uint64_t size_that_keeps_gaps(const Ring& ring, std::uint64_t size) {
+  // A dataset's ring is a power of two at every size.
+  if (ring.capacity() == 0 || ring.entry.dataset) return size;
+  std::uint64_t doubled = ring.capacity() * kLineBytes;
+  while (doubled < size / kLineBytes * kLineBytes) doubled *= 2;
+  return std::max(doubled, size);
+}
+
 Position same_place_from(const Ring& ring, Position at, Position floor) {
   if (ring.capacity() == 0 || at >= floor) return std::max(at, floor);
-  return at + (floor - at + ring.capacity() - 1) / ring.capacity() * ring.capacity();
+  return at + (floor - at + stride(ring) - 1) / stride(ring) * stride(ring);
 }
 
 std::optional<Position> identify(const Ring& ring, Position at, Position tail, Bytes line) {
   if (at < tail && decode_header(ring, at, line)) return at;
-  // The rows after a gap take less than a lap, but that lap need not start at the grid.
+  // The rows after a gap take less than a stride, but that need not start at the grid.
   for (Position grid = (at / kGapGrid + 1) * kGapGrid; grid <= tail; grid += kGapGrid) {
     const Position first = same_place_from(ring, at, grid);
-    for (const Position candidate : {first, first + ring.capacity()}) {
+    for (const Position candidate : {first, first + stride(ring)}) {
       if (candidate < tail && decode_header(ring, candidate, line)) return candidate;
     }
   }
@@ -41,16 +58,14 @@ std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Posit
 
 std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Position at) {
   if (!may_have_gaps(at, bounds.tail) || ring.capacity() == 0) return {};
-  const bool as_head =
-      at == bounds.head || (may_end_a_gap(ring, at) && (at - bounds.head) % ring.capacity() == 0);
-  if (!as_head) {
+  if (!only_gaps_between(ring, bounds.head, at)) {
     const auto last = row_before(ring, bounds, at);
-    if (!last || *last >= at || (at - *last > ring.capacity() && !may_end_a_gap(ring, at))) return {};
+    const auto header = last && *last < at ? read_header(ring, *last) : std::nullopt;
+    if (!header || !only_gaps_between(ring, *last + frame_lines(header->size), at)) return {};
   }
   if (const auto next = identify(ring, at, bounds.tail, line_at(ring, at)))
     return next == at ? std::nullopt : next;
-  const bool at_tail = may_end_a_gap(ring, bounds.tail) && (bounds.tail - at) % ring.capacity() == 0;
-  return at_tail ? std::optional(bounds.tail) : std::nullopt;
+  return only_gaps_between(ring, at, bounds.tail) ? std::optional(bounds.tail) : std::nullopt;
 }
 
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds) {

@@ -1,6 +1,7 @@
 // A restore makes every column's positions jump, so that none that may have been lost is used again. The jump
-// is a whole number of laps of the ring, to the first lap from a multiple of kGapGrid. So the rows stay side
-// by side, a gap takes no room, and a row's checksum tells on which side of it the row lies.
+// is a whole number of strides, to the first from a multiple of kGapGrid. A stride is the ring's capacity,
+// doubled as often as fits in half the grid. So the rows stay side by side, even after the ring has doubled,
+// a gap takes no room, and a row's checksum tells on which side of it the row lies.
 #pragma once
 
 #include "column/frame.hpp"
@@ -11,7 +12,10 @@ inline constexpr Position kGapGrid = Position{1} << 39;  // More than any ring h
 
 inline bool may_have_gaps(Position from, Position to) { return from / kGapGrid != to / kGapGrid; }
 
-// The first position from `floor` on that has the same place in the ring as `at`.
+// The least size from `size` on that leaves the ring's stride as it is.
+std::uint64_t size_that_keeps_gaps(const Ring& ring, std::uint64_t size);
+
+// The first position from `floor` on that is whole strides from `at`, and so has its place in the ring.
 Position same_place_from(const Ring& ring, Position at, Position floor);
 
 // The position of the row that starts with `line`, which lies at the place of `at`. It is from `at` on, and

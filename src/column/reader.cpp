@@ -1,4 +1,5 @@
 // Reading a column with no seat.
+#include "catalogue/latest_entry.hpp"
 #include "column/scan.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
@@ -20,13 +21,17 @@ class detail::SeatlessColumn {
     const std::optional<DomainEntry> entry = find_domain(*fabric_, layout_, name);
     if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
     require_no_dataset(*entry);
-    entry_ = *entry;
+    entry_.emplace(*entry);
   }
 
   template <class Read>
   auto call(Read&& read) const {
     return maker_.call([&] {
-      auto result = attempt([&] { return read(Ring{*fabric_, layout_, entry_}); });
+      auto result = attempt([&] {
+        return entry_->use(*fabric_, layout_, [&](const DomainEntry& entry) {
+          return read(Ring{*fabric_, layout_, entry});
+        });
+      });
       if (!result.is(Errc::unavailable)) require_not_replaced();
       return std::move(result).value();
     });
@@ -44,7 +49,7 @@ class detail::SeatlessColumn {
   std::shared_ptr<Pool> pool_;
   std::unique_ptr<Fabric> fabric_;
   Layout layout_;
-  DomainEntry entry_;
+  mutable std::optional<LatestEntry> entry_;
 };
 
 Result<ColumnReader> ColumnReader::open(const std::string& region, std::string_view name,

@@ -108,7 +108,7 @@ class Checker {
       if (record.is(Errc::corrupt)) return add("lock", title(entry), record.error().what()), false;
     }
     if (entry.name.empty() || !census.damage.empty()) return false;
-    if (census.record.cargo.stamp == entry.stamp()) return true;
+    if (entry.owns(census.record.cargo)) return true;
     if (still_there(region_, entry)) add("lock", entry.name, "its record belongs to another domain");
     return false;
   }

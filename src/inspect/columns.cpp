@@ -1,5 +1,6 @@
 #include "inspect/columns.hpp"
 
+#include "catalogue/latest_entry.hpp"
 #include "column/gaps.hpp"
 #include "column/scan.hpp"
 #include "packed/upkeep.hpp"
@@ -70,9 +71,15 @@ void read_to_tail(const Ring& ring, Verdict& verdict) {
 }
 
 void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdict) {
-  const Result<> read = attempt([&] { read_to_tail({*region.fabric, region.layout, entry}, verdict); });
+  LatestEntry latest(entry);
+  const Result<> read = attempt([&] {
+    latest.use(*region.fabric, region.layout, [&, before = verdict](const DomainEntry& now) {
+      verdict = before;
+      read_to_tail({*region.fabric, region.layout, now}, verdict);
+    });
+  });
   if (read.is(Errc::corrupt) || read.is(Errc::out_of_range)) {
-    if (still_there(region, entry))
+    if (still_there(region, *latest.get()))
       verdict.faults.push_back({entry.dataset ? "dataset" : "column", entry.name, read.error().what()});
   } else if (!read.is(Errc::deleted)) {
     read.value();

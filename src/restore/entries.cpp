@@ -70,8 +70,9 @@ class Salvager {
     // With no state, the next generation must be one that the index cannot have had.
     const std::uint64_t generation =
         state ? state->generation : (record ? record->epoch : 0) / 256 + (1 << 20);
-    auto entry = decode_mended(
-        second, [&](const Line& line) { return decode_name(layout_, index, generation, line); });
+    auto entry =
+        decode_mended(state && state->moved ? with_staged_extent(first, second) : second,
+                      [&](const Line& line) { return decode_name(layout_, index, generation, line); });
     if (!entry) {
       return drop({.name = {}, .index = index, .generation = generation},
                   text("catalogue entry ", index, " is past mending, and any domain that it had is lost"));
@@ -102,7 +103,7 @@ class Salvager {
   void drop_conflicts() {
     std::vector<SalvagedDomain> domains = std::exchange(found_.domains, {});
     std::ranges::stable_sort(domains, std::greater(), [](const SalvagedDomain& domain) {
-      const bool own = domain.record && domain.record->cargo.stamp == domain.entry.stamp();
+      const bool own = domain.record && domain.entry.owns(domain.record->cargo);
       return std::pair(own, own ? domain.record->epoch : 0);
     });
     std::set<std::string> names;
@@ -166,7 +167,7 @@ void post_entry(Fabric& fabric, const Layout& layout, const DomainEntry& entry) 
   Line line = unused_state_line(layout, entry.index);
   put_state(layout, entry.index, {.live = true, .generation = entry.generation}, line);
   put_origin(layout, entry, line);
-  post_line(fabric, name_line(layout, entry.index), encode_name(layout, entry));
+  write_line(fabric, name_line(layout, entry.index), encode_name(layout, entry));
   post_line(fabric, state_line(layout, entry.index), line);
 }
 

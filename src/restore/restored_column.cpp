@@ -37,7 +37,7 @@ Floors RestoredColumn::highest() const {
 void RestoredColumn::salvage() {
   const Line first = read_line(ring_.fabric, head_line(ring_.layout, entry().index));
   const Line second = read_line(ring_.fabric, delivery_line(ring_.layout, entry().index));
-  if (!domain_.record || domain_.record->cargo.stamp != entry().stamp()) {
+  if (!domain_.record || !entry().owns(domain_.record->cargo)) {
     if (!decode_one_bit_off(ring_, first, decode_head_line) &&
         !decode_if_intact(ring_, second, decode_deliveries))
       return start_empty();
@@ -78,6 +78,7 @@ void RestoredColumn::salvage_bounds(const Line& line) {
   const Position lowest = std::max({entry().origin, deliveries_.head, head.value_or(0)});
 
   cargo_ = domain_.record ? domain_.record->cargo : Cargo{find_tail(ring_, lowest), entry().stamp()};
+  cargo_.stamp = entry().stamp();
   if (!domain_.record) {
     losses.push_back(text("its record was damaged, so it now ends after its last intact row, at position ",
                           cargo_.value,

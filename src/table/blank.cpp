@@ -57,6 +57,14 @@ void Blank::shrink_to(std::uint64_t start) {
   start_ = start;
 }
 
+std::optional<std::uint64_t> Blank::fix_start() {
+  line_ = read_line(member_.fabric, delivery_line(member_.layout, entry_.index));
+  const std::optional<std::uint64_t> start = decode_blank_start(member_.layout, entry_, line_);
+  put_blank_start(member_.layout, entry_, start, line_);
+  write_line(member_.fabric, delivery_line(member_.layout, entry_.index), line_);
+  return start;
+}
+
 // The zeros go through the fabric, as any write does, so that a revocation stops them. A file's holes stay.
 void Blank::clear(std::uint64_t from, std::uint64_t to) const {
   AddressRange left{entry_.extent.address + from, entry_.extent.address + to};

@@ -27,6 +27,8 @@ class Blank {
   std::uint64_t clear_around(std::uint64_t offset, std::uint64_t end) const;
   // After that write has been flushed.
   void shrink_to(std::uint64_t start);
+  // Before a growth: stores the start in the form that does not depend on the size, and gives it if known.
+  std::optional<std::uint64_t> fix_start();
 
  private:
   void clear(std::uint64_t from, std::uint64_t to) const;

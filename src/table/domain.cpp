@@ -74,7 +74,7 @@ Time detail::no_deadline() {
 
 const std::string& Domain::name() const noexcept { return open_->entry().name; }
 
-std::uint64_t Domain::size() const noexcept { return open_->entry().extent.size; }
+std::uint64_t Domain::size() const noexcept { return open_->latest().get()->extent.size; }
 
 Result<Guard> Domain::lock(Deadline deadline) const { return lock_by(*open_, deadline, Errc::timeout); }
 

@@ -4,17 +4,24 @@
 #include "table/holder.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// An owner that has missed this many epochs asks the catalogue, since the stamp may have come full circle.
+constexpr Epoch kEpochsTrusted = (1U << Cargo::kStampBits) / 2;
+
+}  // namespace
 
 Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
-                 std::shared_ptr<const DomainEntry> entry)
+                 std::shared_ptr<LatestEntry> latest)
     : peer_(std::move(peer)),
       tenure_(std::move(tenure)),
-      entry_(std::move(entry)),
-      local_(tenure_->locks.open(entry_->index)) {
-  const Record record = read_record(fabric(), tenure_->member->layout, entry_->index);
+      latest_(std::move(latest)),
+      entry_(*latest_->get()),
+      local_(tenure_->locks.open(entry_.index)) {
+  const Record record = read_record(fabric(), tenure_->member->layout, entry_.index);
   existed_at_ = record.epoch;
   blank_.request();  // So that a column's first row need not wait for it.
-  if (!still_exists(fabric(), tenure_->member->layout, *entry_)) fail_deleted();
+  if (!find_extent()) fail_deleted();
   blank_.load(record.holder_epoch());
 }
 
@@ -45,18 +52,37 @@ bool Holding::keep(Hold hold, Time deadline) {
 }
 
 // The stamp tells, unless a deleter died before changing it or it has had enough epochs to come full circle.
-bool Holding::exists(const Grant& grant, Time deadline) const {
-  const bool stamped = grant.cargo.stamp == entry_->stamp();
-  if (stamped && !grant.dirty && grant.epoch - existed_at_ < (1U << Cargo::kStampBits) / 2) return true;
+bool Holding::exists(const Grant& grant, Time deadline) {
+  if (grant.cargo.stamp == entry_.stamp() && !grant.dirty && grant.epoch - existed_at_ < kEpochsTrusted)
+    return true;
   const ScopedDeadline bounded(fabric(), deadline);
-  if (!still_exists(fabric(), tenure_->member->layout, *entry_)) return false;
-  if (!stamped) fail(Errc::corrupt, "the record of domain '", entry_->name, "' belongs to another domain");
+  if (!find_extent()) return false;
+  if (!entry_.owns(grant.cargo))
+    fail(Errc::corrupt, "the record of domain '", entry_.name, "' belongs to another domain");
   return true;
 }
 
-void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_->name, "' was deleted"); }
+bool Holding::find_extent() {
+  const std::optional<Extent> extent = current_extent(fabric(), tenure_->member->layout, entry_);
+  if (!extent || extent == entry_.extent) return extent.has_value();
+  entry_.extent = *extent;
+  latest_->note(*extent);
+  return true;
+}
+
+// Damage can turn a record back by one write if its writer has just died, so there are two.
+void Holding::warn_of_growth() {
+  for (int write = 0; write < 2; ++write) hold_->commit({hold_->grant().cargo.value, entry_.growing_stamp()});
+}
+
+void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_.name, "' was deleted"); }
 
 Grant Holding::noting_repair(Grant outcome) const {
+  if (outcome.cargo.stamp == entry_.growing_stamp()) {
+    // From here on the epoch sends the others to the catalogue.
+    outcome.cargo.stamp = entry_.stamp();
+    outcome.epoch += 2 * kEpochsTrusted;
+  }
   if (hold_->grant().dirty && !outcome.dirty && repaired_in != hold_->grant().epoch)
     outcome.cargo.value |= Cargo::kCutShort;
   return outcome;
@@ -96,7 +122,7 @@ void Holding::work_in_turns(Chore rest) {
   Platform& platform = peer_->platform();
   const Result<> done = attempt([&] {
     for (Time asked = platform.now(); rest && acquire(asked + kChoresPatience); asked = platform.now()) {
-      platform.mark("chore.turn", entry_->index);
+      platform.mark("chore.turn", entry_.index);
       chore = std::move(rest);
       std::ignore = attempt([&] { work_until_wanted(platform.now() + (platform.now() - asked) / 4); });
       rest = std::exchange(chore, nullptr);
@@ -127,7 +153,7 @@ Hold Holding::take_hold() {
 }
 
 const std::shared_ptr<Tie>& Holding::tie() {
-  if (!tie_) tie_ = std::make_shared<Tie>(*peer_, *tenure_->member, entry_->index);
+  if (!tie_) tie_ = std::make_shared<Tie>(*peer_, *tenure_->member, entry_.index);
   return tie_;
 }
 
@@ -146,7 +172,7 @@ std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure,
   if (holding_ && &holding_->tenure() == tenure.get()) return holding_;
   lock.unlock();
   const ScopedDeadline bounded(tenure->member->fabric, deadline);
-  auto fresh = std::make_shared<Holding>(peer_, tenure, entry_);
+  auto fresh = std::make_shared<Holding>(peer_, tenure, latest_);
   std::shared_ptr<Holding> old = fresh;  // Destroyed outside the mutex, since a life's fabric may go with it.
   lock.lock();
   holding_.swap(old);
@@ -177,14 +203,14 @@ std::shared_ptr<Holding> OpenDomain::bound() {
 std::string OpenDomain::not_granted() {
   const std::shared_ptr<Holding> holding = bound();
   const std::string trouble = holding ? holding->fabric().trouble() : "";
-  return trouble.empty() ? text("domain '", entry_->name, "' is held by another owner") : trouble;
+  return trouble.empty() ? text("domain '", entry_.name, "' is held by another owner") : trouble;
 }
 
 Error OpenDomain::timed_out() {
   std::string cause = not_granted();
   const std::shared_ptr<Holding> holding = bound();
   if (holding && holding->fabric().trouble().empty()) {
-    const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_->index); });
+    const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_.index); });
     if (holder && !holder->empty()) cause += ": " + *holder;
   }
   const Error error = Interruption::explain({Errc::timeout, cause});

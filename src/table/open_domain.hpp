@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "catalogue/catalogue.hpp"
+#include "catalogue/latest_entry.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
 #include "table/peer.hpp"
@@ -16,10 +16,10 @@ namespace fablock::detail {
 class Holding {
  public:
   // Fails with Errc::deleted if the domain is gone.
-  Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
-          std::shared_ptr<const DomainEntry> entry);
+  Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, std::shared_ptr<LatestEntry> latest);
 
-  const DomainEntry& entry() const { return *entry_; }
+  // Its extent is current while the domain is held, and only the holder may look at that.
+  const DomainEntry& entry() const { return entry_; }
   Peer& peer() const { return *peer_; }
   Tenure& tenure() const { return *tenure_; }
   Fabric& fabric() const { return tenure_->member->fabric; }
@@ -37,6 +37,10 @@ class Holding {
   // Ends the grant unchanged, for a call that is failing and must keep its deadline.
   void give_back(Time deadline);
   Hold take_hold();
+  // Comes before the extent changes, so that every later owner finds the new one.
+  void warn_of_growth();
+  // Asks the catalogue. False if the domain is gone.
+  bool find_extent();
 
   // Those of the present guard, made at their first use.
   const std::shared_ptr<Tie>& tie();
@@ -68,27 +72,30 @@ class Holding {
   void finish_chore(Cargo cargo);
   void work_in_turns(Chore rest);
   Grant noting_repair(Grant outcome) const;
-  bool exists(const Grant& grant, Time deadline) const;
+  bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;
 
   std::shared_ptr<Peer> peer_;
   std::shared_ptr<Tenure> tenure_;
-  std::shared_ptr<const DomainEntry> entry_;
+  std::shared_ptr<LatestEntry> latest_;
+  DomainEntry entry_;
   LocalLock& local_;
   std::optional<Hold> hold_;
   std::shared_ptr<Tie> tie_;
   std::shared_ptr<LossNotice> loss_notice_;
   Epoch existed_at_ = 0;
-  Blank blank_{*tenure_->member, *entry_};
+  Blank blank_{*tenure_->member, entry_};
 };
 
 // One for each domain that a peer has open, whatever the number of handles.
 class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
  public:
   OpenDomain(std::shared_ptr<Peer> peer, const DomainEntry& entry)
-      : peer_(std::move(peer)), entry_(std::make_shared<DomainEntry>(entry)) {}
+      : peer_(std::move(peer)), entry_(entry), latest_(std::make_shared<LatestEntry>(entry)) {}
 
-  const DomainEntry& entry() const { return *entry_; }
+  // As it was when it was opened. For its extent, see latest().
+  const DomainEntry& entry() const { return entry_; }
+  LatestEntry& latest() const { return *latest_; }
   Peer& peer() const { return *peer_; }
 
   // Does the reads that a first lock in that life would otherwise pay for.
@@ -109,7 +116,8 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   std::shared_ptr<Holding> bound();
 
   std::shared_ptr<Peer> peer_;
-  std::shared_ptr<const DomainEntry> entry_;
+  const DomainEntry entry_;
+  std::shared_ptr<LatestEntry> latest_;
   std::mutex mutex_;
   std::shared_ptr<Holding> holding_;
 };

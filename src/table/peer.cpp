@@ -159,6 +159,7 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
     handle->domain = maker_.own(new OpenDomain(shared_from_this(), entry));
     domains_[entry.index] = handle->domain;
   }
+  handle->domain->latest().note(entry.extent);
   return {handle, handle->domain.get()};
 }
 

@@ -32,7 +32,7 @@ DomainEntry find_entry(const Member& member, std::string_view name, Time deadlin
 void require_size(const DomainEntry& entry, std::uint64_t size) {
   if (size > entry.extent.size) {
     fail(Errc::invalid_argument, "domain '", entry.name, "' exists with ", entry.extent.size,
-         " bytes, fewer than the ", size, " asked for");
+         " bytes, fewer than the ", size, " asked for: open it with size 0, and grow it");
   }
 }
 

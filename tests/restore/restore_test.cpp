@@ -88,7 +88,7 @@ TEST(Restoring, RefusesEveryLostPositionAndKeepsTheOthers) {
   }
 }
 
-// Appends, truncations and restores in any order, against a plain queue.
+// Appends, truncations, growths and restores in any order, against a plain queue.
 TEST(Restoring, LeavesAColumnAllItsRoomAndRows) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     Rig rig;
@@ -100,6 +100,8 @@ TEST(Restoring, LeavesAColumnAllItsRoomAndRows) {
       if (random() % 12 == 0) column.reset(), rig.restore();
       if (!column) column = rig.column("x", 8 * detail::kLineBytes);
       Guard guard = column->domain().lock().value();
+      if (seed % 2 == 1 && round % 60 == 59)
+        guard.grow(column->domain().size() + 3 * detail::kLineBytes).value();
       if (random() % 4 == 0 && !expected.empty()) {
         for (auto count = 1 + random() % expected.size(); count-- > 0; expected.pop_front())
           used -= Column::footprint(expected.front().second.size());
@@ -115,7 +117,7 @@ TEST(Restoring, LeavesAColumnAllItsRoomAndRows) {
       for (const auto& row : expected) rows.push_back(row.second), joined += row.second;
       ASSERT_EQ(texts_of(*column), rows);
       ASSERT_EQ(column->bounds()->head, expected.empty() ? column->bounds()->tail : expected.front().first);
-      std::string last(1000, '\0');
+      std::string last(1 << 15, '\0');
       last.resize(read_last(guard, std::as_writable_bytes(std::span(last))).value());
       ASSERT_EQ(last, joined);
     }

@@ -1,0 +1,79 @@
+#include "catalogue/growth.hpp"
+
+#include "catalogue/erase.hpp"
+#include "catalogue/plan.hpp"
+
+namespace fablock::detail {
+namespace {
+
+template <class Edit>
+void write_state_line(Change& change, DomainIndex index, Edit&& edit) {
+  const Address address = state_line(change.layout(), index);
+  edit(change.edit_line(address));
+  change.post(address);
+  change.fabric().fence();
+}
+
+void write_state(Change& change, const DomainEntry& entry, bool moved, bool erasing) {
+  const EntryState state{.live = true, .erasing = erasing, .generation = entry.generation, .moved = moved};
+  write_state_line(change, entry.index,
+                   [&](Line& line) { put_state(change.layout(), entry.index, state, line); });
+}
+
+void stage(Change& change, const DomainEntry& entry) {
+  write_state_line(change, entry.index, [&](Line& line) { stage_extent(change.layout(), entry, line); });
+}
+
+}  // namespace
+
+void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry& entry,
+                 const Growth& growth) {
+  std::optional<Address> address;
+  Plan plan = make_plan(member, catalogue, {}, [&](Plan& attempt) {
+    address = ExtentAllocator(attempt.change, member.layout.stripe_of(entry.index))
+                  .enlarge(entry, pages_for(growth.size), growth.may_stay);
+  });
+  if (!address) {
+    fail(Errc::pool_full, "cannot grow '", entry.name,
+         "': ", member.layout.geometry().stripes == 1 ? "the pool" : "its stripe", " has no free extent of ",
+         growth.size, " bytes");
+  }
+  DomainEntry grown = entry;
+  grown.extent = {*address, growth.size};
+  while_changing(member.fabric, member.layout, plan.root, [&] {
+    stage(plan.change, grown);
+    write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
+    growth.copy(grown);
+    member.fabric.complete();
+    member.platform.mark("catalogue.grows", entry.index);
+    write_state(plan.change, entry, /*moved=*/true, /*erasing=*/true);
+    finish_growth(member.pool, plan.change, entry.index);
+    plan.change.write();
+  });
+}
+
+void finish_growth(Pool& pool, Change& change, DomainIndex index) {
+  const Layout& layout = change.layout();
+  const Line first = change.line(state_line(layout, index));
+  const Line second = change.line(name_line(layout, index));
+  const EntryState state = decode_state(layout, index, first);
+  const DomainEntry entry = decode_entry(layout, index, first, second).value();
+  if (state.erasing) {
+    const auto other = decode_name(layout, index, state.generation,
+                                   state.moved ? second : with_staged_extent(first, second));
+    if (other && other->extent.address != entry.extent.address) {
+      change.fabric().complete();  // Readers must be able to tell that it has moved, before its bytes go.
+      erase(pool, change.fabric(), first_pages(other->extent, other->extent.size));
+      change.fabric().fence();
+    }
+    write_state(change, entry, state.moved, /*erasing=*/false);
+  }
+  if (state.moved) {
+    change.post_ahead(name_line(layout, index), encode_name(layout, entry));
+    change.fabric().fence();
+    write_state(change, entry, /*moved=*/false, /*erasing=*/false);
+  }
+  if (!stages_size_of(entry, first)) stage(change, entry);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,14 @@
+// Copying what a domain holds to another extent, in the same region or in another.
+#pragma once
+
+#include "column/ring.hpp"
+
+namespace fablock::detail {
+
+// Those lines, each to the place that its position has in `to`. It returns once they have landed.
+void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t count);
+
+// The first `bytes` of the extent, which are whole lines. `to` must be zeros, and a sparse file's holes stay.
+void copy_plain(Pool& pool, const Ring& from, const Ring& to, std::uint64_t bytes);
+
+}  // namespace fablock::detail

@@ -1,0 +1,91 @@
+// Growing a domain belongs to this layer, since the place of a row depends on the size of its ring.
+#include "catalogue/erase.hpp"
+#include "catalogue/growth.hpp"
+#include "column/copy.hpp"
+#include "column/gaps.hpp"
+#include "column/owner.hpp"
+#include "fabric/lines.hpp"
+#include "platform/interruption.hpp"
+
+namespace fablock {
+
+using namespace detail;
+
+namespace {
+
+Growth plan_for_rows(const Owner& owner, std::uint64_t size) {
+  const Ring& ring = owner.ring;
+  const Bounds bounds = owner.bounds();
+  const std::uint64_t lines = lines_used(ring, bounds);
+  if (bounds.head > bounds.tail || lines > ring.capacity())
+    fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
+  const bool has_gap = lines != bounds.tail - bounds.head;
+  const bool same_places = lines == 0 || bounds.tail - ring.entry.origin <= ring.capacity();
+  return {.size = has_gap ? size_that_keeps_gaps(ring, size) : size,
+          // Dropped rows that wait to be erased go with the old extent.
+          .may_stay = same_places && !ring.read_head_line().erasing,
+          .copy = [&ring, bounds, lines](const DomainEntry& grown) {
+            if (grown.extent.address != ring.entry.extent.address)
+              copy_lines(ring, {ring.fabric, ring.layout, grown}, bounds.head, lines);
+          }};
+}
+
+Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t size) {
+  const auto copy = [&holding, &ring](const DomainEntry& grown) {
+    Pool& pool = holding.tenure().member->pool;
+    const Extent& old = ring.entry.extent;
+    const std::uint64_t old_bytes = LineRange(0, old.size).end;
+    const std::optional<std::uint64_t> start = holding.blank().fix_start();
+    const bool stays = grown.extent.address == old.address;
+    // Where nothing says which part is blank, all of it must be zeros.
+    const Address cleared = grown.extent.address + start.value_or(LineRange(0, grown.extent.size).end);
+    erase(pool, ring.fabric, {grown.extent.address + (stays ? old_bytes : 0), cleared});
+    ring.fabric.fence();
+    if (!stays) copy_plain(pool, ring, {ring.fabric, ring.layout, grown}, start.value_or(old_bytes));
+  };
+  return {.size = size, .may_stay = true, .copy = copy};
+}
+
+void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline) {
+  const DomainEntry& entry = holding.entry();
+  require_no_dataset(entry);
+  if (size <= entry.extent.size) return owner.ring.fabric.complete();
+  Member& member = *holding.tenure().member;
+  size = std::min(size, member.layout.stripe_bytes());  // Any more is refused alike, and could overflow.
+  Growth growth = owner.tail() == entry.origin ? plan_for_plain_data(holding, owner.ring, size)
+                                               : plan_for_rows(owner, size);
+  growth.copy = [&, copy = std::move(growth.copy)](const DomainEntry& grown) {
+    ++owner.memory.drafts;  // A draft lies past the tail, and is left behind.
+    holding.warn_of_growth();
+    copy(grown);
+  };
+  with_catalogue(holding.tenure().locks, deadline, [&](Hold& catalogue) {
+    std::optional<Interruption> held_off;
+    if (Interruption::current() != nullptr) held_off.emplace([] { return false; });
+    const Result<> grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
+    // A life that cannot tell where its domain is must not go on holding it.
+    member.or_end([&] { holding.find_extent(); });
+    if (grown.is(Errc::no_space)) std::ignore = attempt([&] { make_catalogue_whole(member, catalogue); });
+    grown.value();
+  });
+}
+
+}  // namespace
+
+Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
+  if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
+  const Time until = deadline.from(holding_->peer().platform().now());
+  return as_owner(
+      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until); }, until);
+}
+
+Result<> Domain::grow(std::uint64_t size, Deadline deadline) const {
+  return with_all_locked(std::array{Column(*this)}, deadline, [&](std::span<Guard> guards, Time until) {
+    Holding& holding = holding_of(guards.front());
+    Owner owner(holding);
+    owner.repair(until);
+    grow_held(holding, owner, size, until);
+  });
+}
+
+}  // namespace fablock
