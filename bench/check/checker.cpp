@@ -21,9 +21,9 @@ void Checker::add(const Event& event) {
                    "a read with no lock missed a row or got a wrong one");
     verdict.reads_verified += event.answer == Answer::done && !event.misread ? 1 : 0;
   }
-  any_revoked_ |= event.op == Op::revoked;
+  if (event.op == Op::revoked) revoked_at_.try_emplace({event.seat, event.life}, event.called);
   if (event.error == Errc::truncated && event.answer == Answer::unknown) {
-    past_settling_ = event;
+    past_settling_.push_back(event);
   } else if (event.error != Errc{}) {
     verdict.expect(faults_explain(event.error), Promise::errors, event, "a call failed: ", name(event.error));
   }
@@ -46,9 +46,13 @@ const Verdict& Checker::finish() {
   judge_before(Duration::max());
   for (DomainCheck& domain : domains_) domain.contents.finish(findings_);
   recovery_.finish(findings_.rules, findings_.verdict);
-  if (past_settling_) {
-    findings_.verdict.expect(any_revoked_, Promise::errors, *past_settling_,
-                             "a row was truncated while in doubt, though nobody was revoked");
+  for (const Event& row : past_settling_) {
+    const auto deaths = std::ranges::count_if(revoked_at_, [&](const auto& life) {
+      return life.second >= row.intended && life.second <= row.ended;
+    });
+    findings_.verdict.expect(deaths > kDeathsThatAColumnRemembers, Promise::errors, row,
+                             "a row in doubt was truncated and not settled, after only ", deaths,
+                             " revocations");
   }
   return findings_.verdict;
 }

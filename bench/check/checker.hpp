@@ -1,6 +1,8 @@
 // Judges a run as it goes, in memory that does not grow with its length. It never looks at the lock's lines.
 #pragma once
 
+#include <map>
+
 #include "check/contents.hpp"
 #include "check/grants.hpp"
 #include "check/recovery.hpp"
@@ -37,8 +39,9 @@ class Checker {
   Findings findings_;
   std::vector<DomainCheck> domains_;
   RecoveryCheck recovery_;
-  std::optional<Event> past_settling_;  // A row in doubt whose column dropped what could settle it.
-  bool any_revoked_ = false;
+  static constexpr int kDeathsThatAColumnRemembers = 3;
+  std::vector<Event> past_settling_;  // Rows in doubt whose column dropped what could settle them.
+  std::map<std::pair<std::uint16_t, std::uint32_t>, Duration> revoked_at_;  // By seat and life.
 };
 
 }  // namespace fablock::bench

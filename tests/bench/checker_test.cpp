@@ -291,10 +291,13 @@ TEST_F(History, WithAnErrorThatNoFaultExplainsFails) {
   EXPECT_THAT(broken(), ElementsAre("errors"));
 }
 
-TEST_F(History, MayHaveARowTruncatedOnlyInDoubtAndAfterARevocation) {
-  others.push_back({.op = Op::submit, .answer = Answer::unknown, .error = Errc::truncated});
-  EXPECT_THAT(broken(), ElementsAre("errors"));
-  kill_the_last_holder(1ms);
+TEST_F(History, MayHaveARowTruncatedOnlyIfItWasInDoubtThroughFourRevocations) {
+  others.push_back(
+      {.op = Op::submit, .answer = Answer::unknown, .error = Errc::truncated, .intended = 2ms, .ended = 9ms});
+  for (std::uint32_t life = 1; life <= 5; ++life) {
+    EXPECT_THAT(broken(), ElementsAre("errors")) << life;
+    others.push_back({.op = Op::revoked, .seat = 7, .life = life, .called = life * 1ms});
+  }
   EXPECT_THAT(broken(), IsEmpty());
   others.front().answer = Answer::refused;
   EXPECT_THAT(broken(), ElementsAre("errors"));
