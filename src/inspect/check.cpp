@@ -9,6 +9,7 @@
 #include "inspect/report.hpp"
 #include "lock/census.hpp"
 #include "membership/check.hpp"
+#include "offer/drain.hpp"
 #include "platform/fail.hpp"
 #include "reclaim/baton.hpp"
 
@@ -28,6 +29,12 @@ class Checker {
     for (const std::string& fault : check_seats(fabric_, *region_.pool, layout_)) add("seat", {}, fault);
     if (baton_is_damaged(fabric_, layout_)) add("seat", {}, "the line that says who sweeps is damaged");
     for (const std::string& fault : check_catalogue(fabric_, layout_)) add("catalogue", {}, fault);
+    // If it is not known where they are, that has been named.
+    const Result<> looked = attempt([&] {
+      for (const std::string& fault : check_mailboxes(*region_.pool, fabric_, layout_))
+        add("seat", {}, fault);
+    });
+    if (!looked.is(Errc::corrupt)) looked.value();
     list();
     check_extents();
     const std::size_t batch = kLinesPerBatch / (layout_.seats() + DomainLines::kFixedLines);

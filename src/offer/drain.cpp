@@ -1,55 +1,105 @@
 #include "offer/drain.hpp"
 
 #include "catalogue/offer_space.hpp"
-#include "offer/word_table.hpp"
+#include "membership/seats.hpp"
+#include "offer/life_table.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// Of one stripe: the holders to which an unswept life has an open mailbox. A later life's may hide an
-// earlier's.
-std::vector<Seat> open_mailboxes(Fabric& fabric, const MailboxMap& map, Seat seat, Life swept) {
-  std::vector<std::uint64_t> openings(map.seats());
-  read_words(fabric, map.openings(seat), openings);
-  std::vector<Seat> holders;
-  for (Seat holder = 0; holder < map.seats(); ++holder) {
-    if (map.decode_life(map.openings(seat) + holder * kWordBytes, openings[holder]) > swept) {
-      holders.push_back(holder);
-    }
+// One for each stripe, unless the region has no offers.
+std::vector<MailboxMap> mailbox_maps(const Pool& pool, Fabric& fabric, const Layout& layout) {
+  std::vector<MailboxMap> maps;
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Extent space = offer_space(fabric, layout, stripe);
+    if (space.size != 0) maps.emplace_back(layout, space, pool.costs());
   }
-  return holders;
+  return maps;
 }
 
-Life load_farewell(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender) {
-  const Address at = map.farewells(holder) + sender * kWordBytes;
-  std::uint64_t word = 0;
-  fabric.load(at, std::as_writable_bytes(std::span(&word, 1)));
-  return map.decode_life(at, word);
+struct OpenMailbox {
+  const MailboxMap* map;
+  Seat holder;
+  std::optional<Life> opened_by;  // Empty if that is damaged.
+};
+
+// Those of the seat's unswept lives. A later life's opening may hide an earlier's.
+std::vector<OpenMailbox> open_mailboxes(Fabric& fabric, const MailboxMap& map, Seat seat, Life swept) {
+  const Lives openings = read_life_tables(fabric, map, std::array{map.openings(seat)}).front();
+  std::vector<OpenMailbox> open;
+  for (Seat holder = 0; holder < map.seats(); ++holder) {
+    if (openings[holder].value_or(kRetiredLife) > swept) open.push_back({&map, holder, openings[holder]});
+  }
+  return open;
+}
+
+// Where its own word is damaged, whoever sits there may be serving.
+bool may_be_serving(Pool& pool, Fabric& fabric, const Layout& layout, Seat holder,
+                    std::optional<Life> serving) {
+  if (!serving) serving = read_newest_lives(fabric, layout, std::span(&holder, 1)).front();
+  return serving != 0 && pool.revoked_through(holder) < serving;
+}
+
+// Adds the mailboxes that it has found drained to `drained`.
+std::optional<Seat> find_holder(Pool& pool, Fabric& fabric, const Layout& layout,
+                                std::span<const MailboxMap> maps, SeatedLife sender, Life swept,
+                                std::vector<OpenMailbox>& drained) {
+  for (const MailboxMap& map : maps) {
+    const std::vector<OpenMailbox> open = open_mailboxes(fabric, map, sender.seat, swept);
+    std::vector<Address> tables;
+    for (const OpenMailbox& mailbox : open) tables.push_back(map.farewells(mailbox.holder));
+    const std::vector<Lives> farewells = read_life_tables(fabric, map, tables);
+    for (std::size_t i = 0; i < open.size(); ++i) {
+      const Seat holder = open[i].holder;
+      const bool dismissed = farewells[i][sender.seat].value_or(0) >= sender.life;
+      if (holder != sender.seat && !dismissed &&
+          may_be_serving(pool, fabric, layout, holder, farewells[i][holder]))
+        return holder;
+      drained.push_back(open[i]);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& layout, Seat seat, Life swept,
                                      Life life) {
-  std::vector<Revocation> revocations;
-  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    const Extent space = offer_space(fabric, layout, stripe);
-    if (space.size == 0) continue;
-    const MailboxMap map(layout, space, pool.costs());
-    const std::vector<Seat> holders = open_mailboxes(fabric, map, seat, swept);
-    for (const Seat holder : holders) fabric.invalidate(map.farewells(holder), map.seats() * kWordBytes);
-    fabric.fence();
-    for (const Seat holder : holders) {
-      const Life serving = load_farewell(fabric, map, holder, holder);
-      if (serving == 0 || load_farewell(fabric, map, holder, seat) >= life) continue;
-      if (revocations.empty()) {
-        revocations.resize(map.seats());
-        pool.read_revocations(0, revocations);
-      }
-      if (revocations[holder].life < serving) return holder;
-    }
+  std::vector<OpenMailbox> drained;
+  return find_holder(pool, fabric, layout, mailbox_maps(pool, fabric, layout), {seat, life}, swept, drained);
+}
+
+// A later life wipes the rings that it has taken over. If it takes one just now, a parcel that this wipes
+// goes another way.
+bool drain_and_erase(Member& member, Seat seat, Life life) {
+  const std::vector<MailboxMap> maps = mailbox_maps(member.pool, member.fabric, member.layout);
+  std::vector<OpenMailbox> drained;
+  if (find_holder(member.pool, member.fabric, member.layout, maps, {seat, life},
+                  member.roster.state(seat).swept, drained))
+    return false;
+  for (const auto& [map, holder, opened_by] : drained) {
+    if (opened_by <= life) member.fabric.discard(map->ring(holder, seat), map->ring_bytes());
   }
-  return std::nullopt;
+  member.fabric.fence();
+  return true;
+}
+
+std::vector<std::string> check_mailboxes(const Pool& pool, Fabric& fabric, const Layout& layout) {
+  std::vector<std::string> faults;
+  for (std::uint32_t stripe = 0; const MailboxMap& map : mailbox_maps(pool, fabric, layout)) {
+    std::vector<Address> tables;
+    for (Seat seat = 0; seat < map.seats(); ++seat)
+      tables.insert(tables.end(), {map.openings(seat), map.farewells(seat)});
+    for (std::size_t i = 0; const Lives& lives : read_life_tables(fabric, map, tables)) {
+      if (std::ranges::count(lives, std::optional<Life>()) != 0) {
+        faults.push_back(text("the ", i % 2 == 0 ? "openings" : "farewells", " of seat ", i / 2,
+                              "'s mailboxes on stripe ", stripe, " are damaged"));
+      }
+      ++i;
+    }
+    ++stripe;
+  }
+  return faults;
 }
 
 }  // namespace fablock::detail

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "region/layout.hpp"
+#include "membership/member.hpp"
 
 namespace fablock::detail {
 
@@ -11,5 +11,12 @@ namespace fablock::detail {
 // one. It needs no seat, and waits for nobody. Those lives must be revoked, or have stopped offering.
 std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& layout, Seat seat, Life swept,
                                      Life life);
+
+// For whoever would mark the seat's lives up to `life` as swept. False if they have such a holder. Otherwise
+// it wipes their rows out of their mailboxes.
+bool drain_and_erase(Member& member, Seat seat, Life life);
+
+// Names each seat whose openings or farewells are damaged. It needs no seat.
+std::vector<std::string> check_mailboxes(const Pool& pool, Fabric& fabric, const Layout& layout);
 
 }  // namespace fablock::detail

@@ -6,17 +6,13 @@ Inbox::Inbox(Member& member, const MailboxMap& map)
     : member_(member),
       map_(map),
       verdicts_(fabric_, map.verdicts(member.seat), map.verdict_words(), map.granule()),
-      farewells_(fabric_, map.farewells(member.seat), map.seats(), map.granule()),
+      farewells_(fabric_, map, map.farewells(member.seat), 0),
       senders_(map.seats()),
       heads_(std::size_t{map.seats()} * map.granule() / kWordBytes) {}
 
-void Inbox::set_life(Seat seat, Life life) {
-  farewells_.set(seat, map_.encode_life(farewells_.address_of(seat), life));
-}
-
 void Inbox::post_open(bool open) {
   open_ = open;
-  set_life(member_.seat, open ? member_.life : 0);
+  farewells_.set(member_.seat, open ? member_.life : 0);
   farewells_.post();
 }
 
@@ -127,7 +123,7 @@ void Inbox::post_farewells() {
     const Life revoked = member_.roster.state(seat).revoked;
     lives_bid_farewell_ += revoked;
     const bool news = std::exchange(senders_[seat].farewell, revoked) != revoked;
-    if (news && seat != member_.seat) set_life(seat, revoked);
+    if (news && seat != member_.seat) farewells_.set(seat, revoked);
   }
   farewells_.post();
 }

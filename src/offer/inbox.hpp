@@ -3,8 +3,8 @@
 #pragma once
 
 #include "membership/member.hpp"
+#include "offer/life_table.hpp"
 #include "offer/parcel.hpp"
-#include "offer/word_table.hpp"
 
 namespace fablock::detail {
 
@@ -64,13 +64,12 @@ class Inbox {
   Fetch plan(Seat seat, const Head& head);
   // False if it met something other than the next parcel.
   bool unpack(const Fetch& fetch, std::span<const std::byte> bytes);
-  void set_life(Seat seat, Life life);
 
   Member& member_;
   Fabric& fabric_ = member_.fabric;
   const MailboxMap map_;
   WordTable verdicts_;
-  WordTable farewells_;
+  LifeTable farewells_;
   std::vector<Sender> senders_;
   std::vector<std::uint64_t> heads_;
   std::vector<Fetch> fetches_;

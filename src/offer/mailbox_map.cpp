@@ -26,9 +26,8 @@ MailboxMap::MailboxMap(const Layout& layout, Extent space, const Costs& costs)
       granule_(costs.store_granule),
       window_(window_for(space.size / seats_ / seats_, costs)),
       start_(space.address),
-      farewells_at_(lines_up(seats_ * kWordBytes)),
-      heads_at_(2 * farewells_at_),
-      verdicts_at_(heads_at_ + lines_up(std::uint64_t{seats_} * granule_)),
+      table_bytes_(lines_up(seats_ * kWordBytes) + kLineBytes),
+      verdicts_at_(lines_up(std::uint64_t{seats_} * granule_)),
       block_bytes_(verdicts_at_ + lines_up(verdict_words() * kWordBytes)),
       rings_(block(seats_)),
       ring_bytes_(
@@ -40,9 +39,9 @@ std::uint64_t MailboxMap::encode_life(Address at, Life life) const {
   return life | hash(std::span(covered), salt_) << 32;
 }
 
-Life MailboxMap::decode_life(Address at, std::uint64_t word) const {
+std::optional<Life> MailboxMap::decode_life(Address at, std::uint64_t word) const {
   const auto life = static_cast<Life>(word);
-  return word == encode_life(at, life) ? life : 0;
+  return word == encode_life(at, life) ? std::optional(life) : std::nullopt;
 }
 
 }  // namespace fablock::detail

@@ -13,6 +13,8 @@
 // Nothing here is formatted. Every word carries a check, and garbage says nothing.
 #pragma once
 
+#include <optional>
+
 #include "region/layout.hpp"
 
 namespace fablock::detail {
@@ -36,26 +38,25 @@ class MailboxMap {
   std::uint32_t ring_bytes() const { return ring_bytes_; }
 
   // The sender writes these. An opening is the life that may have parcels undecided, or 0.
-  Address openings(Seat sender) const { return block(sender); }
-  Address head(Seat holder, Seat sender) const {
-    return block(holder) + heads_at_ + Address{sender} * granule_;
-  }
+  Address openings(Seat sender) const { return start_ + 2 * table_bytes_ * sender; }
+  Address head(Seat holder, Seat sender) const { return block(holder) + Address{sender} * granule_; }
   Address ring(Seat holder, Seat sender) const {
     return rings_ + (Address{sender} * seats_ + holder) * ring_bytes_;
   }
 
   // The holder writes these. A farewell is the newest life of that sender that it will never serve again. In
   // the holder's own place stands the life that is serving, or 0.
-  Address farewells(Seat holder) const { return block(holder) + farewells_at_; }
+  Address farewells(Seat holder) const { return openings(holder) + table_bytes_; }
   Address verdicts(Seat holder) const { return block(holder) + verdicts_at_; }
   std::size_t verdict_words() const { return std::size_t{seats_} * window_ * kVerdictWords; }
   std::size_t verdict_index(Seat sender, std::uint32_t parcel) const {
     return (std::size_t{sender} * window_ + parcel % window_) * kVerdictWords;
   }
 
-  // An opening or a farewell. Garbage reads as 0.
+  // Openings and farewells are LifeTables. They lie where they do whatever the back end.
+  Address anchor(Address table) const { return table + table_bytes_ - kLineBytes; }
   std::uint64_t encode_life(Address at, Life life) const;
-  Life decode_life(Address at, std::uint64_t word) const;
+  std::optional<Life> decode_life(Address at, std::uint64_t word) const;
 
   // Calls `visit(address, offset, size)` for `size` bytes of a ring from `from` on: twice if they wrap.
   template <class Visit>
@@ -66,15 +67,14 @@ class MailboxMap {
   }
 
  private:
-  Address block(Seat seat) const { return start_ + seat * block_bytes_; }
+  Address block(Seat seat) const { return openings(seats_) + seat * block_bytes_; }
 
   std::uint32_t seats_;
   std::uint64_t salt_;
   std::uint32_t granule_;
   std::uint32_t window_;
   Address start_;
-  std::uint64_t farewells_at_;
-  std::uint64_t heads_at_;
+  std::uint64_t table_bytes_;
   std::uint64_t verdicts_at_;
   std::uint64_t block_bytes_;
   Address rings_;

@@ -70,8 +70,8 @@ class Outbox {
   std::uint32_t next_number_ = base_number_;
   std::uint32_t base_ = 0;
   std::uint32_t end_ = 0;
-  std::uint32_t used_up_to_ = 0;
-  std::vector<std::byte> unposted_;  // The bytes before `end_`.
+  std::uint32_t used_up_to_ = map_.ring_bytes();  // At first it may hold an earlier life's rows.
+  std::vector<std::byte> unposted_;               // The bytes before `end_`.
   std::vector<Words> now_;
   std::vector<Words> before_;  // What each verdict's words held before its parcel. Empty until they are read.
 };

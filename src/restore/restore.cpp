@@ -97,6 +97,10 @@ class Restorer {
     write_root(*fabric_, layout_, root_);
     recover_catalogue(pool_, *fabric_, layout_, salvage_.highest);
     reserve_offer_space(*fabric_, layout_);
+    for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
+      const Extent mailboxes = offer_space(*fabric_, layout_, stripe);
+      if (mailboxes.size != 0) fabric_->discard(mailboxes.address, mailboxes.size);
+    }
     fabric_->complete();
   }
 

@@ -95,9 +95,8 @@ Token Sender::token_for(const ColumnQueue& column, Position position) const {
 }
 
 void Sender::set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open) {
-  if (!openings_) openings_.emplace(member.fabric, map.openings(member.seat), map.seats(), map.granule());
-  const Seat holder = mailbox.outbox.holder();
-  openings_->set(holder, map.encode_life(openings_->address_of(holder), open ? member.life : 0));
+  if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+  openings_->set(mailbox.outbox.holder(), open ? member.life : 0);
   mailbox.open = open;
   open_mailboxes_ += open ? 1 : -1;
 }

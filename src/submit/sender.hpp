@@ -2,8 +2,8 @@
 // of them. Only the exchange's present driver uses it. Its undecided parcels outlast the life that sent them.
 #pragma once
 
+#include "offer/life_table.hpp"
 #include "offer/outbox.hpp"
-#include "offer/word_table.hpp"
 #include "submit/backlog.hpp"
 #include "submit/pacing.hpp"
 
@@ -68,7 +68,7 @@ class Sender {
   std::vector<Mailbox*> busy_;                       // Those with offers.
   std::vector<ColumnQueue*> checking_;               // Those whose records this pass reads.
   std::vector<ColumnQueue*> unread_;                 // The same, for those with no route yet.
-  std::optional<WordTable> openings_;
+  std::optional<LifeTable> openings_;
   std::vector<std::byte> packed_;
   std::uint32_t open_mailboxes_ = 0;
   std::uint64_t pass_ = 0;

@@ -44,11 +44,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, co
 
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                  const OpenOptions& options) {
-  const auto drained = [](Member& member, Seat seat, Life life) {
-    return !holder_of_offers(member.pool, member.fabric, member.layout, seat, member.roster.state(seat).swept,
-                             life);
-  };
-  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drained));
+  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_and_erase));
 }
 
 }  // namespace fablock::detail

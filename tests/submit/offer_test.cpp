@@ -133,6 +133,42 @@ TEST_F(Offers, ADeadSenderIsNotDrainedWhileItsHolderMayStillCommitForIt) {
   EXPECT_TRUE(scene.world.run_until([&] { return !holder_of_offers(dead); }, 100ms));
 }
 
+TEST_F(Offers, DamageToAnyLineOfOpeningsOrFarewellsIsNamedOrHarmlessAndNeverDrainsASenderEarly) {
+  const Identity dead = cast.sender.table.identity();
+  cast.offer("offered");
+  cast.sender.process.kill();
+  scene.revoke(cast.sender);
+  detail::Fabric& memory = scene.world.memory();
+  const auto faults = [&] {
+    return detail::check_mailboxes(*cast.bystander.process.pool(), memory, scene.world.layout());
+  };
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  for (const detail::Address table : {map().openings(dead.seat), map().farewells(seat_of(cast.holder))}) {
+    for (const detail::Address line : {table, map().anchor(table)}) {
+      const detail::Line whole = detail::read_line(memory, line);
+      const unsigned bits = 64 * map().seats();
+      for (unsigned bit = 0; bit <= bits; ++bit) {
+        detail::Line damaged = bit < bits ? whole : detail::Line{};
+        if (bit < bits) damaged.at(bit / 64) ^= 1ULL << bit % 64;
+        detail::write_line(memory, line, damaged);
+        ASSERT_EQ(holder_of_offers(dead), seat_of(cast.holder)) << bit;
+        ASSERT_EQ(faults().size(), line == table ? 1U : 0U) << bit;
+      }
+      detail::write_line(memory, line, whole);
+    }
+  }
+}
+
+TEST_F(Offers, ADeadSendersMailboxKeepsNoRowOnceItIsSwept) {
+  cast.offer("a secret row");
+  cast.sender.process.kill();
+  scene.revoke(cast.sender);
+  EXPECT_NE(detail::read_line(scene.world.memory(), ring()), detail::Line{});
+  cast.resume();
+  scene.world.run_for(250ms);
+  EXPECT_EQ(detail::read_line(scene.world.memory(), ring()), detail::Line{});
+}
+
 TEST_F(Offers, AMailboxThatHasGoneQuietKeepsNoRow) {
   const Submission submission = cast.offer("a secret row");
   cast.resume();

@@ -1,0 +1,53 @@
+#include "offer/life_table.hpp"
+
+#include "fabric/access.hpp"
+
+namespace fablock::detail {
+namespace {
+
+bool load_anchor(Fabric& fabric, const MailboxMap& map, Address table) {
+  return map.decode_life(map.anchor(table), load_word(fabric, map.anchor(table))).has_value();
+}
+
+Lives load_lives(Fabric& fabric, const MailboxMap& map, Address table) {
+  std::vector<std::uint64_t> words(map.seats());
+  fabric.load(table, std::as_writable_bytes(std::span(words)));
+  Lives lives;
+  for (Address at = table; const std::uint64_t word : words)
+    lives.push_back(map.decode_life(std::exchange(at, at + kWordBytes), word));
+  return lives;
+}
+
+}  // namespace
+
+LifeTable::LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Life if_damaged)
+    : map_(map), words_(fabric, address, map.seats(), map.granule()) {
+  fabric.invalidate(address, map.anchor(address) + kLineBytes - address);
+  fabric.fence();
+  const bool anchored = load_anchor(fabric, map, address);
+  const Lives lives = load_lives(fabric, map, address);
+  for (Seat seat = 0; seat < map.seats(); ++seat) {
+    if (!lives[seat]) set(seat, anchored ? if_damaged : 0);
+  }
+  post();
+  fabric.fence();
+  if (!anchored) write_word(fabric, map.anchor(address), map.encode_life(map.anchor(address), 0));
+}
+
+std::vector<Lives> read_life_tables(Fabric& fabric, const MailboxMap& map, std::span<const Address> tables) {
+  for (const Address table : tables) request_line(fabric, map.anchor(table));
+  fabric.fence();
+  std::vector<bool> anchored;
+  for (const Address table : tables) anchored.push_back(load_anchor(fabric, map, table));
+
+  for (const Address table : tables) fabric.invalidate(table, map.seats() * kWordBytes);
+  fabric.fence();
+  std::vector<Lives> all;
+  for (std::size_t i = 0; i < tables.size(); ++i) {
+    Lives& lives = all.emplace_back(load_lives(fabric, map, tables[i]));
+    if (!anchored[i]) std::ranges::replace(lives, std::optional<Life>(), Life{0});
+  }
+  return all;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,34 @@
+// A seat's openings or its farewells: a checked life for each seat, and then a line with the *anchor*.
+//
+// Mailboxes are not formatted, so a word that fails its check may never have been written. The anchor is
+// written after all the others, and from then on such a word is damage. Damage to the anchor harms no word.
+#pragma once
+
+#include <optional>
+
+#include "offer/word_table.hpp"
+
+namespace fablock::detail {
+
+// The side of the seat that writes it.
+class LifeTable {
+ public:
+  // It reads the table, completes it if it is new, and replaces any damaged word by `if_damaged`.
+  LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Life if_damaged);
+
+  void set(Seat seat, Life life) { words_.set(seat, map_.encode_life(words_.address_of(seat), life)); }
+  // Starts the writes of what has been set. A fence finishes them.
+  void post() { words_.post(); }
+
+ private:
+  MailboxMap map_;
+  WordTable words_;
+};
+
+// For each seat. A life is empty where its word is damaged.
+using Lives = std::vector<std::optional<Life>>;
+
+// Reads several tables in two batches.
+std::vector<Lives> read_life_tables(Fabric& fabric, const MailboxMap& map, std::span<const Address> tables);
+
+}  // namespace fablock::detail
