@@ -24,7 +24,7 @@
 namespace fablock {
 
 namespace detail {
-class SeatlessColumn;
+class SeatlessDomain;
 class Tie;
 class TiedCall;
 }  // namespace detail
@@ -191,9 +191,9 @@ class ColumnReader {
   Result<Rows> read(const Range& range = {}) const;
 
  private:
-  explicit ColumnReader(std::shared_ptr<detail::SeatlessColumn> column) : column_(std::move(column)) {}
+  explicit ColumnReader(std::shared_ptr<detail::SeatlessDomain> column) : column_(std::move(column)) {}
 
-  std::shared_ptr<detail::SeatlessColumn> column_;
+  std::shared_ptr<detail::SeatlessDomain> column_;
 };
 
 // The rest is for a caller that holds the lock already.

@@ -247,6 +247,68 @@ int fablock_reader_open(const char* region, const char* name, const fablock_open
 int fablock_reader_read(const fablock_reader* reader, uint64_t from, size_t max_bytes, fablock_rows** rows);
 void fablock_reader_close(fablock_reader* reader);
 
+// ---- Transactions, and reads with no lock ----
+
+typedef struct fablock_write_range {
+  uint64_t offset;
+  const void* data;
+  size_t size;
+} fablock_write_range;
+
+typedef struct fablock_read_range {
+  uint64_t offset;
+  void* into;
+  size_t size;
+} fablock_read_range;
+
+// Makes all the writes or none, through any crash. docs/raw.md has the rules.
+int fablock_write_all(fablock_guard* guard, const fablock_write_range* writes, size_t count);
+// The most that one transaction may write to the domain. Each write counts 8 bytes more.
+uint64_t fablock_write_limit(const fablock_domain* domain);
+
+// FABLOCK_UNDER changes nothing, but the transaction never lands once another owner has that guard's domain.
+enum { FABLOCK_WRITE = 1, FABLOCK_APPEND = 2, FABLOCK_TRUNCATE = 3, FABLOCK_UNDER = 4 };
+
+typedef struct fablock_step {
+  int kind;
+  fablock_guard* guard;
+  uint64_t at;       // A write's offset, or the position before which a truncation drops rows.
+  const void* data;  // A write's bytes, or a row.
+  size_t size;
+} fablock_step;
+
+// Takes all the steps or none, and returns as an append does. The receipt is the first row's.
+int fablock_commit(const fablock_step* steps, size_t count, fablock_receipt* receipt);
+
+typedef struct fablock_seen {
+  uint64_t epoch;  // The bytes are as the owners up to this epoch left them.
+  bool dirty;
+} fablock_seen;
+
+// Copies the ranges as one owner left them, with no lock unless writers spoil a few tries. Here and below
+// `seen` may be NULL.
+int fablock_peek(const fablock_domain* domain, const fablock_read_range* reads, size_t count, int64_t timeout,
+                 fablock_seen* seen);
+
+// For reads that depend on each other. The steps must return as soon as one of their reads fails, and run
+// again if a writer was the cause. Otherwise the call gives that read's error, or what they returned.
+typedef struct fablock_moment fablock_moment;
+typedef int (*fablock_steps)(fablock_moment* moment, void* context);
+int fablock_peek_steps(const fablock_domain* domain, fablock_steps steps, void* context, int64_t timeout,
+                       fablock_seen* seen);
+int fablock_moment_read(fablock_moment* moment, const fablock_read_range* reads, size_t count,
+                        fablock_seen* seen);
+
+// The same for a process that has no seat. It gives ETIMEDOUT if writers are in the way until the timeout.
+typedef struct fablock_domain_reader fablock_domain_reader;
+int fablock_domain_reader_open(const char* region, const char* name, const fablock_open_options* options,
+                               fablock_domain_reader** reader);
+int fablock_domain_reader_peek(const fablock_domain_reader* reader, const fablock_read_range* reads,
+                               size_t count, int64_t timeout, fablock_seen* seen);
+int fablock_domain_reader_peek_steps(const fablock_domain_reader* reader, fablock_steps steps, void* context,
+                                     int64_t timeout, fablock_seen* seen);
+void fablock_domain_reader_close(fablock_domain_reader* reader);
+
 // ---- Submitting ----
 
 typedef struct fablock_submission fablock_submission;

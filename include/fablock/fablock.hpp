@@ -6,6 +6,7 @@
 #include "fablock/error.hpp"
 #include "fablock/mutex.hpp"
 #include "fablock/options.hpp"
+#include "fablock/raw.hpp"
 #include "fablock/stop.hpp"
 #include "fablock/submit.hpp"
 #include "fablock/table.hpp"

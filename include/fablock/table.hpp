@@ -68,6 +68,16 @@ class Deadline {
   Clock::time_point at_ = Clock::time_point::max();
 };
 
+// Some of a domain's plain bytes, and where to copy them from or to.
+struct Write {
+  std::uint64_t offset = 0;
+  std::span<const std::byte> bytes{};
+};
+struct Read {
+  std::uint64_t offset = 0;
+  std::span<std::byte> into{};
+};
+
 // Ownership of one domain for one epoch.
 //
 //   | How it ends                         | The next owner is told     |
@@ -96,7 +106,7 @@ class Guard {
   // never end, then fail at once with Errc::invalid_argument. A Mutex does this.
   void pin();
 
-  // The next four give up on a word server that has been silent for 2 s, with Errc::unavailable. The guard
+  // The next five give up on a word server that has been silent for 2 s, with Errc::unavailable. The guard
   // stays as it was, and a write or an unlock that was on its way still lands, in order, unless the life
   // ends.
 
@@ -109,6 +119,9 @@ class Guard {
   // Domain::grow(), for the holder. The deadline bounds the wait for the catalogue. An open Draft is
   // abandoned.
   Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never());
+  // Makes all the writes or none, through any crash. It is a Transaction of this guard alone: see raw.hpp.
+  // If it is cut short by anything but a revocation, it unlocks, and the next owner is told dirty.
+  Result<> write_all(std::span<const Write> writes);
   // Asks the fabric whether this life still has access.
   Result<> check();
   // A second unlock changes nothing and gives Errc::not_held. It first ends the work of Column::under().
@@ -134,12 +147,35 @@ class Guard {
   int exceptions_at_lock_ = 0;
 };
 
+// What a read with no lock has seen: the domain as the owners up to `epoch` left it.
+struct Seen {
+  std::uint64_t epoch = 0;
+  bool dirty = false;  // As Guard::dirty(). Transactions are whole even so.
+};
+
+// The domain at one moment, for reads that depend on each other.
+class Moment {
+ public:
+  virtual ~Moment() = default;
+
+  // What it gives on success agrees with every earlier read, so it is safe to follow, unless dirty. Over a
+  // network each call takes one round trip. After a failure the steps should return, or throw the error.
+  virtual Result<Seen> read(std::span<const Read> reads) = 0;
+  Result<Seen> read(std::uint64_t offset, std::span<std::byte> into) { return read({{Read{offset, into}}}); }
+};
+
+// They run again from the start whenever a writer comes between two of their reads.
+using Steps = std::function<void(Moment&)>;
+
 // A named extent of the pool and its lock. The name is looked up once, when the handle is made.
 class Domain {
  public:
   const std::string& name() const noexcept;
   // As of this peer's last look: when it opened, locked or read the domain.
   std::uint64_t size() const noexcept;
+  // The most that one transaction may write here. Each write counts 8 bytes more, and each other domain of
+  // the transaction up to 48.
+  std::uint64_t write_limit() const noexcept;
 
   // Waits for ownership. A waiting peer is passed by at most N grants, N being the number of peers; a peer's
   // own threads take turns in order of arrival. Fails with timeout, revoked, deleted or corrupt.
@@ -154,6 +190,11 @@ class Domain {
   // positions, tokens and handles stay good. Unless the space after it is free, its contents are copied, and
   // the pool needs room for both extents: else Errc::pool_full. See docs/capacity.md.
   Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never()) const;
+
+  // Reads plain bytes with no lock, all as one owner left them, and no older than the last release before the
+  // call. If writers spoil a few tries it waits for the lock, so do not call it under the domain's guard.
+  Result<Seen> peek(std::span<const Read> reads, Deadline deadline = Deadline::never()) const;
+  Result<Seen> peek(const Steps& steps, Deadline deadline = Deadline::never()) const;
 
  private:
   friend struct detail::Access;

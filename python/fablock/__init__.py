@@ -13,13 +13,16 @@ from fablock._native import (
     Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
     read_all, submit_all, truncate_all, version,
 )
+from fablock._native import DomainReader, Moment, Transaction
 from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, UnknownOutcome
 from fablock.leader import Stop
+from fablock.raw import Peeked
 from fablock.table import AppendCounts, Guards, Identity, Table
 
 __version__ = version
 
 __all__ = [
+    "DomainReader", "Peeked", "Moment", "Transaction",
     "Cancelled", "Stop",
     "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",

@@ -4,13 +4,16 @@ import os
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextvars import ContextVar
 from types import TracebackType
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias, TypeVar, overload
 
 from _typeshed import ReadableBuffer
 
 from fablock.errors import Error
+from fablock.raw import Peeked
 
 _Path: TypeAlias = str | os.PathLike[str]
+_Ranges: TypeAlias = Sequence[tuple[int, int]]
+_T = TypeVar("_T")
 
 version: str
 
@@ -62,6 +65,9 @@ class Guard:
     def write(self, offset: int, data: ReadableBuffer) -> None:
         """Copies into the domain's extent, for every later owner to see."""
 
+    def write_all(self, writes: Sequence[tuple[int, ReadableBuffer]]) -> None:
+        """Makes all the writes, each an offset and its data, or none, through any crash."""
+
     def append(self, row: ReadableBuffer) -> Receipt:
         """Appends to the domain as a column, commits, and keeps the lock."""
 
@@ -106,6 +112,50 @@ class Domain:
         """Takes the lock, and makes the domain at least `size` bytes. It keeps all that it holds."""
 
     def try_lock(self) -> Guard: ...
+
+    @property
+    def write_limit(self) -> int:
+        """The most that one transaction may write here. Each write counts 8 bytes more."""
+
+    @overload
+    def peek(self, ranges: _Ranges, /, timeout: float | None = ...) -> Peeked:
+        """Reads each offset and size as one owner left them, with no lock unless writers spoil a few tries."""
+
+    @overload
+    def peek(self, steps: Callable[[Moment], _T], /, timeout: float | None = ...) -> _T:
+        """The same for reads that depend on each other. `steps` runs again if a writer comes between them."""
+
+
+class Moment:
+    """A domain at one moment. It serves only the call of the steps that it was given to."""
+
+    def read(self, ranges: _Ranges, /) -> Peeked:
+        """Agrees with every earlier read, or raises Busy, which the steps must let through."""
+
+
+class DomainReader:
+    """Peeks from a process that has no seat. It raises Timeout if writers are in the way for that long."""
+
+    def __init__(self, region: _Path, name: str, *, secret_file: _Path = ...) -> None: ...
+    @overload
+    def peek(self, ranges: _Ranges, /, timeout: float | None = ...) -> Peeked: ...
+    @overload
+    def peek(self, steps: Callable[[Moment], _T], /, timeout: float | None = ...) -> _T: ...
+
+
+class Transaction:
+    """Writes, appends and truncations under the caller's guards, of which a crash leaves all or none."""
+
+    def __init__(self) -> None: ...
+    def write(self, guard: Guard, offset: int, data: ReadableBuffer) -> Transaction: ...
+    def append(self, guard: Guard, row: ReadableBuffer) -> Transaction: ...
+    def truncate(self, guard: Guard, position: int) -> Transaction: ...
+
+    def under(self, guard: Guard) -> Transaction:
+        """Changes nothing there. The transaction never lands once another owner has that guard's domain."""
+
+    def commit(self) -> Receipt:
+        """Keeps the locks, and leaves the transaction empty. The receipt is the first row's."""
 
 
 class Receipt:

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "fablock/raw.hpp"
 #include "fablock/submit.hpp"
 #include "interpreter.hpp"
 
@@ -70,6 +71,12 @@ Receipt committed(Receipt receipt);
 // The Guard of a Python object. Python can hand it to two threads, or drop it at any point.
 class SharedGuard {
  public:
+  struct InUse {
+    explicit InUse(bool& flag) : flag(flag) { flag = true; }
+    ~InUse() { flag = false; }
+    bool& flag;
+  };
+
   explicit SharedGuard(Guard guard, bool waited = true) : guard_(std::move(guard)), waited_(waited) {}
   SharedGuard(SharedGuard&&) = default;
   ~SharedGuard();
@@ -89,6 +96,8 @@ class SharedGuard {
   auto use(std::size_t bytes, Body&& body) {
     return is_quick(get(), bytes) ? body(guard_) : use(body);
   }
+  // For a call that uses several guards.
+  std::unique_ptr<InUse> reserve() { return get(), std::make_unique<InUse>(in_use_); }
   // For a call after which an unlock may have to wait for other threads.
   Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
@@ -97,12 +106,6 @@ class SharedGuard {
   }
 
  private:
-  struct InUse {
-    explicit InUse(bool& flag) : flag(flag) { flag = true; }
-    ~InUse() { flag = false; }
-    bool& flag;
-  };
-
   Guard guard_;
   bool waited_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
@@ -128,18 +131,22 @@ struct SharedReceipts {
 };
 
 class Errand;
+class SharedMoment;
+class SharedTransaction;
 class LossWatch;
 
 template <class T, class... Classes>
 concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
 concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
-                       SharedReceipts, Errand, LossWatch, std::stop_source>;
+                       SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch,
+                       std::stop_source>;
 
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);
 void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClass<Column>& column);
+void bind_raw(py::module_& module, py::class_<SharedGuard>& guard);
 void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
 

@@ -46,6 +46,7 @@ PYBIND11_MODULE(_native, module) {
   auto column = bind_column(module, guard);
   bind_submit(module, column);
   bind_leader(module, guard, column);
+  bind_raw(module, guard);
   bind_errand(module);
   for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
     if (py::isinstance<py::type>(value)) seal(value.cast<py::type>());

@@ -85,6 +85,7 @@ void Client::join() {
   std::vector<std::string> names;
   for (std::uint32_t i = 0; i < stage_.setting.plain_domains; ++i) names.push_back(Stage::plain_name(i));
   for (std::uint32_t i = 0; i < stage_.setting.columns; ++i) names.push_back(Stage::column_name(i));
+  for (std::uint32_t i = 0; i < stage_.setting.registers; ++i) names.push_back(Register::name(i));
   open(names);
 }
 
@@ -267,6 +268,7 @@ void Client::audit() {
   }
   stage_.rows.audit();
   stage_.reigns.audit(stage_.rows);
+  audit_registers();
   list();
   for (const std::string& fault : detail::check_catalogue(world_.memory(), world_.layout())) {
     stage_.checker.fail("the catalogue is damaged: " + fault);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fablock/submit.hpp"
+#include "sim/search/registers.hpp"
 #include "sim/search/reigns.hpp"
 
 namespace fablock::sim {
@@ -71,6 +72,11 @@ class Client {
   void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
   void lock_until_stopped();
 
+  // Transactions, and reads with no lock.
+  void transact();
+  void scribble();
+  void peek();
+
   // After the faults: is served everywhere, and reads everything.
   void try_all();  // While nobody else is asking.
   void visit_all();
@@ -126,6 +132,10 @@ class Client {
   void work_for(Term& term);
   void conclude(RowBook::RowId row, const Receipt& receipt);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
+  Register open_register(Register::Number number);
+  std::optional<Version> read_register(const Register& held, Guard& guard);
+  bool transact_under(std::span<const Register> held, std::span<Guard> guards);
+  void audit_registers();
 
   Stage& stage_;
   World& world_;

@@ -75,6 +75,10 @@ const std::vector<Scenario>& step_scenarios() {
         seated({&C::read_unlocked, &C::append_several})},
        1,
        2},
+      {.name = "transact",
+       .parts = {seated({&C::transact}, {&C::transact}), seated({&C::peek, &C::transact, &C::peek}),
+                 seated({&C::peek, &C::scribble, &C::peek})},
+       .registers = 3},
       {"truncate",
        {seated({&C::truncate, &C::append}, {&C::append, &C::append}),
         seated({&C::read_unlocked, &C::append})},
@@ -91,6 +95,7 @@ const std::vector<Scenario>& order_scenarios() {
       {"two_timeout", {seated({&C::let_go}, {&C::keep}), seated({&C::ask_and_give_up, &C::try_lock})}},
       {"two_regular", {seated({&C::lock}, kRegular), seated({&C::lock})}},
       {"two_read", {seated({&C::append}), seated({&C::read_unlocked})}, 1, 1},
+      {.name = "two_peek", .parts = {seated({&C::transact}), seated({&C::peek})}, .registers = 1},
       {"three_lock", {seated({&C::lock}), seated({&C::lock}), seated({&C::lock})}},
       {"three_queue", {seated({&C::let_go}, {&C::keep}), seated({&C::lock}), seated({&C::ask_and_give_up})}},
       {"three_withdraw", {seated({&C::ask_and_give_up}), seated({&C::lock}), seated({&C::ask_and_give_up})}},
@@ -124,7 +129,8 @@ Setting Scenario::setting(const Trial& trial) const {
           .remote = columns != 0 && remote != Remote::none ? Remote::all : remote,
           .plain_domains = plain_domains,
           .columns = columns,
-          .passing_names = passing_names};
+          .passing_names = passing_names,
+          .registers = registers};
 }
 
 bool Scenario::prepare(Stage& stage) const {

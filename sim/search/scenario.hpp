@@ -17,6 +17,7 @@ struct Scenario {
   std::uint32_t plain_domains = 1;
   std::uint32_t columns = 0;
   std::uint32_t passing_names = 0;
+  std::uint32_t registers = 0;
 
   Setting setting(const Trial& trial) const;
   // False if the run has failed already.

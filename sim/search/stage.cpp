@@ -21,7 +21,8 @@ constexpr Duration kProgressLimit = std::chrono::seconds(1);
 FormatOptions sized(const Setting& setting) {
   FormatOptions format = setting.format;
   format.peers = std::max(format.peers, setting.peers);
-  format.domains = setting.plain_domains + setting.columns + std::max(setting.passing_names, 2U) - 1;
+  format.domains =
+      setting.plain_domains + setting.columns + setting.registers + std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
   return format;
 }
@@ -204,7 +205,8 @@ void Stage::calm_down() {
   checker.await_reclaim();
   // A call that timed out may have left its locks for the library's own thread to give back.
   // And over a slow network an idle holder stays for offers, for many round trips.
-  if (!world.run_until([&] { return !checker.anyone_inside(); }, at_least_round_trips(Checker::kReclaimLimit, 600))) {
+  if (!world.run_until([&] { return !checker.anyone_inside(); },
+                       at_least_round_trips(Checker::kReclaimLimit, 600))) {
     checker.fail("a live peer still holds a domain that no caller has");
   }
   start(client(world.random(setting.peers)), {&Client::try_all});

@@ -18,7 +18,8 @@ struct Setting {
   std::uint32_t plain_domains = 1;
   std::uint32_t columns = 0;
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.
-  bool patient = false;             // No append has a deadline.
+  std::uint32_t registers = 0;
+  bool patient = false;  // No append has a deadline.
 };
 
 // Slow enough for the library to count as a network.
@@ -74,6 +75,7 @@ class Stage {
   RowBook rows{checker};
   NameBook names{checker};
   ReignBook reigns{world, checker};
+  RegisterBook registers{checker};
 
  private:
   Duration at_least_round_trips(Duration limit, int count) const;

@@ -55,6 +55,7 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
                              .judged = true};
     setting.columns = one_of(chance, {0U, 1U, 2U});
   }
+  if (trial.scenario == "raw") setting.registers = one_of(chance, {1U, 2U, 3U, 5U});
   if (trial.scenario == "all") {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
     setting.passing_names = one_of(chance, {0U, 0U, 1U, 3U});
@@ -90,6 +91,10 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
     maybe({&Client::append_several, &Client::append_under_lock}, mostly_rows ? 2 : 40);
     maybe({&Client::truncate, &Client::read_unlocked, &Client::collect}, mostly_rows ? 4 : 10);
     maybe({&Client::submit_several, &Client::flush, &Client::hold_column}, 2);
+  }
+  if (setting.registers != 0) {
+    acts.insert(acts.end(), acts.size(), &Client::transact);
+    maybe({&Client::peek, &Client::scribble}, acts.size() / 2);
   }
   return acts;
 }

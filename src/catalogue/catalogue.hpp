@@ -6,10 +6,27 @@
 
 namespace fablock::detail {
 
-inline constexpr unsigned kPositionBits = Cargo::kValueBits - 2;  // The two bits above are flags.
+inline constexpr unsigned kPositionBits = 52;  // In a word of its own.
+// A cargo's value is a tail, a Phase and Cargo::kCutShort.
+inline constexpr unsigned kTailBits = Cargo::kValueBits - 3;
+
+// What the record's writer was in the middle of.
+enum class Phase : std::uint8_t {
+  none,
+  writing,  // Changing plain bytes, or erasing the domain. Readers with no lock keep out: see raw/glance.hpp.
+  promising,  // Other columns may not have committed this column's last row yet: see column/promise.hpp.
+  redo,       // A transaction: see column/redo.hpp.
+};
+
+inline Phase phase_of(const Cargo& cargo) { return static_cast<Phase>(cargo.value >> kTailBits & 3); }
+inline Cargo with_phase(Cargo cargo, Phase phase) {
+  cargo.value = (cargo.value & ~(std::uint64_t{3} << kTailBits)) |
+                std::uint64_t{static_cast<std::uint8_t>(phase)} << kTailBits;
+  return cargo;
+}
 
 // Where a column's next row goes. For the catalogue's own lock, the highest index whose lines are ready.
-inline std::uint64_t tail_of(const Cargo& cargo) { return cargo.value & low_bits(kPositionBits); }
+inline std::uint64_t tail_of(const Cargo& cargo) { return cargo.value & low_bits(kTailBits); }
 
 struct DomainEntry {
   std::string name;

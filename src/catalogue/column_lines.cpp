@@ -32,7 +32,14 @@ Words delivery_words(const Layout& layout, const DomainEntry& entry) {
 }
 
 enum HeadWord : std::size_t { kHead, kHorizon, kFirstCut };
-enum DeliveryWord : std::size_t { kDeliveredTail, kBlank, kDeliveredHead, kProposedHead };
+enum DeliveryWord : std::size_t {
+  kDeliveredTail,
+  kBlank,
+  kDeliveredHead,
+  kProposedHead,
+  kDeliveredRedo,
+  kFingerprint
+};
 
 constexpr unsigned kBlankBits = 40;
 constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
@@ -44,6 +51,12 @@ std::uint64_t lines_of(const DomainEntry& entry) { return (entry.extent.size + k
 std::uint64_t blank_word(const Layout& layout, const DomainEntry& entry, std::uint64_t lines) {
   return lines | hash(std::span(&lines, 1), layout.salt() + entry.index) << kBlankBits |
          std::uint64_t{1} << 63;
+}
+
+std::uint64_t fingerprint(const Layout& layout, const DomainEntry& entry) {
+  const std::array<std::uint64_t, 4> covered{entry.index, entry.generation, entry.extent.address,
+                                             entry.extent.size};
+  return hash(std::span(covered), layout.salt());
 }
 
 }  // namespace
@@ -84,18 +97,25 @@ void put_deliveries(const Layout& layout, const DomainEntry& entry, const Delive
   words.at(kDeliveredTail, kPositionBits).put(line, deliveries.tail);
   words.at(kDeliveredHead, kPositionBits).put(line, deliveries.head);
   words.at(kProposedHead, kPositionBits).put(line, deliveries.proposed_head);
+  words.at(kDeliveredRedo, kEpochBits).put(line, deliveries.redo);
 }
 
 Deliveries decode_deliveries(const Layout& layout, const DomainEntry& entry, const Line& line) {
   const Words words = delivery_words(layout, entry);
   return {.tail = words.get(line, kDeliveredTail, kPositionBits),
           .head = words.get(line, kDeliveredHead, kPositionBits),
-          .proposed_head = words.get(line, kProposedHead, kPositionBits)};
+          .proposed_head = words.get(line, kProposedHead, kPositionBits),
+          .redo = words.get(line, kDeliveredRedo, kEpochBits)};
 }
 
 void put_blank_start(const Layout& layout, const DomainEntry& entry, std::optional<std::uint64_t> start,
                      Line& line) {
   line[kBlank] = blank_word(layout, entry, start ? kFromStart | *start / kLineBytes : kUnknownBlank);
+  line[kFingerprint] = fingerprint(layout, entry);
+}
+
+bool has_fingerprint(const Layout& layout, const DomainEntry& entry, const Line& line) {
+  return line[kFingerprint] == fingerprint(layout, entry);
 }
 
 std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const DomainEntry& entry,

@@ -27,16 +27,18 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
 // Needs only that one word to be intact.
 std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line);
 
-// The catalogue's owner writes this line, if the domain is a column, and so can do it without that lock.
+// The catalogue's owner writes this line, if the domain is a column or has a redo in doubt, and so can do it
+// without that lock.
 inline Address delivery_line(const Layout& layout, DomainIndex index) {
   return layout.domain(index).column(1);
 }
 
-// What operations on several columns have decided for this one.
+// What operations on several domains have decided for this one.
 struct Deliveries {
   std::uint64_t tail = 0;           // Committed, whatever the record says.
   std::uint64_t head = 0;           // Dropped, whatever the head line says.
   std::uint64_t proposed_head = 0;  // Dropped too, if the root says that a truncation has been decided.
+  Epoch redo = 0;                   // The redo that this epoch's hold prepared is committed.
 };
 
 void put_deliveries(const Layout& layout, const DomainEntry& entry, const Deliveries& deliveries, Line& line);
@@ -48,6 +50,10 @@ void put_blank_start(const Layout& layout, const DomainEntry& entry, std::option
                      Line& line);
 std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const DomainEntry& entry,
                                                 const Line& line);
+
+// put_blank_start() also puts a hash of the generation and the extent, which spares a reader with no lock a
+// look at the entry. If it is damaged, that look is all that it costs.
+bool has_fingerprint(const Layout& layout, const DomainEntry& entry, const Line& line);
 
 // Starts the writes of both lines for a domain that has nothing in it.
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry);

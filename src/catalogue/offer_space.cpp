@@ -2,6 +2,7 @@
 
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/lines.hpp"
+#include "catalogue/redo_space.hpp"
 #include "region/checked_word.hpp"
 
 namespace fablock::detail {
@@ -16,12 +17,22 @@ constexpr std::uint64_t kLargestShareOfGap = 4;
 // A count of pages, alone in its line. 0 means that it has not been set.
 CheckedWord pages_in(const Layout& layout, Address line) { return {line, 0, kPageBits, layout.salt()}; }
 
-std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) {
-  const Line line = read_line(fabric, address);
+std::uint64_t load_pages(Fabric& fabric, const Layout& layout, Address address) {
+  const Line line = load_line(fabric, address);
   fabric.secure(address);
   const auto pages = pages_in(layout, address).get(line);
   if (!pages) fail_damaged_line(address);
   return *pages;
+}
+
+std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) {
+  request_line(fabric, address);
+  fabric.fence();
+  return load_pages(fabric, layout, address);
+}
+
+std::uint64_t wanted_bytes(const Layout& layout) {
+  return wanted_offer_bytes(layout) + wanted_redo_bytes(layout);
 }
 
 // The largest share that lets as many default domains fit in the gap after the offers as before.
@@ -31,7 +42,7 @@ std::uint64_t share_after_offers(const Layout& layout, std::uint64_t gap_pages) 
   const std::uint64_t most = (geometry.domains + geometry.stripes - 1) / geometry.stripes;
   const std::uint64_t sharers = std::clamp<std::uint64_t>(gap_pages / before, 1, most);
   if (gap_pages < before) return before;
-  return std::min(before, (gap_pages - pages_for(wanted_offer_bytes(layout))) / sharers);
+  return std::min(before, (gap_pages - pages_for(wanted_bytes(layout))) / sharers);
 }
 
 }  // namespace
@@ -44,20 +55,35 @@ std::uint64_t wanted_offer_bytes(const Layout& layout) {
 }
 
 std::uint64_t gap_needed_for_offers(const Layout& layout) {
-  return wanted_offer_bytes(layout) * kLargestShareOfGap;
+  return wanted_bytes(layout) * kLargestShareOfGap;
+}
+
+void request_reserved(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  request_line(fabric, offers_line(layout, stripe));
+}
+
+Extent load_reserved(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  const std::uint64_t page = load_pages(fabric, layout, offers_line(layout, stripe));
+  return page == 0 ? Extent{} : Extent{page * Layout::kPageBytes, wanted_bytes(layout)};
 }
 
 Extent reserved_on(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
-  const std::uint64_t page = read_pages(fabric, layout, offers_line(layout, stripe));
-  return page == 0 ? Extent{} : Extent{page * Layout::kPageBytes, wanted_offer_bytes(layout)};
+  request_reserved(fabric, layout, stripe);
+  fabric.fence();
+  return load_reserved(fabric, layout, stripe);
 }
 
-bool has_offer_space(Fabric& fabric, const Layout& layout) {
+bool has_reserved_space(Fabric& fabric, const Layout& layout) {
   return read_pages(fabric, layout, kShareLine) != 0;
 }
 
+bool has_offer_space(Fabric& fabric, const Layout& layout) {
+  return has_reserved_space(fabric, layout) && wanted_offer_bytes(layout) != 0;
+}
+
 Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
-  return has_offer_space(fabric, layout) ? reserved_on(fabric, layout, stripe) : Extent{};
+  if (!has_offer_space(fabric, layout)) return {};
+  return {reserved_on(fabric, layout, stripe).address, wanted_offer_bytes(layout)};
 }
 
 std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
@@ -73,8 +99,8 @@ void post_no_offer_space(Fabric& fabric, const Layout& layout) {
 }
 
 void reserve_offer_space(Fabric& fabric, const Layout& layout) {
-  const std::uint64_t pages = pages_for(wanted_offer_bytes(layout));
-  if (pages == 0 || has_offer_space(fabric, layout)) return;
+  const std::uint64_t pages = pages_for(wanted_bytes(layout));
+  if (pages == 0 || has_reserved_space(fabric, layout)) return;
 
   Change change(fabric, layout);
   std::map<std::uint32_t, ExtentAllocator::Node> hosts;

@@ -1,4 +1,5 @@
 // The part of each stripe's data in which peers stage the rows that they offer to a column's holder.
+// The redo areas of redo_space.hpp are set aside with it, and follow it.
 #pragma once
 
 #include "region/layout.hpp"
@@ -10,6 +11,8 @@ namespace fablock::detail {
 Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 
 bool has_offer_space(Fabric& fabric, const Layout& layout);
+// The same for whatever the region sets aside, which in a small one may be only redo areas.
+bool has_reserved_space(Fabric& fabric, const Layout& layout);
 
 // What a region of this shape sets aside on each stripe. 0 if it is too small to have offers.
 std::uint64_t wanted_offer_bytes(const Layout& layout);
@@ -27,5 +30,8 @@ void post_no_offer_space(Fabric& fabric, const Layout& layout);
 void reserve_offer_space(Fabric& fabric, const Layout& layout);
 // What that stripe has set aside, even if others have not yet.
 Extent reserved_on(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
+// The same in two steps, with a fence between them.
+void request_reserved(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
+Extent load_reserved(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 
 }  // namespace fablock::detail

@@ -2,6 +2,7 @@
 #include "column/owner.hpp"
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
+#include "column/unlocked.hpp"
 
 namespace fablock {
 
@@ -15,18 +16,9 @@ Time resolve(const Domain& domain, Deadline deadline) {
 
 template <class Read>
 auto without_lock(const Domain& domain, Deadline deadline, Read&& read) {
-  const OpenDomain& open = *Access::open(domain);
-  return open.peer().call([&] {
-    require_no_dataset(open.entry());
-    const Time until = resolve(domain, deadline);
-    const std::shared_ptr<Tenure> tenure = open.peer().tenure(until);
-    return open.peer().during(*tenure, [&] {
-      const Member& member = *tenure->member;
-      const ScopedDeadline bounded(member.fabric, until);
-      return open.latest().use(member.fabric, member.layout, [&](const DomainEntry& entry) {
-        return read(Ring{member.fabric, member.layout, entry});
-      });
-    });
+  return with_seat(*Access::open(domain), resolve(domain, deadline), [&](const Ring& ring) {
+    require_no_dataset(ring.entry);
+    return read(ring);
   });
 }
 

@@ -1,7 +1,7 @@
 // Appending under guards that the caller holds. promise.hpp explains the commit to several columns.
 #include <algorithm>
 
-#include "column/owner.hpp"
+#include "column/commit.hpp"
 #include "column/promise.hpp"
 
 namespace fablock {
@@ -15,16 +15,8 @@ Holding& common_holding(std::span<Guard> guards) {
   if (guards.empty() || guards.size() > kMaxColumnsPerRow) {
     fail(Errc::invalid_argument, "a row goes to 1 to ", kMaxColumnsPerRow, " columns, not ", guards.size());
   }
-  Holding& first = holding_of(guards.front());
-  for (const Guard& guard : guards.subspan(1)) {
-    const Holding& other = holding_of(guard);
-    if (&other.peer() != &first.peer()) {
-      fail(Errc::invalid_argument, "the guards of one row must come from one Table::open call");
-    }
-    if (&other.tenure() != &first.tenure())
-      fail(Errc::revoked, "this peer was revoked between two of the locks");
-  }
-  return first;
+  for (const Guard& guard : guards.subspan(1)) require_same_life(guards.front(), guard);
+  return holding_of(guards.front());
 }
 
 // Runs `body` as a public call, and gives the error if there is one.
@@ -37,15 +29,9 @@ std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
 // The decider is held longest, so it is the column that has had the fewest grants.
 Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(guards, {}, &Guard::epoch); }
 
-std::uint32_t stripe_of(const Guard& guard) {
-  const Holding& holding = holding_of(guard);
-  return holding.peer().layout().stripe_of(holding.entry().index);
-}
-
 Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
-  ++owner.memory.drafts;
-  owner.memory.drafted_in = owner.grant().epoch;
-  return owner.memory.draft_end = owner.store(owner.tail(), header, row, link);
+  owner.note_draft(owner.tail() + frame_lines(row.size() + (link != 0 ? kLinkBytes : 0)));
+  return owner.store(owner.tail(), header, row, link);
 }
 
 void write_alone(Guard& guard, Bytes row) {
@@ -81,7 +67,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     Owner owner(holding_of(guards[i]));
     const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
-    promises[count++] = {owner.ring.entry.index, owner.ring.entry.generation, end};
+    promises[count++] = {owner.ring.entry.index, Promise::kTail, owner.ring.entry.generation, end};
   }
   const Position end = store_linked(decider, lead, 0);
   const Bytes list = std::as_bytes(std::span(promises).first(count));
@@ -102,15 +88,15 @@ std::uint64_t serial_of(std::span<Guard> guards) {
   return serial;
 }
 
-Cargo draft_cargo(Holding& holding, std::uint64_t flags = 0) {
+Cargo draft_cargo(Holding& holding, Phase phase = Phase::none) {
   const Owner owner(holding);
-  return owner.cargo_with(owner.memory.draft_end | flags);
+  return with_phase(owner.cargo_with(owner.memory.draft_end), phase);
 }
 
 // Puts the end of the guard's draft in its record.
-Result<> commit_draft(Guard& guard, bool unlock, std::uint64_t flags = 0) {
+Result<> commit_draft(Guard& guard, bool unlock, Phase phase = Phase::none) {
   Holding& holding = holding_of(guard);
-  const Cargo cargo = draft_cargo(holding, flags);
+  const Cargo cargo = draft_cargo(holding, phase);
   if (unlock) return Access::release(guard, cargo);
   return holding.call([&] { holding.hold().commit(cargo); });
 }
@@ -124,17 +110,12 @@ bool post_decision(Guard& guard, bool unlock) {
   return bool(attempt([&] { holding.hold().post_commit(cargo); }));
 }
 
-// Going from one stripe to another costs a round trip, so each stripe's columns go together, the decider's
-// last.
 bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock) {
   std::array<Guard*, kMaxColumnsPerRow> all;
   std::ranges::transform(guards, all.begin(), [](Guard& guard) { return &guard; });
   const auto order = std::span(all).first(guards.size());
-  const std::uint32_t last = stripe_of(decider);
-  std::ranges::sort(order, {}, [&](Guard* guard) {
-    const std::uint32_t stripes_after = stripe_of(*guard) - last - 1;  // It wraps, so `last` is the furthest.
-    return std::pair(stripes_after, guard);
-  });
+  std::ranges::sort(order, {},
+                    [&](Guard* guard) { return std::pair(stripes_after(decider, *guard), guard); });
   bool kept = true;
   for (Guard* guard : order) {
     if (guard == &decider) continue;
@@ -145,23 +126,11 @@ bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock
 
 // Fails only if the decider's commit does. After that, the row is in every column whatever else goes wrong.
 Result<> commit_together(std::span<Guard> guards, Guard& decider, bool unlock) {
-  if (Result<> decided = commit_draft(decider, false, kPromising); !decided) return decided;
+  if (Result<> decided = commit_draft(decider, false, Phase::promising); !decided) return decided;
   const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
   if (follow_in_every_column(guards, decider, unlock) && post_decision(decider, unlock))
     std::ignore = attempt([&] { holding->fabric().complete(); });
   return {};
-}
-
-void abandon(Guard& guard) {
-  guard.mark_dirty();
-  if (guard.held()) Access::release_unheard(guard);
-}
-
-// The columns' next owners work out what happened, so the decider's last word must be out before theirs
-// start.
-void abandon_all(std::span<Guard> guards, Guard& decider) {
-  abandon(decider);
-  std::ranges::for_each(guards, abandon);
 }
 
 }  // namespace

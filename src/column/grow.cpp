@@ -35,7 +35,7 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
     Pool& pool = holding.tenure().member->pool;
     const Extent& old = ring.entry.extent;
     const std::uint64_t old_bytes = LineRange(0, old.size).end;
-    const std::optional<std::uint64_t> start = holding.blank().fix_start();
+    const std::optional<std::uint64_t> start = holding.blank().fix_start(grown);
     const bool stays = grown.extent.address == old.address;
     // Where nothing says which part is blank, all of it must be zeros.
     const Address cleared = grown.extent.address + start.value_or(LineRange(0, grown.extent.size).end);

@@ -20,14 +20,16 @@ Token Owner::token() const {
 }
 
 void Owner::keep_promises(Time deadline) {
-  if (!is_promising(grant().cargo)) return;
-  deliver_promises(holding_.tenure().locks, ring, tail(), deadline);
+  const Cargo cargo = grant().cargo;
+  if (phase_of(cargo) < Phase::promising) return;
+  deliver_promises(holding_.tenure().locks, ring, cargo, deadline);
   // Before the next row overwrites the list.
-  holding_.hold().commit(cargo_with(grant().cargo.value & ~kPromising));
+  if (phase_of(cargo) == Phase::promising) holding_.hold().commit(with_phase(cargo, Phase::none));
 }
 
 void Owner::repair(Time deadline) {
   keep_promises(deadline);
+  if (phase_of(grant().cargo) == Phase::redo) finish_redo(deadline);
   const std::uint64_t cut_short = grant().cargo.value & Cargo::kCutShort;
   if ((!grant().dirty && cut_short == 0) || holding_.repaired_in == grant().epoch) return;
   // An uncommitted row needs no cleaning up: it lies past the tail, and the next row overwrites it.
@@ -82,6 +84,12 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
     ring.publish(tail(), at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
     throw;
   }
+}
+
+void Owner::note_draft(Position end) {
+  ++memory.drafts;
+  memory.drafted_in = grant().epoch;
+  memory.draft_end = end;
 }
 
 void require_no_revoked_guard(std::span<const Guard> taken) {

@@ -6,6 +6,8 @@
 
 namespace fablock::detail {
 
+struct Redo;
+
 // What a life remembers of a column from one call to the next.
 struct ColumnMemory {
   // Where the head would be with no gap after it. It only grows, so a stale one only makes the column look
@@ -14,10 +16,14 @@ struct ColumnMemory {
   std::uint64_t drafts = 0;  // Counts writes past the tail, so that a Draft knows when it was overwritten.
   Epoch drafted_in = 0;
   Position draft_end = 0;
+  Extent redo_area{};  // Once it has been looked up.
+  std::uint64_t redos = 0;
 };
 
 class Owner {
  public:
+  using Eraser = std::function<void()>;  // Null if there is nothing to erase.
+
   explicit Owner(Holding& holding)
       : ring{holding.fabric(), holding.tenure().member->layout, holding.entry()},
         memory(holding.attachment.get<ColumnMemory>()),
@@ -44,18 +50,31 @@ class Owner {
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
+  // Says that this grant has stored rows up to there.
+  void note_draft(Position end);
+
+  // Starts a write of the record. A `new_tail` of 0 leaves the tail as it is.
+  void post_phase(Phase phase, Position new_tail = 0);
+  // Makes a committed redo's writes and truncation. It can be cut short, and done again.
+  Eraser apply(const Redo& redo);
+  // Starts the write of the record that ends Phase::redo.
+  void end_redo(Position new_tail);
 
   // Fails unless the column could be truncated at that position.
   bool has_rows_before(Position position);
   void truncate(Position head);
   // The same for a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
+  // Only moves the head, and gives the rest. That must wait until the record is out of Phase::redo.
+  Eraser drop(Position head);
 
   const Ring ring;
   ColumnMemory& memory;
 
  private:
   void note_cut();
+  Redo own_redo() const;
+  void finish_redo(Time deadline);
 
   Holding& holding_;
 };

@@ -1,6 +1,8 @@
 // Deleting a domain belongs to this layer, since its column may hold the only word on other columns' rows.
 #include <algorithm>
 
+#include "catalogue/erase.hpp"
+#include "catalogue/redo_space.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "column/owner.hpp"
 #include "column/promise.hpp"
@@ -28,6 +30,23 @@ auto unless_damaged(Read&& read, std::invoke_result_t<Read> otherwise) {
   return found.is(Errc::corrupt) ? otherwise : *found;
 }
 
+// Readers with no lock must keep out from now on. And the redo area has a copy of the last transaction.
+void retire_plain_data(Holding& holding, Time deadline) {
+  Owner owner(holding);
+  if (owner.tail() != owner.ring.entry.origin) return;
+  holding.begin_writing();
+  if (unless_damaged([&] { return holding.blank().in_use(1); }, 1) == 0) return;
+  unless_damaged(
+      [&] {
+        if (phase_of(owner.grant().cargo) == Phase::redo) owner.repair(deadline);
+        const Extent area = redo_area(owner.ring.fabric, owner.ring.layout, owner.ring.entry.index);
+        erase(holding.tenure().member->pool, owner.ring.fabric, {area.address, area.address + area.size});
+        return 0;
+      },
+      0);
+  owner.ring.fabric.complete();
+}
+
 // A domain whose lock has been taken for its deletion.
 class Doomed {
  public:
@@ -44,6 +63,7 @@ class Doomed {
     Owner owner(*holding_);
     unless_damaged([&] { return owner.keep_promises(deadline_), 0; }, 0);
     const ScopedDeadline bounded(owner.ring.fabric, deadline_);
+    retire_plain_data(*holding_, deadline_);
     return {.entry = owner.ring.entry,
             .epoch = owner.grant().epoch,
             .tail = unless_damaged([&] { return committed_tail(owner.ring, owner.tail()); },

@@ -87,10 +87,10 @@ void Ring::write_head_line(const HeadLine& contents) const {
   write_line(fabric, head_line(layout, entry.index), encode_head_line(layout, entry, contents));
 }
 
-Position Ring::read_promise() const {
+Deliveries Ring::read_deliveries() const {
   const Line line = read_secured(*this, delivery_line(layout, entry.index));
   decode_blank_start(layout, entry, line);  // It shares the line, and is checked with it.
-  return decode_deliveries(layout, entry, line).tail;
+  return decode_deliveries(layout, entry, line);
 }
 
 }  // namespace fablock::detail

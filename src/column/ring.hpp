@@ -8,11 +8,7 @@
 
 namespace fablock::detail {
 
-// Set in the cargo while other columns may not yet have committed this column's last row. See promise.hpp.
-inline constexpr std::uint64_t kPromising = Cargo::kCutShort >> 1;
-inline constexpr Position kMaxPosition = kPromising - 1;
-
-inline bool is_promising(const Cargo& cargo) { return (cargo.value & kPromising) != 0; }
+inline constexpr Position kMaxPosition = low_bits(kTailBits);
 
 struct Ring {
   Fabric& fabric;
@@ -39,7 +35,7 @@ struct Ring {
   // These fail with Errc::corrupt if what they need is damaged.
   Position read_head() const;
   HeadLine read_head_line() const;
-  Position read_promise() const;
+  Deliveries read_deliveries() const;
   Cargo read_cargo() const { return read_undamaged_record(fabric, layout, entry.index).cargo; }
   bool exists() const { return still_exists(fabric, layout, entry); }
 

@@ -6,6 +6,7 @@
 #include "column/damage.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "column/redo.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -115,10 +116,18 @@ auto unless_deleted(const Ring& ring, Read&& read) {
   return std::move(result).value();
 }
 
-// The head comes first, so that it cannot have passed the tail.
+// The head comes first, so that it cannot have passed the tail. It may be older than the tail, unless a
+// transaction is in sight, which may move both.
 Bounds look_at_bounds(const Ring& ring) {
-  const Position head = ring.read_head();
-  return {head, committed_tail(ring, tail_of(ring.read_cargo()))};
+  Position head = ring.read_head();
+  const Cargo cargo = ring.read_cargo();
+  Position tail = committed_tail(ring, tail_of(cargo));
+  if (phase_of(cargo) != Phase::redo && tail == tail_of(cargo)) return {head, tail};
+  for (Position later = committed_head(ring); later != head; later = committed_head(ring)) {
+    head = later;
+    tail = committed_tail(ring, tail_of(ring.read_cargo()));
+  }
+  return {head, tail};
 }
 
 }  // namespace
@@ -201,7 +210,11 @@ std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std
 }
 
 Bounds bounds_unlocked(const Ring& ring) {
-  return unless_deleted(ring, [&] { return without_leading_gap(ring, look_at_bounds(ring)); });
+  return unless_deleted(ring, [&] {
+    Bounds bounds = look_at_bounds(ring);
+    while (ring.read_head() > bounds.head) bounds = look_at_bounds(ring);
+    return without_leading_gap(ring, bounds);
+  });
 }
 
 Rows read_unlocked(const Ring& ring, const Range& range) {

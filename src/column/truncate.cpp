@@ -27,11 +27,15 @@ void Owner::truncate(Position head) {
 }
 
 void Owner::drop_and_erase(Position head) {
+  if (const Eraser erase = drop(head)) erase();
+}
+
+Owner::Eraser Owner::drop(Position head) {
   const Result<HeadLine> found = attempt([&] { return ring.read_head_line(); });
   // Dropping everything depends on nothing that was there, so it also cures a damaged head.
   const bool cure = found.is(Errc::corrupt) && head == tail();
   HeadLine line = cure ? HeadLine{.head = head, .erasing = true, .horizon = grant().epoch + 1} : *found;
-  if (head <= line.head && !line.erasing) return;
+  if (head <= line.head && !line.erasing) return {};
   head = std::max(head, line.head);
 
   const std::uint64_t kept = std::min(lines_used(ring, {head, tail()}), ring.capacity());
@@ -56,14 +60,19 @@ void Owner::drop_and_erase(Position head) {
                   .lines = lines,
                   .lap_end = tail() + ring.capacity() - kept,
                   .is_all = !overdue || !has_draft};
-  // Over a network it is one access. And truncations that each left the rest to the next might never finish.
-  if (overdue || holding_.tenure().member->pool.costs().network) {
-    holding_.chore = nullptr;
-    erasure.erase(*this, holding_.tenure().member->pool, lines);
-    return erasure.finish(ring, line);
-  }
-  holding_.chore = erasure;
-  holding_.work_until_wanted();
+  return [&holding = holding_, erasure, line, overdue]() mutable {
+    Pool& pool = holding.tenure().member->pool;
+    // Over a network it is one access. And truncations that each left the rest to the next might never
+    // finish.
+    if (overdue || pool.costs().network) {
+      const Owner owner(holding);
+      holding.chore = nullptr;
+      erasure.erase(owner, pool, erasure.lines);
+      return erasure.finish(owner.ring, line);
+    }
+    holding.chore = erasure;
+    holding.work_until_wanted();
+  };
 }
 
 }  // namespace detail

@@ -29,6 +29,13 @@ struct AddressRange {
   Address end = 0;
 };
 
+// Bytes to read, and where to put them.
+struct Copy {
+  Address address = 0;
+  std::span<std::byte> into{};
+};
+using Copies = std::span<const Copy>;
+
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
 //   To publish:     store, flush, fence.
@@ -81,6 +88,15 @@ class Fabric {
     Line found;
     load(line, std::as_writable_bytes(std::span(found)));
     return [found] { return found; };
+  }
+
+  // Fresh reads in one stripe, each group after the one before it. Over a network they share a round trip.
+  virtual void read_in_order(std::span<const Copies> groups) {
+    for (const Copies group : groups) {
+      for (const Copy& copy : group) invalidate(copy.address, copy.into.size());
+      fence();
+      for (const Copy& copy : group) load(copy.address, copy.into);
+    }
   }
 
   // Bounds the calling thread's waits for a back end that has stopped answering: past `deadline`, load() and

@@ -2,6 +2,7 @@
 
 #include "catalogue/latest_entry.hpp"
 #include "column/gaps.hpp"
+#include "column/redo.hpp"
 #include "column/scan.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
@@ -36,8 +37,10 @@ void count(const Rows& rows, Verdict& verdict) {
 // Empty unless the column is short and has nothing unusual about it.
 std::optional<Bounds> short_bounds(const Ring& ring, const Cargo& cargo) {
   const Result<Bounds> bounds = attempt([&] { return Bounds{ring.read_head(), tail_of(cargo)}; });
-  const Result<Position> promised = attempt([&] { return ring.read_head_line(), ring.read_promise(); });
-  if (ring.entry.dataset || !bounds || !promised || *promised > bounds->tail || is_promising(cargo))
+  const Result<Position> promised =
+      attempt([&] { return ring.read_head_line(), ring.read_deliveries().tail; });
+  if (ring.entry.dataset || !bounds || !promised || *promised > bounds->tail ||
+      phase_of(cargo) >= Phase::promising)
     return std::nullopt;
   const bool is_short = bounds->tail - bounds->head <= std::min(kShortColumnLines, ring.capacity());
   return is_short ? std::optional(*bounds) : std::nullopt;
@@ -54,7 +57,8 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
 // Up to the tail as it is at the start. Overtaken by a truncation, it goes on from the new head.
 void read_to_tail(const Ring& ring, Verdict& verdict) {
   ring.read_head_line();
-  ring.read_promise();
+  ring.read_deliveries();
+  standing_redo(ring);
   if (ring.entry.dataset) {
     const DatasetTotals totals = verify_dataset(ring);
     verdict.rows += totals.rows;

@@ -116,7 +116,8 @@ void Watch::add_domains(Report& report) {
   const Result<bool> has_offers = attempt([&] { return has_offer_space(*region_.fabric, region_.layout); });
   if (has_offers.is(Errc::corrupt)) report.catalogue_faults.emplace_back(has_offers.error().what());
   report.has_offers = has_offers.is(Errc::corrupt) || *has_offers;
-  report.gap_needed_for_offers = gap_needed_for_offers(region_.layout);
+  report.gap_needed_for_offers =
+      wanted_offer_bytes(region_.layout) == 0 ? 0 : gap_needed_for_offers(region_.layout);
 }
 
 DomainReport Watch::describe(DomainEntry entry, const Census& census) const {

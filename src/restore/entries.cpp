@@ -121,7 +121,7 @@ class Salvager {
 
   bool offers_are_intact() {
     const Result<bool> intact = attempt([&] {
-      const bool ready = has_offer_space(fabric_, layout_);
+      const bool ready = has_reserved_space(fabric_, layout_);
       for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
         const Extent offers = reserved_on(fabric_, layout_, stripe);
         if (offers.size == 0 ? ready : !take_pages(offers, stripe)) return false;

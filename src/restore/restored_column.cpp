@@ -3,6 +3,7 @@
 #include "column/cuts.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "column/redo.hpp"
 #include "column/scan.hpp"
 #include "lock/protocol.hpp"
 #include "restore/bounds.hpp"
@@ -56,7 +57,9 @@ void RestoredColumn::start_empty() {
 }
 
 void RestoredColumn::salvage_deliveries(const Line& line) {
-  deliveries_ = decode_if_intact(ring_, line, decode_deliveries).value_or(Deliveries{});
+  const std::optional<Deliveries> intact = decode_if_intact(ring_, line, decode_deliveries);
+  deliveries_ = intact.value_or(Deliveries{});
+  deliveries_lost_ = !intact;
   if (const auto start = decode_one_bit_off(ring_, line, decode_blank_start)) {
     blank_start_ = *start;
   } else {
@@ -109,14 +112,32 @@ void RestoredColumn::post_lines(Epoch epoch) const {
   post_record(epoch);
 }
 
+// Gives the head that it asks for, or 0. No record leaves Phase::redo until every domain is past this.
+Position RestoredColumn::replay_redo() {
+  const Result<Position> head = attempt([&]() -> Position {
+    const std::optional<Redo> redo = phase_of(cargo_) == Phase::redo ? standing_redo(ring_) : std::nullopt;
+    if (!redo) return 0;
+    const bool committed = is_committed(ring_, *redo);
+    if (!committed && deliveries_lost_) fail(Errc::corrupt, "its line of deliveries was damaged");
+    if (!committed) return 0;
+    post_writes(ring_.fabric, entry().extent, redo->writes);
+    return redo->bounds.head;
+  });
+  if (!head.is(Errc::corrupt)) return *head;
+  losses.push_back(
+      text("a transaction that a crash cut short may be left half done, since ", head.error().what()));
+  return 0;
+}
+
 void RestoredColumn::settle_tail() {
+  const Position redone_head = replay_redo();
   const Position recorded = tail_of(cargo_);
   const Result<Position> committed = attempt([&] { return committed_tail(ring_, recorded); });
   const Position tail = committed.is(Errc::corrupt) ? recorded : *committed;
   // The decider is about to forget its promise, and this restore may be cut short.
   if (tail != recorded) deliver_tail(ring_, tail);
   cargo_.value = tail;
-  line_.head = std::min(ring_.read_head(), tail);
+  line_.head = std::min(std::max(ring_.read_head(), redone_head), tail);
 }
 
 void RestoredColumn::scan(SplitRows& split) {

@@ -22,7 +22,7 @@ class RestoredColumn {
   // Works out what its lock and its two lines should say.
   void salvage();
   void post_lines(Epoch epoch) const;
-  // Takes on what other columns have decided for it.
+  // Takes on what other domains have decided for it, and finishes its redo.
   void settle_tail();
   // One round of the search for split rows. The first also finds damaged rows, and those past the tail.
   void scan(SplitRows& split);
@@ -43,6 +43,7 @@ class RestoredColumn {
   void start_empty();
   void salvage_deliveries(const Line& line);
   void salvage_bounds(const Line& line);
+  Position replay_redo();
   void note_rows_past_tail();
   void post_record(Epoch epoch) const;
 
@@ -51,6 +52,7 @@ class RestoredColumn {
   Cargo cargo_;
   HeadLine line_;
   Deliveries deliveries_;
+  bool deliveries_lost_ = false;
   std::optional<std::uint64_t> blank_start_;
 
   bool scanned_ = false;

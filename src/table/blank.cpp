@@ -42,25 +42,36 @@ std::uint64_t Blank::in_use(std::uint64_t end) {
   return std::min(start_, end);
 }
 
+std::uint64_t Blank::start_after(std::uint64_t end) const {
+  return round_up(std::min(end + std::min(end / kShareAhead, kMostBytesAhead), entry_.extent.size));
+}
+
 std::uint64_t Blank::clear_around(std::uint64_t offset, std::uint64_t end) const {
-  const std::uint64_t ahead = std::min(end / kShareAhead, kMostBytesAhead);
-  const std::uint64_t cleared = round_up(std::min(end + ahead, entry_.extent.size));
+  if (end <= start_) return start_;
+  const std::uint64_t cleared = start_after(end);
   clear(start_, round_up(offset));
   clear(std::max(round_up(offset), round_down(end)), cleared);
   return cleared;
 }
 
+void Blank::clear_through(std::uint64_t end) {
+  if (end <= start_) return;
+  clear(start_, start_after(end));
+  shrink_to(start_after(end));
+}
+
 void Blank::shrink_to(std::uint64_t start) {
+  if (start <= start_) return;
   member_.fabric.fence();
   put_blank_start(member_.layout, entry_, start, line_);
   write_line(member_.fabric, delivery_line(member_.layout, entry_.index), line_);
   start_ = start;
 }
 
-std::optional<std::uint64_t> Blank::fix_start() {
+std::optional<std::uint64_t> Blank::fix_start(const DomainEntry& grown) {
   line_ = read_line(member_.fabric, delivery_line(member_.layout, entry_.index));
   const std::optional<std::uint64_t> start = decode_blank_start(member_.layout, entry_, line_);
-  put_blank_start(member_.layout, entry_, start, line_);
+  put_blank_start(member_.layout, grown, start, line_);
   write_line(member_.fabric, delivery_line(member_.layout, entry_.index), line_);
   return start;
 }

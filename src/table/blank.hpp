@@ -22,15 +22,21 @@ class Blank {
   bool was_written(Epoch grant);
   // How much of the extent's first `end` bytes is not blank. It reads nothing if all are known not to be.
   std::uint64_t in_use(std::uint64_t end);
-  // Before a write that reaches the blank part: zeroes what the write will skip, and a little after it.
-  // Returns where that ends.
+
+  // The rest comes after in_use(end), and does nothing unless that reaches the blank part.
+
+  // Before a write: zeroes what it will skip, and a little after it. Returns where that ends.
   std::uint64_t clear_around(std::uint64_t offset, std::uint64_t end) const;
   // After that write has been flushed.
   void shrink_to(std::uint64_t start);
   // Before a growth: stores the start in the form that does not depend on the size, and gives it if known.
-  std::optional<std::uint64_t> fix_start();
+  // The line takes the fingerprint of the grown domain, which sends readers of the old one to the catalogue.
+  std::optional<std::uint64_t> fix_start(const DomainEntry& grown);
+  // Both steps for writes that are yet to be made, anywhere before `end`.
+  void clear_through(std::uint64_t end);
 
  private:
+  std::uint64_t start_after(std::uint64_t end) const;
   void clear(std::uint64_t from, std::uint64_t to) const;
 
   const Member& member_;

@@ -77,7 +77,16 @@ void Holding::warn_of_growth() {
 
 void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_.name, "' was deleted"); }
 
-Grant Holding::noting_repair(Grant outcome) const {
+// An idle acquire leaves the record free, so it must be written even if it has the phase already.
+void Holding::begin_writing() {
+  const Grant& grant = hold_->grant();
+  if (std::exchange(writing_in, grant.epoch) == grant.epoch) return;
+  const bool unfinished = phase_of(grant.cargo) != Phase::none;
+  hold_->post_commit(unfinished ? grant.cargo : with_phase(grant.cargo, Phase::writing));
+}
+
+Grant Holding::as_left(Grant outcome) const {
+  if (phase_of(outcome.cargo) == Phase::writing) outcome.cargo = with_phase(outcome.cargo, Phase::none);
   if (outcome.cargo.stamp == entry_.growing_stamp()) {
     // From here on the epoch sends the others to the catalogue.
     outcome.cargo.stamp = entry_.stamp();
@@ -92,7 +101,7 @@ void Holding::release(Grant outcome) {
   // It must not queue again while it has other locks.
   if (chore && !hold_->is_only_one()) finish_chore(outcome.cargo);
   Chore rest = std::exchange(chore, nullptr);
-  outcome = noting_repair(outcome);
+  outcome = as_left(outcome);
   take_hold().release(outcome);
   if (rest) work_in_turns(std::move(rest));
 }
@@ -135,7 +144,7 @@ void Holding::work_in_turns(Chore rest) {
 
 void Holding::post_release(Grant outcome) {
   if (chore) finish_chore(outcome.cargo);
-  outcome = noting_repair(outcome);
+  outcome = as_left(outcome);
   take_hold().post_release(outcome);
 }
 

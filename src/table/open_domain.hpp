@@ -41,6 +41,9 @@ class Holding {
   void warn_of_growth();
   // Asks the catalogue. False if the domain is gone.
   bool find_extent();
+  // Comes before the grant's first change to plain bytes, and turns readers with no lock away until the
+  // release. It only fences its write.
+  void begin_writing();
 
   // Those of the present guard, made at their first use.
   const std::shared_ptr<Tie>& tie();
@@ -64,6 +67,7 @@ class Holding {
   void work_until_wanted(Time not_before = Time::min());
 
   Attachment attachment;
+  Epoch writing_in = 0;       // The last grant whose own record has said that it writes.
   Epoch repaired_in = 0;      // The last grant in which its column was repaired.
   std::thread::id locked_by;  // Set only if that thread was handling an exception.
 
@@ -71,7 +75,7 @@ class Holding {
   bool keep(Hold hold, Time deadline);
   void finish_chore(Cargo cargo);
   void work_in_turns(Chore rest);
-  Grant noting_repair(Grant outcome) const;
+  Grant as_left(Grant outcome) const;
   bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;
 
@@ -143,6 +147,7 @@ struct Access {
   // The same, as Hold::post_release().
   static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
+  static GuardCount& count(const Guard& guard) { return *guard.count_; }
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);
 };

@@ -26,7 +26,9 @@ void expect_nothing_lost(Scene& scene, const Peer& peer) {
   for (const auto& entry : detail::list_domains(scene.world.memory(), scene.world.layout())) {
     peer.table.remove(entry.name).value();
   }
-  EXPECT_TRUE(peer.table.domain("all", scene.world.layout().data(0).size));
+  const detail::Layout& layout = scene.world.layout();
+  EXPECT_TRUE(
+      peer.table.domain("all", layout.data(0).size - reserved_on(scene.world.memory(), layout, 0).size));
   EXPECT_THAT(scene.faults(), IsEmpty());
 }
 
@@ -123,9 +125,9 @@ TEST(CatalogueCrash, ACallForManyNamesKilledAtAnyStepLosesNothing) {
 
 // As in a migrated region that was full.
 TEST(CatalogueCrash, DeletionsMakeRoomForOffersAndEveryDefaultDomainStillFits) {
-  const Texts names{"a", "b", "c", "d", "e", "f"};
+  const Texts names{"a", "b", "c", "d"};
   at_every_step([&](std::uint64_t step) {
-    Scene scene(step, {.peers = 2, .domains = 6, .size = 1 << 20, .stripes = 2});
+    Scene scene(step, {.peers = 2, .domains = 4, .size = 1 << 20, .stripes = 2});
     detail::Fabric& memory = scene.world.memory();
     const detail::Layout& layout = scene.world.layout();
     post_no_offer_space(memory, layout);

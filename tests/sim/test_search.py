@@ -30,6 +30,7 @@ SEARCHES = [
     "swarm --runs 400 --mix offers",
     "swarm --runs 150 --mix leaders",
     "swarm --runs 100 --mix capacity",
+    "swarm --runs 200 --mix raw",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
     "swarm --runs 2 --peers 64 --calls 2000",
@@ -44,6 +45,7 @@ elif SANITIZED:
         "steps --scenario append_all",
         "steps --scenario join",
         "swarm --runs 30",
+        "swarm --runs 10 --mix raw",
     ]
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 CHECKOUT = Path(__file__).parents[2]
 
 LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer",
-           "table", "column", "packed", "restore", "submit", "dataset"]
+           "table", "column", "raw", "packed", "restore", "submit", "dataset"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],
@@ -16,7 +16,7 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
-          "stop.hpp": "platform",
+          "stop.hpp": "platform", "raw.hpp": "raw",
           "column.hpp": "column", "submit.hpp": "submit", "schema.hpp": "packed",
           "dataset.hpp": "dataset", "fablock.hpp": "dataset", "fablock.h": "dataset"}
 

@@ -149,6 +149,36 @@ LateLine WordFabric::read_later(Address line) {
   };
 }
 
+// These reads pass the cache by, since one that it dropped would be made again out of order.
+void WordFabric::read_in_order(std::span<const Copies> groups) {
+  struct Asked {
+    Ticket run;
+    std::size_t offset;
+    Copy copy;
+  };
+  Accesses& mine = accesses();
+  std::vector<Asked> asked;
+  for (const Copies group : groups) {
+    fence();
+    for (Copy rest : group) {
+      check(mine, rest.address, rest.into.size());
+      while (!rest.into.empty()) {
+        const std::uint32_t stripe = stripe_of(rest.address);
+        if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, kMaxBacklogBytes)) time_out(mine);
+        const std::size_t size = piece_size(rest.address, rest.into.size(), kPieceBytes);
+        const std::size_t skipped = rest.address % kWordBytes;
+        const auto words =
+            static_cast<std::uint32_t>((skipped + size + kWordBytes - 1) / kWordBytes * kWordBytes);
+        const std::size_t offset = queue(mine, stripe, {Operation::read, rest.address - skipped, words});
+        asked.push_back({mine.runs[stripe].any, offset + skipped, {rest.address, rest.into.first(size)}});
+        rest = {rest.address + size, rest.into.subspan(size)};
+      }
+    }
+  }
+  for (const auto& [run, offset, copy] : asked)
+    receive(mine, copy.address, {run.get(), offset, copy.into.size()}, copy.into.data());
+}
+
 void WordFabric::set_deadline(Time deadline) { this_caller(platform_).deadline = deadline; }
 
 void WordFabric::expedite() {

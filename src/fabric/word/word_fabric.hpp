@@ -26,6 +26,7 @@ class WordFabric final : public Fabric {
   void fence() override;
   void complete() override;
   LateLine read_later(Address line) override;
+  void read_in_order(std::span<const Copies> groups) override;
   void set_deadline(Time deadline) override;
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}

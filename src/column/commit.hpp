@@ -1,0 +1,42 @@
+// What a row for several columns and a transaction do alike with their guards.
+#pragma once
+
+#include <ranges>
+
+#include "column/owner.hpp"
+
+namespace fablock::detail {
+
+// Fails unless both guards are held by one life.
+inline void require_same_life(const Guard& one, const Guard& other) {
+  const Holding& first = holding_of(one);
+  const Holding& second = holding_of(other);
+  if (&first.peer() != &second.peer())
+    fail(Errc::invalid_argument, "guards that commit together must come from one Table::open call");
+  if (&first.tenure() != &second.tenure())
+    fail(Errc::revoked, "this peer was revoked between two of the locks");
+}
+
+inline std::uint32_t stripe_of(const Guard& guard) {
+  const Holding& holding = holding_of(guard);
+  return holding.peer().layout().stripe_of(holding.entry().index);
+}
+
+// Going from one stripe to another costs a round trip, so each stripe's domains go together, and those of the
+// decider's stripe last. This is the key to sort by.
+inline std::uint32_t stripes_after(const Guard& decider, const Guard& guard) {
+  return stripe_of(guard) - stripe_of(decider) - 1;  // It wraps.
+}
+
+// For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
+// out before theirs start.
+void abandon_all(std::ranges::range auto&& guards, Guard& decider) {
+  const auto abandon = [](Guard& guard) {
+    guard.mark_dirty();
+    if (guard.held()) Access::release_unheard(guard);
+  };
+  abandon(decider);
+  for (Guard& guard : guards) abandon(guard);
+}
+
+}  // namespace fablock::detail

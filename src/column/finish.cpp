@@ -1,0 +1,52 @@
+// An owner's side of redo.hpp. The writer of a transaction and the next owner after its crash take the same
+// steps.
+#include "catalogue/writer.hpp"
+#include "column/owner.hpp"
+#include "column/redo.hpp"
+
+namespace fablock::detail {
+
+void Owner::post_phase(Phase phase, Position new_tail) {
+  const bool repaired = holding_.repaired_in == grant().epoch;
+  const std::uint64_t cut_short = repaired ? 0 : grant().cargo.value & Cargo::kCutShort;
+  holding_.hold().post_commit(with_phase(cargo_with(std::max(new_tail, tail()) | cut_short), phase));
+}
+
+Owner::Eraser Owner::apply(const Redo& redo) {
+  post_writes(ring.fabric, ring.entry.extent, redo.writes);
+  ring.fabric.fence();
+  if (redo.bounds.head == 0) return {};
+  // The new rows first, or the erasure would take them for leftovers.
+  if (redo.bounds.tail > tail()) post_phase(Phase::redo, redo.bounds.tail);
+  return drop(redo.bounds.head);
+}
+
+// Plain data stays out of the readers' sight until the release.
+void Owner::end_redo(Position new_tail) {
+  const bool has_rows = std::max(new_tail, tail()) != ring.entry.origin;
+  post_phase(has_rows ? Phase::none : Phase::writing, new_tail);
+  holding_.writing_in = grant().epoch;
+}
+
+Redo Owner::own_redo() const {
+  std::optional<Redo> redo = standing_redo(ring);
+  if (redo) return *std::move(redo);
+  ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's writes.
+  fail(Errc::corrupt, "the record of domain '", ring.entry.name, "' has changed under its owner");
+}
+
+void Owner::finish_redo(Time deadline) {
+  const Redo redo = own_redo();
+  const bool committed = is_committed(ring, redo);
+  holding_.peer().platform().mark(committed ? "redo.replayed" : "redo.dropped", ring.entry.index);
+  const Eraser erase = committed ? apply(redo) : nullptr;
+  const auto end = [&] {
+    end_redo(committed ? redo.bounds.tail : 0);
+    ring.fabric.complete();
+  };
+  if (redo.decider == 0) end();
+  if (redo.decider != 0) with_catalogue(holding_.tenure().locks, deadline, [&](Hold&) { end(); });  // (R4)
+  if (erase) erase();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,62 @@
+// The two ways to a domain's memory with no lock: through a peer's present life, and with no seat at all.
+#pragma once
+
+#include "catalogue/latest_entry.hpp"
+#include "column/ring.hpp"
+#include "platform/fork.hpp"
+#include "table/open_domain.hpp"
+
+namespace fablock::detail {
+
+// Runs `read(ring)` as a public call.
+template <class Read>
+auto with_seat(OpenDomain& open, Time deadline, Read&& read) {
+  return open.peer().call([&] {
+    const std::shared_ptr<Tenure> tenure = open.peer().tenure(deadline);
+    return open.peer().during(*tenure, [&] {
+      const Member& member = *tenure->member;
+      const ScopedDeadline bounded(member.fabric, deadline);
+      return open.latest().use(member.fabric, member.layout, [&](const DomainEntry& entry) {
+        return read(Ring{member.fabric, member.layout, entry});
+      });
+    });
+  });
+}
+
+class SeatlessDomain {
+ public:
+  static std::shared_ptr<SeatlessDomain> open(const std::string& region, std::string_view name,
+                                              const OpenOptions& options);
+  SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, std::string_view name);
+
+  Platform& platform() const { return platform_; }
+  std::uint64_t size() const { return entry_.get()->extent.size; }
+  Costs costs() const { return pool_->costs(); }
+
+  // Runs `read(ring)` as a public call.
+  template <class Read>
+  auto call(Read&& read) const {
+    return maker_.call([&] {
+      auto result = attempt([&] {
+        return entry_.use(*fabric_, layout_, [&](const DomainEntry& entry) {
+          return read(Ring{*fabric_, layout_, entry});
+        });
+      });
+      // A server refuses the readers of a region that it no longer has.
+      if (!costs().network) require_not_replaced();
+      return std::move(result).value();
+    });
+  }
+
+ private:
+  void require_not_replaced() const;
+
+  Platform& platform_;
+  Maker maker_{platform_};
+  std::shared_ptr<Pool> pool_;
+  std::unique_ptr<Fabric> fabric_;
+  Layout layout_;
+  mutable LatestEntry entry_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,225 @@
+#include "raw/commit.hpp"
+
+#include "catalogue/offer_space.hpp"
+#include "catalogue/redo_space.hpp"
+#include "column/commit.hpp"
+#include "column/redo.hpp"
+#include "raw/plain.hpp"
+#include "table/guard_call.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A domain that the transaction changes.
+struct Party {
+  explicit Party(Share& share) : share(&share), holding(&holding_of(*share.guard)) {}
+
+  Owner owner() const { return Owner(*holding); }
+  const DomainEntry& entry() const { return holding->entry(); }
+
+  Share* share;
+  Holding* holding;
+  Redo redo{};
+  Owner::Eraser erase{};
+  bool has_redo = false;  // A column that only gains rows needs none, unless it decides for others.
+};
+
+class Commit {
+ public:
+  explicit Commit(std::span<Share> shares) : shares_(shares) {}
+
+  Receipt run() {
+    const Result<> done = attempt([&] {
+      require_sound_guards();
+      as_guard_call(*shares_.front().guard, [&](Holding& holding) {
+        plan();
+        if (!parties_.empty()) write();
+        holding.fabric().complete();
+      }).value();
+    });
+    if (done) receipt_.outcome = Outcome::committed;
+    if (!receipt_) receipt_.error = done.error();
+    if (!done && in_doubt_ && !done.is(Errc::revoked)) {
+      const auto guard = [](const Party& party) -> Guard& { return *party.share->guard; };
+      abandon_all(parties_ | std::views::transform(guard), guard(decider()));
+    }
+    return receipt_;
+  }
+
+ private:
+  Party& decider() { return parties_.back(); }
+  std::span<Party> followers() { return std::span(parties_).first(parties_.size() - 1); }
+
+  void require_sound_guards() const {
+    if (shares_.size() > kMaxColumnsPerRow)
+      fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
+           shares_.size());
+    for (const Share& share : shares_) require_same_life(*shares_.front().guard, *share.guard);
+  }
+
+  // Every refusal comes from here, before anything has changed.
+  void plan() {
+    parties_.reserve(shares_.size());
+    for (Share& share : shares_) {
+      Party party(share);
+      receipt_.dirty |= party.holding->hold().grant().dirty;
+      if (admit(party)) parties_.push_back(std::move(party));
+    }
+    if (parties_.empty()) return;
+    choose_decider();
+    for (Party& party : parties_) {
+      if (!party.share->rows.empty()) columns_.push_back(&party);
+    }
+    for (Party* column : columns_) column->redo.bounds.tail = end_of_rows(*column);
+    for (Party& follower : followers()) promise(follower);
+    for (Party& party : parties_) {
+      if (party.has_redo) require_redo_room(party);
+    }
+  }
+
+  // False if nothing would change.
+  static bool admit(Party& party) {
+    const Share& share = *party.share;
+    Owner owner = party.owner();
+    party.redo.epoch = owner.grant().epoch;
+    if (!share.writes.empty() && (share.head || !share.rows.empty()))
+      fail(Errc::invalid_argument, "domain '", party.entry().name, "' cannot hold both plain data and rows");
+    if (!share.writes.empty()) {
+      const Layout& layout = owner.ring.layout;
+      // So that it shares a round trip with the count of blank lines.
+      const bool asks = owner.memory.redo_area.size == 0;
+      if (asks) request_reserved(owner.ring.fabric, layout, layout.stripe_of(party.entry().index));
+      party.has_redo = admit_writes(*party.holding, share.writes) != 0;
+      if (asks) load_redo_area(owner);
+      party.redo.writes = std::move(party.share->writes);
+    } else if (share.head || !share.rows.empty()) {
+      require_no_dataset(party.entry());
+      owner.repair();
+      party.has_redo = share.head && owner.has_rows_before(*share.head);
+      if (party.has_redo) party.redo.bounds.head = *share.head;
+    }
+    return party.has_redo || !share.rows.empty();
+  }
+
+  static void load_redo_area(Owner& owner) {
+    const Ring& ring = owner.ring;
+    ring.fabric.fence();
+    const Extent reserved = load_reserved(ring.fabric, ring.layout, ring.layout.stripe_of(ring.entry.index));
+    owner.memory.redo_area = redo_area(ring.layout, reserved, ring.entry.index);
+  }
+
+  // It goes last. One that has a redo anyway saves a write.
+  void choose_decider() {
+    const auto found = std::ranges::find(parties_, true, &Party::has_redo);
+    if (found != parties_.end()) std::swap(*found, decider());
+    decider().has_redo |= parties_.size() > 1;
+    std::ranges::sort(followers(), {}, [&](const Party& party) {
+      return std::pair(stripes_after(*decider().share->guard, *party.share->guard), party.share);
+    });
+  }
+
+  Position end_of_rows(const Party& column) const {
+    Owner owner = column.owner();
+    Position end = owner.tail();
+    for (const Bytes row : column.share->rows) {
+      const std::uint64_t lines = frame_lines(row.size() + (columns_.size() > 1 ? kLinkBytes : 0));
+      owner.require_room(end, row.size(), lines - frame_lines(row.size()));
+      end += lines;
+    }
+    return end;
+  }
+
+  void promise(Party& follower) {
+    const DomainEntry& entry = follower.entry();
+    std::vector<Promise>& promises = decider().redo.promises;
+    follower.redo.decider = decider().entry().index;
+    if (const Position tail = follower.redo.bounds.tail)
+      promises.push_back({entry.index, Promise::kTail, entry.generation, tail});
+    if (follower.has_redo)
+      promises.push_back({entry.index, Promise::kRedo, entry.generation, follower.redo.epoch});
+  }
+
+  static void require_redo_room(const Party& party) {
+    const Owner owner = party.owner();
+    Extent& area = owner.memory.redo_area;
+    if (area.size == 0) area = redo_area(owner.ring.fabric, owner.ring.layout, party.entry().index);
+    if (area.size == 0) fail_no_redo_space(owner.ring.layout);
+    if (party.redo.size() > area.size) {
+      fail(Errc::out_of_range, "the transaction needs ", party.redo.size(),
+           " bytes of the redo area of domain '", party.entry().name, "', which has ", area.size);
+    }
+  }
+
+  void write() {
+    Fabric& fabric = decider().holding->fabric();
+    for (std::size_t i = 0; i < columns_.size(); ++i)
+      write_rows(*columns_[i], *columns_[(i + 1) % columns_.size()]);
+    for (Party& party : parties_) {
+      if (party.has_redo) write_redo(party);
+    }
+    fabric.fence();  // (R1)
+
+    in_doubt_ = true;
+    for (const Party& follower : followers()) {
+      if (follower.has_redo) follower.owner().post_phase(Phase::redo);  // (R2)
+    }
+    note_first_row();
+    receipt_.outcome = Outcome::unknown;
+    decider().owner().post_phase(decider().has_redo ? Phase::redo : Phase::none, decider().redo.bounds.tail);
+    // Over a network the rest travels with the commit, and lands only after it.
+    if (!decider().holding->tenure().member->pool.costs().network) {
+      fabric.complete();
+      receipt_.outcome = Outcome::committed;
+    }
+
+    if (!decider().has_redo) return;
+    for (Party& party : parties_) {
+      if (party.has_redo) party.erase = party.owner().apply(party.redo);
+      party.owner().end_redo(party.redo.bounds.tail);
+    }
+    for (const Party& party : parties_) {
+      if (party.erase) party.erase();
+    }
+  }
+
+  static void write_rows(const Party& column, const Party& partner) {
+    Owner owner = column.owner();
+    const bool linked = &column != &partner;
+    const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
+    Position end = owner.tail();
+    for (const Bytes row : column.share->rows)
+      end = owner.store(end, header, row, linked ? partner.redo.bounds.tail : 0);
+    owner.note_draft(end);
+    owner.ring.publish(owner.tail(), end);
+  }
+
+  static void write_redo(Party& party) {
+    const Owner owner = party.owner();
+    party.holding->blank().clear_through(end_of(party.redo.writes));
+    party.redo.serial = ++owner.memory.redos;
+    post_redo(owner.ring, owner.memory.redo_area, party.redo);
+    owner.ring.fabric.fence();
+  }
+
+  void note_first_row() {
+    const auto first = std::ranges::find_if(shares_, [](const Share& share) { return !share.rows.empty(); });
+    receipt_.epoch = (first == shares_.end() ? shares_.front() : *first).guard->epoch();
+    if (first == shares_.end()) return;
+    receipt_.token = Owner(holding_of(*first->guard)).token();
+    receipt_.position = receipt_.token.position;
+  }
+
+  std::span<Share> shares_;
+  std::vector<Party> parties_;
+  std::vector<Party*> columns_;  // Those that gain rows.
+  bool in_doubt_ = false;        // Records have changed, so a failure leaves the rest to the next owners.
+  Receipt receipt_;
+};
+
+}  // namespace
+
+Receipt commit_shares(std::span<Share> shares) {
+  return shares.empty() ? Receipt{.outcome = Outcome::committed} : Commit(shares).run();
+}
+
+}  // namespace fablock::detail

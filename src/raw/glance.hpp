@@ -1,0 +1,44 @@
+// One try at reading plain bytes with no lock: the record, then the bytes, then the record again.
+//
+// An idle or a biased acquire leaves the record as it was, so comparing records would miss such a holder. But
+// every hold writes the record, owned and in a Phase, before it changes a byte, and only its release ends the
+// phase. spec/raw.pml is the model.
+//
+//   | The first record   | The bytes are                                                               |
+//   | in no phase        | as the last owner left them, for as long as the record stands               |
+//   | owned, in a phase  | changing, or may be                                                         |
+//   | free, in a phase   | as a crash left them, but for a committed redo, which is laid over the copy |
+#pragma once
+
+#include "column/redo.hpp"
+
+namespace fablock::detail {
+
+inline Error no_peek_at_rows(const DomainEntry& entry) {
+  return {Errc::invalid_argument,
+          text("domain '", entry.name, "' is a column: read its rows, which needs no lock")};
+}
+
+class Glance {
+ public:
+  // False if a writer got in the way, after which the glance is of no use. Otherwise all its reads so far
+  // agree. Over a network each call takes one round trip.
+  bool read(const Ring& ring, const Costs& costs, std::span<const Read> reads);
+  // After a read has succeeded.
+  Seen seen() const { return {record_.holder_epoch() - 1, record_.dirty}; }
+
+ private:
+  bool read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads);
+  bool read_more(const Ring& ring, std::span<const Read> reads);
+  bool admit_record(const Ring& ring);
+  bool admit_domain(const Ring& ring, const Line& deliveries);
+  void complete(std::span<const Read> reads) const;
+
+  bool begun_ = false;
+  Line line_{};  // The record's, at the start.
+  Record record_;
+  std::uint64_t in_use_ = 0;  // Where the blank part starts.
+  Redo redo_;                 // One that has been committed, and perhaps not applied.
+};
+
+}  // namespace fablock::detail

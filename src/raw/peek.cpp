@@ -1,0 +1,188 @@
+#include "raw/peek.hpp"
+
+#include "column/unlocked.hpp"
+#include "fablock/raw.hpp"
+#include "raw/glance.hpp"
+#include "raw/plain.hpp"
+
+namespace fablock {
+
+using namespace detail;
+using namespace std::chrono_literals;
+
+namespace {
+
+// A try that meets a writer costs one access, and a short hold lasts for about ten.
+constexpr int kTriesOnMemory = 32;
+constexpr int kTriesOverNetwork = 8;
+constexpr Duration kLongestPause = 1ms;
+
+// Runs the caller's steps. What they throw is their answer, unless a read has failed.
+Result<> run_steps(const Steps& steps, Moment& moment) {
+  try {
+    steps(moment);
+  } catch (const Error& error) {
+    return error;
+  }
+  return {};
+}
+
+class Unlocked : public Moment {
+ public:
+  // Empty if writers outlasted the tries.
+  std::optional<Result<Seen>> run(const Steps& steps) {
+    do {
+      glance_ = {};
+      begun_ = overtaken_ = false;
+      const Result<> ran = run_steps(steps, *this);
+      if (ran && !begun_) std::ignore = read({});
+      if (!status_ && !overtaken_) return status_.error();
+      if (status_) return ran ? Result(glance_.seen()) : ran.error();
+      status_ = {};
+    } while (again());
+    return std::nullopt;
+  }
+
+  Result<Seen> read(std::span<const Read> reads) final {
+    if (!status_) return status_.error();
+    Result<bool> valid = look(glance_, reads);
+    // The steps have seen nothing yet, so they need not start again.
+    for (; !begun_ && valid && !*valid && again(); valid = look(glance_, reads)) glance_ = {};
+    begun_ = true;
+    overtaken_ = valid && !*valid;
+    if (!valid) status_ = valid.error();
+    if (overtaken_) status_ = Error(Errc::busy, "a writer came between the steps, so they start again");
+    return status_ ? Result(glance_.seen()) : status_.error();
+  }
+
+ private:
+  virtual Result<bool> look(Glance& glance, std::span<const Read> reads) = 0;
+  // Comes before each try but the first.
+  virtual bool again() = 0;
+
+  Glance glance_;
+  Result<> status_;
+  bool begun_ = false;
+  bool overtaken_ = false;
+};
+
+class Seated final : public Unlocked {
+ public:
+  Seated(OpenDomain& domain, Time deadline) : domain_(domain), deadline_(deadline) {}
+
+ private:
+  Result<bool> look(Glance& glance, std::span<const Read> reads) override {
+    return with_seat(domain_, deadline_, [&](const Ring& ring) { return glance.read(ring, costs_, reads); });
+  }
+  bool again() override { return ++tries_ < (costs_.network ? kTriesOverNetwork : kTriesOnMemory); }
+
+  OpenDomain& domain_;
+  const Time deadline_;
+  const Costs costs_ = domain_.peer().pool().costs();
+  int tries_ = 0;
+};
+
+class Seatless final : public Unlocked {
+ public:
+  Seatless(const SeatlessDomain& domain, Time deadline) : domain_(domain), deadline_(deadline) {}
+
+ private:
+  Result<bool> look(Glance& glance, std::span<const Read> reads) override {
+    return domain_.call([&](const Ring& ring) { return glance.read(ring, domain_.costs(), reads); });
+  }
+  bool again() override {
+    Platform& platform = domain_.platform();
+    if (platform.expired(deadline_)) return false;
+    if (++tries_ >= kTriesOnMemory)
+      platform.sleep_until(platform.now() + Duration(platform.random() % kLongestPause.count()));
+    return true;
+  }
+
+  const SeatlessDomain& domain_;
+  const Time deadline_;
+  std::uint64_t tries_ = 0;
+};
+
+class Locked final : public Moment {
+ public:
+  explicit Locked(Guard guard) : guard_(std::move(guard)) {}
+  Locked(const Locked&) = delete;
+  // It has only read, so not even an exception of the steps makes the domain dirty.
+  ~Locked() override { Access::release_unheard(guard_); }
+
+  Result<Seen> run(const Steps& steps) {
+    const DomainEntry& entry = Access::holding(guard_)->entry();
+    if (tail_of(Access::holding(guard_)->hold().grant().cargo) != entry.origin) return no_peek_at_rows(entry);
+    const Result<> ran = run_steps(steps, *this);
+    if (!status_) return status_.error();
+    if (!ran) return ran.error();
+    return seen();
+  }
+
+  Result<Seen> read(std::span<const Read> reads) override {
+    if (status_) status_ = read_held(guard_, reads);
+    return status_ ? Result(seen()) : status_.error();
+  }
+
+ private:
+  Seen seen() const { return {guard_.epoch() - 1, guard_.dirty()}; }
+
+  Guard guard_;
+  Result<> status_;
+};
+
+Steps one_step(const std::span<const Read>& reads) {
+  return [&reads](Moment& moment) { std::ignore = moment.read(reads); };
+}
+
+}  // namespace
+
+std::optional<Result<Seen>> detail::peek_unlocked(const Domain& domain, const Steps& steps, Time deadline) {
+  return Seated(*Access::open(domain), deadline).run(steps);
+}
+
+Result<Seen> detail::peek_locked(Guard guard, const Steps& steps) {
+  return Locked(std::move(guard)).run(steps);
+}
+
+Result<Seen> Domain::peek(std::span<const Read> reads, Deadline deadline) const {
+  return peek(one_step(reads), deadline);
+}
+
+Result<Seen> Domain::peek(const Steps& steps, Deadline deadline) const {
+  if (!steps) return Error(Errc::invalid_argument, "the steps are empty");
+  Platform& platform = open_->peer().platform();
+  const Time until = deadline.from(platform.now());
+  if (auto answer = peek_unlocked(*this, steps, until)) return *std::move(answer);
+  platform.mark("peek.took_lock", open_->entry().index);
+  Result<Guard> guard = lock(until);
+  return guard ? peek_locked(*std::move(guard), steps) : guard.error();
+}
+
+DomainReader detail::reader_of(std::shared_ptr<SeatlessDomain> domain) {
+  return DomainReader(std::move(domain));
+}
+
+Result<DomainReader> DomainReader::open(const std::string& region, std::string_view name,
+                                        const OpenOptions& options) {
+  return attempt([&] { return reader_of(SeatlessDomain::open(region, name, options)); });
+}
+
+std::uint64_t DomainReader::size() const noexcept { return domain_->size(); }
+
+Result<Seen> DomainReader::peek(std::span<const Read> reads, Deadline deadline) const {
+  return peek(one_step(reads), deadline);
+}
+
+Result<Seen> DomainReader::peek(const Steps& steps, Deadline deadline) const {
+  if (!steps) return Error(Errc::invalid_argument, "the steps are empty");
+  if (auto answer = Seatless(*domain_, deadline.from(domain_->platform().now())).run(steps))
+    return *std::move(answer);
+  return domain_->call([](const Ring& ring) -> Seen {
+    const Record record = read_undamaged_record(ring.fabric, ring.layout, ring.entry.index);
+    fail(Errc::timeout, "domain '", ring.entry.name, "' was being written until the deadline, last by seat ",
+         record.seat);
+  });
+}
+
+}  // namespace fablock

@@ -1,0 +1,112 @@
+// Reads with no lock: what they give, what they cost, and what they refuse.
+#include "tests/raw/plain.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::HasSubstr;
+
+struct Peek : testing::Test {
+  Scene scene;
+  Peer& writer = scene.join();
+  Domain written = writer.table.domain("plain", kPage).value();
+  Peer& reader = scene.join();
+  Domain domain = reader.table.find("plain").value();
+};
+
+TEST_F(Peek, GivesWhatTheLastOwnerLeftAndZerosBeyond) {
+  EXPECT_EQ(peek_text(domain, 0, kPage), std::string(kPage, '\0'));
+  Guard guard = written.lock().value();
+  guard.write(61, bytes("hello")).value();
+  guard.unlock().value();
+  std::string one(3, '?'), other(4, '?'), blank(2, '?');
+  const Seen seen = domain.peek(std::array{into(63, one), into(61, other), into(kPage - 2, blank)}).value();
+  EXPECT_EQ(one + other + blank, std::string("llohell\0\0", 9));
+  EXPECT_EQ(seen.epoch, guard.epoch());
+  EXPECT_FALSE(seen.dirty);
+}
+
+TEST_F(Peek, WritesNothingAndTakesFourAccesses) {
+  write_text(written, 0, "hello");
+  bool watching = true;
+  scene.world.on_step([&](sim::Process& process, const sim::Step& step) {
+    const bool in_seats = step.address < scene.world.layout().bucket(0);
+    EXPECT_FALSE(watching && &process == &reader.process && step.kind == sim::Step::Kind::write && !in_seats);
+  });
+  const std::uint64_t before = scene.world.thread_accesses();
+  EXPECT_EQ(peek_text(domain, 0, 5), "hello");
+  EXPECT_EQ(scene.world.thread_accesses() - before, 4U);
+  watching = false;
+}
+
+TEST_F(Peek, PassesAHolderThatHasNotWritten) {
+  write_text(written, 0, "old");
+  Guard guard = written.lock().value();
+  EXPECT_EQ(peek_text(domain, 0, 3), "old");
+  guard.write(0, bytes("new")).value();
+  std::string text(3, '?');
+  EXPECT_TRUE(domain.peek(std::array{into(0, text)}, 1ms).is(Errc::timeout));
+  const Result<Seen> refused = seatless(reader.process, "plain").peek(std::array{into(0, text)}, 1ms);
+  EXPECT_TRUE(refused.is(Errc::timeout));
+  EXPECT_THAT(refused.error().what(), HasSubstr(detail::text("seat ", writer.table.identity().seat)));
+}
+
+TEST_F(Peek, SaysThatTheDomainIsDirtyUntilItIsMarkedClean) {
+  Guard guard = written.lock().value();
+  guard.write(0, bytes("half")).value();
+  scene.revoke(writer);
+  std::string text(4, '?');
+  EXPECT_TRUE(seatless(reader.process, "plain").peek(std::array{into(0, text)})->dirty);
+  EXPECT_EQ(text, "half");
+  EXPECT_TRUE(domain.peek(std::array{into(0, text)})->dirty);
+  domain.lock()->mark_clean();
+  EXPECT_FALSE(domain.peek(std::array{into(0, text)})->dirty);
+}
+
+TEST_F(Peek, StepsThatAWriterInterruptsRunAgainAndAtLastUnderTheLock) {
+  write_text(written, 0, "0");
+  int runs = 0;
+  const Seen seen = domain
+                        .peek([&](Moment& moment) {
+                          std::string first(1, '?'), second(1, '?');
+                          moment.read(std::array{into(0, first)}).value();
+                          if (Result<Guard> guard = written.try_lock())
+                            guard->write(0, bytes(std::to_string(++runs % 10))).value();
+                          moment.read(std::array{into(0, second)}).value();
+                          EXPECT_EQ(first, second);
+                        })
+                        .value();
+  EXPECT_GT(runs, 1);
+  EXPECT_EQ(seen.epoch + 2, written.lock()->epoch());
+}
+
+TEST_F(Peek, WhatTheStepsThrowReachesTheCallerAndLeavesTheDomainClean) {
+  EXPECT_TRUE(domain.peek([](Moment&) { throw Error(Errc::revoked, "of another table"); }).is(Errc::revoked));
+  const auto throw_once_locked = [&](Moment& moment) {
+    std::string text(1, '?');
+    moment.read(std::array{into(0, text)}).value();
+    Result<Guard> guard = written.try_lock();
+    if (!guard) throw std::logic_error("mine");
+    guard->write(0, bytes("x")).value();
+    guard->unlock().value();
+    moment.read(std::array{into(0, text)}).value();
+  };
+  EXPECT_THROW(std::ignore = domain.peek(throw_once_locked), std::logic_error);
+  EXPECT_FALSE(written.try_lock()->dirty());
+}
+
+TEST_F(Peek, RefusesBadRangesColumnsAndDeletedDomains) {
+  std::string text(2, '?');
+  EXPECT_TRUE(domain.peek(std::array{into(kPage - 1, text)}).is(Errc::out_of_range));
+  EXPECT_TRUE(domain.peek(std::array{into(~0ULL, text)}).is(Errc::out_of_range));
+  EXPECT_TRUE(domain.peek(Steps()).is(Errc::invalid_argument));
+  Column(written).append(bytes("row")).value();
+  EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::invalid_argument));
+  writer.table.remove("plain").value();
+  EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
+  write_text(writer.table.domain("plain", kPage).value(), 0, "new");
+  EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
+}
+
+}  // namespace
+}  // namespace fablock::test
