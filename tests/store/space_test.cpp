@@ -97,6 +97,27 @@ TEST(FullDisk, ThatFailsAnyWriteStopsNothingForGood) {
   }
 }
 
+TEST(LargeCheckpoint, KeepsPaceWithTheWritersAndLosesNothingBetweenItsPieces) {
+  constexpr std::size_t kRowBytes = 32 << 10;
+  const auto row_at = [](std::size_t row) { return kData + row * kRowBytes; };
+  for (std::size_t rows = 40; rows < 80; rows += 3) {
+    Rig rig(rows);
+    rig.restart();
+    std::uint64_t most_at_once = 0;
+    for (std::size_t row = 0; row < rows; ++row) {
+      const std::uint64_t before = rig.disk.stored_bytes();
+      ASSERT_THAT(rig.write(row_at(row), filled(kRowBytes, row + 1)), IsOk());
+      most_at_once = std::max(most_at_once, rig.disk.stored_bytes() - before);
+    }
+    EXPECT_LE(most_at_once, 2 * (256 << 10));
+    EXPECT_TRUE(rows < 70 || holds(rig.disk, rig.area(), filled(kPageBytes, 30)));
+    rig.lose_power();
+    rig.restart();
+    for (std::size_t row = 0; row < rows; ++row)
+      EXPECT_THAT(rig.read(row_at(row), kRowBytes), Gives(filled(kRowBytes, row + 1)));
+  }
+}
+
 TEST(SlowCheckpoint, HoldsBackDataWhileHeartbeatsAndReadsGoOn) {
   Rig rig;
   rig.restart();
