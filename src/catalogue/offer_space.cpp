@@ -86,6 +86,20 @@ Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
   return {reserved_on(fabric, layout, stripe).address, wanted_offer_bytes(layout)};
 }
 
+std::vector<Extent> offer_spaces(Fabric& fabric, const Layout& layout) {
+  const std::uint32_t stripes = has_offer_space(fabric, layout) ? layout.geometry().stripes : 0;
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe)
+    request_line(fabric, offers_line(layout, stripe));
+  fabric.fence();
+  std::vector<Extent> spaces;
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
+    const Address line = offers_line(layout, stripe);
+    if (const std::uint64_t page = load_pages(fabric, layout, line); page != 0)
+      spaces.push_back({page * Layout::kPageBytes, wanted_offer_bytes(layout)});
+  }
+  return spaces;
+}
+
 std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
   const std::uint64_t pages = read_pages(fabric, layout, kShareLine);
   return pages == 0 ? layout.default_extent_bytes() : pages * Layout::kPageBytes;

@@ -10,6 +10,9 @@ namespace fablock::detail {
 // on a page, never moves, and may hold anything at first.
 Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 
+// Those of all stripes in one batch, or none.
+std::vector<Extent> offer_spaces(Fabric& fabric, const Layout& layout);
+
 bool has_offer_space(Fabric& fabric, const Layout& layout);
 // The same for whatever the region sets aside, which in a small one may be only redo areas.
 bool has_reserved_space(Fabric& fabric, const Layout& layout);

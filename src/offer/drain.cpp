@@ -10,10 +10,7 @@ namespace {
 // One for each stripe, unless the region has no offers.
 std::vector<MailboxMap> mailbox_maps(const Pool& pool, Fabric& fabric, const Layout& layout) {
   std::vector<MailboxMap> maps;
-  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    const Extent space = offer_space(fabric, layout, stripe);
-    if (space.size != 0) maps.emplace_back(layout, space, pool.costs());
-  }
+  for (const Extent space : offer_spaces(fabric, layout)) maps.emplace_back(layout, space, pool.costs());
   return maps;
 }
 
@@ -24,11 +21,16 @@ struct OpenMailbox {
 };
 
 // Those of the seat's unswept lives. A later life's opening may hide an earlier's.
-std::vector<OpenMailbox> open_mailboxes(Fabric& fabric, const MailboxMap& map, Seat seat, Life swept) {
-  const Lives openings = read_life_tables(fabric, map, std::array{map.openings(seat)}).front();
+std::vector<OpenMailbox> open_mailboxes(Fabric& fabric, std::span<const MailboxMap> maps, Seat seat,
+                                        Life swept) {
+  std::vector<TablePlace> tables;
+  for (const MailboxMap& map : maps) tables.push_back({&map, map.openings(seat)});
   std::vector<OpenMailbox> open;
-  for (Seat holder = 0; holder < map.seats(); ++holder) {
-    if (openings[holder].value_or(kRetiredLife) > swept) open.push_back({&map, holder, openings[holder]});
+  for (const MailboxMap* map = maps.data(); const Lives& openings : read_life_tables(fabric, tables)) {
+    for (Seat holder = 0; holder < map->seats(); ++holder) {
+      if (openings[holder].value_or(kRetiredLife) > swept) open.push_back({map, holder, openings[holder]});
+    }
+    ++map;
   }
   return open;
 }
@@ -44,19 +46,18 @@ bool may_be_serving(Pool& pool, Fabric& fabric, const Layout& layout, Seat holde
 std::optional<Seat> find_holder(Pool& pool, Fabric& fabric, const Layout& layout,
                                 std::span<const MailboxMap> maps, SeatedLife sender, Life swept,
                                 std::vector<OpenMailbox>& drained) {
-  for (const MailboxMap& map : maps) {
-    const std::vector<OpenMailbox> open = open_mailboxes(fabric, map, sender.seat, swept);
-    std::vector<Address> tables;
-    for (const OpenMailbox& mailbox : open) tables.push_back(map.farewells(mailbox.holder));
-    const std::vector<Lives> farewells = read_life_tables(fabric, map, tables);
-    for (std::size_t i = 0; i < open.size(); ++i) {
-      const Seat holder = open[i].holder;
-      const bool dismissed = farewells[i][sender.seat].value_or(0) >= sender.life;
-      if (holder != sender.seat && !dismissed &&
-          may_be_serving(pool, fabric, layout, holder, farewells[i][holder]))
-        return holder;
-      drained.push_back(open[i]);
-    }
+  const std::vector<OpenMailbox> open = open_mailboxes(fabric, maps, sender.seat, swept);
+  std::vector<TablePlace> tables;
+  for (const OpenMailbox& mailbox : open)
+    tables.push_back({mailbox.map, mailbox.map->farewells(mailbox.holder)});
+  const std::vector<Lives> farewells = read_life_tables(fabric, tables);
+  for (std::size_t i = 0; i < open.size(); ++i) {
+    const Seat holder = open[i].holder;
+    const bool dismissed = farewells[i][sender.seat].value_or(0) >= sender.life;
+    if (holder != sender.seat && !dismissed &&
+        may_be_serving(pool, fabric, layout, holder, farewells[i][holder]))
+      return holder;
+    drained.push_back(open[i]);
   }
   return std::nullopt;
 }
@@ -87,10 +88,10 @@ bool drain_and_erase(Member& member, Seat seat, Life life) {
 std::vector<std::string> check_mailboxes(const Pool& pool, Fabric& fabric, const Layout& layout) {
   std::vector<std::string> faults;
   for (std::uint32_t stripe = 0; const MailboxMap& map : mailbox_maps(pool, fabric, layout)) {
-    std::vector<Address> tables;
+    std::vector<TablePlace> tables;
     for (Seat seat = 0; seat < map.seats(); ++seat)
-      tables.insert(tables.end(), {map.openings(seat), map.farewells(seat)});
-    for (std::size_t i = 0; const Lives& lives : read_life_tables(fabric, map, tables)) {
+      tables.insert(tables.end(), {{&map, map.openings(seat)}, {&map, map.farewells(seat)}});
+    for (std::size_t i = 0; const Lives& lives : read_life_tables(fabric, tables)) {
       if (std::ranges::count(lives, std::optional<Life>()) != 0) {
         faults.push_back(text("the ", i % 2 == 0 ? "openings" : "farewells", " of seat ", i / 2,
                               "'s mailboxes on stripe ", stripe, " are damaged"));

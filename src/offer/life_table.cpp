@@ -34,17 +34,17 @@ LifeTable::LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Lif
   if (!anchored) write_word(fabric, map.anchor(address), map.encode_life(map.anchor(address), 0));
 }
 
-std::vector<Lives> read_life_tables(Fabric& fabric, const MailboxMap& map, std::span<const Address> tables) {
-  for (const Address table : tables) request_line(fabric, map.anchor(table));
+std::vector<Lives> read_life_tables(Fabric& fabric, std::span<const TablePlace> tables) {
+  for (const auto& [map, table] : tables) request_line(fabric, map->anchor(table));
   fabric.fence();
   std::vector<bool> anchored;
-  for (const Address table : tables) anchored.push_back(load_anchor(fabric, map, table));
+  for (const auto& [map, table] : tables) anchored.push_back(load_anchor(fabric, *map, table));
 
-  for (const Address table : tables) fabric.invalidate(table, map.seats() * kWordBytes);
+  for (const auto& [map, table] : tables) fabric.invalidate(table, map->seats() * kWordBytes);
   fabric.fence();
   std::vector<Lives> all;
   for (std::size_t i = 0; i < tables.size(); ++i) {
-    Lives& lives = all.emplace_back(load_lives(fabric, map, tables[i]));
+    Lives& lives = all.emplace_back(load_lives(fabric, *tables[i].map, tables[i].address));
     if (!anchored[i]) std::ranges::replace(lives, std::optional<Life>(), Life{0});
   }
   return all;

@@ -28,7 +28,12 @@ class LifeTable {
 // For each seat. A life is empty where its word is damaged.
 using Lives = std::vector<std::optional<Life>>;
 
-// Reads several tables in two batches.
-std::vector<Lives> read_life_tables(Fabric& fabric, const MailboxMap& map, std::span<const Address> tables);
+struct TablePlace {
+  const MailboxMap* map;
+  Address address;
+};
+
+// Reads several tables, of any stripes, in two batches.
+std::vector<Lives> read_life_tables(Fabric& fabric, std::span<const TablePlace> tables);
 
 }  // namespace fablock::detail

@@ -5,7 +5,7 @@
 #include <openssl/ssl.h>
 #include <pthread.h>
 
-#include <mutex>
+#include <shared_mutex>
 
 namespace fablock::detail::word {
 namespace {
@@ -23,9 +23,9 @@ const unsigned char* raw(std::string_view text) {
 
 // A handshake takes locks that all of OpenSSL shares, and a child forked meanwhile would find them taken for
 // ever. So fork() waits for this one.
-constinit std::mutex setting_up;
-[[maybe_unused]] const int made_at_load =
-    pthread_atfork([] { setting_up.lock(); }, [] { setting_up.unlock(); }, [] { setting_up.unlock(); });
+constinit std::shared_mutex setting_up;
+[[maybe_unused]] const int made_at_load = pthread_atfork(
+    [] { setting_up.lock(); }, [] { setting_up.unlock(); }, [] { new (&setting_up) std::shared_mutex; });
 
 std::string take_reason() {
   const char* const reason = ERR_reason_error_string(ERR_get_error());
@@ -79,7 +79,7 @@ SSL_CTX* shared_context() {
 }  // namespace
 
 Key Tls::derive_key(std::string_view secret) {
-  const std::lock_guard lock(setting_up);
+  const std::shared_lock lock(setting_up);
   shared_context();
   Key key;
   require(HMAC(EVP_sha256(), kKeyLabel.data(), kKeyLabel.size(), raw(secret), secret.size(), key.data(),
@@ -88,7 +88,7 @@ Key Tls::derive_key(std::string_view secret) {
 }
 
 Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, SSL_free) {
-  const std::lock_guard lock(setting_up);
+  const std::shared_lock lock(setting_up);
   ssl_.reset(SSL_new(shared_context()));
   require(ssl_ != nullptr);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -118,7 +118,7 @@ void Tls::decrypt(View sealed, Bytes& plain) {
   BIO* const arrived = SSL_get_rbio(ssl_.get());
   require(BIO_write_ex(arrived, sealed.data(), sealed.size(), &size) == 1);
   if (!ready_) {
-    const std::lock_guard lock(setting_up);
+    const std::shared_lock lock(setting_up);
     shake_hands();
   }
   std::array<std::byte, SSL3_RT_MAX_PLAIN_LENGTH> record;
