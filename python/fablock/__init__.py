@@ -13,7 +13,7 @@ from fablock._native import (
     Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
     read_all, submit_all, truncate_all, version,
 )
-from fablock._native import DomainReader, Moment, Transaction
+from fablock._native import Dataset, DatasetReader, DomainReader, Moment, Snapshot, Transaction
 from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, UnknownOutcome
 from fablock.leader import Stop
 from fablock.raw import Peeked
@@ -27,4 +27,5 @@ __all__ = [
     "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
     "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",
+    "Dataset", "DatasetReader", "Snapshot",
 ]

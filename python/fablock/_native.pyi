@@ -1,10 +1,10 @@
 """The compiled part. Timeouts are in seconds, and None waits for ever."""
 
 import os
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from types import TracebackType
-from typing import Any, Literal, TypeAlias, TypeVar, overload
+from typing import Any, Literal, Protocol, TypeAlias, TypeVar, overload
 
 from _typeshed import ReadableBuffer
 
@@ -338,6 +338,99 @@ stops: ContextVar[tuple[StopSource, ...]]
 class LossWatch:
     def wait(self) -> Error | None:
         """Gives None once the guard is unlocked."""
+
+
+class _ArrowSchema(Protocol):
+    def __arrow_c_schema__(self) -> object: ...
+
+
+class _ArrowArray(Protocol):
+    def __arrow_c_array__(self) -> tuple[object, object]: ...
+
+
+class _ArrowStream(Protocol):
+    def __arrow_c_stream__(self) -> object: ...
+
+
+Schema: TypeAlias = _ArrowSchema | Mapping[str, str]
+# Record batches, or the values of one row.
+DatasetRows: TypeAlias = _ArrowArray | _ArrowStream | tuple[Any, ...] | list[Any] | dict[str, Any]
+
+
+class Snapshot:
+    """The rows that were committed at one moment. pyarrow, DuckDB and pandas can read it, any number of times.
+
+    A read fails, with that library's own error, if rows are damaged or have been erased since.
+    """
+
+    @property
+    def schema(self) -> dict[str, str]: ...
+    @property
+    def start(self) -> int: ...
+    @property
+    def stop(self) -> int:
+        """Where the next snapshot starts, to see each row once."""
+
+    def __len__(self) -> int: ...
+    def __arrow_c_schema__(self) -> object: ...
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object: ...
+
+
+class _DatasetReading:
+    @property
+    def schema(self) -> dict[str, str]: ...
+    def __arrow_c_schema__(self) -> object: ...
+
+    def bounds(self, timeout: float | None = None) -> tuple[int, int]:
+        """The numbers of the first row that is kept, and of the next to be appended."""
+
+    def snapshot(
+        self,
+        columns: Sequence[str] | None = None,
+        start: int | None = None,
+        stop: int | None = None,
+        timeout: float | None = None,
+    ) -> Snapshot:
+        """Takes no lock. Raises Truncated if `start` has been dropped."""
+
+    def wait(self, row: int, timeout: float | None = None) -> None:
+        """Waits until that row has been committed."""
+
+
+class DatasetReader(_DatasetReading):
+    """Reads a dataset from a process that has no seat."""
+
+    def __init__(self, region: _Path, name: str, *, secret_file: _Path = "") -> None: ...
+
+
+class Dataset(_DatasetReading):
+    """Typed columns with one row numbering. All the rows of one call are committed, or none."""
+
+    @property
+    def domain(self) -> Domain: ...
+
+    def under(self, guard: Guard) -> Dataset:
+        """As Column.under()."""
+
+    def append(self, rows: DatasetRows, timeout: float | None = None) -> Receipt:
+        """As Column.append(). A column that a dict leaves out is null."""
+
+    def submit(
+        self, rows: DatasetRows, timeout: float | None = None, *, receipts: Receipts | None = None, tag: int = 0
+    ) -> Submission:
+        """As Column.submit()."""
+
+    def drop_before(self, row: int, timeout: float | None = None) -> None: ...
+    def _prepare(self, rows: DatasetRows, /) -> PreparedRows: ...
+
+
+class PreparedRows:
+    def try_submit(self) -> Submission: ...
+
+
+def open_dataset(peer: Peer, name: str, schema: Schema | None, size: int, timeout: float | None, /) -> Dataset: ...
+def start_waiting(dataset: Dataset | DatasetReader, row: int, /) -> Errand: ...
+def start_dropping(dataset: Dataset, row: int, /) -> Errand: ...
 
 
 class Errand:

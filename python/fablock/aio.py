@@ -3,18 +3,16 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import itertools
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
-from typing import TYPE_CHECKING
+from typing import Any
 
 from fablock import _native
-from fablock._native import Column, Domain, Errand, Guard, Peer, Receipt, Submission
+from fablock._native import Column, Dataset, DatasetReader, Domain, Errand, Guard, Peer, Receipt, Submission
 from fablock.errors import Error, Timeout
 from fablock.table import Table
-
-if TYPE_CHECKING:
-    from _typeshed import ReadableBuffer
 
 _LOOK_FOR_ROOM_EVERY = 0.002
 
@@ -61,16 +59,20 @@ async def receipt(submission: Submission) -> Receipt:
     return submission.wait()
 
 
-async def submit(column: Column, row: ReadableBuffer, *, under: Guard | None = None) -> Submission:
-    """Column.submit(), which lets the loop run while the queue is full."""
+async def submit(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Submission:
+    """Column.submit() or Dataset.submit(), which lets the loop run while the queue is full."""
+    if isinstance(column, Dataset):  # A stream can be read only once.
+        try_submit = (column.under(under) if under else column)._prepare(row).try_submit
+    else:
+        try_submit = functools.partial(column.submit, row, timeout=0, under=under)
     while True:
         try:
-            return column.submit(row, timeout=0, under=under)
+            return try_submit()
         except Timeout:
             await asyncio.sleep(_LOOK_FOR_ROOM_EVERY)
 
 
-async def append(column: Column, row: ReadableBuffer, *, under: Guard | None = None) -> Receipt:
+async def append(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Receipt:
     """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
     return await (await submit(column, row, under=under))
 
@@ -114,3 +116,13 @@ async def lock(domain: Domain) -> AsyncIterator[Guard]:
 async def flush(table: Table) -> None:
     """Table.flush()."""
     await _result_of(_native.start_flushing(table._peer))
+
+
+async def wait(dataset: Dataset | DatasetReader, row: int) -> None:
+    """Dataset.wait()."""
+    await _result_of(_native.start_waiting(dataset, row))
+
+
+async def drop_before(dataset: Dataset, row: int) -> None:
+    """Dataset.drop_before(). If it is cancelled, the rows are all dropped or all kept."""
+    await _result_of(_native.start_dropping(dataset, row))

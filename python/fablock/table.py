@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Column, Domain, Guard, Receipts
+from fablock._native import Column, Dataset, Domain, Guard, Receipts
 from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
@@ -125,6 +125,16 @@ class Table:
     ) -> Column:
         """Opens the domain as domain() does, as a column."""
         return Column(self.domain(name, size, timeout), mark_clean=mark_clean)
+
+    def dataset(
+        self, name: str, schema: _native.Schema | None = None, size: int = 0, timeout: float | None = None
+    ) -> Dataset:
+        """Opens the dataset, creating it as domain() does. With no schema it must exist.
+
+        A schema is an Arrow schema, or a dict such as {"id": "int64 not null", "at": "timestamp[us]"}. One
+        that differs from the stored one raises InvalidArgument, which names the column.
+        """
+        return _native.open_dataset(self._peer, name, schema, size, timeout)
 
     def find(self, name: str, timeout: float | None = None) -> Domain:
         """Opens the domain, or raises NotFound."""

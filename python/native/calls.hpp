@@ -7,8 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include "fablock/dataset.hpp"
 #include "fablock/raw.hpp"
-#include "fablock/submit.hpp"
 #include "interpreter.hpp"
 
 namespace fablock::python {
@@ -133,6 +133,7 @@ struct SharedReceipts {
 class Errand;
 class SharedMoment;
 class SharedTransaction;
+class PreparedRows;
 class LossWatch;
 
 template <class T, class... Classes>
@@ -140,7 +141,7 @@ concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
 concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
                        SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch,
-                       std::stop_source>;
+                       std::stop_source, Dataset, DatasetReader, Snapshot, PreparedRows>;
 
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
@@ -149,6 +150,7 @@ void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClas
 void bind_raw(py::module_& module, py::class_<SharedGuard>& guard);
 void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
+void bind_dataset(py::module_& module);
 
 }  // namespace fablock::python
 

@@ -1,4 +1,4 @@
-#include "calls.hpp"
+#include "appending.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::python {
@@ -11,13 +11,8 @@ using Limit = std::optional<std::size_t>;
 Receipt append_alone(const Column& column, py::handle row, Timeout timeout, Under under) {
   if (under) return append_alone(tied(column, under), row, timeout, {});
   const Buffer buffer(row);
-  const auto within = [&](Deadline deadline) { return column.append(buffer.bytes(), deadline); };
-  deadline_for(timeout);  // Refuses a bad one.
-  if (is_quick(column.domain(), buffer.bytes().size())) {
-    Receipt receipt = within(std::chrono::seconds(0));
-    if (!may_be_repeated(receipt)) return committed(std::move(receipt));
-  }
-  return committed(wait_in_line(timeout, within));
+  return append_by(column.domain(), buffer.bytes().size(), timeout,
+                   [&](Deadline deadline) { return column.append(buffer.bytes(), deadline); });
 }
 
 Receipt append_to_all(const std::vector<Column>& columns, const std::vector<py::object>& rows,

@@ -94,12 +94,24 @@ void bind_errand(py::module_& module) {
       return outcome;
     }));
   });
-  module.def("start_flushing", [](const Table& table) {
-    return Owned(new Errand([table](Deadline deadline) -> Result<std::vector<Guard>> {
-      const Result<> flushed = flush(table, deadline);
-      if (!flushed) return flushed.error();
+  const auto with_no_result = [](auto body) {
+    return Owned(new Errand([body](Deadline deadline) -> Result<std::vector<Guard>> {
+      const auto done = body(deadline);
+      if (!done) return done.error();
       return std::vector<Guard>();
     }));
+  };
+  module.def("start_flushing", [=](const Table& table) {
+    return with_no_result([table](Deadline deadline) { return flush(table, deadline); });
+  });
+  const auto start_waiting = [=](const DatasetReader& reader, RowNumber row) {
+    return with_no_result([reader, row](Deadline deadline) { return reader.wait(row, deadline); });
+  };
+  module.def("start_waiting", start_waiting);
+  module.def("start_waiting",
+             [=](const Dataset& dataset, RowNumber row) { return start_waiting(dataset, row); });
+  module.def("start_dropping", [=](const Dataset& dataset, RowNumber row) {
+    return with_no_result([dataset, row](Deadline deadline) { return dataset.drop_before(row, deadline); });
   });
 }
 

@@ -1,33 +1,15 @@
-#include "calls.hpp"
-#include "table/open_domain.hpp"
+#include "appending.hpp"
 
 namespace fablock::python {
 namespace {
 
 using namespace py::literals;
-using OptionalReceipts = std::optional<const SharedReceipts*>;
-
-// `hand_over` takes SubmitOptions. Only a full queue makes it wait.
-template <class HandOver>
-SharedSubmission submit_by(const Column& first, std::size_t bytes, Timeout timeout, OptionalReceipts receipts,
-                           std::uint64_t tag, HandOver&& hand_over) {
-  const auto within = [&](Deadline room) {
-    return hand_over(SubmitOptions{room, receipts ? &(*receipts)->receipts : nullptr, tag});
-  };
-  const std::weak_ptr<detail::Peer> peer = detail::Access::open(first.domain())->peer().weak_from_this();
-  deadline_for(timeout);  // Refuses a bad one.
-  if (bytes <= kQuickBytes) {
-    Result<Submission> taken = within(std::chrono::seconds(0));
-    if (!may_be_repeated(taken) || timeout == 0.0) return {*std::move(taken), peer};
-  }
-  return {wait_in_line(timeout, within).value(), peer};
-}
 
 SharedSubmission submit_one(const Column& column, py::handle row, Timeout timeout, OptionalReceipts receipts,
                             std::uint64_t tag, Under under) {
   if (under) return submit_one(tied(column, under), row, timeout, receipts, tag, {});
   const Buffer buffer(row);
-  return submit_by(column, buffer.bytes().size(), timeout, receipts, tag,
+  return submit_by(column.domain(), buffer.bytes().size(), timeout, receipts, tag,
                    [&](const SubmitOptions& options) { return column.submit(buffer.bytes(), options); });
 }
 
@@ -35,7 +17,7 @@ SharedSubmission submit_many(const Column& column, const std::vector<py::object>
                              OptionalReceipts receipts, std::uint64_t tag, Under under) {
   if (under) return submit_many(tied(column, under), rows, timeout, receipts, tag, {});
   const Buffers buffers(rows);
-  return submit_by(column, buffers.size(), timeout, receipts, tag,
+  return submit_by(column.domain(), buffers.size(), timeout, receipts, tag,
                    [&](const SubmitOptions& options) { return column.submit(buffers.bytes(), options); });
 }
 
@@ -45,7 +27,7 @@ SharedSubmission submit_to_all(const std::vector<Column>& columns, const std::ve
   if (columns.empty()) throw Error(Errc::invalid_argument, "a row needs at least one column");
   const Buffers buffers(rows);
   return submit_by(
-      columns.front(), buffers.size(), timeout, receipts, tag,
+      columns.front().domain(), buffers.size(), timeout, receipts, tag,
       [&](const SubmitOptions& options) { return submit_all(columns, buffers.bytes(), options); });
 }
 

@@ -4,14 +4,16 @@
 #include <algorithm>
 #include <new>
 
-#include "fablock/column.hpp"
 #include "fablock/fablock.h"
+#include "fablock/submit.hpp"
 
 struct fablock_table : fablock::Table {};
 struct fablock_domain : fablock::Domain {};
 struct fablock_guard : fablock::Guard {};
 struct fablock_column : fablock::Column {};
 struct fablock_reader : fablock::ColumnReader {};
+struct fablock_submission : fablock::Submission {};
+struct fablock_receipts : fablock::Receipts {};
 
 namespace fablock::c {
 
@@ -97,6 +99,32 @@ int create_all(Handle** handles, std::size_t count, const char* argument, Make&&
 Guard& held(fablock_guard* guard);
 
 inline Deadline after(std::int64_t nanoseconds) { return std::chrono::nanoseconds(nanoseconds); }
+
+template <class Append>
+int append_into(fablock_receipt* into, Append&& append) {
+  return boundary([&] {
+    *required(into, "receipt") = {};
+    const Receipt receipt = append();
+    *into = convert(receipt);
+    return status(receipt);
+  });
+}
+
+// The handle is made first, so that no failure can be reported for rows that are on their way.
+template <class Submit>
+int submit_by(int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
+              fablock_submission** submission, Submit&& submit) {
+  return boundary([&] {
+    std::unique_ptr<void, decltype([](void* memory) { operator delete(memory); })> place;
+    if (submission != nullptr) {
+      *submission = nullptr;
+      place.reset(operator new(sizeof(fablock_submission)));
+    }
+    const Result<Submission> taken = submit(SubmitOptions{after(timeout), receipts, tag});
+    if (taken && place) *submission = new (place.release()) fablock_submission{*taken};
+    return status(taken);
+  });
+}
 
 OpenOptions convert(const fablock_open_options* given);
 

@@ -40,16 +40,6 @@ int read_into(fablock_rows** rows, uint64_t from, size_t max_bytes, Read&& read)
   });
 }
 
-template <class Append>
-int append_into(fablock_receipt* into, Append&& append) {
-  return boundary([&] {
-    *required(into, "receipt") = {};
-    const Receipt receipt = append();
-    *into = convert(receipt);
-    return status(receipt);
-  });
-}
-
 OnDirty on_dirty_for(int choice) {
   if (choice == FABLOCK_KEEP_DIRTY) return OnDirty::keep;
   if (choice == FABLOCK_MARK_CLEAN) return OnDirty::mark_clean;

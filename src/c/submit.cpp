@@ -6,9 +6,6 @@
 using namespace fablock;
 using namespace fablock::c;
 
-struct fablock_submission : Submission {};
-struct fablock_receipts : Receipts {};
-
 namespace {
 
 // A fablock_outcomes, with the memory that it points into.
@@ -27,22 +24,6 @@ class OwnedOutcomes : public fablock_outcomes {
   std::vector<TaggedReceipt> taken_;
   std::vector<fablock_outcome> entries_;
 };
-
-// The handle is made first, so that no failure can be reported for rows that are on their way.
-template <class Submit>
-int submit_by(int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
-              fablock_submission** submission, Submit&& submit) {
-  return boundary([&] {
-    std::unique_ptr<void, decltype([](void* memory) { operator delete(memory); })> place;
-    if (submission != nullptr) {
-      *submission = nullptr;
-      place.reset(operator new(sizeof(fablock_submission)));
-    }
-    const Result<Submission> taken = submit(SubmitOptions{after(timeout), receipts, tag});
-    if (taken && place) *submission = new (place.release()) fablock_submission{*taken};
-    return status(taken);
-  });
-}
 
 }  // namespace
 

@@ -3,7 +3,7 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
-#include "fablock/column.hpp"
+#include "cli/records.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -15,6 +15,7 @@ struct CatArguments {
   RegionArguments region;
   std::string name;
   std::optional<Position> from;
+  std::vector<std::string> columns;
   bool skip_damaged = false;
   bool json = false;
 };
@@ -37,9 +38,23 @@ void print_as_json(const Rows& batch) {
   print(text);
 }
 
+int cat_dataset(const CatArguments& arguments) {
+  const auto dataset =
+      DatasetReader::open(arguments.region.path, arguments.name, arguments.region.options).value();
+  if (arguments.skip_damaged)
+    throw Error(Errc::invalid_argument,
+                "--skip-damaged is for columns: pass a dataset's damage with --from, or restore the region");
+  Selection selection{.from = arguments.from};
+  if (!arguments.columns.empty()) selection.columns = arguments.columns;
+  (arguments.json ? print_json_lines : print_csv)(dataset.snapshot(selection).value());
+  return EX_OK;
+}
+
 int cat(const CatArguments& arguments) {
-  const auto column =
-      ColumnReader::open(arguments.region.path, arguments.name, arguments.region.options).value();
+  const Result<ColumnReader> opened =
+      ColumnReader::open(arguments.region.path, arguments.name, arguments.region.options);
+  if (opened.is(Errc::invalid_argument) || !arguments.columns.empty()) return cat_dataset(arguments);
+  const ColumnReader& column = opened.value();
   const Position tail = column.bounds().value().tail;  // Or a busy writer could keep this going for ever.
   std::optional<Position> from = arguments.from;
   int status = EX_OK;
@@ -66,7 +81,11 @@ Action declare_cat(CLI::App& command) {
   const auto arguments = std::make_shared<CatArguments>();
   add_region(command, arguments->region);
   add_domain_name(command, arguments->name);
-  add_position(command, "--from", arguments->from, "Start at the row with this position");
+  add_position(command, "--from", arguments->from,
+               "Start at the row with this position, or in a dataset this number");
+  command.add_option("--column", arguments->columns, "Print this column of a dataset. It may be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   command.add_flag("--skip-damaged", arguments->skip_damaged,
                    "Go on after a damaged row, and fail only at the end");
   add_json_flag(command, arguments->json);

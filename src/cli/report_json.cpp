@@ -29,6 +29,7 @@ Json party_json(const Party& party) {
 Json domain_json(const DomainReport& domain) {
   Json json;
   json["name"] = domain.entry.name;
+  json["dataset"] = domain.entry.dataset;
   json["state"] = domain.state();
   json["dirty"] = domain.dirty;
   json["epoch"] = domain.epoch;

@@ -67,8 +67,9 @@ Cells peer_row(const PeerReport& peer) {
 }
 
 Cells fill_row(const DomainReport* domain) {
-  return {printable(domain->entry.name), fmt::format("{:.0f}%", 100 * domain->fill()),
-          human_bytes(domain->row_bytes), human_bytes(domain->entry.extent.size)};
+  return {printable(domain->entry.name) + (domain->entry.dataset ? " (dataset)" : ""),
+          fmt::format("{:.0f}%", 100 * domain->fill()), human_bytes(domain->row_bytes),
+          human_bytes(domain->entry.extent.size)};
 }
 
 Cells revocation_row(const RevocationReport& revocation) {

@@ -2,7 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/retry.hpp"
-#include "fablock/column.hpp"
+#include "fablock/dataset.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -17,6 +17,13 @@ struct TruncateArguments {
 int truncate(const TruncateArguments& arguments) {
   const Deadline deadline = deadline_after(arguments.patience);
   const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  if (const Result<Dataset> dataset =
+          across_lives([&] { return Dataset::find(table, arguments.name, deadline); });
+      !dataset.is(Errc::invalid_argument)) {
+    const RowNumber row = arguments.before ? *arguments.before : dataset->bounds(deadline)->end;
+    across_lives([&] { return dataset->drop_before(row, deadline); }).value();
+    return EX_OK;
+  }
   const Domain domain = across_lives([&] { return table.find(arguments.name, deadline); }).value();
   Guard guard = across_lives([&] { return domain.lock(deadline); }).value();
   const Result<> truncated =
@@ -33,7 +40,8 @@ Action declare_truncate(CLI::App& command) {
   const auto arguments = std::make_shared<TruncateArguments>();
   add_region(command, arguments->region);
   add_domain_name(command, arguments->name);
-  add_position(command, "--before", arguments->before, "Drop only the rows before this position");
+  add_position(command, "--before", arguments->before,
+               "Drop only the rows before this position, or in a dataset this number");
   add_patience(command, arguments->patience);
   add_examples(command, {"fablock truncate /dev/shm/pool events",
                          "fablock truncate --before 4096 /dev/shm/pool events"});

@@ -52,7 +52,7 @@ Receipt append_rows(const Dataset& dataset, Deadline deadline, Rows&&... rows) {
 
 template <class... Rows>
 Result<Submission> submit_rows(const Dataset& dataset, const SubmitOptions& options, Rows&&... rows) {
-  const Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
   return input ? input->submit(options) : input.error();
 }
 
@@ -88,6 +88,12 @@ Result<Dataset> Dataset::find(const Table& table, std::string_view name, Deadlin
     const Domain domain = table.find(name, until).value();
     return Dataset(DatasetSource::of(domain, until), domain);
   });
+}
+
+Dataset Dataset::under(const Guard& guard) const {
+  Dataset tied = *this;
+  tied.log_ = log_.under(guard);
+  return tied;
 }
 
 Receipt Dataset::append(std::span<const Value> row, Deadline deadline) const {

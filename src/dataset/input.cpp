@@ -3,7 +3,7 @@
 #include "dataset/arrow_import.hpp"
 #include "dataset/row.hpp"
 #include "dataset/source.hpp"
-#include "submit/submitter.hpp"
+#include "submit/calls.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -82,36 +82,20 @@ void DatasetInput::take(std::vector<Slice> slices) {
 }
 
 Receipt DatasetInput::append(Deadline deadline) const {
-  Peer& peer = open_of(dataset_).peer();
-  Result<Receipt> receipt = peer.call([&] {
-    Submitter& submitter = Submitter::of(peer);
-    ThreadGuards::mine(peer.platform()).require_not_pinned(peer, open_of(dataset_).entry());
-    const std::shared_ptr<Job> job = new_job(submitter, dataset_.log_);
-    if (bulk_) {
-      job->lend_bulk(bulk_);
-    } else {
-      job->add_row(frame_);
-    }
-    const Time until = submitter.resolve(deadline);
+  return append_job(dataset_.log_, deadline, [&](Job& job) {
+    if (bulk_) return job.lend_bulk(bulk_);
+    job.add_row(frame_);
     // An offer that its caller has left can be settled only from its frame, which the log soon overwrites.
-    if (until != kNever) job->may_offer = false;
-    return submitter.append(job, until);
+    if (deadline.from({}) != kNever) job.may_offer = false;
   });
-  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
 }
 
-Result<Submission> DatasetInput::submit(const SubmitOptions& options) const {
-  Peer& peer = open_of(dataset_).peer();
-  return peer.call([&] {
-    Submitter& submitter = Submitter::of(peer);
-    std::shared_ptr<Job> job = new_job(submitter, dataset_.log_);
-    if (bulk_) {
-      job->add_bulk(bulk_->owned.empty() ? std::make_shared<Bulk>(bulk_->copy()) : bulk_);
-    } else {
-      job->rows.reserve(sizeof(RowSize) + frame_.size());
-      job->add_row(frame_);
-    }
-    return submitter.submit(std::move(job), options);
+Result<Submission> DatasetInput::submit(const SubmitOptions& options) {
+  if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
+  return submit_job(dataset_.log_, options, [&](Job& job) {
+    if (bulk_) return job.add_bulk(bulk_);
+    job.rows.reserve(sizeof(RowSize) + frame_.size());
+    job.add_row(frame_);
   });
 }
 

@@ -7,8 +7,6 @@
 
 namespace fablock::detail {
 
-struct Job;
-
 class DatasetInput {
  public:
   // These fail with Errc::invalid_argument, and name the column. It borrows the dataset and the array.
@@ -17,10 +15,11 @@ class DatasetInput {
   DatasetInput(const Dataset& dataset, ArrowArrayStream& batches);
 
   static const Shape& shape_of(const Dataset& dataset);
+  const Dataset& dataset() const { return dataset_; }
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 
   Receipt append(Deadline deadline) const;
-  Result<Submission> submit(const SubmitOptions& options) const;
+  Result<Submission> submit(const SubmitOptions& options);
 
  private:
   struct Release {

@@ -1,4 +1,6 @@
 // The public calls. They check their arguments, and make a job of them.
+#include "submit/calls.hpp"
+
 #include <set>
 
 #include "submit/submitter.hpp"
@@ -20,9 +22,10 @@ Error forked_error() {
 Peer& peer_of(const Column& column) { return Access::open(column.domain())->peer(); }
 
 Job::Part part_for(Submitter& submitter, const Column& column) {
-  require_no_dataset(Access::open(column.domain())->entry());
   return {&submitter.queue_of(column.domain()), column.on_dirty()};
 }
+
+void require_column(const Column& column) { require_no_dataset(Access::open(column.domain())->entry()); }
 
 void require_size(Bytes row) {
   if (row.size() > kMaxRowBytes)
@@ -30,8 +33,13 @@ void require_size(Bytes row) {
 }
 
 std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
-  require_no_dataset(Access::open(column.domain())->entry());
-  std::shared_ptr<Job> job = new_job(submitter, column);
+  auto job = std::make_shared<Job>();
+  job->part = part_for(submitter, column);
+  // Offered or retried, the row could land after the guard's domain has gone to another owner.
+  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
+    job->tied_to = life_id(guards->seat, guards->life);
+    job->may_offer = false;
+  }
   tie_job(tied, *job);
   return job;
 }
@@ -46,8 +54,8 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
   for (const Bytes row : rows) job.add_row(row);
 }
 
-Submission submit_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
-                      const TiedCall& tied) {
+Submission queue_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
+                     const TiedCall& tied) {
   Submission submission = submitter.submit(job, options);
   hand_to_guard(tied, submitter, job);
   return submission;
@@ -55,38 +63,42 @@ Submission submit_job(Submitter& submitter, const std::shared_ptr<Job>& job, con
 
 }  // namespace
 
-std::shared_ptr<Job> detail::new_job(Submitter& submitter, const Column& column) {
-  auto job = std::make_shared<Job>();
-  job->part = {&submitter.queue_of(column.domain()), column.on_dirty()};
-  // Offered or retried, the row could land after the guard's domain has gone to another owner.
-  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
-    job->tied_to = life_id(guards->seat, guards->life);
-    job->may_offer = false;
-  }
-  return job;
-}
-
-Receipt Column::append(Bytes row, Deadline deadline) const {
-  Result<Receipt> receipt = peer_of(*this).call([&] {
-    Submitter& submitter = Submitter::of(peer_of(*this));
-    ThreadGuards::mine(peer_of(*this).platform())
-        .require_not_pinned(peer_of(*this), Access::open(domain_)->entry());
-    const TiedCall tied({this, 1});
-    const std::shared_ptr<Job> job = job_for(submitter, *this, tied);
-    if (row.size() <= kMaxCopiedBytes) {
-      add_rows(*job, {&row, 1});
-    } else {
-      require_size(row);
-      job->lend_row(row);
-    }
+Receipt detail::append_job(const Column& column, Deadline deadline, const FillJob& fill) {
+  Result<Receipt> receipt = peer_of(column).call([&] {
+    Submitter& submitter = Submitter::of(peer_of(column));
+    ThreadGuards::mine(peer_of(column).platform())
+        .require_not_pinned(peer_of(column), Access::open(column.domain())->entry());
+    const TiedCall tied({&column, 1});
+    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
+    fill(*job);
     const Time until = submitter.resolve(deadline);
     Receipt ended = submitter.append(job, until);
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
     if (ended.is(Errc::timeout) && ended.outcome == Outcome::not_committed && until > job->queued_at)
-      ended.error = Access::open(domain_)->timed_out();
+      ended.error = Access::open(column.domain())->timed_out();
     return ended;
   });
   return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
+}
+
+Result<Submission> detail::submit_job(const Column& column, const SubmitOptions& options,
+                                      const FillJob& fill) {
+  return peer_of(column).call([&] {
+    Submitter& submitter = Submitter::of(peer_of(column));
+    const TiedCall tied({&column, 1});
+    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
+    fill(*job);
+    return queue_job(submitter, job, options, tied);
+  });
+}
+
+Receipt Column::append(Bytes row, Deadline deadline) const {
+  return append_job(*this, deadline, [&](Job& job) {
+    require_column(*this);
+    if (row.size() <= kMaxCopiedBytes) return add_rows(job, {&row, 1});
+    require_size(row);
+    job.lend_row(row);
+  });
 }
 
 Result<Submission> Column::submit(Bytes row) const { return submit({&row, 1}, {}); }
@@ -98,13 +110,10 @@ Result<Submission> Column::submit(Bytes row, const SubmitOptions& options) const
 Result<Submission> Column::submit(std::span<const Bytes> rows) const { return submit(rows, {}); }
 
 Result<Submission> Column::submit(std::span<const Bytes> rows, const SubmitOptions& options) const {
-  return peer_of(*this).call([&] {
+  return submit_job(*this, options, [&](Job& job) {
+    require_column(*this);
     if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
-    Submitter& submitter = Submitter::of(peer_of(*this));
-    const TiedCall tied({this, 1});
-    const std::shared_ptr<Job> job = job_for(submitter, *this, tied);
-    add_rows(*job, rows);
-    return submit_job(submitter, job, options, tied);
+    add_rows(job, rows);
   });
 }
 
@@ -119,6 +128,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     if (rows.size() != columns.size()) {
       fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", columns.size(), " columns");
     }
+    std::ranges::for_each(columns, require_column);
     Submitter& submitter = Submitter::of(peer);
     const TiedCall tied(columns);
     const std::shared_ptr<Job> job = job_for(submitter, columns.front(), tied);
@@ -133,7 +143,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     }
     if (job->joint()) job->may_offer = false;
     add_rows(*job, rows);
-    return submit_job(submitter, job, options, tied);
+    return queue_job(submitter, job, options, tied);
   });
 }
 

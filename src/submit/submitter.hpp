@@ -125,7 +125,4 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   TaskSet tasks_{platform_};
 };
 
-// One with no rows yet, for the calling thread.
-std::shared_ptr<Job> new_job(Submitter& submitter, const Column& column);
-
 }  // namespace fablock::detail

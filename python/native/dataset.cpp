@@ -1,0 +1,123 @@
+#include "appending.hpp"
+#include "rows.hpp"
+
+namespace fablock::python {
+namespace {
+
+using namespace py::literals;
+using Row = std::optional<RowNumber>;
+
+Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
+  deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
+  PreparedRows prepared(dataset, rows);
+  return append_by(dataset.domain(), prepared.input().bytes(), timeout,
+                   [&](Deadline deadline) { return prepared.input().append(deadline); });
+}
+
+SharedSubmission submit_prepared(PreparedRows& prepared, Timeout timeout, OptionalReceipts receipts,
+                                 std::uint64_t tag) {
+  detail::DatasetInput& input = prepared.input();
+  return submit_by(input.dataset().domain(), input.bytes(), timeout, receipts, tag,
+                   [&](const SubmitOptions& options) { return input.submit(options); });
+}
+
+SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout timeout,
+                             OptionalReceipts receipts, std::uint64_t tag) {
+  deadline_for(timeout);
+  PreparedRows prepared(dataset, rows);
+  return submit_prepared(prepared, timeout, receipts, tag);
+}
+
+void drop_before(const Dataset& dataset, RowNumber row, Timeout timeout) {
+  wait_in_line(timeout, [&](Deadline deadline) { return dataset.drop_before(row, deadline); }).value();
+}
+
+Dataset open_dataset(const Table& table, const std::string& name, const py::object& schema,
+                     std::uint64_t size, Timeout timeout) {
+  const std::optional<Schema> fields = schema.is_none() ? std::nullopt : std::optional(schema_from(schema));
+  const auto within = [&](Deadline deadline) {
+    return fields ? Dataset::open(table, name, *fields, size, deadline)
+                  : Dataset::find(table, name, deadline);
+  };
+  return wait_in_line(timeout, within).value();
+}
+
+DatasetReader open_reader(py::handle region, const std::string& name, py::handle secret_file) {
+  const std::string path = path_of(region);
+  const OpenOptions options{.secret_file = path_of(secret_file)};
+  return call([&] { return DatasetReader::open(path, name, options); }).value();
+}
+
+template <class Typed>
+void define_schema(HandleClass<Typed>& scope) {
+  scope.def_property_readonly("schema", [](const Typed& typed) { return schema_as_dict(typed.schema()); })
+      .def("__arrow_c_schema__", [](const Typed& typed) { return schema_capsule(typed.schema()); });
+}
+
+template <class Reader>
+void define_reading(HandleClass<Reader>& scope) {
+  const auto bounds = [](const Reader& reader, Timeout timeout) {
+    const RowRange range =
+        wait_in_line(timeout, [&](Deadline deadline) { return reader.bounds(deadline); }).value();
+    return std::pair(range.first, range.end);
+  };
+  const auto snapshot = [](const Reader& reader, const std::optional<std::vector<std::string>>& columns,
+                           Row start, Row stop, Timeout timeout) {
+    return wait_in_line(timeout,
+                        [&](Deadline deadline) {
+                          return reader.snapshot({columns, start, stop}, deadline);
+                        })
+        .value();
+  };
+  const auto wait = [](const Reader& reader, RowNumber row, Timeout timeout) {
+    wait_in_line(timeout, [&](Deadline deadline) { return reader.wait(row, deadline); }).value();
+  };
+  const py::arg_v timeout = "timeout"_a = py::none();
+  define_schema(scope);
+  scope.def("bounds", bounds, timeout)
+      .def("snapshot", snapshot, "columns"_a = py::none(), "start"_a = py::none(), "stop"_a = py::none(),
+           timeout)
+      .def("wait", wait, "row"_a, timeout);
+}
+
+}  // namespace
+
+void bind_dataset(py::module_& module) {
+  prepare_rows();
+  const py::arg_v timeout = "timeout"_a = py::none();
+
+  HandleClass<Snapshot> snapshot(module, "Snapshot");
+  define_schema(snapshot);
+  snapshot.def_property_readonly("start", [](const Snapshot& taken) { return taken.range().first; })
+      .def_property_readonly("stop", [](const Snapshot& taken) { return taken.range().end; })
+      .def("__len__", [](const Snapshot& taken) { return call([&] { return taken.count(); }).value(); })
+      .def(
+          "__arrow_c_stream__",
+          [](const Snapshot& taken, const py::object&) { return stream_capsule(taken); },
+          "requested_schema"_a = py::none());
+
+  HandleClass<DatasetReader> reader(module, "DatasetReader");
+  reader.def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "");
+  define_reading(reader);
+
+  py::class_<PreparedRows>(module, "PreparedRows").def("try_submit", [](PreparedRows& rows) {
+    return submit_prepared(rows, 0.0, {}, 0);
+  });
+
+  HandleClass<Dataset> dataset(module, "Dataset");
+  define_reading(dataset);
+  dataset.def_property_readonly("domain", &Dataset::domain)
+      .def(
+          "under", [](const Dataset& plain, SharedGuard& guard) { return plain.under(guard.entangle()); },
+          "guard"_a)
+      .def("append", append_rows, "rows"_a, timeout)
+      .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0)
+      .def("drop_before", drop_before, "row"_a, timeout)
+      .def(
+          "_prepare",
+          [](const Dataset& to, py::handle rows) { return std::make_unique<PreparedRows>(to, rows); },
+          py::keep_alive<0, 1>());
+  module.def("open_dataset", open_dataset);
+}
+
+}  // namespace fablock::python

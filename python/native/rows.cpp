@@ -1,0 +1,150 @@
+#include "rows.hpp"
+
+#include "platform/fail.hpp"
+
+namespace fablock::python {
+namespace {
+
+constexpr std::string_view kNotNull = " not null";
+
+py::handle converter;
+
+template <class Node>
+Node& inside(py::handle capsule, const char* name) {
+  void* const node = PyCapsule_GetPointer(capsule.ptr(), name);
+  if (node == nullptr) throw py::error_already_set();
+  return *static_cast<Node*>(node);
+}
+
+// It is empty until it is filled in. A consumer that takes the node leaves it released.
+template <class Node>
+py::capsule new_capsule(const char* name) {
+  return py::capsule(new Node{}, name, [](PyObject* capsule) {
+    const std::unique_ptr<Node> node(
+        static_cast<Node*>(PyCapsule_GetPointer(capsule, PyCapsule_GetName(capsule))));
+    if (node->release != nullptr) node->release(node.get());
+  });
+}
+
+// Text and bytes point into the object.
+std::optional<Value> plain_value(PyObject* object) {
+  if (object == Py_None) return Value();
+  if (PyBool_Check(object)) return object == Py_True;
+  if (PyFloat_Check(object)) return PyFloat_AS_DOUBLE(object);
+  if (PyBytes_Check(object))
+    return std::as_bytes(std::span(PyBytes_AS_STRING(object), PyBytes_GET_SIZE(object)));
+  if (PyUnicode_Check(object)) {
+    Py_ssize_t size = 0;
+    const char* const text = PyUnicode_AsUTF8AndSize(object, &size);
+    if (text == nullptr) throw py::error_already_set();
+    return std::string_view(text, size);
+  }
+  if (!PyLong_Check(object)) return {};
+  int overflow = 0;
+  if (const std::int64_t number = PyLong_AsLongLongAndOverflow(object, &overflow); overflow == 0)
+    return number;
+  if (const std::uint64_t number = PyLong_AsUnsignedLongLong(object); PyErr_Occurred() == nullptr)
+    return number;
+  PyErr_Clear();
+  return {};
+}
+
+// A column that it leaves out is null.
+py::tuple in_order(const detail::Shape& shape, const py::dict& row) {
+  py::tuple values(shape.size());
+  for (std::size_t column = 0; column < shape.size(); ++column) values[column] = py::none();
+  for (const auto& [key, value] : row) {
+    if (!py::isinstance<py::str>(key)) throw py::type_error("a row's keys are the names of columns");
+    const auto name = key.cast<std::string_view>();
+    const std::optional<std::size_t> column = shape.find(name);
+    if (!column) detail::fail(Errc::invalid_argument, "the dataset has no column named '", name, "'");
+    values[*column] = value;
+  }
+  return values;
+}
+
+detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
+  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+  std::vector<Value> values(row.size());
+  std::vector<py::object> converted;
+  for (std::size_t column = 0; column < std::min(row.size(), shape.size()); ++column) {
+    const py::handle object = PyTuple_GET_ITEM(row.ptr(), column);
+    std::optional<Value> value = plain_value(object.ptr());
+    if (!value) {
+      const detail::Type& type = shape.types[column];
+      value = plain_value(
+          converted.emplace_back(converter(object, shape.schema[column].name, type.name, type.scale)).ptr());
+    }
+    values[column] = value.value();
+  }
+  return {dataset, values};
+}
+
+}  // namespace
+
+void prepare_rows() {
+  converter = py::object(py::module_::import("fablock._values").attr("plain")).release();
+}
+
+PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
+  if (PyTuple_Check(rows.ptr()) || PyList_Check(rows.ptr())) {
+    input_.emplace(input_from(dataset, py::reinterpret_borrow<py::object>(rows)));
+  } else if (PyDict_Check(rows.ptr())) {
+    input_.emplace(input_from(
+        dataset, in_order(detail::DatasetInput::shape_of(dataset), py::reinterpret_borrow<py::dict>(rows))));
+  } else if (py::hasattr(rows, "__arrow_c_array__")) {
+    capsules_ = rows.attr("__arrow_c_array__")();
+    const auto& schema = inside<ArrowSchema>(py::object(capsules_[py::int_(0)]), "arrow_schema");
+    const auto& batch = inside<ArrowArray>(py::object(capsules_[py::int_(1)]), "arrow_array");
+    const Unlocked unlocked;
+    input_.emplace(dataset, schema, batch);
+  } else if (py::hasattr(rows, "__arrow_c_stream__")) {
+    capsules_ = rows.attr("__arrow_c_stream__")();
+    auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
+    const Unlocked unlocked;
+    input_.emplace(dataset, batches);
+  } else {
+    throw py::type_error(
+        detail::text("a dataset takes Arrow data, or one row as a tuple, list or dict, and not ",
+                     Py_TYPE(rows.ptr())->tp_name));
+  }
+}
+
+Schema schema_from(py::handle schema) {
+  if (py::hasattr(schema, "__arrow_c_schema__")) {
+    const py::object capsule = schema.attr("__arrow_c_schema__")();
+    return import_schema(inside<ArrowSchema>(capsule, "arrow_schema")).value();
+  }
+  if (!py::hasattr(schema, "items"))
+    throw py::type_error("a schema is an Arrow schema, or a dict of names and types");
+  Schema fields;
+  for (const auto& [name, type] : py::dict(py::reinterpret_borrow<py::object>(schema))) {
+    if (!py::isinstance<py::str>(name) || !py::isinstance<py::str>(type))
+      throw py::type_error("a schema's names and types are strings");
+    Field& field = fields.emplace_back(Field{name.cast<std::string>(), type.cast<std::string>()});
+    field.nullable = !field.type.ends_with(kNotNull);
+    if (!field.nullable) field.type.resize(field.type.size() - kNotNull.size());
+  }
+  return fields;
+}
+
+py::dict schema_as_dict(const Schema& schema) {
+  py::dict types;
+  for (const Field& field : schema)
+    types[py::str(field.name)] = field.type + std::string(field.nullable ? "" : kNotNull);
+  return types;
+}
+
+py::capsule schema_capsule(const Schema& schema) {
+  py::capsule capsule = new_capsule<ArrowSchema>("arrow_schema");
+  export_schema(schema, *capsule.get_pointer<ArrowSchema>()).value();
+  return capsule;
+}
+
+py::capsule stream_capsule(const Snapshot& snapshot) {
+  py::capsule capsule = new_capsule<ArrowArrayStream>("arrow_array_stream");
+  snapshot.export_to(*capsule.get_pointer<ArrowArrayStream>());
+  return capsule;
+}
+
+}  // namespace fablock::python

@@ -1,0 +1,30 @@
+// What Python gives a dataset: Arrow's capsules, or one row of plain values.
+#pragma once
+
+#include "calls.hpp"
+#include "dataset/input.hpp"
+
+namespace fablock::python {
+
+void prepare_rows();
+
+// Checked rows, with the objects that they borrow from. A stream has been read to its end.
+class PreparedRows {
+ public:
+  PreparedRows(const Dataset& dataset, py::handle rows);
+  PreparedRows(const PreparedRows&) = delete;
+
+  detail::DatasetInput& input() { return *input_; }
+
+ private:
+  py::object capsules_;
+  std::optional<detail::DatasetInput> input_;
+};
+
+// From an object that has __arrow_c_schema__, or a mapping of names to types.
+Schema schema_from(py::handle schema);
+py::dict schema_as_dict(const Schema& schema);
+py::capsule schema_capsule(const Schema& schema);
+py::capsule stream_capsule(const Snapshot& snapshot);
+
+}  // namespace fablock::python
