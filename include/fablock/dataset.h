@@ -56,6 +56,8 @@ int fablock_dataset_find(const fablock_table* table, const char* name, int64_t t
 // The same from a process that has no seat. Calls that would change the dataset give EINVAL.
 int fablock_dataset_reader_open(const char* region, const char* name, const fablock_open_options* options,
                                 fablock_dataset** dataset);
+// As fablock_column_under().
+int fablock_dataset_under(const fablock_dataset* dataset, fablock_guard* guard, fablock_dataset** tied);
 void fablock_dataset_close(fablock_dataset* dataset);
 // The caller releases `schema`.
 int fablock_dataset_schema(const fablock_dataset* dataset, struct ArrowSchema* schema);

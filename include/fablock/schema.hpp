@@ -15,15 +15,17 @@ struct BatchData;
 inline constexpr std::size_t kMaxFields = 1024;
 inline constexpr std::uint64_t kMinDatasetBytes = 8 << 10;
 
-//   | Type                                             | As a Value | | bool | bool | | int8 to int64, uint8
-//   to uint64                   | An integer that fits                                 | | float16, float32,
-//   float64                        | double, or an integer                                | | timestamp[s],
-//   [ms], [us], [ns], [us, tz=UTC]     | An integer: so many of that unit since 1970          | | date32,
-//   date64                                   | An integer: days, or milliseconds, since 1970        | |
-//   decimal128(10, 2); also 32, 64 and 256           | "12.34", an integer, or the Bytes that Arrow stores  |
-//   | string, large_string                             | UTF-8 text | | binary, large_binary,
-//   fixed_size_binary[16]      | Bytes                                                | | null |
-//   std::monostate, which is any column's null           |
+// Each type, and the Values that it takes. Any that is nullable also takes std::monostate.
+//
+//   bool                                           bool
+//   int8 to int64, uint8 to uint64                 An integer that fits
+//   float16, float32, float64                      double, or an integer
+//   timestamp[s], [ms], [us], [ns], [us, tz=UTC]   An integer: so many of that unit since 1970
+//   date32, date64                                 An integer: days, or milliseconds, since 1970
+//   decimal128(10, 2), and 32, 64 and 256          "12.34", an integer, or the Bytes that Arrow stores
+//   string, large_string                           UTF-8 text
+//   binary, large_binary, fixed_size_binary[16]    Bytes
+//   null                                           No other
 struct Field {
   std::string name;
   std::string type;

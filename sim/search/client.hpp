@@ -4,6 +4,7 @@
 
 #include "fablock/submit.hpp"
 #include "sim/search/registers.hpp"
+#include "sim/search/dataset_book.hpp"
 #include "sim/search/reigns.hpp"
 
 namespace fablock::sim {
@@ -68,6 +69,16 @@ class Client {
   void flush();
   void await_submissions();  // With no call of the library.
 
+  // Datasets.
+  void append_samples();
+  void submit_samples();
+  void collect_samples();
+  void read_samples();
+  void drop_samples();
+  void wait_for_samples();
+  void hold_dataset();
+  void grow_dataset();
+
   // Leaders.
   void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
   void lock_until_stopped();
@@ -87,6 +98,7 @@ class Client {
     Table table;
     std::map<std::string, Domain> domains;
     std::uint32_t number;
+    std::optional<Dataset> dataset{};
   };
   struct Pending {
     std::vector<RowBook::RowId> rows;
@@ -130,6 +142,11 @@ class Client {
   RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }
   void keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission);
   void work_for(Term& term);
+  Dataset open_dataset();
+  std::size_t pick_sample_count();
+  void conclude_samples(DatasetBook::AppendId append, const Receipt& receipt);
+  std::optional<RowRange> read_samples_from(std::optional<RowNumber> from);
+  void audit_dataset();
   void conclude(RowBook::RowId row, const Receipt& receipt);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
   Register open_register(Register::Number number);
@@ -146,6 +163,7 @@ class Client {
   std::shared_ptr<Session> session_;
   std::uint32_t sessions_ = 0;
   std::vector<Pending> pending_;
+  std::vector<std::pair<DatasetBook::AppendId, Submission>> pending_samples_;
   std::vector<Guard> kept_;
   std::unique_ptr<detail::Fabric> observer_;
 };

@@ -21,8 +21,7 @@ constexpr Duration kProgressLimit = std::chrono::seconds(1);
 FormatOptions sized(const Setting& setting) {
   FormatOptions format = setting.format;
   format.peers = std::max(format.peers, setting.peers);
-  format.domains =
-      setting.plain_domains + setting.columns + setting.registers + std::max(setting.passing_names, 2U) - 1;
+  format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) + std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
   return format;
 }
@@ -198,7 +197,7 @@ void Stage::calm_down() {
 
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) {
     start(client(peer).process().alive() ? client(peer) : restart(peer),
-          {&Client::join, &Client::await_submissions, &Client::collect});
+          {&Client::join, &Client::await_submissions, &Client::collect, &Client::collect_samples});
   }
   if (!await_threads()) return;
   checker.disturbed_until(world.now());

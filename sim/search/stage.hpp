@@ -19,6 +19,7 @@ struct Setting {
   std::uint32_t columns = 0;
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.
   std::uint32_t registers = 0;
+  bool dataset = false;
   bool patient = false;  // No append has a deadline.
 };
 
@@ -76,6 +77,7 @@ class Stage {
   NameBook names{checker};
   ReignBook reigns{world, checker};
   RegisterBook registers{checker};
+  DatasetBook samples{checker};
 
  private:
   Duration at_least_round_trips(Duration limit, int count) const;

@@ -65,8 +65,13 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.columns = one_of(chance, {1U, 2U, 3U});
     setting.passing_names = one_of(chance, {0U, 2U});
   }
+  if (trial.scenario == "datasets") {
+    setting.plain_domains = 1;
+    setting.dataset = true;
+  }
   // The costs of a region decide where its mailboxes lie, so its peers must agree on them.
-  if (setting.columns != 0 && setting.remote != Remote::none) setting.remote = Remote::all;
+  if ((setting.columns != 0 || setting.dataset) && setting.remote != Remote::none)
+    setting.remote = Remote::all;
   return setting;
 }
 
@@ -105,6 +110,16 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
     Script acts = draw_acts(chance, setting, threads, false);
     for (const Act act : {&Client::grow_plain, &Client::grow_column})
       acts.insert(acts.end(), 1 + acts.size() / 24, act);
+    return acts;
+  }
+  if (mix == "datasets") {
+    Script acts = draw_acts(chance, setting, threads, true);
+    acts.insert(acts.end(), 60, one_of<Act>(chance, {&Client::submit_samples, &Client::append_samples}));
+    for (const Act act : {&Client::append_samples, &Client::submit_samples})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 20, 200}), act);
+    for (const Act act : {&Client::read_samples, &Client::drop_samples, &Client::collect_samples,
+                          &Client::wait_for_samples, &Client::hold_dataset, &Client::grow_dataset})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 2, 16}), act);
     return acts;
   }
   if (mix != "leaders") return draw_acts(chance, setting, threads, mix == "offers");

@@ -104,6 +104,10 @@ int fablock_dataset_reader_open(const char* region, const char* name, const fabl
   });
 }
 
+int fablock_dataset_under(const fablock_dataset* dataset, fablock_guard* guard, fablock_dataset** tied) {
+  return create(tied, "tied", [&] { return Result(writer(dataset).under(held(guard))); });
+}
+
 void fablock_dataset_close(fablock_dataset* dataset) { delete dataset; }
 
 int fablock_dataset_schema(const fablock_dataset* dataset, ArrowSchema* schema) {

@@ -10,11 +10,15 @@
 namespace fablock::detail {
 namespace {
 
-void read_unless_deleted(const Ring& log, const std::function<void(const Ring&)>& reading) {
-  const Result<> read = attempt([&] { reading(log); });
-  if (!read.is(Errc::revoked) && !read.is(Errc::timeout) && !log.exists())
-    fail(Errc::deleted, "the dataset '", log.entry.name, "' has been deleted");
-  read.value();
+void read_latest(Fabric& fabric, const Layout& layout, LatestEntry& latest,
+                 const std::function<void(const Ring&)>& reading) {
+  latest.use(fabric, layout, [&](const DomainEntry& entry) {
+    const Ring log{fabric, layout, entry};
+    const Result<> read = attempt([&] { reading(log); });
+    if (!read.is(Errc::revoked) && !read.is(Errc::timeout) && !log.exists())
+      fail(Errc::deleted, "the dataset '", entry.name, "' has been deleted");
+    read.value();
+  });
 }
 
 class SeatedSource final : public DatasetSource {
@@ -31,7 +35,7 @@ class SeatedSource final : public DatasetSource {
         open.peer().during(*tenure, [&] {
           const Member& member = *tenure->member;
           const ScopedDeadline bounded(member.fabric, deadline);
-          read_unless_deleted({member.fabric, member.layout, open.entry()}, reading);
+          read_latest(member.fabric, member.layout, open.latest(), reading);
         });
       });
       if (!read.is(Errc::revoked) || !read.error().transient()) return read.value();
@@ -50,13 +54,13 @@ class SeatlessSource final : public DatasetSource {
         layout_(read_layout(*fabric_, pool_->spec())) {
     const std::optional<DomainEntry> entry = find_domain(*fabric_, layout_, name);
     if (!entry) fail(Errc::not_found, "there is no dataset named '", name, "'");
-    entry_ = *entry;
+    entry_.emplace(*entry);
   }
 
  private:
   void with_log(Time deadline, const Reading& reading) override {
     const ScopedDeadline bounded(*fabric_, deadline);
-    const Result<> read = attempt([&] { read_unless_deleted({*fabric_, layout_, entry_}, reading); });
+    const Result<> read = attempt([&] { read_latest(*fabric_, layout_, *entry_, reading); });
     if (!read.is(Errc::unavailable) && pool_->revoked_through(0) == kRetiredLife)
       fail(Errc::bad_region, "the region was formatted again; open it anew");
     read.value();
@@ -65,7 +69,7 @@ class SeatlessSource final : public DatasetSource {
   std::shared_ptr<Pool> pool_;
   std::unique_ptr<Fabric> fabric_;
   Layout layout_;
-  DomainEntry entry_;
+  std::optional<LatestEntry> entry_;
 };
 
 }  // namespace

@@ -16,6 +16,15 @@ constexpr std::uint64_t kFewestBlocks = 16;
 // A run of large appends moves the log's head only now and then.
 constexpr std::uint64_t kStaleLines = 32;
 
+// A read that a revocation overtook may have seen the next owner's writes, so an error counts only once the
+// life is known to have lasted.
+template <class Body>
+Result<> attempt_as_owner(const Owner& owner, Body&& body) {
+  Result<> result = attempt(body);
+  if (!result) owner.ring.fabric.complete();
+  return result;
+}
+
 // It costs no access while what is known of the head shows fewer than `enough` lines in use.
 std::uint64_t lines_in_log(Owner& owner, std::uint64_t enough) {
   Position& head = owner.memory.known_head;
@@ -146,7 +155,7 @@ std::uint64_t Packer::make_room(Holding& holding) {
   const std::uint64_t limit = std::min(capacity / 4 * 3, kPackAfterLines);
   std::uint64_t used = capacity;
   std::uint64_t progress = 0;
-  const Result<> packed = attempt([&] {
+  const Result<> packed = attempt_as_owner(owner, [&] {
     if (used = lines_in_log(owner, limit); used <= limit) return obstacle_.reset();
     const Store store = store_of(owner);
     const Heads heads = store.read_heads();
@@ -178,45 +187,51 @@ void Packer::pack(Holding& holding, const Store& store, const Log& log) {
 }
 
 void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
-  const Result<> room = attempt([&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); });
+  const Result<> room =
+      attempt_as_owner(owner, [&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); });
   if (room.is(Errc::column_full) && obstacle_) throw Error(obstacle_->error);
   room.value();
 }
 
 void Packer::store(Holding& holding, const Bulk& bulk) {
   Owner owner(holding);
-  const Store store = store_of(owner);
-  const Bounds bounds = owner.bounds();
-  const Log log = read_log(owner.ring, bounds);
-  if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, *log.manifest_at);
-  holding.peer().platform().mark("dataset.bulk", owner.ring.entry.index);
-  const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) {
-    writer.add(log);
-    writer.add(bulk);
-  });
-  owner.store(owner.tail(), {}, encode_manifest(manifest));
+  attempt_as_owner(owner, [&] {
+    const Store store = store_of(owner);
+    const Bounds bounds = owner.bounds();
+    const Log log = read_log(owner.ring, bounds);
+    if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, *log.manifest_at);
+    holding.peer().platform().mark("dataset.bulk", owner.ring.entry.index);
+    const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) {
+      writer.add(log);
+      writer.add(bulk);
+    });
+    owner.store(owner.tail(), {}, encode_manifest(manifest));
+  }).value();
 }
 
 void Packer::drop_before(Holding& holding, RowNumber row) {
   Owner owner(holding);
-  const Store store = store_of(owner);
-  Heads heads = store.read_heads();
-  const Log log = read_log(owner.ring, owner.bounds());
-  if (row > log.end) {
-    fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ", log.end);
-  }
-  if (row > heads.first_row) {
-    heads.first_row = row;
-    store.write_heads(heads);
-    holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
-  }
-  reclaim(holding, store, heads, log.manifest);
-  if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
-    pack(holding, store, log);
-  } else {
-    move_log_head(owner, *log.manifest_at);
-  }
-  owner.drop_and_erase(owner.ring.read_head());
+  attempt_as_owner(owner, [&] {
+    const Store store = store_of(owner);
+    Heads heads = store.read_heads();
+    const Log log = read_log(owner.ring, owner.bounds());
+    if (row > log.end) {
+      fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ",
+           log.end);
+    }
+    if (row > heads.first_row) {
+      heads.first_row = row;
+      store.write_heads(heads);
+      holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
+    }
+    reclaim(holding, store, heads, log.manifest);
+    if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
+      pack(holding, store, log);
+    } else {
+      move_log_head(owner, *log.manifest_at);
+    }
+    owner.drop_and_erase(owner.ring.read_head());
+  }).value();
 }
 
 }  // namespace fablock::detail

@@ -80,9 +80,6 @@ void copy_beside_log(const Ring& from, const Ring& to) {
   const Store source(from, *stored);
   const Store target(to, *stored);
   const Heads heads = source.read_heads();
-  if (heads.written - heads.erased > target.capacity())
-    fail(Errc::invalid_argument, "the dataset '", source.name(),
-         "' must grow by more, to make room for its larger log");
   target.write_shape();
   target.write_heads(heads);
   std::vector<std::byte> lines;
@@ -93,6 +90,7 @@ void copy_beside_log(const Ring& from, const Ring& to) {
     source.load(at * kLineBytes, lines);
     target.post(at, lines);
   }
+  to.fabric.complete();
 }
 
 }  // namespace fablock::detail

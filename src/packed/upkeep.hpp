@@ -20,7 +20,7 @@ void verify_block(const Store& store, const Block& block);
 
 // What it uses of its extent, beside its log.
 std::vector<AddressRange> ranges_beside_log(const Ring& log);
-// Starts the writes that copy all that to the same dataset in a larger extent.
+// Copies all that to the same dataset in an extent that has at least as much room for blocks.
 void copy_beside_log(const Ring& from, const Ring& to);
 
 }  // namespace fablock::detail

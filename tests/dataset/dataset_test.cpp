@@ -74,6 +74,22 @@ TEST_P(Datasets, ABatchThatDoesNotFitLeavesNothingAndHoldsUpNoLaterRow) {
   EXPECT_EQ(ids_in(dataset), ids_from(0, 603));
 }
 
+TEST_P(Datasets, OneThatIsFullGrowsUnderOtherPeersHandlesAndSnapshots) {
+  const Dataset dataset = samples(table, (32 << 10) - 64);
+  const DatasetReader reader = DatasetReader::open(region(), "events").value();
+  append_samples(dataset, 0, 1500).value();
+  dataset.drop_before(1400).value();
+  sim::SampleId end = 1500;
+  for (const std::uint64_t size : {32 << 10, 70 << 10}) {
+    while (append_samples(dataset, end, 1)) ++end;
+    const Snapshot snapshot = reader.snapshot().value();
+    open().find("events")->grow(size).value();
+    EXPECT_EQ(ids_in(snapshot), ids_from(1400, end));
+    append_singly(dataset, end, end + 3);
+    EXPECT_EQ(ids_in(dataset), ids_from(1400, end += 3));
+  }
+}
+
 TEST_P(Datasets, ARowLargerThanTheLogKeepsItsPlace) {
   const Dataset dataset = Dataset::open(table, "pages", {{"text", "string"}}, 1 << 20).value();
   const std::string large(200'000, 'x');

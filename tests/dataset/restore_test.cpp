@@ -51,6 +51,7 @@ TEST(DatasetRestore, RowsKeepTheirNumbersAndNoLostRowsNumberIsUsedAgain) {
   for (int restores = 0; restores < 2; ++restores) {
     if (restores == 0) rig.put_back(backup);
     EXPECT_THAT(rig.restore().losses, IsEmpty());
+    if (restores == 1) events(rig).domain().grow(2 * kSize).value();
     const Dataset dataset = events(rig);
     const sim::SampleId first = 1000 + 100 * restores;
     const RowNumber end = dataset.bounds()->end;
@@ -63,6 +64,7 @@ TEST(DatasetRestore, RowsKeepTheirNumbersAndNoLostRowsNumberIsUsedAgain) {
       EXPECT_THAT(refusal(dataset.snapshot({.from = 329}), Errc::truncated), HasSubstr("lost in a restore"));
     }
   }
+  events(rig).domain().grow(5 * kSize).value();
   expect_usable(rig, ids_from(0, 327) + ids_from(1000, 1030) + ids_from(1100, 1130));
 }
 

@@ -79,6 +79,18 @@ TEST_P(CDataset, BatchesAndStreamsAreAppendedAndSubmitted) {
   EXPECT_EQ(std::pair(range.first, range.end), std::pair(1UL, 4UL));
 }
 
+TEST_P(CDataset, OneThatIsTiedToAGuardStopsWithIt) {
+  fablock_domain* leader = nullptr;
+  fablock_guard* guard = nullptr;
+  ASSERT_OK(fablock_domain_open(table, "leader", 0, kLong, &leader));
+  ASSERT_OK(fablock_timedlock(leader, kLong, &guard));
+  fablock_domain_close(leader);
+  ASSERT_OK(fablock_dataset_under(orders, guard, &other));
+  EXPECT_EQ(fablock_dataset_append_row(other, row.data(), row.size(), kLong, &receipt), 0);
+  ASSERT_OK(fablock_unlock(&guard));
+  EXPECT_EQ(fablock_dataset_drop_before(other, 1, kLong), EPERM);
+}
+
 TEST_P(CDataset, MistakesAreNamed) {
   fields[1].type = "binary";
   EXPECT_EQ(fablock_dataset_open(table, "orders", fields.data(), fields.size(), 0, kLong, &other), EINVAL);

@@ -1,10 +1,12 @@
-// Growing a domain belongs to this layer, since the place of a row depends on the size of its ring.
+// Growing a domain belongs to this layer, since the place of a row or a block depends on the size of its
+// ring.
 #include "catalogue/erase.hpp"
 #include "catalogue/growth.hpp"
 #include "column/copy.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "fabric/lines.hpp"
+#include "packed/upkeep.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock {
@@ -30,6 +32,20 @@ Growth plan_for_rows(const Owner& owner, std::uint64_t size) {
           }};
 }
 
+// Its log may grow too, and must not take room from its blocks.
+Growth plan_for_dataset(const Owner& owner, std::uint64_t size) {
+  const DomainEntry& entry = owner.ring.entry;
+  DomainEntry grown = entry;
+  for (grown.extent.size = size;
+       grown.extent.size - grown.ring_bytes() < entry.extent.size - entry.ring_bytes();)
+    grown.extent.size = entry.extent.size - entry.ring_bytes() + grown.ring_bytes();
+  const Growth log = plan_for_rows(owner, grown.extent.size);
+  return {.size = log.size, .copy = [&ring = owner.ring, copy_log = log.copy](const DomainEntry& moved) {
+            copy_beside_log(ring, {ring.fabric, ring.layout, moved});
+            copy_log(moved);
+          }};
+}
+
 Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t size) {
   const auto copy = [&holding, &ring](const DomainEntry& grown) {
     Pool& pool = holding.tenure().member->pool;
@@ -48,12 +64,13 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
 
 void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline) {
   const DomainEntry& entry = holding.entry();
-  require_no_dataset(entry);
+
   if (size <= entry.extent.size) return owner.ring.fabric.complete();
   Member& member = *holding.tenure().member;
   size = std::min(size, member.layout.stripe_bytes());  // Any more is refused alike, and could overflow.
-  Growth growth = owner.tail() == entry.origin ? plan_for_plain_data(holding, owner.ring, size)
-                                               : plan_for_rows(owner, size);
+  Growth growth = entry.dataset                  ? plan_for_dataset(owner, size)
+                  : owner.tail() == entry.origin ? plan_for_plain_data(holding, owner.ring, size)
+                                                 : plan_for_rows(owner, size);
   growth.copy = [&, copy = std::move(growth.copy)](const DomainEntry& grown) {
     ++owner.memory.drafts;  // A draft lies past the tail, and is left behind.
     holding.warn_of_growth();
