@@ -25,5 +25,6 @@ target_link_libraries(fablock-client-cost PRIVATE fablock_server CLI11::CLI11 fm
 add_executable(fablock-link-costs word/link_costs.cpp ${PROJECT_SOURCE_DIR}/tests/server/proxy.cpp)
 target_link_libraries(fablock-link-costs PRIVATE fablock_sim CLI11::CLI11)
 add_subdirectory(command)
+add_subdirectory(datasets)
 add_subdirectory(growth)
 add_subdirectory(valkey)
