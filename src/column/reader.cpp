@@ -15,7 +15,6 @@ namespace {
 DomainEntry find(Fabric& fabric, const Layout& layout, std::string_view name) {
   const std::optional<DomainEntry> entry = find_domain(fabric, layout, name);
   if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
-  require_no_dataset(*entry);
   return *entry;
 }
 
@@ -42,7 +41,11 @@ void SeatlessDomain::require_not_replaced() const {
 
 Result<ColumnReader> ColumnReader::open(const std::string& region, std::string_view name,
                                         const OpenOptions& options) {
-  return attempt([&] { return ColumnReader(SeatlessDomain::open(region, name, options)); });
+  return attempt([&] {
+    std::shared_ptr<SeatlessDomain> domain = SeatlessDomain::open(region, name, options);
+    require_no_dataset(*domain->entry());
+    return ColumnReader(std::move(domain));
+  });
 }
 
 Result<Bounds> ColumnReader::bounds() const { return column_->call(bounds_unlocked); }

@@ -16,8 +16,9 @@ class DatasetSource {
   static std::shared_ptr<DatasetSource> of(const std::string& region, std::string_view name,
                                            const OpenOptions& options);
 
-  explicit DatasetSource(Platform& platform) : platform(platform), maker(platform) {}
-  virtual ~DatasetSource() = default;
+  using Reading = std::function<void(const Ring&)>;
+  using Path = std::function<void(Time deadline, const Reading&)>;
+  DatasetSource(Platform& platform, Path path, Time deadline);
 
   // Runs `body(store)`, again if this peer is revoked or the dataset moves meanwhile. Whatever was read from
   // a deleted dataset, a value or an error, turns into Errc::deleted.
@@ -51,15 +52,10 @@ class DatasetSource {
   Bookmark last_bounds;
   Bookmark last_snapshot;
 
- protected:
-  using Reading = std::function<void(const Ring&)>;
-
  private:
-  virtual void with_log(Time deadline, const Reading& reading) = 0;
-  void read_shape(Time deadline);
-};
+  void with_log(Time deadline, const Reading& reading) const;
 
-// Fails with Errc::invalid_argument otherwise.
-void require_dataset(const DomainEntry& entry);
+  Path path_;
+};
 
 }  // namespace fablock::detail

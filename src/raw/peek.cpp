@@ -165,7 +165,11 @@ DomainReader detail::reader_of(std::shared_ptr<SeatlessDomain> domain) {
 
 Result<DomainReader> DomainReader::open(const std::string& region, std::string_view name,
                                         const OpenOptions& options) {
-  return attempt([&] { return reader_of(SeatlessDomain::open(region, name, options)); });
+  return attempt([&] {
+    std::shared_ptr<SeatlessDomain> domain = SeatlessDomain::open(region, name, options);
+    require_no_dataset(*domain->entry());
+    return reader_of(std::move(domain));
+  });
 }
 
 std::uint64_t DomainReader::size() const noexcept { return domain_->size(); }

@@ -2,6 +2,7 @@
 #include <random>
 #include <thread>
 
+#include "fablock/raw.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/interfaces/region_test.hpp"
 
@@ -187,6 +188,8 @@ TEST_P(Datasets, DatasetsAndColumnsRefuseEachOthersCalls) {
   refusal(append(guard, bytes));
   refusal(truncate(guard));
   refusal(guard.write(0, bytes));
+  refusal(Transaction().append(guard, bytes).commit());
+  refusal(Transaction().truncate(guard, 2).commit());
   EXPECT_EQ(ids_in(dataset), ids_from(0, 2));
   table.domain("plain", 1 << 20).value();
   EXPECT_THAT(refusal(Dataset::open(table, "plain", sim::sample_schema())), HasSubstr("not a dataset"));
