@@ -189,7 +189,9 @@ TEST(Checkpoint, ThatIsCutShortAtAnyStepLosesNothing) {
 TEST(Checkpoint, ThatIsSlowAndThenFailsKeepsTheLogFromBeingReused) {
   Rig rig;
   rig.restart();
-  const ConnectionId writer = rig.attach(identity(Role::peer));
+  detail::word::Attach urgent = identity(Role::peer);
+  urgent.urgent = 1;  // So that only the log's end holds it back.
+  const ConnectionId writer = rig.attach(urgent);
   std::uint64_t acknowledged = 0;
   for (bool answered = true; answered; acknowledged += answered ? 1 : 0) {
     rig.network().line(writer).replies.clear();
@@ -198,7 +200,7 @@ TEST(Checkpoint, ThatIsSlowAndThenFailsKeepsTheLogFromBeingReused) {
     while (rig.loop().run_step() || rig.loop().run_job(Worker::log)) continue;
     answered = !rig.network().line(writer).replies.empty();
   }
-  ASSERT_GT(acknowledged, 500);
+  ASSERT_GT(acknowledged, 800);
   rig.disk.fail_after(3);
   rig.loop().run_until_idle();
   EXPECT_THAT(rig.read(kData, 8), Says(Status::refused, "disk has failed"));

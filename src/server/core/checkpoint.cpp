@@ -10,8 +10,6 @@ namespace {
 
 using Item = PageChanges::Item;
 
-constexpr std::size_t kPieceBytes = 256 << 10;
-
 View bytes_of(const Page& page) { return std::as_bytes(std::span(page)); }
 
 // Joins neighbouring writes.
@@ -49,11 +47,11 @@ std::vector<Item*> in_order(std::vector<Item>& items) {
 
 }  // namespace
 
-void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger) {
+void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger, std::size_t piece_bytes) {
   if (!planned_) make_plan(area);
   Writer writer(disk);
   std::size_t next = std::exchange(next_, 0);
-  for (std::size_t bytes = 0; next < plan_.size() && bytes < kPieceBytes; ++next) {
+  for (std::size_t bytes = 0; next < plan_.size() && bytes < piece_bytes; ++next) {
     const Action& action = plan_[next];
     if (action.kind == Action::Kind::write) {
       writer.write(action.offset, {action.bytes, action.size});
@@ -75,7 +73,7 @@ void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger) {
 }
 
 void Checkpoint::write_all(Disk& disk, const Area& area, TwinRecord& ledger) {
-  while (!done()) write_piece(disk, area, ledger);
+  while (!done()) write_piece(disk, area, ledger, kLargestPieceBytes);
 }
 
 void Checkpoint::make_plan(const Area& area) {

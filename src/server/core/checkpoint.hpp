@@ -17,11 +17,13 @@ namespace fablock::detail::server {
 
 class Checkpoint {
  public:
+  static constexpr std::size_t kSmallestPieceBytes = 256 << 10, kLargestPieceBytes = 4 << 20;
+
   Checkpoint(PageChanges changes, Bytes state, const Ledger& midway, const Ledger& after)
       : changes(std::move(changes)), midway(midway), after(after), state_(std::move(state)) {}
 
   // They block. After a failure it begins again, and repeats every write.
-  void write_piece(Disk& disk, const Area& area, TwinRecord& ledger);
+  void write_piece(Disk& disk, const Area& area, TwinRecord& ledger, std::size_t piece_bytes);
   void write_all(Disk& disk, const Area& area, TwinRecord& ledger);
 
   bool done() const { return planned_ && next_ == plan_.size(); }

@@ -4,6 +4,7 @@
 
 #include "server/core/checkpoint.hpp"
 #include "server/core/log.hpp"
+#include "server/core/pace.hpp"
 #include "server/core/recovery.hpp"
 
 namespace fablock::detail::server {
@@ -15,8 +16,6 @@ using Kind = Fault::Kind;
 // Discarded bytes leave the file with a checkpoint. It comes the later, the more pages it has to write.
 constexpr Duration kEraseSoonest = 1s, kEraseLatest = 30s, kEraseLaterForEachPage = 1ms;
 constexpr Duration kLongestPause = 16ms;  // Between a checkpoint's pieces.
-// Of the room that is left in the log and in memory when a checkpoint begins, it aims to end within this.
-constexpr double kRoomUsed = 0.7;
 constexpr Duration kWatchEvery = 500ms;
 constexpr Duration kAskFreeSpaceEvery = 5ms;
 constexpr std::uint64_t kSpareBytes = 2 << 20;
@@ -80,7 +79,7 @@ class Store::Parts : public Log::Listener {
   void launch_checkpoint();
   void write_piece();
   void end_piece(const Result<>& outcome);
-  bool piece_is_due() const;
+  bool in_a_hurry() const { return under_way->done || !awaiting_quiet.empty() || filling || cramped; }
   void end_checkpoint();
   void go_on();
 
@@ -92,7 +91,7 @@ class Store::Parts : public Log::Listener {
     return limit * (100 - options.haste_percent) / 100;
   }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
-  // How near the log and the changed pages are to holding writers back, which they do from 1 on.
+  // As in Pace.
   double log_load() const {
     return static_cast<double>(log->used_blocks()) / (log->blocks() / 8 * 7 - kSpareLogBlocks);
   }
@@ -119,13 +118,13 @@ class Store::Parts : public Log::Listener {
   struct UnderWay {
     Checkpoint checkpoint;
     Step done;
-    double first_load = 0;
+    Pace pace;
     bool awaits_log = true;
     bool paused = false;  // Between two pieces.
     Result<> outcome{};
   };
   std::unique_ptr<UnderWay> under_way;
-  std::uint64_t pauses = 0;
+  std::uint64_t pieces = 0;
   std::optional<Error> checkpoint_trouble;
   bool checkpoint_wanted = false;
   std::optional<Time> discarded;  // First, since the last checkpoint began.
@@ -235,7 +234,7 @@ void Store::Parts::go_on() {
 }
 
 void Store::Parts::consider_checkpoint() {
-  if (under_way && under_way->paused && piece_is_due()) write_piece();
+  if (under_way && under_way->paused && (in_a_hurry() || under_way->pace.piece_is_due(load()))) write_piece();
   if (!log || under_way || stopping || (fault && !filling)) return;
   const bool log_is_long = log_load() > hastened(0.55) && applied != ledger.position && !filling;
   if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < hastened(max_dirty_pages() / 2)) return;
@@ -255,7 +254,7 @@ void Store::Parts::begin_checkpoint(Step done) {
   if (!log->erasing() && after.erase_below == ledger.erase_below) after.erase_below = 0;
   checkpoint_wanted = false;
   under_way = std::make_unique<UnderWay>(
-      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done), load()});
+      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done), Pace(load())});
 }
 
 void Store::Parts::launch_checkpoint() {
@@ -266,9 +265,12 @@ void Store::Parts::launch_checkpoint() {
 void Store::Parts::write_piece() {
   UnderWay& job = *under_way;
   job.paused = false;
+  const std::size_t bytes = in_a_hurry() ? Checkpoint::kLargestPieceBytes : job.pace.piece_bytes(load());
   loop.offload(
       Worker::checkpoint,
-      [this, &job] { job.outcome = attempt([&] { job.checkpoint.write_piece(disk, area, ledger_record); }); },
+      [this, &job, bytes] {
+        job.outcome = attempt([&] { job.checkpoint.write_piece(disk, area, ledger_record, bytes); });
+      },
       [this, &job] { end_piece(job.outcome); });
 }
 
@@ -279,18 +281,13 @@ void Store::Parts::end_piece(const Result<>& outcome) {
     return on_flush_failed(outcome.error());
   }
   if (under_way->checkpoint.done()) return end_checkpoint();
-  if (piece_is_due()) return write_piece();
+  under_way->pace.note_progress(under_way->checkpoint.progress());
   under_way->paused = true;
-  loop.post_at(loop.now() + kLongestPause, [this, pause = ++pauses] {
-    if (pause == pauses && under_way && under_way->paused) write_piece();
+  loop.post_at(loop.now() + kLongestPause, [this, piece = ++pieces] {
+    if (piece == pieces && under_way && under_way->paused) write_piece();
   });
-}
-
-// It keeps pace with the writers, unless somebody is waiting for it.
-bool Store::Parts::piece_is_due() const {
-  if (under_way->done || !awaiting_quiet.empty() || filling || cramped) return true;
-  const double first = under_way->first_load;
-  return load() - first >= under_way->checkpoint.progress() * kRoomUsed * (1 - first);
+  consider_checkpoint();
+  listener.on_checkpoint();
 }
 
 void Store::Parts::end_checkpoint() {
@@ -387,7 +384,12 @@ bool Store::congested() const {
          parts_->pages->unsaved_pages() > 2 * parts_->max_dirty_pages();
 }
 
-bool Store::crowded() const { return parts_->load() > 1; }
+bool Store::crowded() const {
+  const double load = parts_->load();
+  return load > 1 || (parts_->under_way && parts_->under_way->pace.holds_writers(load));
+}
+
+std::uint64_t Store::checkpoint_pieces() const { return parts_->pieces; }
 
 View Store::hard_state() const { return parts_->hard_state; }
 

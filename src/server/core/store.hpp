@@ -72,7 +72,7 @@ class Store {
 
     // This entry and all that were appended before it are on disk. It may have been overwritten since.
     virtual void on_durable(Position last) = 0;
-    // checkpointed() has moved, and congested() or may_apply() may have changed.
+    // A checkpoint has ended or gone further, so crowded(), congested() or may_apply() may have changed.
     virtual void on_checkpoint() = 0;
     // fault() has appeared.
     virtual void on_fault() = 0;
@@ -104,8 +104,10 @@ class Store {
   void append(Entry entry);
   // True while the disk lags or is full. A leader should propose nothing, and a follower may take no entries.
   bool congested() const;
-  // It soon will be, so only heartbeats and revocations should be logged.
+  // The checkpoint is not keeping up, so only heartbeats and revocations should be logged for now.
   bool crowded() const;
+  // Grows while checkpoints get anywhere.
+  std::uint64_t checkpoint_pieces() const;
 
   // A small record of the Consensus's own, of up to 4,000 bytes. It is empty in a new store, and if damaged.
   View hard_state() const;

@@ -99,15 +99,19 @@ void Leader::tick() {
 // To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, or
 // if clients can reach only the others.
 void Leader::consider_handing_over() {
-  const bool blocked = replica_.store().crowded() || replica_.applied() < raft_.committed();
+  const Store& store = replica_.store();
+  const bool blocked = store.crowded() || replica_.applied() < raft_.committed();
+  const bool moving =
+      std::exchange(checkpoint_pieces_, store.checkpoint_pieces()) != store.checkpoint_pieces();
   held_up_ = blocked ? held_up_ + 1 : 0;
+  stuck_ = blocked && !moving ? stuck_ + 1 : 0;
   if (hand_over_ && ticks_ > hand_over_->since + tuning_.election) hand_over_.reset();
   if (!established()) used_at_ = ticks_;
   if (hand_over_ || (ticks_ < next_hand_over_ && !must_give_way()) || !established()) return;
   for (const Feed& candidate : feeds_) {
     if (!fit(candidate) || candidate.matched() < raft_.committed()) continue;
     const std::optional<Report>& report = heard_.report(candidate.follower());
-    const bool failing = held_up_ > tuning_.election || must_give_way();
+    const bool failing = stuck_ > tuning_.election || held_up_ > tuning_.calm || must_give_way();
     const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
     if (!report->bids && !failing && !shunned) continue;
     hand_over_ = {candidate.follower(), ticks_};

@@ -81,7 +81,8 @@ class Leader {
   Duration commit_time_{};
   std::uint64_t round_ = 1, answered_ = 0;
   std::deque<Read> reads_;
-  Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, next_hand_over_ = 0;
+  Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, stuck_ = 0, next_hand_over_ = 0;
+  std::uint64_t checkpoint_pieces_ = 0;
   std::optional<HandOver> hand_over_;
   bool both_emptied_ = false;
 };

@@ -25,7 +25,7 @@ Report Mirror::report() const {
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
   report.lost = lost();
-  report.fit = report.standing == Standing::follower && startup_.whole() && !replica_.store().crowded() &&
+  report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_;

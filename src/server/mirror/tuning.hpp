@@ -26,6 +26,8 @@ struct Tuning {
   Ticks proven = 500;        // Once it has led for so long, the wait is short again.
   Ticks shunned =
       20;  // A leader that no client has reached for so long hands over to a mirror that they try.
+  // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
+  Ticks calm = 200;
   Ticks slow_disk = 8;  // It does not ask after a write has taken this long.
 
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
