@@ -11,3 +11,6 @@ target_link_libraries(quickstart PRIVATE fablock::fablock)
 
 add_executable(quickstart-c quickstart.c)
 target_link_libraries(quickstart-c PRIVATE fablock::fablock)
+
+add_executable(dictionary dictionary.cpp)
+target_link_libraries(dictionary PRIVATE fablock::fablock)
