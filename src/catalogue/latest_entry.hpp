@@ -2,6 +2,8 @@
 // the catalogue after it has read, and may then have to read again.
 #pragma once
 
+#include <atomic>
+#include <forward_list>
 #include <mutex>
 
 #include "catalogue/catalogue.hpp"
@@ -11,20 +13,17 @@ namespace fablock::detail {
 // Thread-safe.
 class LatestEntry {
  public:
-  explicit LatestEntry(const DomainEntry& entry) : entry_(std::make_shared<DomainEntry>(entry)) {}
+  explicit LatestEntry(const DomainEntry& entry) : seen_{entry}, latest_(&seen_.front()) {}
 
-  std::shared_ptr<const DomainEntry> get() const {
-    const std::lock_guard lock(mutex_);
-    return entry_;
-  }
+  // It lasts as long as this object, so that readers write nothing.
+  const DomainEntry* get() const { return latest_; }
 
   // A domain only grows, so an older sight changes nothing.
   void note(const Extent& extent) {
     const std::lock_guard lock(mutex_);
-    if (extent.size <= entry_->extent.size) return;
-    auto grown = std::make_shared<DomainEntry>(*entry_);
-    grown->extent = extent;
-    entry_ = std::move(grown);
+    if (extent.size <= get()->extent.size) return;
+    seen_.emplace_front(*get()).extent = extent;
+    latest_ = &seen_.front();
   }
 
   // Gives `read(entry)`, which must fail with Errc::deleted unless still_exists() holds after its reads. It
@@ -32,7 +31,7 @@ class LatestEntry {
   template <class Read>
   auto use(Fabric& fabric, const Layout& layout, Read&& read) {
     for (;;) {
-      const std::shared_ptr<const DomainEntry> entry = get();
+      const DomainEntry* const entry = get();
       auto result = attempt([&] { return read(*entry); });
       const std::optional<Extent> now =
           result.is(Errc::deleted) ? current_extent(fabric, layout, *entry) : std::nullopt;
@@ -42,8 +41,9 @@ class LatestEntry {
   }
 
  private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const DomainEntry> entry_;
+  std::mutex mutex_;
+  std::forward_list<DomainEntry> seen_;
+  std::atomic<const DomainEntry*> latest_;
 };
 
 }  // namespace fablock::detail

@@ -72,7 +72,9 @@ class Seated final : public Unlocked {
 
  private:
   Result<bool> look(Glance& glance, std::span<const Read> reads) override {
-    return with_seat(domain_, deadline_, [&](const Ring& ring) { return glance.read(ring, costs_, reads); });
+    return with_seat(
+        domain_, deadline_, [&](const Ring& ring) { return glance.read(ring, costs_, reads); },
+        /*brief=*/true);
   }
   bool again() override { return ++tries_ < (costs_.network ? kTriesOverNetwork : kTriesOnMemory); }
 

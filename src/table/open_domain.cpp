@@ -190,6 +190,7 @@ std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure,
 }
 
 void OpenDomain::unbind_unless(const Tenure& present) {
+  tenures_.drop_all_but(present);
   std::shared_ptr<Holding> old;  // Destroyed outside the mutex.
   const std::lock_guard lock(mutex_);
   if (holding_ && &holding_->tenure() != &present) holding_.swap(old);

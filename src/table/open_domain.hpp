@@ -7,6 +7,7 @@
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
 #include "table/peer.hpp"
+#include "table/tenure_copies.hpp"
 #include "table/thread_guards.hpp"
 #include "table/tie.hpp"
 
@@ -100,6 +101,8 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   // As it was when it was opened. For its extent, see latest().
   const DomainEntry& entry() const { return entry_; }
   LatestEntry& latest() const { return *latest_; }
+  // Peer::tenure(), for calls that many threads make at once.
+  std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenures_.get(*peer_, deadline); }
   Peer& peer() const { return *peer_; }
 
   // Does the reads that a first lock in that life would otherwise pay for.
@@ -124,6 +127,7 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   std::shared_ptr<LatestEntry> latest_;
   std::mutex mutex_;
   std::shared_ptr<Holding> holding_;
+  TenureCopies tenures_;
 };
 
 // Table::domain(), which can also create a dataset's. One that exists is opened whatever it is.

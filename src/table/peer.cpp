@@ -137,6 +137,7 @@ void Peer::unbind_ended_lives(const Tenure& present) {
 
 void Peer::report(const Tenure& tenure, const Error& error) {
   if (error.code() != Errc::revoked) return;
+  tenure.member->over = true;
   {
     const std::lock_guard lock(mutex_);
     if (tenure_.get() == &tenure) tenure_.reset();

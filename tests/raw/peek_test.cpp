@@ -63,6 +63,18 @@ TEST_F(Peek, SaysThatTheDomainIsDirtyUntilItIsMarkedClean) {
   EXPECT_FALSE(domain.peek(std::array{into(0, text)})->dirty);
 }
 
+TEST_F(Peek, ARevokedReaderIsToldOnceByWhicheverCallComesFirst) {
+  write_text(written, 0, "hello");
+  for (const bool by_a_peek : {true, false}) {
+    EXPECT_EQ(peek_text(domain, 0, 5), "hello");
+    scene.revoke(reader);
+    EXPECT_TRUE(by_a_peek ? domain.peek(std::span<Read>()).is(Errc::revoked)
+                          : domain.lock().is(Errc::revoked));
+  }
+  EXPECT_EQ(peek_text(domain, 0, 5), "hello");
+  EXPECT_FALSE(written.lock()->dirty());
+}
+
 TEST_F(Peek, StepsThatAWriterInterruptsRunAgainAndAtLastUnderTheLock) {
   write_text(written, 0, "0");
   int runs = 0;

@@ -1,0 +1,30 @@
+// Peer::tenure() takes a mutex and counts a reference, and threads that do nothing but peek would queue for
+// both. So each keeps a copy with a count of its own, in one of a few slots.
+#pragma once
+
+#include "table/peer.hpp"
+
+namespace fablock::detail {
+
+// Thread-safe.
+class TenureCopies {
+ public:
+  ~TenureCopies() { delete slots_.load(); }
+
+  // As Peer::tenure().
+  std::shared_ptr<Tenure> get(Peer& peer, Time deadline);
+  void drop_all_but(const Tenure& present);
+
+ private:
+  struct alignas(2 * kLineBytes) Slot {
+    std::mutex mutex;
+    std::shared_ptr<Tenure> copy;
+  };
+  using Slots = std::array<Slot, 32>;
+
+  Slot& my_slot();
+
+  std::atomic<Slots*> slots_{nullptr};  // Made at the first use.
+};
+
+}  // namespace fablock::detail
