@@ -45,3 +45,26 @@ back before they trust it.
 A store can fail halfway when the disk is full, while the life goes on. The lines already stored would have stayed
 in the cache, and an eviction could have landed them on the next owner's rows. They are now flushed before the
 error is passed on. No test reaches this.
+
+## Costs of shared grants and of the catalogue
+
+The first two tables are from the simulator, with the `serial` profile.
+
+| Threads in each of 4 peers | Appends/s to one column | With a grant for each row |
+|---|---|---|
+| 1 | 0.39 M | 0.39 M |
+| 4 | 1.16 M | 0.39 M |
+| 32 | 5.3 M | 0.39 M |
+
+| Domains, with 64 seats | Create | Create in a freed place | Open by name | Delete |
+|---|---|---|---|---|
+| 64 | 63 us | 33 us | 4.4 us | 27 us |
+| 65,536 | 64 us | 33 us | 4.5 us | 27 us |
+
+Over a network, `table.domains(names)` and `table.remove_all(names)` share their round trips, and so do threads that create or delete at the same time.
+These times are for 4,096 domains, through a proxy that makes each round trip 4 ms, with one durable server on a busy 32-core VM:
+
+| | Create | Open | Delete |
+|---|---|---|---|
+| One call | 1.0 s | 0.7 s | 1.2 s |
+| 256 threads, a name at a time | 3.5 s | | 3.9 s |

@@ -31,7 +31,7 @@ class SeatlessDomain {
   SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, std::string_view name);
 
   Platform& platform() const { return platform_; }
-  std::shared_ptr<const DomainEntry> entry() const { return entry_.get(); }
+  const DomainEntry* entry() const { return entry_.get(); }
   std::uint64_t size() const { return entry_.get()->extent.size; }
   Costs costs() const { return pool_->costs(); }
 
