@@ -56,3 +56,8 @@ def test_its_epochs_go_on_rising_and_its_dirty_notices_stand(old):
 def test_it_takes_new_domains_and_rows(old):
     fablock("append", old, "deleted", stdin=b"new\n")
     assert fablock("cat", old, "deleted").stdout == b"new\n"
+
+
+def test_its_dead_peer_can_be_revoked_before_any_other_has_joined(old):
+    assert b"revoked" in fablock("revoke", "--grace", 0, "--of-host", "old", old).stdout
+    assert old.dirty("owned")

@@ -2,10 +2,23 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 
 #include "tests/fabric/pool_in_file.hpp"
+
+namespace {
+bool flock_locks_bytes = false;
+}  // namespace
+
+// It stands in for the C library's.
+extern "C" int flock(int descriptor, int operation) noexcept {
+  if (!flock_locks_bytes) return static_cast<int>(syscall(SYS_flock, descriptor, operation));
+  struct flock all {};
+  all.l_type = (operation & LOCK_UN) != 0 ? F_UNLCK : F_WRLCK;
+  return fcntl(descriptor, F_OFD_SETLK, &all);
+}
 
 namespace fablock::test {
 namespace {
@@ -175,6 +188,23 @@ TEST_P(FileIdentity, ALabelOfVersionOneIsRaisedOnlyOnceTheOldProgramsHaveGone) {
   flock(old_program.descriptor(), LOCK_UN);
   EXPECT_TRUE(visit());
   EXPECT_EQ(read_label(old_program).version, kLabelVersion);
+}
+
+TEST_P(FileIdentity, NothingCollidesWithItselfWhereFlockLocksEveryByte) {
+  Child on_nfs([&] {
+    flock_locks_bytes = true;
+    const Medium medium(path_);
+    Label label = read_label(medium);
+    label.version = 1;
+    write_label(medium, label);
+    if (!visit() || read_label(medium).version != kLabelVersion) return 1;
+    write_label(medium, label);
+    FormatOptions again = small_table();
+    again.overwrite = true;
+    again.epochs_above = 1;
+    return Table::format(path_, again) && Table::open(path_) ? 0 : 2;
+  });
+  EXPECT_EQ(on_nfs.wait(), 0);
 }
 
 // Every word of the control plane that a revocation changes is flipped bit by bit, and zeroed.

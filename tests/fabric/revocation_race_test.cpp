@@ -184,6 +184,12 @@ TEST_F(RevocationRace, AKilledWriterDoesNotHoldUpItsRevocation) {
   }
 }
 
+TEST_F(RevocationRace, AWriterWhoseProcessorHasGoneDoesNotHoldUpItsRevocation) {
+  const PoolFile file(Medium(path_), read_label(Medium(path_)));
+  ControlPlane(file).processors.back().writer = writer_word(kVictim, 1);
+  revoke_and_overwrite(1);
+}
+
 TEST_F(RevocationRace, AKilledRevokerDoesNotHoldUpTheNext) {
   for (int round = 0; round < 100; ++round) {
     const Life before = pool_->revoked_through(kVictim);

@@ -18,9 +18,8 @@ MODULES = "libnvdimm nfit nd_btt nd_pmem dax_pmem device_dax"
 INIT = f"fablock init {DAX} --fabric direct --size 64M --domains 16 --hosts alpha,beta --dead-after-ms 600000"
 
 
-@pytest.fixture(scope="module")
-def kernel() -> pathlib.Path:
-    """Also makes the guests' file system, with the command as it has just been built."""
+def prepare_guests(command: pathlib.Path) -> pathlib.Path:
+    """Makes their file system, with that `fablock`, and gives their kernel."""
     root = unpack("amd64", "linux-image-amd64", "busybox-static", "ndctl", "libndctl6", "libdaxctl1",
                   "libjson-c5", "libiniparser1", "libkmod2", "libkeyutils1")
     shell(f"""
@@ -32,12 +31,17 @@ def kernel() -> pathlib.Path:
         {root}/bin/busybox depmod -b guest $version
         cp {CHECKOUT}/tests/hardware/guest-init guest/init
         cc -o guest/bin/without-huge-pages {CHECKOUT}/tests/hardware/without_huge_pages.c
-        cp {root}/bin/busybox {root}/usr/bin/ndctl {CHECKOUT}/build/bin/fablock guest/bin
+        cp {root}/bin/busybox {root}/usr/bin/ndctl {command} guest/bin
         export LD_LIBRARY_PATH={root}/usr/lib/x86_64-linux-gnu:{root}/lib/x86_64-linux-gnu
         ldd guest/bin/{{ndctl,fablock}} | awk '/=>/ {{ print $3 }}' | sort -u | xargs cp -t guest/lib
         install -D /lib64/ld-linux-x86-64.so.2 guest/lib64/ld-linux-x86-64.so.2
         cd guest; find . | {root}/bin/busybox cpio -o -H newc >../initrd""", SCRATCH)
     return next(root.glob("boot/vmlinuz-*"))
+
+
+@pytest.fixture(scope="module")
+def kernel() -> pathlib.Path:
+    return prepare_guests(CHECKOUT / "build/bin/fablock")
 
 
 class Guest:
@@ -138,3 +142,16 @@ def test_a_format_that_cannot_fence_a_host_leaves_the_region_working(boot: Boot)
     assert alpha.run(f"fablock cat {DAX} rows").split() == ["kept", "more"]
     alpha.run(f"FABLOCK_FENCE_COMMAND=true {INIT} --force")
     assert grant(alpha, "job") == "dirty 0"
+
+
+def test_a_device_of_version_1_opens_whole_once_its_dead_peer_is_fenced(boot: Boot,
+                                                                        tmp_path: pathlib.Path) -> None:
+    shell(f"tar -xf {CHECKOUT}/tests/hardware/version1.tar.xz", tmp_path)
+    alpha = boot("alpha")
+    assert alpha.run(f"fablock cat {DAX} rows").split() == ["alpha", "beta"]
+    assert "fence" in alpha.run(f"echo early | fablock append -w 1 {DAX} rows", status=75)
+    alpha.run(f"fablock revoke -w 600 --grace 0 --of-host beta --fence-command true {DAX}")
+    alpha.run(f"echo new | fablock append {DAX} rows")
+    assert alpha.run(f"fablock cat {DAX} rows").split() == ["alpha", "beta", "new"]
+    assert (grant(alpha, "rows"), grant(alpha, "job")) == ("dirty 0", "dirty 1")
+    alpha.run(f"fablock check {DAX}")

@@ -1,4 +1,7 @@
-"""Runs the manual's examples: every complete program, and every `sh` block. A `console` block is not run."""
+"""Runs the manual's examples: every complete program, and every `sh` block. A `console` block is not run.
+
+released/ has those of each release's manual, word for word. One may change only by a step of the changelog.
+"""
 
 import re
 import textwrap
@@ -6,7 +9,8 @@ import textwrap
 import pytest
 from conftest import CHECKOUT, run
 
-PAGES = [CHECKOUT / "README.md", *sorted(CHECKOUT.glob("docs/*.md"))]
+PAGES = [CHECKOUT / "README.md", *sorted(CHECKOUT.glob("docs/*.md")),
+         *sorted(CHECKOUT.glob("tests/install/released/*.md"))]
 FLAGS = "-Wall -Wextra -Werror $(pkg-config --cflags --libs fablock)"
 
 # For each language: what makes a block a complete program, and how to run one.

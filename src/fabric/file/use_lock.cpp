@@ -37,6 +37,16 @@ Registry& registry() {
 // Before any thread can fork.
 [[maybe_unused]] const auto& made_at_load = registry();
 
+// As on NFS. If no file can be made there to try it on, it is taken not to be.
+bool flock_is_a_byte_lock(const Medium& medium) {
+  std::string name = medium.path() + ".XXXXXX";
+  const Descriptor first(medium.is_device() ? -1 : mkostemp(name.data(), O_CLOEXEC));
+  if (!first) return false;
+  const Descriptor second(open(name.c_str(), O_RDWR | O_CLOEXEC));
+  unlink(name.c_str());
+  return second && try_lock_byte(first.get(), 0, F_WRLCK) && flock(second.get(), LOCK_EX | LOCK_NB) != 0;
+}
+
 }  // namespace
 
 UseLock::UseLock(const Medium& medium, Use use) {
@@ -59,11 +69,17 @@ UseLock::~UseLock() {
 }
 
 OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium) : descriptor_(medium.descriptor()) {
+  if (flock_is_a_byte_lock(medium)) {
+    descriptor_ = -1;
+    return;
+  }
   if (!try_for(kPatience, [&] { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; })) {
     fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
   }
 }
 
-OldProgramsLockedOut::~OldProgramsLockedOut() { flock(descriptor_, LOCK_UN); }
+OldProgramsLockedOut::~OldProgramsLockedOut() {
+  if (descriptor_ >= 0) flock(descriptor_, LOCK_UN);
+}
 
 }  // namespace fablock::detail

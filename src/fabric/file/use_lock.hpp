@@ -22,7 +22,8 @@ class UseLock {
 };
 
 // Keeps out the programs of format 1, which show their use by flock(2). Fails with Errc::already_exists if
-// one has the file open. Only for a file whose label has version 1.
+// one has the file open. Only for a file whose label has version 1. The caller has one byte locked for
+// writing, which is enough where flock(2) covers every byte.
 class OldProgramsLockedOut {
  public:
   explicit OldProgramsLockedOut(const Medium& medium);

@@ -1,0 +1,40 @@
+// The ledger says where the last checkpoint was, and which lives it had revoked.
+#include "tests/store/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+TEST(ALedger, WithABitFlippedInAnyWordSkipsNoLoggedRowAndForgetsNoRevocation) {
+  constexpr std::uint32_t kRows = 50;
+  Rig rig;
+  rig.restart();
+  rig.revoke(1, 1);
+  ASSERT_TRUE(rig.stop());
+  rig.restart();
+  rig.revoke(2, 1);
+  for (std::uint32_t row = 0; row < kRows; ++row) rig.write(kData + row * 64, filled(64, 7));
+  rig.lose_power();
+
+  const MemoryDisk whole = rig.disk;
+  std::size_t flips = 0;
+  for (std::uint64_t at = rig.area().ledger_at(); at < rig.area().ledger_at() + TwinRecord::kBytes; at += 8) {
+    Bytes word(8);
+    rig.kill();
+    rig.disk.read(at, word);
+    if (is_zero(word) && at % 1000 != 0) continue;
+    SCOPED_TRACE(at);
+    word[++flips % word.size()] ^= std::byte{1};
+    rig.disk.write_through(at, word);
+    rig.restart();
+    EXPECT_THAT(rig.read(kData, kRows * 64), Gives(filled(kRows * 64, 7)));
+    for (const detail::Seat seat : {1, 2})
+      EXPECT_EQ(rig.converse(identity(Role::peer, seat, 1), {run(1, {writing(kData, filled(8, 9))})}).status,
+                Status::revoked);
+    rig.kill();
+    rig.disk = whole;
+  }
+  EXPECT_GT(flips, 16U);
+}
+
+}  // namespace
+}  // namespace fablock::test
