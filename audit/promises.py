@@ -13,6 +13,7 @@ from audit.checks import (
     ledger,
     locks,
     progress,
+    raw,
     submits,
 )
 from audit.checks.doctor import Doctor, changing
@@ -132,6 +133,12 @@ OF_SUBMITS = [
     Promise("revoked-rows", submits.nothing_lands_after_a_revocation, doctor.land_after_a_revocation),
 ]
 
+OF_RAW = [
+    Promise("peeks", raw.peeks_show_what_an_owner_left, changing("peek", {"result": "ok"}, words=[1])),
+    Promise("transactions", raw.transactions_are_whole, doctor.lose_a_step),
+    Promise("growth", raw.growth_is_seen, changing("grow", {"result": "ok"}, size=0)),
+]
+
 OF_DATASETS = [
     Promise("dataset-rows", datasets.rows_land_once, changing("ingest", COMMITTED, outcome="not_committed")),
     Promise("dataset-scans", datasets.snapshots_are_consistent, doctor.drop_a_run),
@@ -163,7 +170,7 @@ def under_load(history: History) -> list[Promise]:
     return (
         OF_LOCKS
         + OF_SNAPSHOTS * bool(history.calls("snapshot"))
-        + (OF_COLUMNS + OF_SUBMITS + OF_DATASETS) * finished
+        + (OF_COLUMNS + OF_SUBMITS + OF_RAW + OF_DATASETS) * finished
         + OF_MIRRORS * bool(history.calls("probe"))
         + OF_CALM * history.setting("calm", False)
     )

@@ -10,7 +10,8 @@ from typing import Any
 
 LEDGERS = [f"ledger/{index}" for index in range(4)]
 COLUMNS = [f"column/{index}" for index in range(4)]
-COLUMN_BYTES = 1 << 18
+ACCOUNTS = ["account/0", "account/1"]
+COLUMN_BYTES = 1 << 18  # Before any growth.
 KEPT = [f"kept/{index}" for index in range(8)]  # Held by a peer that is about to be revoked.
 IDLE = "idle/"  # The same, but nobody asks for these afterwards.
 SPARE_DOMAINS = 64  # Room for all but the idle domains.

@@ -20,6 +20,8 @@ ALSO_POSSIBLE = {
     "ingest": {"timeout", "column_full"},
     "scan": {"timeout", "truncated"},
     "drop": {"timeout"},
+    "peek": {"timeout"},
+    "grow": {"timeout"},
     "pulse": {"unknown_outcome"},
     "bounds": {"timeout"},
     "rows": {"timeout", "truncated"},
@@ -39,6 +41,7 @@ def only_documented_errors(history: History, verdict: Verdict) -> None:
         if call["result"] != "ok" and call["op"] != "drill":
             documented = call["result"] in always or call["result"] in ALSO_POSSIBLE.get(call["op"], ())
             documented |= call["result"] == "cancelled" and (call.get("stops", False) or "tied" in call)
+            documented |= call["result"] == "column_full" and "transaction" in call
             documented |= call["result"] == "not_held" and "tied" in call
             misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
             if call["op"] == "append" and call["result"] == "truncated":

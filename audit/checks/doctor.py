@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.checks import columns, ledger, locks, progress, submits
+from audit.checks import columns, ledger, locks, progress, raw, submits
 from audit.record import SECOND, Call, Fields, History
 from audit.workload import KEPT, LEDGERS
 
@@ -200,6 +200,13 @@ def land_after_a_revocation(history: History) -> Forgeries:
 def land_after_the_next_owner(history: History) -> Forgeries:
     for look in sorted(submits.looks_under_guards(history), key=submits.guard_epoch, reverse=True):
         yield look, {"tail": 0}
+
+
+def lose_a_step(history: History) -> Forgeries:
+    landed = raw.landings(history)
+    for call in history.calls("write"):
+        if landed.get(call.get("transaction", "")) == {True} and call.ok:
+            yield call, {"stamp": 0}
 
 
 def drop_a_run(history: History) -> Forgeries:

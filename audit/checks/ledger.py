@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from audit.checks.verdict import HighWater, Verdict
-from audit.record import Call, History
+from audit.record import NEVER, Call, History
 from audit.workload import BLOCK_WORDS
 
 
@@ -20,38 +20,65 @@ def stamps(grants: list[Call]) -> dict[int, Call]:
     return {call["stamp"]: call for grant in grants for call in grant.under if call["op"] == "write"}
 
 
+@dataclass(frozen=True)
+class State:
+    """A ledger's words, and those that a failed write may have put in their place until the next read."""
+
+    known: tuple[int | None, ...] = (0,) * BLOCK_WORDS
+    doubtful: frozenset[tuple[int, int]] = frozenset()
+
+    def surprises(self, words: list[int]) -> list[int]:
+        if tuple(words) == self.known:
+            return []
+        return [
+            word
+            for index, word in enumerate(words)
+            if self.known[index] not in (None, word) and (index, word) not in self.doubtful
+        ]
+
+    def after(self, call: Call, *, revoked: bool) -> "State":
+        if call["op"] == "read" and call.ok:
+            return State(tuple(call["words"]))
+        if call["op"] != "write" or (revoked and not call.ok):
+            return self
+        span = range(call["first"], call["first"] + call["count"])
+        if not call.ok:
+            return State(self.known, self.doubtful | {(index, call["stamp"]) for index in span})
+        known = tuple(call["stamp"] if index in span else word for index, word in enumerate(self.known))
+        return State(known, frozenset(each for each in self.doubtful if each[0] not in span))
+
+
+def calls_of(grant: Call) -> Iterator[tuple[Call, bool]]:
+    """Each, and whether the guard was known to be dead before it began."""
+    death = NEVER
+    for call in grant.under:
+        yield call, death < call["start"]
+        if call["result"] == "revoked":
+            death = min(death, call["end"])
+
+
 def replay(grants: list[Call], *, recreated: bool) -> Iterator[Reading]:
-    writes = stamps(grants)
-    known: list[int | None] = [0] * BLOCK_WORDS
-    doubtful: set[tuple[int, int]] = set()  # Words that a failed write may have reached, until the next read.
-    failed_write = False
+    writes, state, failed_write = stamps(grants), State(), False
     for grant in grants:
         if recreated:
-            known = [None] * BLOCK_WORDS
-        revoked = False
-        for call in grant.under:
-            if call["op"] == "write":
-                span = range(call["first"], call["first"] + call["count"])
-                failed_write |= not call.ok
-                if call.ok:
-                    known = [call["stamp"] if index in span else word for index, word in enumerate(known)]
-                    doubtful = {(index, stamp) for index, stamp in doubtful if index not in span}
-                elif not revoked:
-                    doubtful.update((index, call["stamp"]) for index in span)
-            elif call["op"] == "read" and call.ok:
-                words = call["words"]
-                surprises = (
-                    []
-                    if words == known
-                    else [
-                        (word, writes.get(word))
-                        for index, word in enumerate(words)
-                        if known[index] not in (None, word) and (index, word) not in doubtful
-                    ]
-                )
+            state = State((None,) * BLOCK_WORDS)
+        for call, revoked in calls_of(grant):
+            if call["op"] == "read" and call.ok:
+                surprises = [(word, writes.get(word)) for word in state.surprises(call["words"])]
                 yield Reading(call, grant, failed_write, surprises)
-                known, doubtful, failed_write = list(words), set(), False
-            revoked |= call["result"] == "revoked"
+                failed_write = False
+            failed_write |= call["op"] == "write" and not call.ok
+            state = state.after(call, revoked=revoked)
+
+
+def left_by_each(grants: list[Call]) -> list[State]:
+    """The state before any grant, and then after each."""
+    states = [state := State()]
+    for grant in grants:
+        for call, revoked in calls_of(grant):
+            state = state.after(call, revoked=revoked)
+        states.append(state)
+    return states
 
 
 def readings(history: History) -> Iterator[Reading]:

@@ -105,7 +105,7 @@ def dead_guards_stay_dead(history: History, verdict: Verdict) -> None:
         for call in grant.under:
             if call["op"] == "unlock_again":
                 verdict.require(call["result"] in ("not_held", "lost"), "a second unlock did something", call)
-            elif death is not None and call["n"] > death["n"] and call["op"] not in ("notice", "listen"):
+            elif death and call["start"] > death["end"] and call["op"] not in ("notice", "listen"):
                 verdict.require(
                     call["result"] in ("revoked", "lost", "unseen"), "a guard revived", death, call
                 )

@@ -9,9 +9,10 @@ from itertools import accumulate, pairwise
 
 from audit.checks.columns import Archive, lines, reads
 from audit.checks.verdict import HighWater, Verdict
-from audit.record import Call, Client, History
+from audit.record import SECOND, Call, Client, History
 from audit.workload import COLUMN_BYTES, COLUMNS
 
+DEATHS_REMEMBERED = 3  # A column can settle a dropped row through so many.
 ROOM_FOR_A_JOINT_COMMIT = 2  # In lines, for up to four columns.
 
 
@@ -91,6 +92,13 @@ def submissions_are_whole(history: History, verdict: Verdict) -> None:
             verdict.require(then == expected, f"they are at {at} and {then}", call, following)
 
 
+def signs_of_death(history: History, during: Call) -> int:
+    """Exits and failures with `revoked`, from a second before the call to a second after."""
+    start, end = (during.client.booted + during[time] for time in ("start", "end"))
+    signs = (call for call in history.calls() if call["op"] == "exit" or call["result"] == "revoked")
+    return sum(start - SECOND <= call.client.booted + call["end"] <= end + SECOND for call in signs)
+
+
 def refusals_are_true(history: History, verdict: Verdict) -> None:
     """A column is called full only if it can have been, and a submission fails only for a lasting cause."""
     room, in_doubt = Room(history), 0
@@ -100,7 +108,7 @@ def refusals_are_true(history: History, verdict: Verdict) -> None:
         elif "submission" in call and call["result"] != "lost":
             lasting = call["result"] in ["ok", "refused", *["revoked"] * ("holding" in call)]
             lasting |= "tied" in call and call["result"] in ("cancelled", "not_held")
-            unsettled = call["outcome"] == "unknown" and call["result"] == "truncated"
+            unsettled = call["result"] == "truncated" and signs_of_death(history, call) > DEATHS_REMEMBERED
             in_doubt += unsettled
             verdict.require(lasting or unsettled, "the library should have settled it and tried again", call)
     verdict.worst = f"{in_doubt} left unknown"
@@ -129,7 +137,7 @@ def no_row_enters_a_hold(history: History, verdict: Verdict) -> None:
         for read in (call for call in reads(history, locked=True) if call["domain"] == name):
             epoch, count = read.client.calls[read["guard"]]["epoch"], bisect_left(starts, read["next"])
             before = count == 0 or rows[count - 1].epoch < epoch
-            after = count == len(rows) or rows[count].epoch > epoch
+            after = count == len(rows) or rows[count].epoch >= epoch
             verdict.require(before and after, f"rows of other epochs cross the tail that {epoch} saw", read)
 
 

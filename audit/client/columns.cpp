@@ -67,12 +67,11 @@ Call begin_append(const std::vector<Column>& columns, const Text& text, Json mor
 }
 
 void end_append(const Call& call, const fablock::Receipt& receipt) {
-  call.end(receipt.error ? std::string(fablock::name(receipt.error->code())) : "ok",
-           {{"outcome", name_of(receipt.outcome)},
-            {"position", receipt.position},
-            {"epoch", receipt.epoch},
-            {"dirty", receipt.dirty},
-            {"token", receipt.token.to_string()}});
+  call.end(result_of(receipt), {{"outcome", name_of(receipt.outcome)},
+                                {"position", receipt.position},
+                                {"epoch", receipt.epoch},
+                                {"dirty", receipt.dirty},
+                                {"token", receipt.token.to_string()}});
 }
 
 void settle_if_need_be(const Handles& handles, const Text& text, const fablock::Receipt& receipt) {
@@ -172,13 +171,17 @@ void read_without_seat(const Handles& handles) {
   if (reader) (void)read(column, {}, {}, [&](const Range& range) { return reader->read(range); });
 }
 
+fablock::Result<Rows> read_under(Grant& grant, const Column& column) {
+  return read(column, {}, {{"guard", grant.call}},
+              [&](const Range& range) { return fablock::read_rows(grant.guard, range); });
+}
+
 // Rows are dropped only once they are in the record, so the checker sees each column's whole history.
 void archive_column(const Handles& handles) {
   const Column& column = handles.columns[skewed(kColumns)];
   auto grant = lock(column.domain());
   if (!grant) return;
-  const auto rows = read(column, {}, {{"guard", grant->call}},
-                         [&](const Range& range) { return fablock::read_rows(grant->guard, range); });
+  const auto rows = read_under(*grant, column);
   if (rows && !rows->rows.empty()) {
     const auto before = one_in(4) ? rows->rows[below(rows->rows.size())].position : rows->next;
     const Call call("truncate",

@@ -27,12 +27,7 @@ void work(const Handles& handles, Guard& guard, std::uint64_t call) {
     Call("notice", {{"guard", call}}).end(std::string(fablock::name(error.code())));
   };
   if (one_in(8)) (void)guard.on_loss(note_loss);
-  run_section({.call = call,
-               .epoch = guard.epoch(),
-               .read = [&](auto offset, auto into) { return result_of(guard.read(offset, into)); },
-               .write = [&](auto offset, auto bytes) { return result_of(guard.write(offset, bytes)); },
-               .check = [&] { return result_of(guard.check()); },
-               .await_next_life = [&] { (void)handles.table.find("sprint", kUsualTimeout); }});
+  run_section(owner_of(guard, call, [&] { (void)handles.table.find("sprint", kUsualTimeout); }));
   if (one_in(16)) {
     guard.mark_dirty();
   } else if (one_in(2)) {

@@ -55,7 +55,14 @@ void run(const Settings& settings, const std::vector<Action>& actions,
 void run_cpp(const Settings& settings) {
   const std::chrono::milliseconds lease(settings.lease_ms);
   const auto table = fablock::Table::open(settings.region, {.host = settings.host, .lease = lease}).value();
-  Handles handles{table, settings.region, {}, {}, {}, table.find("sprint").value(), open_dataset(table)};
+  Handles handles{table,
+                  settings.region,
+                  {},
+                  {},
+                  {},
+                  {table.find("account/0").value(), table.find("account/1").value()},
+                  table.find("sprint").value(),
+                  open_dataset(table)};
   for (std::size_t i = 0; i < kLedgers; ++i) {
     handles.ledgers.push_back(table.find("ledger/" + std::to_string(i)).value());
     handles.mutexes.push_back(make_mutex(handles.ledgers.back()));
@@ -78,6 +85,10 @@ void run_cpp(const Settings& settings) {
        {10, with(append_draft)},
        {15, with(follow_column)},
        {1, with(read_without_seat)},
+       {30, with(peek_at_ledger)},
+       {10, with(transact)},
+       {4, with(sprint_through_accounts)},
+       {1, with(grow)},
        {30, with(ingest)},
        {6, with(follow_dataset)},
        {1, with(archive_dataset)},

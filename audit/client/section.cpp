@@ -9,17 +9,6 @@
 namespace audit {
 namespace {
 
-// The block starts and ends in the middle of a line.
-constexpr std::uint64_t kBlockOffset = 40;
-constexpr std::size_t kBlockWords = 24;
-
-bool read_block(const Owner& owner) {
-  std::array<std::uint64_t, kBlockWords> words{};
-  const Call call("read", {{"guard", owner.call}});
-  const std::string result = owner.read(kBlockOffset, std::as_writable_bytes(std::span(words)));
-  return call.end(result, {{"words", words}});
-}
-
 // Most words are left alone, so that a write that lands late stays to be seen.
 bool stamp(const Owner& owner, std::uint64_t pass) {
   const std::size_t first = below(kBlockWords);
@@ -41,6 +30,22 @@ bool linger(const Owner& owner) {
 }
 
 }  // namespace
+
+bool read_block(const Owner& owner) {
+  std::array<std::uint64_t, kBlockWords> words{};
+  const Call call("read", {{"guard", owner.call}});
+  const std::string result = owner.read(kBlockOffset, std::as_writable_bytes(std::span(words)));
+  return call.end(result, {{"words", words}});
+}
+
+Owner owner_of(fablock::Guard& guard, std::uint64_t call, std::function<void()> await_next_life) {
+  return {.call = call,
+          .epoch = guard.epoch(),
+          .read = [&guard](auto offset, auto into) { return result_of(guard.read(offset, into)); },
+          .write = [&guard](auto offset, auto bytes) { return result_of(guard.write(offset, bytes)); },
+          .check = [&guard] { return result_of(guard.check()); },
+          .await_next_life = std::move(await_next_life)};
+}
 
 void run_section(const Owner& owner) {
   if (read_block(owner) && stamp(owner, 1) && linger(owner) && stamp(owner, 2) && read_block(owner)) return;

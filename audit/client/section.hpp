@@ -3,11 +3,16 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <fablock/table.hpp>
 #include <functional>
 #include <span>
 #include <string>
 
 namespace audit {
+
+// The block starts and ends in the middle of a line.
+inline constexpr std::uint64_t kBlockOffset = 40;
+inline constexpr std::size_t kBlockWords = 24;
 
 // A guard of either interface. Its calls give the name of their result.
 struct Owner {
@@ -19,6 +24,9 @@ struct Owner {
   std::function<void()> await_next_life;
 };
 
+Owner owner_of(fablock::Guard& guard, std::uint64_t call, std::function<void()> await_next_life = {});
+
+bool read_block(const Owner& owner);
 // If a call fails, it waits for the peer to rejoin and then tries the dead guard again.
 void run_section(const Owner& owner);
 

@@ -60,6 +60,7 @@ struct Handles {
   std::vector<fablock::Domain> ledgers;
   std::vector<std::unique_ptr<fablock::Mutex>> mutexes;  // Of the ledgers. All threads share them.
   std::vector<fablock::Column> columns;
+  std::vector<fablock::Domain> accounts;
   fablock::Domain sprint;
   fablock::Dataset dataset;
 };
@@ -92,6 +93,11 @@ void append_draft(const Handles& handles);
 void follow_column(const Handles& handles);
 void read_without_seat(const Handles& handles);
 void archive_column(const Handles& handles);
+
+void peek_at_ledger(const Handles& handles);
+void transact(const Handles& handles);
+void sprint_through_accounts(const Handles& handles);
+void grow(const Handles& handles);
 
 fablock::Dataset open_dataset(const fablock::Table& table);
 void ingest(const Handles& handles);

@@ -8,13 +8,23 @@ from pathlib import Path
 import fablock
 
 from audit.clients.peer import Grant, Peer, status
-from audit.workload import COLUMN_BYTES, COLUMNS, IDLE, KEPT, LEDGERS, PATIENCE, SPARE_DOMAINS, run_command
+from audit.workload import (
+    ACCOUNTS,
+    COLUMN_BYTES,
+    COLUMNS,
+    IDLE,
+    KEPT,
+    LEDGERS,
+    PATIENCE,
+    SPARE_DOMAINS,
+    run_command,
+)
 
 
 def prepare(peer: Peer) -> None:
     """What the load does not need of the table is filled with idle domains."""
     idle = [f"{IDLE}{index}" for index in range(status(peer.region)["max_domains"] - SPARE_DOMAINS)]
-    for name in LEDGERS + KEPT + idle:
+    for name in LEDGERS + KEPT + ACCOUNTS + idle:
         peer.table.domain(name, 4096)
     for name in COLUMNS:
         peer.table.domain(name, COLUMN_BYTES)
