@@ -3,8 +3,9 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 add_executable(
-  fablock-audit-client client/c_interface.cpp client/columns.cpp client/datasets.cpp client/locks.cpp
-                       client/main.cpp client/raw.cpp client/record.cpp client/section.cpp client/submit.cpp)
+  fablock-audit-client
+  client/ambush.cpp client/c_interface.cpp client/columns.cpp client/datasets.cpp client/locks.cpp client/main.cpp
+  client/raw.cpp client/record.cpp client/section.cpp client/submit.cpp)
 target_link_libraries(fablock-audit-client PRIVATE fablock::fablock CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 if(FABLOCK_TESTS AND FABLOCK_PYTHON)

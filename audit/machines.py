@@ -44,7 +44,7 @@ class Machine:
         members = [Member(self.host, role, self.region) for role in roles]
         dead_after_ms = self._dead_after_ms()
         members[0].lease_ms = LONGER_LEASE * dead_after_ms
-        faults = among([*schedule.PEER_FAULTS, schedule.revoke_sender], wanted)
+        faults = among([*schedule.PEER_FAULTS, *schedule.AMBUSHES, schedule.revoke_sender], wanted)
         with (
             self._conducting(members, tuning) as (recorder, fleet),
             recorder.call("load", busy=busy),

@@ -103,7 +103,8 @@ void append_to_several(const Handles& handles) {
   const Text text;
   const auto timeout = some_timeout();
   const Call call = begin_append(columns, text, {{"timeout", timeout.count()}});
-  const auto receipt = fablock::append_all(columns, text.bytes(), timeout);
+  static Site site{.odds = 8};
+  const auto receipt = ambushed(site, [&] { return fablock::append_all(columns, text.bytes(), timeout); });
   end_append(call, receipt);
   settle_if_need_be(handles, text, receipt);
 }

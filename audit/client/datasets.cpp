@@ -73,6 +73,8 @@ class Parts {
 
 template <class... Rows>
 fablock::Receipt add(const Dataset& dataset, bool submits, const Rows&... rows) {
+  static Site site{.odds = sizeof...(rows) == 1 ? 8 : 1};
+  const Ambush ambush(site);
   if (!submits) return dataset.append(rows..., some_timeout());
   const auto submission = dataset.submit(rows...);
   return submission ? submission->wait().value() : fablock::Receipt{.error = submission.error()};
@@ -154,7 +156,8 @@ void archive_dataset(const Handles& handles) {
   if (!range) return;
   const fablock::RowNumber before = range->end - (one_in(4) ? below(range->end - range->first + 1) : 0);
   const Call call("drop", {{"before", before}});
-  call.end(result_of(handles.dataset.drop_before(before, kUsualTimeout)));
+  static Site site;
+  call.end(result_of(ambushed(site, [&] { return handles.dataset.drop_before(before, kUsualTimeout); })));
 }
 
 bool scan_dataset(const Handles& handles) { return scan(handles.dataset).has_value(); }

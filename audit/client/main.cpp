@@ -127,6 +127,7 @@ int main(int count, char** words) {
   CLI11_PARSE(app, count, words);
 
   std::signal(SIGTERM, [](int) { audit::stopping = true; });
+  audit::Ambush::listen();
   audit::start_record(settings.record, settings.interface, settings.host);
   try {
     settings.interface == "c" ? audit::run_c(settings) : audit::run_cpp(settings);

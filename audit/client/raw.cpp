@@ -127,7 +127,9 @@ void transact(const Handles& handles) {
                                           {"transaction", text.word}});
     }
     const Call call = begin_append({column}, text, {{"abandoned", false}, {"transaction", text.word}});
-    const fablock::Receipt receipt = transaction.append(of_column.guard, text.bytes()).commit();
+    transaction.append(of_column.guard, text.bytes());
+    static Site site;
+    const fablock::Receipt receipt = ambushed(site, [&] { return transaction.commit(); });
     for (const Call& step : steps) step.end(result_of(receipt));
     end_append(call, receipt);
     for (Grant& grant : grants) {
@@ -179,7 +181,8 @@ void grow(const Handles& handles) {
   const std::uint64_t size = domain.size() + kPage;
   if (size > most_pages * kPage) return;
   const Call call("grow", {{"domain", domain.name()}, {"asked", size}});
-  const auto grown = domain.grow(size, kUsualTimeout);
+  static Site site;
+  const auto grown = ambushed(site, [&domain = domain, size] { return domain.grow(size, kUsualTimeout); });
   std::uint64_t last = 0;
   const bool peeked =
       grown && plain && domain.peek({{Read{size - sizeof last, bytes_of(last)}}}, kUsualTimeout);

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "ambush.hpp"
 #include "record.hpp"
 
 namespace audit {

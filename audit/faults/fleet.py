@@ -85,6 +85,14 @@ class Fleet:
                 if member.process:  # It has not been reaped, so the group is still its own.
                     os.killpg(member.process.pid, number)
 
+    def signal_only(self, member: Member, number: signal.Signals) -> int | None:
+        """Spares its children, and a client that is too new to have a handler. Gives its process id."""
+        with self._mutex:
+            if not (member.process and member.has_joined()):
+                return None
+            os.kill(member.process.pid, number)
+            return member.process.pid
+
     def kill(self, members: list[Member]) -> None:
         with self._mutex:
             self.send(members, signal.SIGKILL)  # All at once, before waiting for any.

@@ -98,6 +98,20 @@ def pause_host(world: World) -> Iterator[Hosts]:
     yield from pausing(world, world.some_host())
 
 
+@contextmanager
+def ambush(world: World) -> Iterator[Hosts]:
+    """A client stops itself inside a transaction, a growth or a commit. It is killed, or left a while."""
+    fleet = world.fleet
+    victim = random.choice([member for member in fleet.members if member.role == "c++"])
+    fleet.await_joined([victim])
+    if pid := fleet.signal_only(victim, signal.SIGUSR1):
+        await_condition(lambda: state(pid) in "TZX", "a client to stop itself")
+    if random.random() < 0.5:
+        fleet.kill([victim])
+    yield [victim.host]
+    fleet.send([victim], signal.SIGCONT)
+
+
 def tail(reader: fablock.ColumnReader) -> int:
     while True:
         with suppress(fablock.errors.Truncated):
@@ -245,6 +259,7 @@ def empty_disk(world: World) -> Iterator[Hosts]:
 
 
 PEER_FAULTS: list[Fault] = [kill_peer, pause_peer, kill_host, pause_host, revoke_host, kill_every_peer]
+AMBUSHES: list[Fault] = [ambush] * 3
 OFFER_FAULTS: list[Fault] = [revoke_sender] * 4
 HARMLESS_FAULTS: list[Fault] = [drop_connections, pause_server, kill_server]
 NETWORK_FAULTS: list[Fault] = [
