@@ -3,6 +3,7 @@
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
 #include "column/unlocked.hpp"
+#include "platform/side_by_side.hpp"
 
 namespace fablock {
 
@@ -27,6 +28,19 @@ Rows read_whole(const Column& column, const Bounds& bounds, Time deadline) {
   while (all.next < bounds.tail)
     add_rows(all, column.read({.from = all.next, .to = bounds.tail}, deadline).value());
   return all;
+}
+
+std::vector<Rows> read_wholes(std::span<const Column> columns, std::span<const Bounds> bounds,
+                              Time deadline) {
+  std::vector<Rows> read(columns.size());
+  const auto read_one = [&](std::size_t i) { read[i] = read_whole(columns[i], bounds[i], deadline); };
+  if (Peer* const peer = columns.size() > 1 ? &Access::open(columns[0].domain())->peer() : nullptr;
+      peer != nullptr && peer->pool().costs().network) {
+    side_by_side(peer->platform(), columns.size(), deadline, read_one);
+  } else {
+    for (std::size_t i = 0; i < columns.size(); ++i) read_one(i);
+  }
+  return read;
 }
 
 template <class RowOrRows>
@@ -95,11 +109,7 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
   for (;;) {
     Result<std::vector<Rows>> all = attempt([&] {
       const std::vector<Bounds> bounds = bounds_all(columns, until).value();
-      std::vector<Rows> read;
-      read.reserve(columns.size());
-      for (std::size_t i = 0; i < columns.size(); ++i)
-        read.push_back(read_whole(columns[i], bounds[i], until));
-      return read;
+      return read_wholes(columns, bounds, until);
     });
     if (!all.is(Errc::truncated)) return all;
     if (Access::open(columns.front().domain())->peer().platform().expired(until)) return all;

@@ -3,6 +3,8 @@
 
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
+#include "platform/interruption.hpp"
+#include "platform/side_by_side.hpp"
 #include "sim/check/checker.hpp"
 #include "sim/net/servers.hpp"
 
@@ -178,6 +180,33 @@ TEST(ServedWorld, AStalledStripeHoldsUpARevocationAndNoHeartbeat) {
     EXPECT_EQ(world.revoked_through(life.seat) >= life.life, peer == 0) << peer;
     EXPECT_EQ(world.revoked_through(life.seat) > 0, peer == 0) << peer;
   }
+}
+
+TEST(ServedWorld, JobsSideBySideShareTheirRoundTripsAndTheirCallersStop) {
+  World world({.servers = {{.round_trip = 20ms}}});
+  world.make_pool(kSpec);
+  Process& process = world.start_process();
+  const auto fabric = process.pool()->attach(0, 1);
+  const auto read_all = [&] {
+    side_by_side(process.platform(), 64, world.now() + 1h, [&](std::size_t line) {
+      const ScopedDeadline bounded(*fabric, world.now() + 1h);
+      read_word(*fabric, line * kLineBytes);
+    });
+  };
+  fabric->complete();
+  const Time start = world.now();
+  process.async(read_all).get();
+  EXPECT_LT(world.now() - start, 3 * 20ms);
+
+  world.servers().server(0).pause_for(1h);
+  std::stop_source stop;
+  auto stopped = process.async([&] {
+    const Interruption scope(stop.get_token(), "stopped");
+    return attempt(read_all);
+  });
+  world.run_for(100ms);
+  stop.request_stop();
+  EXPECT_FALSE(stopped.get());
 }
 
 TEST(ServedWorld, AJoinerDoesNotTakeAStalledDiskForTheSilenceOfEveryPeer) {

@@ -1,0 +1,42 @@
+#include "platform/side_by_side.hpp"
+
+#include <algorithm>
+
+#include "platform/fail.hpp"
+#include "platform/interruption.hpp"
+#include "platform/signal.hpp"
+
+namespace fablock::detail {
+
+void side_by_side(Platform& platform, std::size_t count, Time deadline,
+                  const std::function<void(std::size_t)>& job) {
+  constexpr std::size_t kMostTasks = 32;
+  const std::size_t task_count = std::min(count, kMostTasks);
+  // Tasks share one thread.
+  std::size_t next = 0;
+  std::optional<Error> failure;
+  std::stop_source stop;
+  Signal finished(platform);
+  const auto work = [&] {
+    const Interruption passed_on(stop.get_token(), "the call was interrupted");
+    while (next < count && !failure) {
+      const Result<> done = attempt([&] { job(next++); });
+      if (!done && !failure) failure = done.error();
+    }
+    finished.raise();
+  };
+
+  std::vector<std::unique_ptr<Activity>> tasks;
+  while (tasks.size() < task_count) tasks.push_back(platform.start_task(work));
+  for (std::uint32_t done = 0; done < task_count && !platform.expired(deadline); done = finished.ticket())
+    finished.wait(done, deadline);
+  const bool interrupted = Interruption::current() != nullptr && Interruption::current()->happened();
+  if (interrupted) stop.request_stop();
+  tasks.clear();
+  if (!failure) return;
+  throw interrupted && failure->code() == Errc::cancelled
+      ? Interruption::explain({Errc::timeout, failure->what()})
+      : *failure;
+}
+
+}  // namespace fablock::detail
