@@ -18,10 +18,11 @@ NEEDS_A_LIFE = {"joined", "lock", "read", "write", "check", "append", "pulse"}
 def waits(history: History) -> list[tuple[Call, Call]]:
     """Each look at the queue, with a waiter's grant after it.
 
-    The waiter's call is known by the clock, so only waiters on the holder's own machine are followed.
+    The waiter's call is known by the clock, so only waiters on the holder's own machine are followed. A peek
+    or a growth may be the call that waits.
     """
     locks: dict[tuple[str, str, int], list[Call]] = defaultdict(list)
-    for call in history.calls("lock"):
+    for call in history.calls("lock", "peek", "grow"):
         if call["domain"] == LEDGERS[0]:
             locks[call.client.machine, call.client.host, call.client.pid].append(call)
     found = []
@@ -34,7 +35,7 @@ def waits(history: History) -> list[tuple[Call, Call]]:
             ]
             # A call that gave up may have been the one that was seen.
             held = look.client.calls[look["guard"]]["epoch"]
-            if calls and all(call.ok and call["epoch"] > held for call in calls):
+            if calls and all(call.ok and call.get("epoch", 0) > held for call in calls):
                 found.append((look, min(calls, key=itemgetter("epoch"))))
     return found
 

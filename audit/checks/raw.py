@@ -33,7 +33,7 @@ def peeks_show_what_an_owner_left(history: History, verdict: Verdict) -> None:
 
 def landings(history: History) -> dict[str, set[bool]]:
     """For each transaction, whether the next owner to look found each word that it wrote, and each cut."""
-    found = defaultdict(set)
+    found: dict[str, set[bool]] = defaultdict(set)
     for grants in history.grants().values():
         pending: list[Call] = []
         for call in (call for grant in grants for call in grant.under):

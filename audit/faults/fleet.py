@@ -85,11 +85,11 @@ class Fleet:
                 if member.process:  # It has not been reaped, so the group is still its own.
                     os.killpg(member.process.pid, number)
 
-    def signal_only(self, member: Member, number: signal.Signals) -> int | None:
-        """Spares its children, and a client that is too new to have a handler. Gives its process id."""
+    def signal_only(self, member: Member, number: signal.Signals) -> int:
+        """Spares its children, and a client that is too new to have a handler. Gives its process id, or 0."""
         with self._mutex:
             if not (member.process and member.has_joined()):
-                return None
+                return 0
             os.kill(member.process.pid, number)
             return member.process.pid
 

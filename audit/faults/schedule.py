@@ -104,7 +104,8 @@ def ambush(world: World) -> Iterator[Hosts]:
     fleet = world.fleet
     victim = random.choice([member for member in fleet.members if member.role == "c++"])
     fleet.await_joined([victim])
-    if pid := fleet.signal_only(victim, signal.SIGUSR1):
+    pid = fleet.signal_only(victim, signal.SIGUSR1)
+    if pid:
         await_condition(lambda: state(pid) in "TZX", "a client to stop itself")
     if random.random() < 0.5:
         fleet.kill([victim])
