@@ -17,14 +17,14 @@ class Errand {
         task_(detail::system_platform().start_task([this, until = deadline_for({})] { run(until); })) {}
   Errand(const Errand&) = delete;
   ~Errand() {
-    cancelled_ = true;
     if (getpid() != process_) std::ignore = task_.release();  // A forked child has no such task.
+    if (task_) cancel();
     task_.reset();
   }
 
   // Readable once it has ended, with a result or cancelled.
   int descriptor() const { return beacon_.descriptor(); }
-  void cancel() { cancelled_ = true; }
+  void cancel() { stop_.request_stop(); }
 
   // The guards count as the calling thread's from now on.
   std::vector<SharedGuard> take() {
@@ -44,18 +44,12 @@ class Errand {
   }
 
  private:
-  struct Current {
-    const Errand* errand = nullptr;
-  };
-
   void run(Deadline deadline) {
-    detail::system_platform().locals().get<Current>().errand = this;
     {
-      const detail::Interruption interruption(
-          [] { return detail::system_platform().locals().get<Current>().errand->cancelled_.load(); });
+      const StopScope scope(stop_.get_token());
       result_ = body_(deadline);
     }
-    if (cancelled_) result_.reset();
+    if (stop_.stop_requested()) result_.reset();
     ended_ = true;
     beacon_.light();
   }
@@ -63,7 +57,7 @@ class Errand {
   const Body body_;
   const pid_t process_ = getpid();
   detail::Beacon beacon_;
-  std::atomic<bool> cancelled_ = false;
+  std::stop_source stop_;
   std::atomic<bool> ended_ = false;
   std::optional<Result<std::vector<Guard>>> result_;
   std::unique_ptr<detail::Activity> task_;

@@ -16,7 +16,7 @@ std::string spell_out_flock_option(const std::string& word) {
   const std::string name = word.substr(0, word.find('='));
   if (name.size() <= 2) return word;
   for (const std::string_view option :
-       {"--nonblocking", "--timeout", "--wait", "--conflict-exit-code", "--exclusive"}) {
+       {"--nonblocking", "--timeout", "--wait", "--conflict-exit-code", "--exclusive", "--verbose"}) {
     if (option.starts_with(name)) return std::string(option) + word.substr(name.size());
   }
   return word;
@@ -50,6 +50,7 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
           "The silence after which the lock is taken away (default: 10)")
       ->check(number_between(0.01, 3600))
       ->type_name("SECONDS");
+  command.add_flag("--verbose", job->verbose, "Say why, on giving up: with -w, that names the holder");
   command.add_flag("--mark-clean", job->mark_clean, "Clear the dirty notice if the command succeeds");
   add_size_option(command, "--size", job->size, "The domain's size if it is new (default: an equal share)");
   add_examples(command,

@@ -80,7 +80,7 @@ bool HandoverLock::lock(const Call& call) {
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
     if (pace.expired()) return queues && last_try();
 
-    if (!queues || !announce(pace)) pace.pause();
+    if (!queues || !announce(pace)) pace.pause(view_.index(), record_);
     if (look() && enters()) return true;
     if (record_.holder_epoch() != pace.epoch())
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);

@@ -14,6 +14,7 @@ struct ThreadHolds {
 // True if the thread that asked for this hold has others.
 bool end_count(LocalLock& local) {
   const auto holds = std::exchange(local.holds, nullptr);
+  if (holds) local.table->member().holds_ended.fetch_add(1, std::memory_order_relaxed);
   return !holds || --*holds != 0;
 }
 
@@ -152,6 +153,7 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   passage.stay();
   local.holds = member_.platform.locals().get<ThreadHolds>().count;
   ++*local.holds;
+  member_.holds_begun.fetch_add(1, std::memory_order_relaxed);
   local.owed = false;
   const bool queued = visit.contended && call.manner == Manner::wait;
   local.granted_at = queued ? member_.platform.now() : Time{};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lock/park.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -40,8 +42,29 @@ bool Pace::pause() {
   } else {
     nap = member_.yield_policy.crowded() ? pause_in_a_crowd(still, now) : pause_at_ease(still, now);
   }
+  // A command takes milliseconds to start, so its keeper need not be as prompt as a thread.
+  if (member_.runs_a_job && nap > 0ms) nap = std::max(nap, std::clamp<Duration>(still / 8, 3ms, 100ms));
   if (nap > 0ms) member_.platform.sleep_until(std::min(call_.deadline, now + nap));
   return true;
+}
+
+// While a death is unswept the waiter may have to repair. It still looks now and then, in case it has to
+// anyway.
+void Pace::pause(DomainIndex index, const Record& record) {
+  constexpr Duration kParkAfter = 1s;
+  constexpr Duration kLongestPark = 8s;
+  const Roster& roster = member_.roster;
+  const Time now = member_.platform.now();
+  const Duration still = now - still_since_.value_or(now);
+  const bool parks =
+      still > kParkAfter && call_.cancel == nullptr && roster.lives_swept() == roster.lives_revoked();
+  if (parks) {
+    park(member_, index, record, roster_ticket_,
+         std::min(call_.deadline, now + std::min(2 * still, kLongestPark)));
+  } else {
+    pause();
+  }
+  roster_ticket_ = roster.changed.ticket();
 }
 
 // A look sleeps for its answer. But every look loads the server, so only those near their turn look at once.

@@ -15,6 +15,8 @@ class Pace {
   }
   // False once the call has expired.
   bool pause();
+  // The same, for a waiter that has just seen this record. After long stillness it parks.
+  void pause(DomainIndex index, const Record& record);
   // Whether it sleeps until its turn, so that a grant before then would have to wait for it.
   bool dozing() const { return dozing_; }
 
@@ -35,6 +37,7 @@ class Pace {
   const Time began_ = member_.platform.now();
   Time spinning_since_ = began_;
   std::optional<Time> still_since_;
+  std::uint32_t roster_ticket_ = 0;  // From before the last look.
   Epoch epoch_ = 0;
   std::uint32_t seats_ahead_ = 0;
   std::int64_t grants_ahead_ = 0;

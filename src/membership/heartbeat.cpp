@@ -12,8 +12,15 @@ namespace {
 constexpr Duration kPauseBetweenReadings{120};
 constexpr int kLongerUnderStrain = 10;
 constexpr std::chrono::seconds kRestfulLease{2};
+constexpr std::chrono::seconds kIdleAfter{1};
 
 }  // namespace
+
+// Parked waiters must not go on counting on it.
+Heartbeat::~Heartbeat() {
+  member_.lookout.close();
+  member_.roster.changed.raise();
+}
 
 bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   member_.require_alive();
@@ -26,6 +33,10 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   strain_grace_ = strain_.note(began, announced_, member_.lease,
                                knows_roster ? member_.roster.live_count() : member_.peers_at_join);
   grace = std::max(grace, strain_grace_);
+  note_idleness(began);
+  if (idle_)
+    grace = std::max(
+        grace, member_.lease + std::chrono::ceil<std::chrono::milliseconds>(beat_interval(member_.lease)));
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
   post_beat(
       fabric, member_.layout, member_.seat,
@@ -33,9 +44,11 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   fabric.fence();
 
   member_.request_roster_bell();
-  silence_watch_.look(strain_grace_);
+  member_.lookout.request(fabric);
+  silence_watch_.look(strain_grace_, restful());
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
+  if (member_.lookout.show(fabric)) member_.roster.changed.raise();
   answer(bell, began);
 
   member_.repair_lives.revoke_given_up();
@@ -51,13 +64,30 @@ Duration Heartbeat::interval() const {
   return std::min({Duration(announced_), silence_watch_.next_look(), exit_watch_.next_look()});
 }
 
+// Where the region's own lease is that long, only a standby or a `fablock run` is.
+bool Heartbeat::restful() const {
+  const bool stands_by = member_.parked != 0 && member_.holds_begun == member_.holds_ended;
+  return member_.lease >= kRestfulLease &&
+         (member_.lease > member_.layout.geometry().dead_after || member_.runs_a_job || stands_by);
+}
+
+// Over a network a beat is dear. A peer that has held nothing lately makes every second one, and asks for
+// that much more time, which keeps nobody waiting.
+void Heartbeat::note_idleness(Time now) {
+  const std::uint32_t begun = member_.holds_begun;
+  if (std::exchange(holds_seen_, begun) != begun || member_.holds_ended != begun) last_busy_ = now;
+  idle_ = member_.pool.costs().network && now - last_busy_ > kIdleAfter;
+}
+
 // A peer that asked for seconds mostly sits idle. It is as prompt as the others only while a death is
 // unswept, so that it is soon missed if it stops in a repair.
 std::chrono::microseconds Heartbeat::own_interval() const {
   const bool sweeping = member_.roster.lives_swept() != member_.roster.lives_revoked();
-  const bool restful = member_.lease >= kRestfulLease && member_.lease > member_.layout.geometry().dead_after;
+  int slower = idle_ ? 2 : 1;
+  if (restful()) slower = member_.pool.costs().network ? 6 : 4;  // A reclaim must fit after it.
+  if (sweeping) slower = 1;
   return std::chrono::ceil<std::chrono::microseconds>(beat_interval(std::max(member_.lease, strain_grace_)) *
-                                                      (restful && !sweeping ? 4 : 1));
+                                                      slower);
 }
 
 void Heartbeat::answer(std::uint64_t bell, Time asked_at) {

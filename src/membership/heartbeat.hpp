@@ -12,6 +12,8 @@ class Heartbeat {
   Heartbeat(Member& member, const Occupant& me, Signal& wake)
       : member_(member), silence_watch_(member), exit_watch_(member, me, wake) {}
 
+  ~Heartbeat();
+
   // Until the next beat, the life may be silent for `grace` if that is longer than its lease.
   // False if the memory did not answer; then just call it again. Fails with Errc::revoked when the life is
   // over.
@@ -20,6 +22,8 @@ class Heartbeat {
   Duration interval() const;
 
  private:
+  bool restful() const;
+  void note_idleness(Time now);
   std::chrono::microseconds own_interval() const;
   void answer(std::uint64_t bell, Time asked_at);
 
@@ -27,6 +31,9 @@ class Heartbeat {
   SilenceWatch silence_watch_;
   ExitWatch exit_watch_;
   std::chrono::milliseconds strain_grace_{};
+  std::uint32_t holds_seen_ = 0;
+  Time last_busy_ = member_.platform.now();
+  bool idle_ = false;
   std::chrono::microseconds announced_ = own_interval();  // In the last beat.
   std::uint64_t bell_answered_ = 0;
   Time next_reading_ = Time::min();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "membership/lookout.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
@@ -65,10 +66,13 @@ class Member {
   std::uint32_t peers_at_join = 0;
   bool runs_a_job = false;  // It is a `fablock run`.
   QueuedThreads queued_threads;
+  Lookout lookout;
   Roster roster;
   RepairLives repair_lives{*this};
   YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
+  std::atomic<std::uint32_t> holds_begun{0}, holds_ended{0};
+  std::atomic<std::uint32_t> parked{0};  // Threads that sleep behind a long hold.
   std::atomic<bool> over{false};
 
  private:

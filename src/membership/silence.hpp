@@ -41,6 +41,8 @@ class Silence {
   Duration length() const { return length_; }
   // Between that life's beats. Once it is late, a slower observer must look this often.
   Duration interval() const { return interval_; }
+  // Whether it beats as seldom as only a peer with a lease of seconds does.
+  bool resting() const { return interval_ > 2 * beat_interval(lease_); }
   bool late() const { return length_ >= 2 * interval(); }
   bool beating() const { return heard_ && !late(); }
   Duration time_left() const { return std::max(lease_, grace_) - length_; }

@@ -49,9 +49,24 @@ std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
   return seats;
 }
 
-void SilenceWatch::look(Duration grace) {
+// Restful peers are slow to miss the seats after them, so the prompt peer before them looks past them.
+void SilenceWatch::add_a_prompt_one(std::vector<Seat>& seats) const {
+  constexpr std::size_t kFurthest = 16;
+  const auto rests = [&](Seat seat) { return silences_.contains(seat) && silences_.at(seat).resting(); };
+  while (!seats.empty() && seats.size() < kFurthest && std::ranges::all_of(seats, rests)) {
+    std::optional<Seat> next = member_.roster.next_live(seats.back() + 1);
+    if (!next) next = member_.roster.next_live(0);
+    if (!next || *next == member_.seat || *next == seats.front()) return;
+    seats.push_back(*next);
+  }
+}
+
+void SilenceWatch::look(Duration grace, bool restful) {
+  restful_ = restful;
   const std::vector<Seat> next = next_seats();
-  const std::vector<Seat> seats = with_the_silent(next);
+  std::vector<Seat> seats = next;
+  if (!restful) add_a_prompt_one(seats);
+  seats = with_the_silent(std::move(seats));
   const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
   const Time now = member_.platform.now();
 
@@ -77,6 +92,7 @@ void SilenceWatch::look(Duration grace) {
 Duration SilenceWatch::next_look() const {
   Duration soonest = Duration::max();
   for (const auto& [seat, silence] : silences_) {
+    if (restful_ && !silence.late() && !silence.dead()) continue;
     if (silence.late()) soonest = std::min(soonest, silence.interval());
     soonest = std::min(soonest, silence.dead() ? kWhileRevoking : silence.time_left());
   }

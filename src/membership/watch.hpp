@@ -15,8 +15,9 @@ class SilenceWatch {
   explicit SilenceWatch(Member& member) : member_(member) {}
 
   // Reads the watched beats in one batch, which ends any reads that the caller has requested too. It allows
-  // every life at least `grace`.
-  void look(Duration grace);
+  // every life at least `grace`. A `restful` watcher looks no sooner for a short lease, until that life is
+  // late.
+  void look(Duration grace, bool restful);
   // How soon a life that is late needs another look.
   Duration next_look() const;
 
@@ -25,6 +26,7 @@ class SilenceWatch {
 
   std::vector<Seat> next_seats() const;
   std::vector<Seat> with_the_silent(std::vector<Seat> seats) const;
+  void add_a_prompt_one(std::vector<Seat>& seats) const;
   void adjust_width(std::span<const Seat> seats);
   void revoke_the_dead();
   void fence_silent_repairers();
@@ -32,6 +34,7 @@ class SilenceWatch {
 
   Member& member_;
   std::size_t width_ = kLeastWidth;
+  bool restful_ = false;
   std::map<Seat, Silence> silences_;
   std::map<Seat, Life> repair_lives_;  // Of the late, as they were when they became so.
   JobEnder jobs_{member_.platform, member_.fabric, member_.layout};

@@ -47,14 +47,21 @@ class Interruption {
     std::atomic<const std::atomic<std::uint32_t>*> word{nullptr};
   };
 
+  Duration longest_sleep(Time now);
+
   std::function<bool()> asked_;
   std::stop_token stop_;
   const char* why_ = nullptr;
   Waker waker_;
   std::stop_callback<std::reference_wrapper<const Waker>> on_stop_{stop_, std::cref(waker_)};
   Interruption* outer_;
-  std::optional<Time> next_poll_;
+  std::optional<Time> first_poll_;
+  Time next_poll_{};
+  bool just_asked_ = false;
   bool happened_ = false;
 };
+
+// Its callbacks may make system calls, which the upper layers leave to this one.
+void request_stop(std::stop_source& source);
 
 }  // namespace fablock::detail

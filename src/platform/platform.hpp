@@ -70,6 +70,9 @@ class Platform {
   virtual std::unique_ptr<Activity> start_task(std::function<void()> body) = 0;
   // The same on a second thread, so that no busy task is ahead of it. It must do little between its waits.
   virtual std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) = 0;
+  // Runs `body` to its end as such a task, where that spares its answers from the network a hand-over between
+  // threads. It throws what `body` throws.
+  virtual void run_beside_sockets(const std::function<void()>& body) { body(); }
   virtual bool in_task() = 0;
   // Those of the calling thread or task.
   virtual Locals& locals() = 0;

@@ -9,6 +9,7 @@
 #include <climits>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 #include <utility>
 
@@ -124,6 +125,12 @@ std::unique_ptr<Activity> SystemPlatform::start_task(std::function<void()> body)
 
 std::unique_ptr<Activity> SystemPlatform::start_urgent_task(std::function<void()> body) {
   return TaskLoop::start(TaskLoop::urgent, std::move(body));
+}
+
+void SystemPlatform::run_beside_sockets(const std::function<void()>& body) {
+  std::packaged_task<void()> task(body);
+  start_urgent_task([&task] { task(); }).reset();
+  task.get_future().get();
 }
 
 bool SystemPlatform::in_task() { return Task::current() != nullptr; }

@@ -19,6 +19,7 @@ class SystemPlatform : public Platform {
   std::unique_ptr<Activity> start_thread(std::string_view name, std::function<void()> body) override;
   std::unique_ptr<Activity> start_task(std::function<void()> body) override;
   std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) override;
+  void run_beside_sockets(const std::function<void()>& body) override;
   bool in_task() override;
   Locals& locals() override;
   std::uint32_t lifeline() override;

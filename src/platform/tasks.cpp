@@ -20,6 +20,7 @@ using Word = std::atomic<std::uint32_t>;
 
 // How long tasks that keep each other busy may keep the loop from its sockets and timers.
 constexpr std::chrono::microseconds kLongestRound{200};
+constexpr std::chrono::milliseconds kLongSleep{20};
 constexpr unsigned kTurnsBetweenClockReads = 16;
 
 // Those who wait for the words whose addresses have one hash.
@@ -152,7 +153,8 @@ std::unique_ptr<Activity> TaskLoop::start(Kind kind, std::function<void()> body)
 }
 
 TaskLoop::TaskLoop(Kind kind)
-    : thread_(system_platform().start_thread(kind == urgent ? "fablock-urgent" : "fablock-tasks",
+    : kind_(kind),
+      thread_(system_platform().start_thread(kind == urgent ? "fablock-urgent" : "fablock-tasks",
                                              [this] { run(); })) {}
 
 TaskLoop::~TaskLoop() {
@@ -224,14 +226,18 @@ void TaskLoop::ring_alarms(Time now) {
 }
 
 // Most deadlines never come, so the timer is only ever moved earlier, and may ring for nobody.
+// But the urgent loop is all that an idle peer runs, and there a needless wake-up is dear. So it times its
+// long sleeps with no timer, to the millisecond.
 void TaskLoop::idle() {
-  if (!alarms_.empty() && alarms_.begin()->deadline_ < timer_set_for_) {
-    timer_.expires_at(timer_set_for_ = alarms_.begin()->deadline_);
+  const Time next = alarms_.empty() ? kNever : alarms_.begin()->deadline_;
+  const bool sleeps_long = kind_ == urgent && next != kNever && next > now() + kLongSleep;
+  if (!sleeps_long && next < timer_set_for_) {
+    timer_.expires_at(timer_set_for_ = next);
     timer_.async_wait([this](const std::error_code& moved) {
       if (!moved) timer_set_for_ = kNever;
     });
   }
-  io_.run_one();
+  sleeps_long ? io_.run_one_until(next) : io_.run_one();
   const std::lock_guard lock(mutex_);
   idle_ = false;
 }

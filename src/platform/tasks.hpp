@@ -82,6 +82,7 @@ class TaskLoop {
   void ring_alarms(Time now);
   void idle();
 
+  const Kind kind_;
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{io_.get_executor()};
   asio::steady_timer timer_{io_};

@@ -74,8 +74,10 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     const Time until = submitter.resolve(deadline);
     Receipt ended = submitter.append(job, until);
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
-    if (ended.is(Errc::timeout) && ended.outcome == Outcome::not_committed && until > job->queued_at)
-      ended.error = Access::open(column.domain())->timed_out();
+    if (!ended.is(Errc::timeout)) return ended;
+    const Error& error = ended.error.value();
+    ended.error = until > job->queued_at ? Access::open(column.domain())->timed_out(error.what())
+                                         : Interruption::explain(error);
     return ended;
   });
   return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};

@@ -35,10 +35,8 @@ Result<Guard> lock_by(OpenDomain& domain, Deadline deadline, Errc if_taken) {
   auto holding = domain.peer().call([&] { return acquire(domain, until, if_taken != Errc::busy); });
   if (holding && *holding) return Access::guard(*std::move(holding));
   if (!holding && !holding.is(Errc::timeout)) return holding.error();
-  if (until <= began) return Error(if_taken, holding ? domain.not_granted() : holding.error().what());
-  if (holding) return domain.timed_out();
-  domain.peer().tally.count_timeout();
-  return holding.error();
+  const std::string cause = holding ? domain.not_granted() : holding.error().what();
+  return until > began ? domain.timed_out(cause) : Error(if_taken, cause);
 }
 
 // Everyone locks in order of index, so nobody waits in a circle.

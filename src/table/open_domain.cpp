@@ -166,7 +166,7 @@ const std::shared_ptr<Tie>& Holding::tie() {
   return tie_;
 }
 
-LossNotice& Holding::loss_notice() {
+Notice& Holding::loss_notice() {
   if (!loss_notice_) loss_notice_ = tenure_->losses.add();
   return *loss_notice_;
 }
@@ -216,8 +216,7 @@ std::string OpenDomain::not_granted() {
   return trouble.empty() ? text("domain '", entry_.name, "' is held by another owner") : trouble;
 }
 
-Error OpenDomain::timed_out() {
-  std::string cause = not_granted();
+Error OpenDomain::timed_out(std::string cause) {
   const std::shared_ptr<Holding> holding = bound();
   if (holding && holding->fabric().trouble().empty()) {
     const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_.index); });

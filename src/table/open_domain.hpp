@@ -48,7 +48,7 @@ class Holding {
 
   // Those of the present guard, made at their first use.
   const std::shared_ptr<Tie>& tie();
-  LossNotice& loss_notice();
+  Notice& loss_notice();
   // Ends both, before that guard's release.
   void end_guard();
 
@@ -87,7 +87,7 @@ class Holding {
   LocalLock& local_;
   std::optional<Hold> hold_;
   std::shared_ptr<Tie> tie_;
-  std::shared_ptr<LossNotice> loss_notice_;
+  std::shared_ptr<Notice> loss_notice_;
   Epoch existed_at_ = 0;
   Blank blank_{*tenure_->member, entry_};
 };
@@ -115,7 +115,7 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   // Why the deadline has passed.
   std::string not_granted();
   // The error of a wait that has run out, which it counts. It reads the region to name the holder.
-  Error timed_out();
+  Error timed_out(std::string cause);
 
   Attachment attachment;
 

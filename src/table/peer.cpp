@@ -206,10 +206,20 @@ void Peer::live_one_life() {
 // Returns when the peer leaves, and throws when the life ends any other way.
 void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
   Member& member = *tenure->member;
-  const Time noticed = platform_.now() + member.notice();
   member.fabric.expedite();
   Heartbeat heartbeat(member, me, wake_keeper_);
   std::optional<Sweeper> sweeper;
+  const auto beat = [&] { beat_until_leaving(tenure, heartbeat, sweeper); };
+  pool_->costs().network ? platform_.run_beside_sockets(beat) : beat();
+  sweeper.reset();
+  leave(*tenure);
+}
+
+void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat,
+                              std::optional<Sweeper>& sweeper) {
+  Member& member = *tenure->member;
+  const Time noticed = platform_.now() + member.notice();
+  member.fabric.expedite();
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
     const Time began = platform_.now();
     const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
@@ -225,8 +235,6 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
     }
     wake_keeper_.wait(ticket, next_beat);
   }
-  sweeper.reset();
-  leave(*tenure);
 }
 
 // Marking itself spares the others a sweep. A life that may not leaves as if it had died.

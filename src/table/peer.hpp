@@ -14,6 +14,8 @@
 
 namespace fablock::detail {
 
+class Sweeper;
+
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
   // Migrates the region if need be, joins, and starts the threads that beat, sweep and rejoin. No life is
@@ -70,6 +72,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void keep();
   void live_one_life();
   void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me);
+  void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat,
+                          std::optional<Sweeper>& sweeper);
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);

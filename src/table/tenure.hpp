@@ -3,7 +3,7 @@
 
 #include "catalogue/writer.hpp"
 #include "lock/lock_table.hpp"
-#include "table/loss.hpp"
+#include "platform/notice.hpp"
 
 namespace fablock::detail {
 
@@ -14,7 +14,7 @@ struct Tenure {
   const std::unique_ptr<Member> member;
   LockTable locks;
   CatalogueWriter catalogue{locks};
-  LossNotices losses;
+  Notices losses;
 };
 
 }  // namespace fablock::detail

@@ -31,7 +31,7 @@ void Tie::outlast(DomainIndex column, Epoch epoch) {
 
 void Tie::close(Member& member) {
   Platform& platform = member.platform;
-  unlocking_.request_stop();
+  request_stop(unlocking_);
   Time heard = platform.now();
   for (Duration nap = 10us;; nap = std::min<Duration>(2 * nap, 5ms)) {
     const Result<bool> decided = attempt([&] { return all_decided(member); });

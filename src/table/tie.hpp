@@ -10,6 +10,7 @@
 
 #include "lock/record.hpp"
 #include "membership/member.hpp"
+#include "platform/interruption.hpp"
 
 namespace fablock::detail {
 
@@ -29,7 +30,7 @@ class Tie {
   };
 
   // For a guard that is not held.
-  Tie() { unlocking_.request_stop(); }
+  Tie() { request_stop(unlocking_); }
   Tie(const Peer& peer, const Member& member, DomainIndex index)
       : peer(&peer), life{member.seat, member.life}, index(index) {}
 

@@ -26,6 +26,7 @@ struct Job {
   std::uint64_t size = 0;
   Patience patience;
   int conflict_status = 1;
+  bool verbose = false;
   bool mark_clean = false;
 
   detail::Duration lease() const { return region.options.lease; }

@@ -9,7 +9,6 @@
 #include "fabric/locate.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
-#include "platform/interruption.hpp"
 #include "platform/job.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -23,8 +22,6 @@ using Clock = Deadline::Clock;
 
 // Somebody creating another domain is no conflict, so even -n waits a little for the catalogue.
 constexpr std::chrono::seconds kLeastWaitToCreate{5};
-// A wait with no deadline could not be interrupted.
-constexpr std::chrono::years kLongestWait{100};
 constexpr std::chrono::seconds kLongestConfirmation{2};
 constexpr std::chrono::milliseconds kRetryPause{20};
 
@@ -36,31 +33,15 @@ detail::JobName name_job(const Front& front) {
 // Makes the peer go by the front's process number, and show that it runs a job.
 class KeeperPlatform : public detail::SystemPlatform {
  public:
-  KeeperPlatform(const Front& front, detail::Time deadline)
-      : process_(front.process), job_(name_job(front)), deadline_(deadline) {}
+  explicit KeeperPlatform(const Front& front) : process_(front.process), job_(name_job(front)) {}
 
   const detail::JobName& job() const { return job_; }
   detail::ProcessId process() override { return process_; }
   std::uint32_t lifeline() override { return job_.lifeline(); }
 
-  // The lock's naps suit holds of microseconds. A job may wait for hours, and should cost nothing meanwhile.
-  void sleep_until(detail::Time time) override {
-    if (std::this_thread::get_id() == waiter_) {
-      const detail::Time start = now();
-      const auto nap = std::min<detail::Duration>(time - start, kLongestNap / kNapFactor) * kNapFactor;
-      time = std::max(time, std::min(start + nap, deadline_));
-    }
-    SystemPlatform::sleep_until(time);
-  }
-
  private:
-  static constexpr int kNapFactor = 100;
-  static constexpr std::chrono::milliseconds kLongestNap{100};
-
-  const std::thread::id waiter_ = std::this_thread::get_id();
   detail::ProcessId process_;
   detail::JobName job_;
-  detail::Time deadline_;
 };
 
 // One life's try at the job.
@@ -73,25 +54,43 @@ class Keeper {
         child_(child),
         supervisor_(supervisor),
         deadline_(deadline),
-        platform_(front, deadline),
+        platform_(front),
         table_(detail::open_table(platform_, detail::open_pool(job.region.path, job.region.options),
                                   detail::default_protocol(), joining_by(job.region, deadline))) {}
 
   // Throws only before the command has started.
   int run() {
     Result<Guard> guard = acquire();
-    if (guard.is(Errc::timeout) || guard.is(Errc::busy)) return job_.conflict_status;
+    if (guard.is(Errc::timeout) || guard.is(Errc::busy)) return give_up(guard.error());
+    guard->on_loss([this](const Error&) { supervisor_.ask_for_confirmation(); }).value();
+    // It outlasts the guard, and so its life must.
+    const std::shared_ptr<detail::Holding> holding = detail::Access::shared_holding(*guard);
+    const detail::Lookout::Post post = watch_for_eviction(*holding->tenure().member);
     start(*guard);
     for (;;) {
       const std::optional<Ending> ending = supervisor_.wait_for_ending();
       // A command that was killed may have been killed by a revoker.
       if (ending && ending->status != 128 + SIGKILL) return release(*guard, *ending);
-      if (const Result<> held = confirm(*guard); !held) return lost(*guard, held.error());
+      if (const Result<> held = confirm(*guard, ending || eviction_seen_); !held)
+        return lost(*guard, held.error());
       if (ending) return release(*guard, *ending);
     }
   }
 
  private:
+  int give_up(const Error& why) const {
+    if (job_.verbose) complain(why.what());
+    return job_.conflict_status;
+  }
+
+  detail::Lookout::Post watch_for_eviction(detail::Member& member) {
+    const auto check = [this, word = eviction_word(member.layout, member.life)](const detail::Line& claim) {
+      if (claim[0] == word && !eviction_seen_.exchange(true)) supervisor_.ask_for_confirmation();
+      return false;
+    };
+    return {member.lookout, detail::Layout::seat(member.seat).claim(), check};
+  }
+
   void start(Guard& guard) {
     const detail::Holding& holding = *detail::Access::holding(guard);
     const Child::Start start{{holding.tenure().member->layout.salt(), holding.entry().index, guard.epoch()},
@@ -124,11 +123,13 @@ class Keeper {
   bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.process.number)); }
 
   // Fails only if the lock is lost. If the region does not answer, the supervisor is just not told.
-  Result<> confirm(Guard& guard) {
+  // The heartbeat's word will do, unless it is to `ask` the region.
+  Result<> confirm(Guard& guard, bool ask = true) {
     const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
     const detail::Time beat = member.unaccused_until() - member.lease;
     const Result<bool> evicted = detail::attempt([&] {
       member.require_alive();
+      if (!ask) return false;
       const detail::ScopedDeadline bounded(member.fabric, Clock::now() + kLongestConfirmation);
       return is_evicted(member.fabric, member.layout, member.seat, member.life);
     });
@@ -170,6 +171,7 @@ class Keeper {
   BeatTimes beat_times_{BeatTimes::Reading{}};
   KeeperPlatform platform_;
   const Table table_;
+  std::atomic<bool> eviction_seen_ = false;
   bool evicted_ = false;
 };
 
@@ -180,9 +182,8 @@ int run_keeper(const Job& job, const Front& front) {
   Child child(job.words, front.original_mask);
   setsid();  // Out of reach of what is sent to the front's process group.
   Supervisor supervisor(job, front, child);
-  const detail::Interruption interruption(Supervisor::wait_is_called_off);
-  const detail::Time deadline =
-      std::min(deadline_after(job.patience).from(Clock::now()), Clock::now() + kLongestWait);
+  const StopScope scope(Supervisor::calling_off());
+  const detail::Time deadline = deadline_after(job.patience).from(Clock::now());
   for (;;) {
     const Result<int> status =
         detail::attempt([&] { return Keeper(job, front, child, supervisor, deadline).run(); });

@@ -19,11 +19,10 @@ using detail::Duration;
 constexpr std::chrono::seconds kStragglersGrace{1};
 // How long the other thread has to withdraw its request and leave, once its wait is called off.
 constexpr std::chrono::seconds kLongestWithdrawal{2};
-// Well within the time that `fablock revoke` gives a keeper.
-constexpr std::chrono::milliseconds kLongestUnconfirmed{250};
+constexpr std::chrono::seconds kLongestUnconfirmed{1};
 constexpr int kLooksInALease = 8;
 
-std::atomic<bool> called_off = false;
+std::stop_source called_off;
 
 detail::Descriptor open_timer() {
   detail::Descriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
@@ -57,7 +56,7 @@ void Supervisor::dismiss() {
   thread_.join();
 }
 
-bool Supervisor::wait_is_called_off() { return called_off; }
+std::stop_token Supervisor::calling_off() { return called_off.get_token(); }
 
 void Supervisor::confirm(Time beat) {
   const std::scoped_lock lock(mutex_);
@@ -76,11 +75,14 @@ bool Supervisor::start(const Child::Start& start) {
 }
 
 std::optional<Ending> Supervisor::wait_for_ending() {
-  std::unique_lock lock(mutex_);
   const Duration period = std::min<Duration>(job_.lease() / kLooksInALease, kLongestUnconfirmed);
-  changed_.wait_for(lock, period, [this] { return ending_.has_value(); });
+  news_.wait(news_seen_, Deadline::Clock::now() + period);
+  news_seen_ = news_.ticket();
+  const std::scoped_lock lock(mutex_);
   return ending_;
 }
+
+void Supervisor::ask_for_confirmation() { news_.raise(); }
 
 void Supervisor::watch() {
   std::unique_lock lock(mutex_);
@@ -98,8 +100,8 @@ void Supervisor::watch() {
     wait_for_event(until);
     lock.lock();
   }
-  changed_.notify_all();
-  if (called_off && !changed_.wait_for(lock, kLongestWithdrawal, [this] { return dismissed_; })) {
+  news_.raise();
+  if (wait_is_called_off() && !changed_.wait_for(lock, kLongestWithdrawal, [this] { return dismissed_; })) {
     abandon(Cause::left, ending_.value_or(Ending{EX_SOFTWARE}).status, {});
   }
 }
@@ -176,7 +178,7 @@ void Supervisor::check_lease(Time now) {
 void Supervisor::call_off_wait(int status) {
   child_.signal(SIGKILL);
   ending_ = Ending{.status = status, .executed = false};
-  called_off = true;
+  called_off.request_stop();
 }
 
 void Supervisor::kill_tree() {

@@ -9,6 +9,8 @@
 #include "cli/run/job.hpp"
 #include "cli/run/lease.hpp"
 #include "cli/run/process_tree.hpp"
+#include "platform/signal.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::cli {
 
@@ -26,7 +28,8 @@ class Supervisor {
   ~Supervisor() { dismiss(); }
 
   // The front or the command went before the start, and there is an ending. A process has one supervisor.
-  static bool wait_is_called_off();
+  static bool wait_is_called_off() { return calling_off().stop_requested(); }
+  static std::stop_token calling_off();
 
   // The lock is still held, and its peer last beat at that time. The command is frozen half a lease later.
   void confirm(BootClock::time_point beat);
@@ -34,6 +37,8 @@ class Supervisor {
   bool start(const Child::Start& start);
   // Waits until the next confirmation is due, at the longest.
   std::optional<Ending> wait_for_ending();
+  // Cuts that wait short. It does not wait for a scan of processes, so any thread may call it.
+  void ask_for_confirmation();
   // Kills whatever still runs, and stops watching.
   void dismiss();
 
@@ -61,6 +66,9 @@ class Supervisor {
   bool suspended_ = false;  // By the terminal's job control, which keeps the lock as it would with flock(1).
   Time front_ran_;
   std::optional<Time> command_ended_;
+
+  detail::Signal news_{detail::system_platform()};  // Of an ending, or that a confirmation is wanted.
+  std::uint32_t news_seen_ = 0;
 
   std::mutex mutex_;  // Guards the rest. The thread holds it except while it sleeps.
   std::condition_variable changed_;

@@ -321,11 +321,13 @@ void Link::hang_up(std::string trouble) {
 }
 
 // When the task must look again. After a recent run it does so anyway, and so the next need not wake it.
+// Beats come too seldom to gain by that.
 Time Link::plan() {
   const Time now = platform_.now();
   const Lock lock(mutex_);
   Time due = std::min(next_departure(), search_ ? search_->due() : overdue_at());
-  if (now < last_sent_ + kSuspectAfter) due = std::min(due, last_sent_ + kSuspectAfter);
+  if (attach_.urgent == 0 && now < last_sent_ + kSuspectAfter)
+    due = std::min(due, last_sent_ + kSuspectAfter);
   if (wanted_ && !search_ && stream_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);
   return task_due_ = due;
 }

@@ -1,4 +1,4 @@
-#include "table/loss.hpp"
+#include "platform/notice.hpp"
 
 #include <thread>
 
@@ -6,7 +6,10 @@
 
 namespace fablock::detail {
 
-void LossNotice::listen(Callback callback) {
+Notice::Notice() = default;
+Notice::~Notice() = default;
+
+void Notice::listen(Callback callback) {
   std::unique_lock lock(mutex_);
   if (const std::optional<Error> cause = cause_) {
     lock.unlock();
@@ -19,21 +22,21 @@ void LossNotice::listen(Callback callback) {
   });
 }
 
-int LossNotice::descriptor() {
+int Notice::descriptor() {
   const std::lock_guard lock(mutex_);
   if (!beacon_) beacon_.emplace();
   if (cause_) beacon_->light();
   return beacon_->descriptor();
 }
 
-void LossNotice::withdraw() {
+void Notice::withdraw() {
   decltype(listeners_) leaving;
   const std::lock_guard lock(mutex_);
   leaving.swap(listeners_);
   beacon_.reset();
 }
 
-void LossNotice::give(const Error& cause) {
+void Notice::give(const Error& cause) {
   std::unique_lock lock(mutex_);
   if (cause_) return;
   cause_ = cause;
@@ -45,8 +48,8 @@ void LossNotice::give(const Error& cause) {
   if (!heard || !attempt([&] { std::thread(tell).detach(); })) tell();
 }
 
-std::shared_ptr<LossNotice> LossNotices::add() {
-  const auto notice = std::make_shared<LossNotice>();
+std::shared_ptr<Notice> Notices::add() {
+  const auto notice = std::make_shared<Notice>();
   const std::lock_guard lock(mutex_);
   if (end_) notice->give(*end_);
   if (notices_.size() == notices_.capacity())
@@ -55,10 +58,10 @@ std::shared_ptr<LossNotice> LossNotices::add() {
   return notice;
 }
 
-void LossNotices::give(const Error& cause) {
+void Notices::give(const Error& cause) {
   std::unique_lock lock(mutex_);
   if (cause.code() == Errc::revoked) end_ = cause;
-  const std::vector<std::weak_ptr<LossNotice>> all = std::exchange(notices_, {});
+  const std::vector<std::weak_ptr<Notice>> all = std::exchange(notices_, {});
   lock.unlock();
   for (const auto& each : all) {
     if (const auto notice = each.lock()) notice->give(cause);

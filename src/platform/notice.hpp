@@ -1,4 +1,4 @@
-// Tells a holder that it has lost its lock, though it makes no call.
+// Bad news for a program that makes no call, by callback or descriptor: that a guard has lost its lock.
 #pragma once
 
 #include <functional>
@@ -14,9 +14,12 @@
 namespace fablock::detail {
 
 // One guard's. It is given at most once.
-class LossNotice {
+class Notice {
  public:
   using Callback = std::function<void(const Error&)>;
+
+  Notice();
+  ~Notice();
 
   // These are for the guard's thread. After withdraw() no callback runs, but one that has called it.
   void listen(Callback callback);
@@ -35,15 +38,15 @@ class LossNotice {
 };
 
 // Those of one life.
-class LossNotices {
+class Notices {
  public:
-  std::shared_ptr<LossNotice> add();
+  std::shared_ptr<Notice> add();
   // To the guards of the moment. After Errc::revoked, to later ones too.
   void give(const Error& cause);
 
  private:
   std::mutex mutex_;
-  std::vector<std::weak_ptr<LossNotice>> notices_;
+  std::vector<std::weak_ptr<Notice>> notices_;
   std::optional<Error> end_;
 };
 
