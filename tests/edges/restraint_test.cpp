@@ -1,5 +1,6 @@
 // What a peer leaves undone, because others would wait for it.
 #include "membership/seats.hpp"
+#include "platform/job.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
 #include "tests/edges/rig.hpp"
@@ -42,6 +43,37 @@ TEST(AnUnlock, KeepsItsCoreWhileItsThreadHoldsAnotherLock) {
   EXPECT_GT(yields_in_many_unlocks(), 0);
   const Guard outer = table.domain("outer")->lock().value();
   EXPECT_EQ(yields_in_many_unlocks(), 0);
+}
+
+class Keeper : public Rig {
+ public:
+  std::uint32_t lifeline() override { return detail::JobName(getpid(), getpid(), 0).lifeline(); }
+};
+
+TEST(APeerThatRunsAJob, NeverRepairsAsItselfAndTakesANewLifeIfItMustRepair) {
+  const TemporaryRegion region;
+  Keeper keeper;
+  std::atomic<int> repairs = 0;
+  keeper.on_mark = [&](std::string_view branch) { repairs += branch == "repair.began" ? 1 : 0; };
+  const Table table = keeper.open(region.path(), {.lease = 1h}).value();
+  const Identity first = table.identity();
+  Guard own = table.domain("own")->lock().value();
+  const detail::Roster& roster = detail::Access::holding(own)->tenure().member->roster;
+  const Domain wanted = table.domain("wanted").value();
+  const Table victim = Table::open(region.path(), {.rejoin = false, .lease = 1h}).value();
+  const Guard dead = victim.find("wanted")->lock().value();
+
+  const auto end = [&](Identity life) {
+    revoke(region.path(), life);
+    ring_roster_bell(keeper, *detail::open_pool(region.path(), {})->administer());
+    return eventually([&] { return roster.known_revoked(life.seat, life.life); });
+  };
+  ASSERT_TRUE(end({first.seat, first.life - 1}) && end(victim.identity()));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(repairs, 0);
+  own.unlock().value();
+  EXPECT_TRUE(wanted.lock(60s).is(Errc::revoked));
+  EXPECT_TRUE(wanted.lock(60s).value().dirty());
 }
 
 TEST(APeerWithALongLease, LeavesTheStartOfASweepOnDirectToOthers) {
