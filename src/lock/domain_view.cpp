@@ -74,6 +74,14 @@ Seat DomainView::request_turns(Seat cursor, int count) const {
   return cursor;
 }
 
+// This peer's sweeper leaves the domain to its waiter, and on a slow link the usual patience is all of
+// promise 4's time.
+Duration DomainView::patience() const {
+  constexpr std::chrono::milliseconds kAfterADeath{10};
+  const bool unswept = member_.roster.lives_swept() != member_.roster.lives_revoked();
+  return unswept ? std::min<Duration>(tuning().patience(), kAfterADeath) : tuning().patience();
+}
+
 void DomainView::remember_heir(const std::optional<Heir>& heir) {
   last_heir_ = heir ? std::uint64_t{heir->seat} << 32 | heir->life : 0;
   if (!handed_to_the_dead()) return;

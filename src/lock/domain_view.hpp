@@ -139,6 +139,9 @@ class DomainView {
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
   Seat request_turns(Seat cursor, int count) const;
 
+  // How long the record may stand still before a waiter asks why.
+  Duration patience() const;
+
   // Whoever grants must see to an heir that turns out dead, since every sweep may have passed already.
   void remember_heir(const std::optional<Heir>& heir);
   // Any thread may ask.

@@ -239,8 +239,7 @@ bool HandoverLock::out_of_patience() {
     return false;
   }
   const bool early = still_.early_questions > 0;
-  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : view_.tuning().patience()))
-    return false;
+  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : view_.patience())) return false;
   still_.asked_at = now;
   if (!early) return true;
   --still_.early_questions;

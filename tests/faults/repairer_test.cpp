@@ -138,6 +138,25 @@ TEST(Repairers, ThatHaveNoRepairLifeLeftRepairAsThemselves) {
   EXPECT_TRUE(ann.domain.try_lock());
 }
 
+// Its sweeper leaves the domain to the thread that waits for it.
+TEST(LoneSurvivor, ThatWaitsBehindASlowLinkIsGrantedInTime) {
+  for (const Duration round_trip : {2ms, 8ms, 12ms}) {
+    for (const Duration asked_before : {0ms, 100ms, 200ms, 300ms, 400ms}) {
+      Cluster cluster({.world = served(round_trip)});
+      const Peer &ann = cluster.join(), &eve = cluster.join();
+      const Guard dead = eve.lock();
+      std::optional<Asking> asking;
+      if (asked_before != 0ms) asking.emplace(ann.ask(10s));
+      cluster.world.run_for(asked_before);
+      cluster.crash(eve);
+      const detail::Time revoked_at = cluster.world.now();
+      if (!asking) asking.emplace(ann.ask(10s));
+      EXPECT_TRUE(asking->get().value().dirty());
+      EXPECT_LT(cluster.world.now() - revoked_at, kLimit) << round_trip / 1ms << " ms";
+    }
+  }
+}
+
 TEST(LoneSurvivor, OfManyPeersReclaimsAllTheirDomainsInTime) {
   constexpr std::uint32_t kPeers = kSanitized ? 32 : 256, kDomains = 16 * kPeers;
   Cluster cluster({.seats = kPeers, .domains = kDomains + 1});
