@@ -84,7 +84,8 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     charged_ -= job->charge;
     job->part.column->charged -= job->charge;
     job->part.column->tries = {};
-    job->rows = std::vector<std::byte>();
+    job->rows.clear();
+    job->rows.shrink_to_fit();
     job->bulk.reset();
     if (!job->blocking) account_for(job);
     if (job->receipts) job->receipts->add(job->tag, job->receipt);

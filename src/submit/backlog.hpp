@@ -114,6 +114,7 @@ Jobs Backlog::take(Lock& /*lock*/, ColumnQueue& column, Job::Place place, std::s
   std::size_t bytes = 0;
   while (!column.waiting.empty() && !column.waiting.front()->joint() && accept(*column.waiting.front())) {
     Job& job = *column.waiting.front();
+    if (column.waiting.size() > 1) prefetch(**std::next(column.waiting.begin()));
     bytes += job.bytes();
     if (bytes > max_bytes && (!taken.empty() || place == Job::Place::offered)) break;
     job.place = place;

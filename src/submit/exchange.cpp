@@ -41,13 +41,11 @@ void Exchange::serve(Lock& lock, Adoption adoption) {
 
 void Exchange::visit_at(Lock& lock, ColumnQueue& column, Time time) {
   column.stage = ColumnQueue::Stage::due;
-  to_visit_.emplace(time, &column);
+  to_visit_.add(column, time);
   due_ = next_due(lock);
 }
 
-Time Exchange::next_due(const Lock& /*lock*/) const {
-  return std::min(next_pass_, to_visit_.empty() ? kNever : to_visit_.top().first);
-}
+Time Exchange::next_due(const Lock& /*lock*/) const { return std::min(next_pass_, to_visit_.next_due()); }
 
 Time Exchange::drive(Driver driver) {
   if (due_.load() == kNever) return kNever;
@@ -65,12 +63,12 @@ Time Exchange::drive(Driver driver) {
 ColumnQueue* Exchange::claim_due(Time now) {
   const Lock lock(submitter_.backlog);
   // A lock that has just been taken for serving must not wait for other columns.
-  if (to_visit_.empty() || to_visit_.top().first > now || (!to_serve_.empty() && !driving_ && !resident_))
-    return nullptr;
-  ColumnQueue* const column = to_visit_.top().second;
-  to_visit_.pop();
+  ColumnQueue* const column = !to_serve_.empty() && !driving_ && !resident_ ? nullptr : to_visit_.take(now);
+  if (column == nullptr) return nullptr;
   due_ = next_due(lock);
   column->stage = ColumnQueue::Stage::claimed;
+  column->tries.others_due = to_visit_.next_due() <= now;
+  if (!column->waiting.empty()) prefetch(*column->waiting.front());
   return column;
 }
 

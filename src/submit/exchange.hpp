@@ -4,8 +4,7 @@
 // memory whoever calls the library drives it, and the task only picks up what callers have left.
 #pragma once
 
-#include <queue>
-
+#include "submit/agenda.hpp"
 #include "submit/sender.hpp"
 #include "submit/server.hpp"
 #include "submit/spare_core.hpp"
@@ -42,7 +41,6 @@ class Exchange {
 
  private:
   enum class Driver : std::uint8_t { caller, task, tidier };
-  using Due = std::pair<Time, ColumnQueue*>;
 
   // The task, in exchange_task.cpp.
   void run();
@@ -75,7 +73,7 @@ class Exchange {
   Time looked_for_map_ = Time::min();
   std::vector<ColumnQueue*> to_offer_;
   std::vector<Adoption> to_serve_;
-  std::priority_queue<Due, std::vector<Due>, std::greater<>> to_visit_;
+  Agenda to_visit_;
   Time next_pass_ = kNever;
   bool driving_ = false;
   std::atomic<bool> resident_{false};

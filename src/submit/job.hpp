@@ -1,6 +1,7 @@
 // One call of submit() or append(), and the queue of a column's calls.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <list>
 #include <stop_token>
 
@@ -34,14 +35,14 @@ struct Job {
   template <class Visit>
   void for_each_row(Visit&& visit) const {
     if (lent) return visit(*lent);
-    detail::for_each_row(rows, visit);
+    detail::for_each_row({rows.data(), rows.size()}, visit);
   }
   std::size_t bytes() const { return bulk ? bulk->bytes : lent ? lent->size() : rows.size(); }
   bool may_land_in(LifeId life) const { return tied_to == 0 || tied_to == life; }
   bool joint() const { return !other_parts.empty(); }
 
   // These are fixed once it is queued.
-  std::vector<std::byte> rows;  // Packed. A joint job has one for each column.
+  boost::container::small_vector<std::byte, 72> rows;  // Packed. A joint job has one for each column.
   std::optional<Bytes> lent;  // In place of them: the large row of a caller that waits, and writes it itself.
   std::shared_ptr<const Bulk> bulk;  // In place of them: a dataset's rows that are written as blocks.
   std::uint64_t lines = 0;           // That the rows take in a column.
@@ -72,6 +73,12 @@ struct Job {
 };
 
 using Jobs = std::list<std::shared_ptr<Job>>;
+
+// Behind a backlog a job has long left the processor's cache. Its lines are then best fetched side by side.
+inline void prefetch(const Job& job) {
+  for (std::size_t at = 0; at < sizeof job; at += kLineBytes)
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(&job) + at, /*for writing*/ 1);
+}
 
 // Jobs that share one fate, and are on their way back from a hold that has ended.
 struct Returned {
@@ -112,6 +119,7 @@ struct Tries {
   Epoch grants_missed = 0;
   std::uint32_t withdrawals = 0;  // From the lock's queue, in order to offer.
   bool was_away = false;          // Since its last look, this peer has missed one that was due.
+  bool others_due = false;        // Other columns wait for the thread that makes this try.
   bool watched = false;           // The last was longer than one look.
   bool stalled = false;           // The last was turned away.
   bool in_task = false;           // It waits for something that a brief try cannot outlast.

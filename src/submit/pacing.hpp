@@ -23,6 +23,8 @@ inline constexpr int kAccessesForAnOffer = 16;
 inline constexpr Duration kCommitAfterDeadline = 2500ms;
 // Mailboxes that have not been used for this long are closed and wiped.
 inline constexpr Duration kCloseAfter = 1s;
+// So many columns of a stripe have their first tries at once. Each takes a task, and with it about 25 KB.
+inline std::uint32_t most_first_visits(std::uint32_t stripes) { return std::max(512 / stripes, 32U); }
 // While the peer has no life.
 inline constexpr Duration kRetryLife = 2ms;
 
@@ -30,7 +32,7 @@ inline constexpr Duration kRetryLife = 2ms;
 
 // A try watches a held column for this long. A caller that waits anyway can sit out a repair.
 inline constexpr Duration kWatch = 20us;
-inline constexpr Duration kWatchIfBlocking = 90us;
+inline constexpr Duration kWatchIfBlocking = 400us;
 // While the column stands still, a try is one look, but for one in so many.
 inline constexpr std::uint32_t kWatchEvery = 4;
 // A try that is this late had no thread, or waited behind others.
@@ -67,18 +69,21 @@ inline constexpr Duration kTrustCoreFor = 1s;
 
 // ---- A holder that serves ----
 
+// Where a time has a count of passes beside it, both must run out. A stalled server, or a stall of this peer,
+// must not end every hold at once: all peers would then visit all columns.
 struct Stay {
-  Duration idle;                // It leaves when no rows have come for this long.
+  Duration idle;                // It leaves when no rows have come for this long,
+  std::uint32_t idle_passes;    // and in this many passes.
   Duration longest;             // Or after this long in any case.
   std::uint32_t fewest_passes;  // Before it heeds the bell, so that queued submitters can leave and offer.
   std::uint32_t passes_for_each_look;  // At the bell, or at the record of a hold that has not answered.
   std::uint32_t passes_for_an_answer;  // A parcel that has none after so many is overdue.
 };
 
-inline constexpr Stay kCallersStay{20us, 100us, 2, 1, 0};
-inline constexpr Stay kTasksStay{60us, Duration::max(), 2, 4, 0};
+inline constexpr Stay kCallersStay{20us, 0, 100us, 2, 1, 0};
+inline constexpr Stay kTasksStay{60us, 0, Duration::max(), 2, 4, 0};
 inline Stay network_stay(const Costs& costs) {
-  return {std::clamp<Duration>(128 * costs.access, 20ms, 1s), Duration::max(), 12, 4, 6};
+  return {std::clamp<Duration>(128 * costs.access, 20ms, 1s), 64, Duration::max(), 12, 4, 6};
 }
 
 }  // namespace fablock::detail::pacing

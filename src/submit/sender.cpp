@@ -8,7 +8,7 @@ namespace {
 
 // A holder that is silent is revoked long before this many times `dead_after`. So it has missed the parcel.
 constexpr int kDeadAftersForAnAnswer = 4;
-constexpr int kAccessesForAnAnswer = 256;
+constexpr std::uint32_t kPassesForAnAnswer = 256;
 
 Cell record_of(const Member& member, const ColumnQueue& column) {
   return {member.layout.domain(column.entry().index).record(), member.layout.salt()};
@@ -183,9 +183,9 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
   } else {
     // An ended life's parcel may never have reached the holder.
     const bool orphan = !mailbox.outbox.belongs_to(member.seat, member.life);
-    const Duration patience = std::max(kDeadAftersForAnAnswer * member.layout.geometry().dead_after,
-                                       kAccessesForAnAnswer * member.pool.costs().access);
-    if ((orphan || now - offer.sent > patience) && !std::exchange(route.forced, true)) {
+    const bool missed = offer.passes > kPassesForAnAnswer &&
+                        now - offer.sent > kDeadAftersForAnAnswer * member.layout.geometry().dead_after;
+    if ((orphan || missed) && !std::exchange(route.forced, true)) {
       submitter_.start_interruption(lock, column);
     }
     return;

@@ -7,7 +7,8 @@ namespace fablock::detail {
 
 void Server::adopt(Adoption adoption, Time now) {
   const DomainIndex index = adoption.column->entry().index;
-  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), now, now});
+  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), now, now})
+      .first->second.last_row_in_pass = pass_;
 }
 
 // A hold that has not said that it serves has no parcels yet.
@@ -58,7 +59,10 @@ void Server::commit(Time now) {
     served.end = store_jobs(*served.holding, owner.tail(), served.own);
     for (; addressed(); ++parcel) store_parcel(served, owner, *parcel);
     owner.ring.flush(owner.tail(), *served.end);
-    if (*served.end != owner.tail()) served.last_row = now;
+    if (*served.end != owner.tail()) {
+      served.last_row = now;
+      served.last_row_in_pass = pass_;
+    }
     if (*served.end == owner.tail() && served.declared) served.end.reset();
   }
   parcels_.clear();
@@ -143,7 +147,8 @@ void Server::load(const pacing::Stay& stay, Time now) {
 bool Server::should_leave(Served& served, const pacing::Stay& stay, Time now) {
   Hold& hold = served.holding->hold();
   if (served.closing || submitter_.stopping() || hold.wanted_locally()) return true;
-  if (now - served.last_row > stay.idle || now - served.since > stay.longest) return true;
+  const bool idle = now - served.last_row > stay.idle && pass_ - served.last_row_in_pass >= stay.idle_passes;
+  if (idle || now - served.since > stay.longest) return true;
   return served.looks_at_bell && hold.wanted();
 }
 

@@ -55,6 +55,7 @@ class Server {
     std::optional<CommitRoom> room{};
     Token token{};
     std::uint32_t passes = 0;
+    std::uint64_t last_row_in_pass = 0;
     bool declared = false;  // The record says that it is serving.
     bool posted = false;    // The commit is under way.
     bool closing = false;   // It takes nothing more (O2).

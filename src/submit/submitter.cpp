@@ -34,7 +34,8 @@ Submitter::Submitter(Peer& peer)
       peer_(peer),
       platform_(peer.platform()),
       layout_(peer.layout()),
-      over_network_(peer.pool().costs().network) {
+      over_network_(peer.pool().costs().network),
+      first_visits_(layout_.geometry().stripes) {
   for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe)
     exchanges_.emplace_back(*this, stripe);
 }
@@ -110,6 +111,8 @@ void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
     column.stage = Stage::claimed;
     first.state = Job::kLeading;
     if (first.sleeping != 0) lock.wake(first.state);
+  } else if (over_network_ && tries.count == 0 && first.may_offer && !tries.need_patience(now)) {
+    queue_first_visit(lock, column);
   } else if (patient) {
     start_work(lock, column, [this, &column] { visit(column, nullptr, kNever); });
   } else {
@@ -140,11 +143,37 @@ void Submitter::start_task(Lock& lock, std::function<void()> body,
 
 void Submitter::start_work(Lock& lock, ColumnQueue& column, std::function<void()> body) {
   column.stage = Stage::claimed;
-  start_task(lock, std::move(body), [this, &column](Lock& lock, const Error& error) {
-    give_up_returned(lock, column, error);
-    backlog.refuse_if(lock, column, error, [](const Job& job) { return !job.blocking; });
-    dispatch(lock, column, {});
+  start_task(lock, std::move(body),
+             [this, &column](Lock& lock, const Error& error) { fail_work(lock, column, error); });
+}
+
+void Submitter::queue_first_visit(Lock& lock, ColumnQueue& column) {
+  FirstVisits& visits = first_visits_[layout_.stripe_of(column.entry().index)];
+  column.stage = Stage::claimed;
+  visits.columns.push_back(&column);
+  if (visits.tasks == pacing::most_first_visits(layout_.geometry().stripes)) return;
+  ++visits.tasks;
+  const auto work = [this, &visits] {
+    while (ColumnQueue* next = visits.next_or_retire(Lock(backlog))) visit(*next, nullptr, kNever);
+  };
+  start_task(lock, work, [this, &visits](Lock& lock, const Error& error) {
+    if (--visits.tasks != 0) return;
+    for (ColumnQueue* next : std::exchange(visits.columns, {})) fail_work(lock, *next, error);
   });
+}
+
+ColumnQueue* Submitter::FirstVisits::next_or_retire(const Lock& /*lock*/) {
+  if (columns.empty()) --tasks;
+  if (columns.empty()) return nullptr;
+  ColumnQueue* const next = columns.front();
+  columns.pop_front();
+  return next;
+}
+
+void Submitter::fail_work(Lock& lock, ColumnQueue& column, const Error& error) {
+  give_up_returned(lock, column, error);
+  backlog.refuse_if(lock, column, error, [](const Job& job) { return !job.blocking; });
+  dispatch(lock, column, {});
 }
 
 void Submitter::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {

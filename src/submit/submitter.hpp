@@ -70,6 +70,15 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void start_task(Lock& lock, std::function<void()> body, std::function<void(Lock&, const Error&)> failed);
 
  private:
+  // Of one stripe, over a network. A first try ends within pacing::kLookFor, so columns can take turns at a
+  // few tasks.
+  struct FirstVisits {
+    ColumnQueue* next_or_retire(const Lock& lock);
+
+    std::deque<ColumnQueue*> columns;
+    std::uint32_t tasks = 0;
+  };
+
   void close();
   void wind_down();
   Exchange& exchange_of(const ColumnQueue& column) {
@@ -88,6 +97,8 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   // in doubt `at_any_cost` and has a token.
   std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
   void start_work(Lock& lock, ColumnQueue& column, std::function<void()> body);
+  void queue_first_visit(Lock& lock, ColumnQueue& column);
+  void fail_work(Lock& lock, ColumnQueue& column, const Error& error);
 
   // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
   void visit(ColumnQueue& column, Job* leader, Time deadline);
@@ -120,7 +131,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   Burst burst_;
   std::atomic<Time> rested_{};
   std::atomic<Time> offers_paused_until_{Time::min()};
-  std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;  // The backlog's lock guards it.
+  // The backlog's lock guards these two.
+  std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;
+  std::vector<FirstVisits> first_visits_;
   std::deque<Exchange> exchanges_;
   TaskSet tasks_{platform_};
 };

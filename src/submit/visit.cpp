@@ -70,7 +70,8 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
   if (brief) {
     // Most stalls are a holder that has lost its core, so one look will do. A longer one repairs if need be.
     if (now - tries.due > pacing::kLate) tries.was_away = true;
-    tries.watched = !tries.stalled || earlier % pacing::kWatchEvery == 0;
+    const bool at_leisure = !tries.stalled && !std::exchange(tries.others_due, false);
+    tries.watched = at_leisure || earlier % pacing::kWatchEvery == pacing::kWatchEvery - 1;
     return Call{Manner::look,
                 tries.watched ? now + (first->blocking ? pacing::kWatchIfBlocking : pacing::kWatch) : now};
   }
@@ -133,13 +134,18 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
   // Its columns would stall for the whole of its lease if it stopped.
   if (member.lease > layout_.geometry().dead_after) return false;
   if (offers_paused_until_.load() > now) return false;
+  const bool crowded = member.yield_policy.crowded();
   {
     Lock lock(backlog);
     if (column.waiting.empty() || !Server::takes(*column.waiting.front(), holding)) return false;
     Exchange& exchange = exchange_of(column);
     if (exchange.is_resident(lock)) return false;
+    // Those who are blocked behind it would soon stand in the lock's queue, and lose their cores there.
+    const bool overtaken =
+        column.waiting.front()->blocking && column.tries.grants_missed + visit.passed != 0 && crowded;
     const bool queued = column.tries.need_a_place(now) || column.tries.must_wait;
-    if (!over_network_ && !queued && !(is_hot(column) && exchange.has_spare_core(lock, now))) return false;
+    if (!over_network_ && !queued && !overtaken && !(is_hot(column) && exchange.has_spare_core(lock, now)))
+      return false;
   }
   return exchange_of(column).find_mailboxes(member);
 }
