@@ -126,6 +126,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
     platform.mark("join.lost_seat", seat);
     return nullptr;
   }
+  platform.mark("join.won_seat", seat);
   or_give_up(*member, [&] {
     mark_lives_that_nobody_won(*member);
     Occupant me = applicant.who;

@@ -167,7 +167,8 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
 void Peer::keep() {
   while (!leaving_) {
     const Result<> life = attempt([&] { live_one_life(); });
-    if (life || (life.is(Errc::revoked) && rejoin_)) continue;
+    // A life that no caller has seen is simply replaced.
+    if (life || (life.is(Errc::revoked) && (rejoin_ || identity().life == 0))) continue;
     // The first join fails where a rejoin would wait, since its caller is there to be told.
     const bool rejoining = rejoin_ && identity().life != 0;
     if (!rejoining || !wait_out(life.error()))

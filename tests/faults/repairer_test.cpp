@@ -6,7 +6,7 @@ namespace {
 
 constexpr Duration kLimit = sim::Checker::kReclaimLimit;
 
-enum class Mishap { paused, killed, thread_stalled };
+enum class Mishap { paused, killed, thread_stalled, cut_off };
 
 // Eve has died holding the domain, and Ann holds another. With Bob's sweeper held back, Ann is the repairer.
 class StruckRepairer : public Trio {
@@ -56,6 +56,7 @@ class StruckRepairer : public Trio {
     struck = true;
     if (mishap == Mishap::paused) ann.process.pause_for(1s);
     if (mishap == Mishap::killed) ann.process.kill();
+    if (mishap == Mishap::cut_off) ann.process.cut_off_for(1s);
     if (mishap == Mishap::thread_stalled) ann.process.sleep_for(1s);
   }
 };
@@ -103,6 +104,18 @@ TEST_P(Repairer, ThatHasNoRepairLifeLeftAndStopsAtAnyStepHoldsNobodyUp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Repairer, testing::Values(Mishap::paused, Mishap::killed, Mishap::thread_stalled));
+
+TEST(Repairers, ThatAreCutOffAtAnyStepHoldNobodyUpAndKeepTheirOwnLocks) {
+  at_every_step([&](std::uint64_t step) {
+    StruckRepairer scene(served(500us));
+    if (!scene.strike(step, Mishap::cut_off)) return false;
+    const Result<Guard> next = scene.bob.domain.lock(scene.revoked_at + kLimit);
+    EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
+    scene.world.run_for(2s);
+    EXPECT_TRUE(scene.own.check());
+    return true;
+  });
+}
 
 TEST(Repairers, ThatAreFencedAndHaveNoOtherSurvivorMendWhatTheyTore) {
   at_every_step([&](std::uint64_t step) {

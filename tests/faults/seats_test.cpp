@@ -1,7 +1,9 @@
 // Taking seats without atomics, and watching for silence.
 #include <set>
 
-#include "tests/faults/cluster.hpp"
+#include "membership/check.hpp"
+#include "sim/net/servers.hpp"
+#include "tests/faults/trio.hpp"
 
 namespace fablock::test {
 namespace {
@@ -16,6 +18,60 @@ TEST(Seats, GoToOneJoinerEachHoweverTheyRace) {
     lost += cluster.marks("join.lost_seat");
   }
   EXPECT_GT(lost, 0U);
+}
+
+TEST(Seats, GoToOneOfTwoJoinersWhereverTheFirstStalls) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    at_every_step([&](std::uint64_t step) {
+      Cluster cluster({.seats = 1, .dead_after = 20ms, .world = {.seed = seed, .hazard_one_in = 2}});
+      sim::Process& first = cluster.world.start_process();
+      first.before_write(detail::Layout::seat(0).claim(), [&] {
+        first.at_step(
+            step, [&] { first.pause_for(1ms); }, "fablock-beat");
+      });
+      auto joining = first.async([&] { return first.open(); });
+      cluster.await([&] { return first.paused() || joining.done(); });
+      const bool contending = cluster.marks("join.won_seat") == 0;
+      const Result<Table> second = cluster.world.start_process().open();
+      EXPECT_NE(bool(joining.get()), bool(second));
+      return contending;
+    });
+  }
+}
+
+TEST(Seats, AreTakenAgainByAJoinerThatIsRevokedBeforeItsCallerKnows) {
+  Cluster cluster({.seats = 1});
+  sim::Process& joiner = cluster.world.start_process();
+  joiner.before_write(detail::Layout::roster_bell(), [&] {
+    joiner.before_read(detail::Layout::roster_bell(), [&] {
+      cluster.world.revoke(0, detail::kLifeStep);
+      joiner.sleep_for(1ms);
+    });
+  });
+  EXPECT_EQ(joiner.open({.rejoin = false})->identity().life, 2 * detail::kLifeStep);
+}
+
+TEST(Seats, HaveAZeroedBellNamedUntilTheNextBeatRingsOverIt) {
+  Trio trio;
+  sim::Process& checker = trio.world.start_process();
+  const auto pool = checker.pool();
+  const auto observer = pool->observe();
+  const auto faults = [&] { return check_seats(*observer, *pool, trio.world.layout()); };
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  for (const Peer* peer : trio.peers) peer->process.pause_for(1ms);
+  trio.world.run_for(100us);
+  detail::write_word(trio.world.memory(), detail::Layout::roster_bell(), 0);
+  EXPECT_THAT(faults(), testing::ElementsAre(testing::HasSubstr("roster bell")));
+  trio.world.run_for(100ms);
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
+TEST(Seats, AreLostByAPeerWhoseBeatsArriveButGetNoAnswer) {
+  Cluster cluster({.dead_after = 1500ms, .world = served(2ms)});
+  const Peer &deaf = cluster.join(), &other = cluster.join();
+  const Guard held = deaf.lock();
+  cluster.world.servers().wires().cut(sim::kAnyMachine, deaf.process.number(), 10s);
+  EXPECT_TRUE(other.domain.lock(4s));
 }
 
 TEST(Seats, GoToACrowdThatFillsThemAllAtOnceWithNoPeerRevoked) {
