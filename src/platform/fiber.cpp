@@ -1,10 +1,11 @@
 #include "platform/fiber.hpp"
 
+#include <sys/mman.h>
+#include <unistd.h>
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
 
-#include <boost/context/protected_fixedsize_stack.hpp>
 #include <cstring>
 
 #include "platform/fail.hpp"
@@ -40,27 +41,42 @@ void switch_call_stack(void*& from, void*& to, bool for_ever) {
 }
 #endif
 
+// A guard made by mprotect() is a mapping of its own, and a process may have only 65,530. Linux 6.13 and
+// later can do without, which the simulator needs for its largest runs.
+context::stack_context map_stack() {
+  constexpr int kInstallGuard = 102;  // MADV_GUARD_INSTALL
+  const auto guard_bytes = static_cast<std::size_t>(getpagesize());
+  const std::size_t size = kStackBytes + guard_bytes;
+  void* const base = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  if (base != MAP_FAILED) {
+    if (madvise(base, guard_bytes, kInstallGuard) == 0 || mprotect(base, guard_bytes, PROT_NONE) == 0)
+      return {.size = size, .sp = static_cast<char*>(base) + size};
+    munmap(base, size);
+  }
+  fail(Errc::system, "there is no memory for another task's stack");
+}
+
+void unmap(const context::stack_context& stack) { munmap(static_cast<char*>(stack.sp) - stack.size, stack.size); }
+
 }  // namespace
 
 Stacks::~Stacks() {
-  for (auto& stack : spare_) context::protected_fixedsize_stack(kStackBytes).deallocate(stack);
+  for (auto& stack : spare_) unmap(stack);
 }
 
-context::stack_context Stacks::take() try {
+context::stack_context Stacks::take() {
   const std::lock_guard lock(mutex_);
-  if (spare_.empty()) return context::protected_fixedsize_stack(kStackBytes).allocate();
+  if (spare_.empty()) return map_stack();
   const context::stack_context stack = spare_.back();
   spare_.pop_back();
   return stack;
-} catch (const std::bad_alloc&) {
-  fail(Errc::system, "there is no memory for another task's stack");
 }
 
 void Stacks::give(context::stack_context stack) {
   ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - kStackBytes, kStackBytes);
   const std::lock_guard lock(mutex_);
   if (spare_.size() < kMostSpareStacks) return spare_.push_back(stack);
-  context::protected_fixedsize_stack(kStackBytes).deallocate(stack);
+  unmap(stack);
 }
 
 struct Fiber::StackSource {
