@@ -32,6 +32,25 @@ MirrorReport describe(MirrorReport report, const Answer& answer) {
   return report;
 }
 
+bool takes_part(const Answer& answer) {
+  return answer && answer->numbers.report.standing != mirror::Standing::stopped;
+}
+
+// The URL may be from before a mirror was moved.
+void follow_moves(std::vector<std::string>& addresses, std::vector<Answer>& answers,
+                  const word::Secret& secret) {
+  const auto guide = std::ranges::find_if(answers, takes_part);
+  if (guide == answers.end() || addresses.size() != mirror::kMirrors) return;
+  for (std::size_t place = 0; place < addresses.size(); ++place) {
+    const std::string& moved = (*guide)->addresses.at(place);
+    if (takes_part(answers[place]) || std::ranges::count(addresses, moved) != 0) continue;
+    if (Answer there = detail::attempt([&] { return mirror::Status::ask(moved, secret, kPatience); })) {
+      addresses[place] = moved;
+      answers[place] = std::move(there);
+    }
+  }
+}
+
 // A leader knows each lag at one moment. With none, the logs are compared.
 void add_lags(std::span<MirrorReport> stripe, const std::vector<Answer>& answers) {
   const mirror::Status::Numbers* leader = nullptr;
@@ -74,11 +93,12 @@ MirrorReports ask_mirrors(const RegionArguments& region) {
   }
   MirrorReports mirrors;
   for (std::uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
+    std::vector<std::string> addresses = stripes[stripe];
     std::vector<Answer> answers;
-    for (std::uint32_t place = 0; place < stripes[stripe].size(); ++place) {
-      answers.push_back(asked[mirrors.size()].get());
-      mirrors.push_back(describe({stripe, place, stripes[stripe][place]}, answers.back()));
-    }
+    while (answers.size() < addresses.size()) answers.push_back(asked[mirrors.size() + answers.size()].get());
+    follow_moves(addresses, answers, secret);
+    for (std::uint32_t place = 0; place < addresses.size(); ++place)
+      mirrors.push_back(describe({stripe, place, addresses[place]}, answers[place]));
     add_lags(std::span(mirrors).last(answers.size()), answers);
   }
   return mirrors;

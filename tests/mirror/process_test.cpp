@@ -131,12 +131,18 @@ TEST_F(Mirrors, ReplaceAFileThatHasLostItsLabelOrItsEnd) {
 TEST_F(Mirrors, ShutOutAPausedLeaderThatWasReplacedAtAnotherAddress) {
   const Number mirror = cluster_.leader();
   const std::string old_log = cluster_.file(mirror) + ".log";
+  const std::string old_url = cluster_.url();
   const std::unique_ptr<Child> old = cluster_.move(mirror);
   old->pause();
   bring_back(mirror);
   old->resume();
   EXPECT_TRUE(eventually([&] {
     return detail::text(std::ifstream(old_log).rdbuf()).find("has replaced it") != std::string::npos;
+  }));
+  EXPECT_TRUE(eventually([&] {
+    const std::string shown = cluster_.run({"status", old_url}).output;
+    return shown.find(cluster_.address(mirror)) != std::string::npos &&
+           shown.find("cannot be read") == std::string::npos;
   }));
   expect_it_has_everything(mirror);
 }

@@ -258,7 +258,7 @@ void Link::answered(const Reply& reply) {
   fruitless_moves_ = 0;
   lock.unlock();
   last_search_ = Time::min();
-  remote_.measured(now - request.sent);
+  remote_.measured(now - request.sent, request.recorded);
   request.reply.assign(reply.rest.begin(), reply.rest.end());
 }
 

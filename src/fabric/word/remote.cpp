@@ -49,7 +49,9 @@ void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcom
 }
 
 // A moving average, in which one stall counts for little.
-void Remote::measured(Duration round_trip) {
+void Remote::measured(Duration round_trip, bool wrote) {
+  if (wrote && (shortest_write() == 0ns || round_trip < shortest_write()))
+    shortest_write_.store(round_trip, std::memory_order_relaxed);
   const Duration usual = this->round_trip();
   const Duration sample = usual == 0ns ? round_trip : std::min(round_trip, 3 * usual);
   round_trip_.store(usual == 0ns ? sample : usual + (sample - usual) / 16, std::memory_order_relaxed);

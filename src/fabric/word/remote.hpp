@@ -44,10 +44,12 @@ class Remote {
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
-  void measured(Duration round_trip);
+  void measured(Duration round_trip, bool wrote);
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   // What the network alone takes.
   Duration shortest_round_trip() const { return shortest_.load(std::memory_order_relaxed); }
+  // With the servers' disks. Zero before the first write.
+  Duration shortest_write() const { return shortest_write_.load(std::memory_order_relaxed); }
   // How long a server may take before it counts as not answering.
   Duration patience() const;
 
@@ -68,7 +70,8 @@ class Remote {
   mutable std::mutex mutex_;  // For the region, the leaders and their terms' names.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
-  std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()};
+  std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()},
+      shortest_write_{Duration::zero()};
 };
 
 }  // namespace fablock::detail::word

@@ -28,9 +28,9 @@ void for_each(Accesses::Stripes stripes, Visit visit) {
 }
 
 // Bulk keeps no more under way than fills a link of a byte a nanosecond. That is all that is ahead of others.
-std::size_t backlog_allowed(std::uint64_t size, const Remote& remote) {
+std::size_t backlog_allowed(std::uint64_t size, Duration round_trip) {
   if (size <= kPieceBytes) return kMaxBacklogBytes;
-  return std::clamp<std::size_t>(remote.shortest_round_trip() / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
+  return std::clamp<std::size_t>(round_trip / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
 }
 
 void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
@@ -255,7 +255,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
   Accesses& mine = accesses();
   check(mine, address, size);
   if (size > 0) mine.fetched.forget(address, size);
-  const std::size_t allowed = backlog_allowed(size, remote_);
+  const std::size_t allowed = backlog_allowed(size, remote_.shortest_write());
   for (std::uint64_t done = 0; done < size;) {
     const std::uint32_t stripe = stripe_of(address + done);
     Link& link = link_of(mine, stripe);
@@ -282,7 +282,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
 
 // Queues reads of the range's words, or of its start. False if it timed out.
 bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
-  const std::size_t allowed = backlog_allowed(size, remote_);
+  const std::size_t allowed = backlog_allowed(size, remote_.shortest_round_trip());
   const Address end =
       (address + std::min(size, kMaxPrefetchBytes) + kWordBytes - 1) / kWordBytes * kWordBytes;
   for (address -= address % kWordBytes; address < end;) {

@@ -136,6 +136,7 @@ void Mirror::tick() {
     check_role();
   }
   hopeless_ = best_remains() == kNobody ? 0 : hopeless_ + 1;
+  if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   if (!leader_) replica_.scrub(options_.tuning.copy_part_bytes);
   if (timer_.tick()) campaign(false);
   work();

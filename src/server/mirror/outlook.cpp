@@ -113,7 +113,8 @@ Bytes Mirror::turn_away() const {
 Status Mirror::status() const {
   Status status{{report(), replica_.applied(), replica_.copied_bytes(), startup_.whole(), serving_},
                 replica_.store().options().label,
-                waiting_for()};
+                waiting_for(),
+                addresses_};
   if (status.note.empty() && !startup_.whole()) status.note = "it is catching up";
   if (replica_.short_of_space())
     status.note += status.note.empty() ? "its disk is full" : "; its disk is full";

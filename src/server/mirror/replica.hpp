@@ -84,6 +84,7 @@ class Replica : private Store::Listener {
   // Reads a little more of the file, until it has read it all, so that damage is found while the others are
   // sound.
   void scrub(std::size_t bytes);
+  void scrub_again() { scrubbed_ = scrubbed_.value_or(0); }
 
   // For a restore: goes on from what remains, above `index`.
   void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);

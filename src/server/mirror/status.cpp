@@ -9,6 +9,7 @@ Bytes Status::reply() const {
   Bytes reply = word::message(word::Status::ok, numbers.applied, numbers, label.id, spec.backend,
                               spec.profile, spec.seats, spec.stripes, spec.stripe_bytes, spec.table_bytes);
   word::put_text(reply, note);
+  for (const std::string& address : addresses) word::put_text(reply, address);
   return reply;
 }
 
@@ -22,6 +23,7 @@ Status Status::ask(const std::string& address, const word::Secret& secret, Durat
                        reader.take<std::uint64_t>(), reader.take<std::uint64_t>()};
   status.label.ready = status.label.mirrored = true;
   status.note = reader.take_text();
+  for (std::string& its : status.addresses) its = reader.take_text();
   return status;
 }
 

@@ -20,7 +20,8 @@ struct Status {
 
   Numbers numbers;
   Label label;
-  std::string note;  // What it waits for, or empty.
+  std::string note;                               // What it waits for, or empty.
+  std::array<std::string, kMirrors> addresses{};  // As each last gave its own.
 
   Bytes reply() const;
   static Status ask(const std::string& address, const word::Secret& secret, Duration timeout);
