@@ -21,6 +21,8 @@ inline constexpr Duration kLongestLooking = 1s;
 inline constexpr int kAccessesForAnOffer = 16;
 // An append that is being committed at its deadline waits this much longer for a silent server.
 inline constexpr Duration kCommitAfterDeadline = 2500ms;
+// After a failure such as a full disk, each column takes its own lock for this long.
+inline constexpr Duration kPauseOffersFor = 1s;
 // Mailboxes that have not been used for this long are closed and wiped.
 inline constexpr Duration kCloseAfter = 1s;
 // So many columns of a stripe have their first tries at once. Each takes a task, and with it about 25 KB.

@@ -23,10 +23,10 @@ void Server::fetch() {
   parcels_.assign(parcels.begin(), parcels.end());
 }
 
-// A large one would hold up the other columns, and a dirty notice is cleared only by a release.
+// A large one would hold up the other columns.
 bool Server::takes(const Job& job, Holding& holding) {
-  const bool cleans = holding.hold().grant().dirty && job.part.on_dirty == OnDirty::mark_clean;
-  return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes && !cleans &&
+  return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes &&
+         !job.clears_notice(holding.hold().grant().dirty) &&
          job.may_land_in(life_id(*holding.tenure().member));
 }
 

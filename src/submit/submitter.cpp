@@ -1,31 +1,18 @@
 #include "submit/submitter.hpp"
 
-#include <iostream>
-
-#include "column/tied_call.hpp"
-
 namespace fablock::detail {
 namespace {
 
 using Stage = ColumnQueue::Stage;
 
-// How long a closing peer's tasks have to return, before its life is ended under them.
-constexpr std::chrono::seconds kGrace{1};
-constexpr std::chrono::microseconds kWaitForAHelper{100};
-
 }  // namespace
 
 Submitter& Submitter::of(Peer& peer) {
-  struct Slot {
-    std::once_flag made;
-    std::shared_ptr<Submitter> submitter;
-  };
-  Slot& slot = peer.attachment.get<Slot>();
-  std::call_once(slot.made, [&] {
-    slot.submitter = Maker(peer.platform()).own(new Submitter(peer));
-    peer.on_close = [submitter = slot.submitter.get()] { submitter->close(); };
+  return peer.attachment.get([&] {
+    const std::shared_ptr<Submitter> made = Maker(peer.platform()).own(new Submitter(peer));
+    peer.on_close = [submitter = made.get()] { submitter->close(); };
+    return made;
   });
-  return *slot.submitter;
 }
 
 Submitter::Submitter(Peer& peer)
@@ -71,8 +58,7 @@ Result<std::shared_ptr<Tenure>> Submitter::life(Time deadline) {
 }
 
 bool Submitter::may_offer(const ColumnQueue& column, const Job& job) const {
-  const bool cleans = column.route->dirty && job.part.on_dirty == OnDirty::mark_clean;
-  return job.may_offer && !cleans &&
+  return job.may_offer && !job.clears_notice(column.route->dirty) &&
          job.bytes() <= exchanges_[layout_.stripe_of(column.entry().index)].max_offer_bytes();
 }
 
@@ -84,7 +70,7 @@ std::optional<Route> Submitter::route_from(const Record& record, const ColumnQue
   return Route{record.seat, record.epoch, tail_of(record.cargo), record.dirty, now};
 }
 
-void Submitter::pause_offers(Time now) { offers_paused_until_ = now + pacing::kCloseAfter; }
+void Submitter::pause_offers(Time now) { offers_paused_until_ = now + pacing::kPauseOffersFor; }
 
 void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
   column.stage = Stage::idle;
@@ -223,33 +209,6 @@ void Submitter::help() {
   leave_work_to_tasks();
 }
 
-template <class Ready>
-bool Submitter::wait_until(Time deadline, Job* job, Ready&& ready) {
-  const std::atomic<std::uint32_t>& word = job != nullptr ? job->state : backlog.progress;
-  std::uint32_t& sleepers = job != nullptr ? job->sleeping : backlog.sleepers;
-  bool done = false;
-  bool slept = false;
-  std::optional<Time> due;
-  for (;; due = drive()) {
-    const bool expired = due && platform_.expired(deadline);
-    const bool sleeps = due && !expired && (*due == kNever || *due > platform_.now());
-    std::uint32_t ticket = 0;
-    {
-      Lock lock(backlog);
-      if (std::exchange(slept, false)) --sleepers;
-      done = ready(lock);
-      if (done || expired) break;
-      if ((slept = sleeps)) ++sleepers;
-      ticket = word;
-    }
-    const bool naps = sleeps && *due == kNever;
-    if (naps) platform_.wait(word, ticket, deadline);
-    if (sleeps && !naps) platform_.pause(word, ticket, std::min(*due, deadline));
-  }
-  if (due) leave_work_to_tasks();
-  return done;
-}
-
 Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& options) {
   job->submitter = shared_from_this();
   if (options.receipts != nullptr) {
@@ -275,77 +234,6 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
   leave_work_to_tasks();
   burst_.end(platform_.now());
   return Submission(std::move(job));
-}
-
-Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
-  const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
-  job->blocking = true;
-  ThreadGuards::mine(platform_).require_none_revoked(peer_, *tenure->member);
-  if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
-  job->tied_to = life_id(*tenure->member);
-  const Time now = platform_.now();
-  if (deadline != kNever &&
-      deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
-    job->may_offer = false;
-  {
-    Lock lock(backlog);
-    enqueue(lock, job, now);
-  }
-  bool seen_through = false;
-  std::optional<Interruption> held_off;
-  for (bool tried = false; job->state != Job::kDone; tried = true) {
-    if (job->state == Job::kWaiting) {
-      const QueuedThreads::Entry seen_waiting(tenure->member->queued_threads, now);
-      wait_until(deadline, job.get(), [&](Lock&) { return job->state != Job::kWaiting; });
-    }
-    if (job->state == Job::kLeading && !(tried && platform_.expired(deadline))) {
-      job->state = Job::kWaiting;
-      visit(*job->part.column, job.get(), deadline);
-    } else if (job->state != Job::kDone) {
-      std::optional<Receipt> left = withdraw(*job, tenure->member->fabric, seen_through);
-      leave_work_to_tasks();
-      if (left) return *std::move(left);
-      // This peer is committing it, which is soon done unless a server has gone silent.
-      deadline =
-          seen_through ? platform_.now() + pacing::kSlowTick : platform_.now() + pacing::kCommitAfterDeadline;
-      seen_through = true;
-      if (!held_off && Interruption::current() != nullptr) held_off.emplace([] { return false; });
-    }
-  }
-  leave_work_to_tasks();
-  if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);
-  return std::move(job->receipt);
-}
-
-std::optional<Receipt> Submitter::withdraw(Job& job, const Fabric& fabric, bool at_any_cost) {
-  ColumnQueue& column = *job.part.column;
-  const std::string trouble = fabric.trouble();
-  const auto timeout = [&](const auto&... cause) {
-    return Error(Errc::timeout, trouble.empty() ? text(cause...) : trouble);
-  };
-  const Time now = platform_.now();
-  Lock lock(backlog);
-  if (job.state == Job::kDone) return std::nullopt;
-  if (job.place == Job::Place::written) {
-    if (!at_any_cost || !job.stored) return std::nullopt;
-    Receipt receipt = job.receipt;
-    receipt.outcome = Outcome::unknown;
-    receipt.error = timeout("the commit to domain '", column.entry().name, "' has not been confirmed");
-    return receipt;
-  }
-  if (job.place == Job::Place::offered) {
-    job.abandoned = true;
-    return Receipt{.outcome = Outcome::unknown,
-                   .error = timeout("the holder of domain '", column.entry().name,
-                                    "' has not answered, and may still commit the row"),
-                   .token = job.offer_token,
-                   .epoch = job.offer_token.epoch};
-  }
-  const bool leads = job.state == Job::kLeading;
-  backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),
-                    [&](const Job& other) { return &other == &job; });
-  if (leads) dispatch(lock, column, now);
-  return job.receipt;
 }
 
 bool Submitter::wait(Job& job, Time deadline) {
@@ -388,58 +276,6 @@ void Submitter::flush(Time deadline) {
   }
   const Backlog::Losses losses = backlog.take_losses(Lock(backlog));
   if (losses.first) fail(losses.first->code(), losses.describe());
-}
-
-// It waits only by joining, as a destructor must.
-void Submitter::close() {
-  if (!backlog.empty(Lock(backlog))) {
-    std::ignore = attempt([&] { platform_.start_task([this] { wait_for_all(resolve(kCloseTimeout)); }); });
-  }
-  stopping_ = true;
-  for (Exchange& exchange : exchanges_) exchange.stop();
-  wind_down();
-  for (Exchange& exchange : exchanges_) exchange.close(closed_error());
-  wind_down();
-
-  decltype(columns_) columns;
-  Backlog::Losses unseen;
-  {
-    Lock lock(backlog);
-    for (const auto& [index, column] : columns_) {
-      give_up_returned(lock, *column, closed_error());
-      column->waiting.remove_if(
-          [&, &column = column](const auto& job) { return job->part.column != column.get(); });
-    }
-    for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, closed_error());
-    columns.swap(columns_);
-    unseen = backlog.unseen_losses(lock);
-  }
-  if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
-}
-
-void Submitter::wind_down() {
-  std::atomic<std::uint32_t> finished{0};
-  const auto watch = [&] {
-    for (Time limit = platform_.now() + kGrace; finished == 0 || helpers_ != 0;) {
-      platform_.wait(finished, 0, limit);
-      if (finished != 0) platform_.sleep_until(platform_.now() + kWaitForAHelper);
-      if (platform_.now() < limit) continue;
-      limit = platform_.now() + pacing::kSlowTick;
-      if (const auto tenure = attempt([&] { return peer_.tenure(Time::min()); })) {
-        (*tenure)->member->fabric.shut();
-        (*tenure)->locks.shut();
-      }
-    }
-  };
-  do {
-    std::unique_ptr<Activity> watchdog;
-    finished = 0;
-    if (!tasks_.idle() || helpers_ != 0)
-      std::ignore = attempt([&] { watchdog = platform_.start_task(watch); });
-    tasks_.join();
-    finished = 1;
-    platform_.wake(&finished);
-  } while (!tasks_.idle() || helpers_ != 0);
 }
 
 }  // namespace fablock::detail

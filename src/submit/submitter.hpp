@@ -93,12 +93,16 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
   template <class Ready>
   bool wait_until(Time deadline, Job* job, Ready&& ready);
-  // Takes a blocking job out at its deadline. Empty if this peer is committing it, unless it is to end
-  // in doubt `at_any_cost` and has a token.
-  std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
   void start_work(Lock& lock, ColumnQueue& column, std::function<void()> body);
   void queue_first_visit(Lock& lock, ColumnQueue& column);
   void fail_work(Lock& lock, ColumnQueue& column, const Error& error);
+
+  // append.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
+  bool lead_or_wait(Job& job, Member& member, Time deadline);
+  std::optional<Receipt> give_up(Job& job, Member& member);
+  // Takes a blocking job out at its deadline. Empty if this peer is committing it, unless it is to end
+  // in doubt `at_any_cost` and has a token.
+  std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
 
   // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
   void visit(ColumnQueue& column, Job* leader, Time deadline);
@@ -137,5 +141,32 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::deque<Exchange> exchanges_;
   TaskSet tasks_{platform_};
 };
+
+template <class Ready>
+bool Submitter::wait_until(Time deadline, Job* job, Ready&& ready) {
+  const std::atomic<std::uint32_t>& word = job != nullptr ? job->state : backlog.progress;
+  std::uint32_t& sleepers = job != nullptr ? job->sleeping : backlog.sleepers;
+  bool done = false;
+  bool slept = false;
+  std::optional<Time> due;
+  for (;; due = drive()) {
+    const bool expired = due && platform_.expired(deadline);
+    const bool sleeps = due && !expired && (*due == kNever || *due > platform_.now());
+    std::uint32_t ticket = 0;
+    {
+      Lock lock(backlog);
+      if (std::exchange(slept, false)) --sleepers;
+      done = ready(lock);
+      if (done || expired) break;
+      if ((slept = sleeps)) ++sleepers;
+      ticket = word;
+    }
+    const bool naps = sleeps && *due == kNever;
+    if (naps) platform_.wait(word, ticket, deadline);
+    if (sleeps && !naps) platform_.pause(word, ticket, std::min(*due, deadline));
+  }
+  if (due) leave_work_to_tasks();
+  return done;
+}
 
 }  // namespace fablock::detail

@@ -10,7 +10,12 @@ class Attachment {
  public:
   template <class T>
   T& get() {
-    std::call_once(made_, [this] { object_ = std::make_shared<T>(); });
+    return get([] { return std::make_shared<T>(); });
+  }
+  // `make` gives a shared pointer.
+  template <class Make, class T = typename std::invoke_result_t<Make>::element_type>
+  T& get(Make&& make) {
+    std::call_once(made_, [&] { object_ = make(); });
     return *static_cast<T*>(object_.get());
   }
 

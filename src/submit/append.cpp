@@ -1,0 +1,87 @@
+// A blocking append. Its caller makes the column's visits while its job is first, and waits otherwise.
+#include "column/tied_call.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+
+Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
+  const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
+  job->blocking = true;
+  ThreadGuards::mine(platform_).require_none_revoked(peer_, *tenure->member);
+  if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
+  job->tied_to = life_id(*tenure->member);
+  const Time now = platform_.now();
+  if (deadline != kNever &&
+      deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
+    job->may_offer = false;
+  {
+    Lock lock(backlog);
+    enqueue(lock, job, now);
+  }
+  if (!lead_or_wait(*job, *tenure->member, deadline)) {
+    if (std::optional<Receipt> left = give_up(*job, *tenure->member)) return *std::move(left);
+  }
+  leave_work_to_tasks();
+  if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);
+  return std::move(job->receipt);
+}
+
+// Even a call with no time makes one try.
+bool Submitter::lead_or_wait(Job& job, Member& member, Time deadline) {
+  for (bool tried = false; job.state != Job::kDone; tried = true) {
+    if (job.state == Job::kWaiting) {
+      const QueuedThreads::Entry seen_waiting(member.queued_threads, job.queued_at);
+      wait_until(deadline, &job, [&](Lock&) { return job.state != Job::kWaiting; });
+    }
+    if (job.state != Job::kLeading || (tried && platform_.expired(deadline))) return job.state == Job::kDone;
+    job.state = Job::kWaiting;
+    visit(*job.part.column, &job, deadline);
+  }
+  return true;
+}
+
+// If this peer is committing the job, that is soon done unless a server has gone silent.
+std::optional<Receipt> Submitter::give_up(Job& job, Member& member) {
+  std::optional<Interruption> held_off;
+  for (bool waited = false;; waited = true) {
+    std::optional<Receipt> left = withdraw(job, member.fabric, /*at_any_cost=*/waited);
+    leave_work_to_tasks();
+    if (left) return left;
+    if (!held_off && Interruption::current() != nullptr) held_off.emplace([] { return false; });
+    const Time until = platform_.now() + (waited ? pacing::kSlowTick : pacing::kCommitAfterDeadline);
+    if (lead_or_wait(job, member, until)) return std::nullopt;
+  }
+}
+
+std::optional<Receipt> Submitter::withdraw(Job& job, const Fabric& fabric, bool at_any_cost) {
+  ColumnQueue& column = *job.part.column;
+  const std::string trouble = fabric.trouble();
+  const auto timeout = [&](const auto&... cause) {
+    return Error(Errc::timeout, trouble.empty() ? text(cause...) : trouble);
+  };
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  if (job.state == Job::kDone) return std::nullopt;
+  if (job.place == Job::Place::written) {
+    if (!at_any_cost || !job.stored) return std::nullopt;
+    Receipt receipt = job.receipt;
+    receipt.outcome = Outcome::unknown;
+    receipt.error = timeout("the commit to domain '", column.entry().name, "' has not been confirmed");
+    return receipt;
+  }
+  if (job.place == Job::Place::offered) {
+    job.abandoned = true;
+    return Receipt{.outcome = Outcome::unknown,
+                   .error = timeout("the holder of domain '", column.entry().name,
+                                    "' has not answered, and may still commit the row"),
+                   .token = job.offer_token,
+                   .epoch = job.offer_token.epoch};
+  }
+  const bool leads = job.state == Job::kLeading;
+  backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),
+                    [&](const Job& other) { return &other == &job; });
+  if (leads) dispatch(lock, column, now);
+  return job.receipt;
+}
+
+}  // namespace fablock::detail

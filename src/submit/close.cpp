@@ -1,0 +1,67 @@
+// Closing a peer's submitter: it flushes, stops its tasks, and ends the jobs that are left.
+#include <iostream>
+
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// How long a closing peer's tasks have to return, before its life is ended under them.
+constexpr std::chrono::seconds kGrace{1};
+constexpr std::chrono::microseconds kWaitForAHelper{100};
+
+}  // namespace
+
+// It waits only by joining, as a destructor must.
+void Submitter::close() {
+  if (!backlog.empty(Lock(backlog))) {
+    std::ignore = attempt([&] { platform_.start_task([this] { wait_for_all(resolve(kCloseTimeout)); }); });
+  }
+  stopping_ = true;
+  for (Exchange& exchange : exchanges_) exchange.stop();
+  wind_down();
+  for (Exchange& exchange : exchanges_) exchange.close(closed_error());
+  wind_down();
+
+  decltype(columns_) columns;
+  Backlog::Losses unseen;
+  {
+    Lock lock(backlog);
+    for (const auto& [index, column] : columns_) {
+      give_up_returned(lock, *column, closed_error());
+      column->waiting.remove_if(
+          [&, &column = column](const auto& job) { return job->part.column != column.get(); });
+    }
+    for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, closed_error());
+    columns.swap(columns_);
+    unseen = backlog.unseen_losses(lock);
+  }
+  if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
+}
+
+void Submitter::wind_down() {
+  std::atomic<std::uint32_t> finished{0};
+  const auto watch = [&] {
+    for (Time limit = platform_.now() + kGrace; finished == 0 || helpers_ != 0;) {
+      platform_.wait(finished, 0, limit);
+      if (finished != 0) platform_.sleep_until(platform_.now() + kWaitForAHelper);
+      if (platform_.now() < limit) continue;
+      limit = platform_.now() + pacing::kSlowTick;
+      if (const auto tenure = attempt([&] { return peer_.tenure(Time::min()); })) {
+        (*tenure)->member->fabric.shut();
+        (*tenure)->locks.shut();
+      }
+    }
+  };
+  do {
+    std::unique_ptr<Activity> watchdog;
+    finished = 0;
+    if (!tasks_.idle() || helpers_ != 0)
+      std::ignore = attempt([&] { watchdog = platform_.start_task(watch); });
+    tasks_.join();
+    finished = 1;
+    platform_.wake(&finished);
+  } while (!tasks_.idle() || helpers_ != 0);
+}
+
+}  // namespace fablock::detail

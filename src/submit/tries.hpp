@@ -1,0 +1,65 @@
+// What a peer has learnt from its tries at one column. It only chooses the way for the column's jobs.
+#pragma once
+
+#include "column/ring.hpp"
+#include "lock/protocol.hpp"
+#include "submit/pacing.hpp"
+
+namespace fablock::detail {
+
+// How fast a column grows, from the tails that this peer has seen.
+class Traffic {
+ public:
+  void see(Position tail, Time now);
+  // The usual time from one row of that size to the next.
+  Duration time_for(std::uint64_t lines) const { return for_each_line_ * lines; }
+
+ private:
+  Position tail_ = 0;
+  Time seen_{};
+  Duration for_each_line_ = std::chrono::seconds(1);
+};
+
+// A column's tries since one of its jobs was last decided.
+struct Tries {
+  // Whether brief tries will not do, so that a thread or a task must wait for the column.
+  bool need_patience(Time now) const { return in_task || must_wait || need_a_place(now); }
+  bool need_a_place(Time now) const {
+    const bool looked_long =
+        last_look - still_since >= pacing::kLookFor || now - first >= pacing::kLongestLooking;
+    return grants_missed >= kGrantsPastALook || (count != 0 && looked_long);
+  }
+
+  std::uint32_t count = 0;
+  Time first{};
+  Time still_since{};  // When the lock was last seen to move.
+  Time last_look{};
+  Time due{};  // The next, if it is a brief one.
+  Epoch last_seen = 0;
+  Epoch grants_missed = 0;
+  std::uint32_t withdrawals = 0;  // From the lock's queue, in order to offer.
+  bool was_away = false;          // Since its last look, this peer has missed one that was due.
+  bool others_due = false;        // Other columns wait for the thread that makes this try.
+  bool watched = false;           // The last was longer than one look.
+  bool stalled = false;           // The last was turned away.
+  bool in_task = false;           // It waits for something that a brief try cannot outlast.
+  bool must_wait = false;         // Only the lock itself will do.
+};
+
+// A hold that was seen serving.
+struct Route {
+  Seat holder = 0;
+  Epoch epoch = 0;
+  Position floor = 0;  // A tail that it has reached.
+  bool dirty = false;
+  Time confirmed{};  // When it last showed that it stood.
+
+  bool unread = false;  // It is only a guess that somebody serves the column. The exchange reads its record.
+
+  // Only the exchange uses these.
+  bool ended = false;
+  bool forced = false;  // This peer has asked for the lock, to make it end.
+  std::uint64_t checked_in_pass = 0;
+};
+
+}  // namespace fablock::detail
