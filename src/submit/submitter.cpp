@@ -173,42 +173,6 @@ void Submitter::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
   for (const Job::Part& part : job->other_parts) tell(*part.column);
 }
 
-Time Submitter::drive() {
-  if (over_network_) return kNever;
-  struct Helping {
-    std::atomic<std::uint32_t>& helpers;
-    ~Helping() { --helpers; }
-  };
-  ++helpers_;
-  const Helping helping{helpers_};
-  Time due = kNever;
-  for (Exchange& exchange : exchanges_) {
-    if (!stopping_) due = std::min(due, exchange.drive());
-  }
-  return due;
-}
-
-// Between two locks. A thread that runs to the end of its time slice may lose its core with one held.
-void Submitter::rest(Member& member, Time now) {
-  if (over_network_ || now - rested_.load() < pacing::kRestEvery) return;
-  member.yield_policy.between_locks({});
-  rested_ = platform_.now();
-}
-
-void Submitter::leave_work_to_tasks() {
-  if (over_network_) return;
-  for (Exchange& exchange : exchanges_) {
-    if (!exchange.has_work()) continue;
-    Lock lock(backlog);
-    exchange.mind(lock);
-  }
-}
-
-void Submitter::help() {
-  drive();
-  leave_work_to_tasks();
-}
-
 Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& options) {
   job->submitter = shared_from_this();
   if (options.receipts != nullptr) {

@@ -16,12 +16,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer", "table", "column",
-                "raw", "restore")
+                "raw", "packed", "restore", "submit", "dataset")
 KEEPS_FILES_OF_ITS_OWN = "restore/notes.cpp.o"
 
 HARMLESS_C = re.compile(
     r"_?_?(mem(cpy|move|set|cmp|chr)|str(n?len|n?cmp|chr))(_chk)?|bcmp|abort|pthread_self"
-    r"|(l?l?round|ceil|floor|log2?|exp|pow)f?"
+    r"|(l?l?round|lrint|ceil|floor|log2?|ilogb|(ld)?exp|pow)f?|realloc|free"
     r"|__cxa_\w+|_Unwind_\w+|__gxx_personality_v0|__dso_handle|__stack_chk_fail|__assert_fail|__tls_get_addr"
     r"|__libc_single_threaded|_GLOBAL_OFFSET_TABLE_|__popcountdi2|__u?(div|mod)ti3"
     r"|pthread_mutex_(un|try)?lock|pthread_rwlock_(rd|wr|un)lock|pthread_once|__once_proxy|__dynamic_cast"
