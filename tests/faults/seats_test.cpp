@@ -3,6 +3,7 @@
 
 #include "membership/check.hpp"
 #include "sim/net/servers.hpp"
+#include "table/open_domain.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {
@@ -37,6 +38,40 @@ TEST(Seats, GoToOneOfTwoJoinersWhereverTheFirstStalls) {
       return contending;
     });
   }
+}
+
+TEST(Seats, ShowAJoinerByTheTimeThatItsRingIsHeard) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    at_every_step([&](std::uint64_t step) {
+      Cluster cluster({.seats = 2, .world = {.seed = seed, .hazard_one_in = 2}});
+      const Guard held = cluster.join().lock();
+      const detail::Roster& roster = detail::Access::holding(held)->tenure().member->roster;
+      sim::Process& joiner = cluster.world.start_process();
+      bool struck = false;
+      const auto stall = [&] {
+        struck = true;
+        joiner.pause_for(60ms);
+      };
+      joiner.at_mark("join.won_seat", [&] { joiner.at_step(step, stall, "fablock-beat"); });
+      const Table table = joiner.open().value();
+      const bool struck_while_joining = struck;
+      cluster.world.run_for(150ms);
+      EXPECT_TRUE(roster.state(table.identity().seat).live());
+      cluster.world.shut_down();
+      return struck_while_joining;
+    });
+  }
+}
+
+TEST(Seats, KeepNoSweptMarkFromAJoinerForLivesThatARestoreMayHaveLost) {
+  Cluster cluster({.seats = 1});
+  cluster.world.revoke(0, 1000 * detail::kLifeStep);
+  cluster.world.run_for(1ms);
+  sim::Process& joiner = cluster.world.start_process();
+  joiner.before_write(detail::Layout::seat(0).identity(), [&] {
+    EXPECT_EQ(read_swept(cluster.world.memory(), cluster.world.layout(), std::array{Seat{0}}).front(), 0U);
+  });
+  EXPECT_TRUE(joiner.open());
 }
 
 TEST(Seats, AreTakenAgainByAJoinerThatIsRevokedBeforeItsCallerKnows) {

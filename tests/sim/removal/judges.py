@@ -85,7 +85,7 @@ QUICK = (
     Judge("sim_tests", "LongChain*"),
     Judge(
         "fault_tests",
-        "Cell*:Counters*:Damage*:Dash*:Death*:Header*:Ownership*:Repair*:Seats*:Stall*:Sweep*",
+        "Cell*:Counters*:Damage*:Dash*:Death*:Header*:Ownership*:Repair*:Seat*:Stall*:Sweep*",
         120,
     ),
     Judge("column_tests", "Blank*:Catalogue*:ColumnCrash*:Promises*", 120),

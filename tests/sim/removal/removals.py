@@ -31,7 +31,7 @@ DECISION_FILES = (
     "src/reclaim/sweep.cpp",
 )
 
-VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request|post|write|ring|secure)"
+VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request(?!_stop)|post|write|ring|secure)"
 ACCESS = re.compile(
     rf"(?:[;{{}})]|else)\s+(?P<call>(?:\w+(?:\([^()]*\))?(?:\.|->))*(?:{VERBS}(?:_\w+)?)\()"
 )
