@@ -74,6 +74,12 @@ TEST(Seats, KeepNoSweptMarkFromAJoinerForLivesThatARestoreMayHaveLost) {
   EXPECT_TRUE(joiner.open());
 }
 
+TEST(Seats, ThatAreTakenAreNotContendedFor) {
+  Trio full({.seats = 3});
+  EXPECT_THAT(full.world.start_process().open(), FailsWith(Errc::no_seat));
+  EXPECT_EQ(full.marks("join.lost_seat"), 0U);
+}
+
 TEST(Seats, AreTakenAgainByAJoinerThatIsRevokedBeforeItsCallerKnows) {
   Cluster cluster({.seats = 1});
   sim::Process& joiner = cluster.world.start_process();
