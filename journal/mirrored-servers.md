@@ -80,6 +80,16 @@ Reports spread terms so fast that the orders which need them are very narrow. Sc
 loss of the floor for campaigns, which a scripted test does. They missed unconfirmed reads until a woken mirror read its sockets in
 any order and one reader stayed with the old leader; then seed 125 found it.
 
+That search has clients of its own. The swarm has the real library, and later got the same disk faults, failed writes, and a judge of linearizability that
+listens at the clients' sockets. It found two more:
+
+| Fault | Cure |
+|---|---|
+| A leader whose disk filled up at once, with no warning from the free space, refused writes and so ended lives | It refuses only if no other mirror has room |
+| Reads pass the log. So while a disk stalled, a joiner that only read saw every heartbeat stop, and revoked them all (1 seed in 2,000) | An urgent read waits for the urgent writes that came before it, and a joiner's are urgent |
+
+Then `swarm --mix servers --seed 152 --runs 1500 --calls 500` found no violation in 699,000 grants and 4,600 faults of servers, with 723 old, empty or damaged disks.
+
 ## The model
 
 `spec/mirror.pml`, on one core of the same VM. None of these found a violation.

@@ -65,12 +65,13 @@ the core idle runs it.
 | `--memory` | 4.3 to 4.6 | | |
 
 So with the disk a stripe carries about half as much again as version 0.1.0, and **with `--memory` half as much**: its writes are now logged, and carried out one at a time.
-**Every run, with `--memory` too, still has a longest wait of 37 to 94 ms, and we have not found why.** The runs include 64 clients' starts, and are too short to show whether it recurs.
+Every run also had a longest wait of 37 to 94 ms. [server-pace.md](server-pace.md) follows both up.
 
 Earlier, a profile showed a third of the core's time going down the tree to a page. A table of shortcuts, and prefetching a whole run, took most of that away.
 
 ## Old disks
 
 A mark beside the file replaced the witnesses, the history of starts and their messages. It needs no client to be alive, and it is written after every flush, unsynced,
-because a mark that lags is harmless. It is weaker in one case: when file and mark go back together, and newcomers take the old disk past the index that a returning
-client saw, that client no longer notices. Witnesses missed most such cases too, and mirrors miss none.
+because a mark that lags is harmless. At first it was weaker in one case: when file and mark went back together, and newcomers took the old disk past the index that a returning
+client saw, that client no longer noticed. An old disk uses its terms again too, so each term now has a random name, the state keeps the last 256, and a client
+brings the name with the index. With no such client nothing can notice, and mirrors miss none.

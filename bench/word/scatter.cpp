@@ -35,6 +35,7 @@ class Client {
 
   void run(std::span<float> waits_ms) {
     const std::chrono::duration<double> gap(settings_.rate > 0 ? accesses() / settings_.rate : 0);
+    send_batch();  // It connects.
     const Clock::time_point start = Clock::now();
     for (std::size_t batch = 0; batch < waits_ms.size(); ++batch) {
       const auto due =

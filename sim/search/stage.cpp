@@ -21,7 +21,8 @@ constexpr Duration kProgressLimit = std::chrono::seconds(1);
 FormatOptions sized(const Setting& setting) {
   FormatOptions format = setting.format;
   format.peers = std::max(format.peers, setting.peers);
-  format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) + std::max(setting.passing_names, 2U) - 1;
+  format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) +
+                   std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
   return format;
 }

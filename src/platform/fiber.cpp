@@ -1,10 +1,10 @@
 #include "platform/fiber.hpp"
 
-#include <sys/mman.h>
-#include <unistd.h>
 #include <cxxabi.h>
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -47,7 +47,8 @@ context::stack_context map_stack() {
   constexpr int kInstallGuard = 102;  // MADV_GUARD_INSTALL
   const auto guard_bytes = static_cast<std::size_t>(getpagesize());
   const std::size_t size = kStackBytes + guard_bytes;
-  void* const base = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  void* const base =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
   if (base != MAP_FAILED) {
     if (madvise(base, guard_bytes, kInstallGuard) == 0 || mprotect(base, guard_bytes, PROT_NONE) == 0)
       return {.size = size, .sp = static_cast<char*>(base) + size};
@@ -56,7 +57,9 @@ context::stack_context map_stack() {
   fail(Errc::system, "there is no memory for another task's stack");
 }
 
-void unmap(const context::stack_context& stack) { munmap(static_cast<char*>(stack.sp) - stack.size, stack.size); }
+void unmap(const context::stack_context& stack) {
+  munmap(static_cast<char*>(stack.sp) - stack.size, stack.size);
+}
 
 }  // namespace
 

@@ -1,4 +1,9 @@
-// The libFuzzer target. docs/wire-format.md says how to build and run it.
+// The libFuzzer target:
+//
+//   F=-fsanitize=fuzzer-no-link,address,undefined
+//   cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++ -DCMAKE_CXX_FLAGS="$F"
+//   cmake --build build-fuzz --target server_fuzzer
+//   TMPDIR=/dev/shm build-fuzz/bin/server_fuzzer -max_total_time=120
 #include "tests/server/fuzz/feed.hpp"
 
 using fablock::test::Feeder;
