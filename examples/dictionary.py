@@ -1,7 +1,7 @@
 """A sharded dictionary that any number of processes share.
 
-Lookups take no lock, and a crash leaves nothing to repair. Run it as `dictionary.py REGION`, and give it lines
-such as `put pens 3` and `get pens`.
+Lookups take no lock, and a crash leaves nothing to repair. Run it as `dictionary.py REGION`, and give it
+lines such as `put pens 3` and `get pens`.
 """
 
 import struct
@@ -12,7 +12,8 @@ from collections.abc import Callable
 import fablock
 
 # A shard is a count of nodes, a table of buckets, and the nodes. A new domain is zeros, and so empty.
-WORD, NODE = struct.Struct("<Q"), struct.Struct("<Qq48p")  # A node is the next one's offset, a value and a key.
+WORD = struct.Struct("<Q")
+NODE = struct.Struct("<Qq48p")  # The next one's offset, a value and a key.
 SHARDS, BUCKETS, SHARD_BYTES = 8, 4096, 4 << 20
 
 
@@ -28,7 +29,7 @@ class Dictionary:
 
     def get(self, key: bytes) -> int | None:
         shard, bucket = self.place(key)
-        at, value = shard.peek(lambda moment: find(lambda *part: moment.read([part])[0], bucket, key))
+        at, value = shard.peek(lambda moment: find(lambda at, n: moment.read([(at, n)])[0], bucket, key))
         return value if at else None
 
     def put(self, key: bytes, value: int) -> None:
@@ -36,9 +37,10 @@ class Dictionary:
         with shard.lock() as guard:
             if at := find(guard.read, bucket, key)[0]:
                 return guard.write_all([(at + WORD.size, struct.pack("<q", value))])
-            [count], [first] = WORD.unpack(guard.read(0, WORD.size)), WORD.unpack(guard.read(bucket, WORD.size))
+            [count] = WORD.unpack(guard.read(0, WORD.size))
+            node = NODE.pack(*WORD.unpack(guard.read(bucket, WORD.size)), value, key)
             at = WORD.size * (1 + BUCKETS) + count * NODE.size
-            guard.write_all([(0, WORD.pack(count + 1)), (bucket, WORD.pack(at)), (at, NODE.pack(first, value, key))])
+            guard.write_all([(0, WORD.pack(count + 1)), (bucket, WORD.pack(at)), (at, node)])
 
 
 def find(read: Callable[[int, int], bytes], bucket: int, key: bytes) -> tuple[int, int]:

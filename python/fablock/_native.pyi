@@ -119,11 +119,11 @@ class Domain:
 
     @overload
     def peek(self, ranges: _Ranges, /, timeout: float | None = ...) -> Peeked:
-        """Reads each offset and size as one owner left them, with no lock unless writers spoil a few tries."""
+        """Reads each offset and size as one owner left them. It locks only if writers spoil a few tries."""
 
     @overload
     def peek(self, steps: Callable[[Moment], _T], /, timeout: float | None = ...) -> _T:
-        """The same for reads that depend on each other. `steps` runs again if a writer comes between them."""
+        """The same for reads that depend on each other. `steps` runs again if a writer comes between."""
 
 
 class Moment:

@@ -111,6 +111,10 @@ Deliveries decode_deliveries(const Layout& layout, const DomainEntry& entry, con
 void put_blank_start(const Layout& layout, const DomainEntry& entry, std::optional<std::uint64_t> start,
                      Line& line) {
   line[kBlank] = blank_word(layout, entry, start ? kFromStart | *start / kLineBytes : kUnknownBlank);
+  put_fingerprint(layout, entry, line);
+}
+
+void put_fingerprint(const Layout& layout, const DomainEntry& entry, Line& line) {
   line[kFingerprint] = fingerprint(layout, entry);
 }
 

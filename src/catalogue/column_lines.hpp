@@ -53,6 +53,7 @@ std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const Doma
 
 // put_blank_start() also puts a hash of the generation and the extent, which spares a reader with no lock a
 // look at the entry. If it is damaged, that look is all that it costs.
+void put_fingerprint(const Layout& layout, const DomainEntry& entry, Line& line);
 bool has_fingerprint(const Layout& layout, const DomainEntry& entry, const Line& line);
 
 // Starts the writes of both lines for a domain that has nothing in it.

@@ -1,8 +1,6 @@
 // What a row for several columns and a transaction do alike with their guards.
 #pragma once
 
-#include <ranges>
-
 #include "column/owner.hpp"
 
 namespace fablock::detail {
@@ -30,7 +28,7 @@ inline std::uint32_t stripes_after(const Guard& decider, const Guard& guard) {
 
 // For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
 // out before theirs start.
-void abandon_all(std::ranges::range auto&& guards, Guard& decider) {
+void abandon_all(auto&& guards, Guard& decider) {
   const auto abandon = [](Guard& guard) {
     guard.mark_dirty();
     if (guard.held()) Access::release_unheard(guard);

@@ -145,10 +145,16 @@ void post_writes(Fabric& fabric, const Extent& extent, std::span<const Write> wr
     if (end % kLineBytes != 0) fabric.invalidate(end - 1, 1);
   }
   fabric.fence();
-  for (const Write& write : writes) {
-    if (write.bytes.empty()) continue;
-    fabric.store(extent.address + write.offset, write.bytes);
-    fabric.flush(extent.address + write.offset, write.bytes.size());
+  try {
+    for (const Write& write : writes) {
+      if (write.bytes.empty()) continue;
+      fabric.store(extent.address + write.offset, write.bytes);
+      fabric.flush(extent.address + write.offset, write.bytes.size());
+    }
+  } catch (const Error&) {
+    fabric
+        .fence();  // Such as a full disk. Lines left in the cache could land later, on another owner's bytes.
+    throw;
   }
 }
 

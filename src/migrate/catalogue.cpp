@@ -59,6 +59,7 @@ void convert_column(Change& change, const DomainEntry& entry, Epoch horizon) {
   put_deliveries(layout, entry, {.tail = old_tail}, deliveries);
   if (!is_bare(old_tail)) deliveries[0] = old_tail;
   if (deliveries[1] == 0) put_blank_start(layout, entry, std::nullopt, deliveries);
+  put_fingerprint(layout, entry, deliveries);
 }
 
 Epoch last_epoch(Change& change, DomainIndex index, Epoch if_damaged) {

@@ -40,8 +40,9 @@ class Commit {
     if (done) receipt_.outcome = Outcome::committed;
     if (!receipt_) receipt_.error = done.error();
     if (!done && in_doubt_ && !done.is(Errc::revoked)) {
-      const auto guard = [](const Party& party) -> Guard& { return *party.share->guard; };
-      abandon_all(parties_ | std::views::transform(guard), guard(decider()));
+      std::vector<std::reference_wrapper<Guard>> guards;
+      for (const Party& party : parties_) guards.emplace_back(*party.share->guard);
+      abandon_all(guards, guards.back());
     }
     return receipt_;
   }

@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import PIPE
 
 import fablock
 import pytest
@@ -32,7 +33,7 @@ class Worker:
         self.start()
 
     def start(self):
-        self.process = subprocess.Popen(self.command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        self.process = subprocess.Popen(self.command, bufsize=0, stdin=PIPE, stdout=PIPE, stderr=PIPE)
         self.answers = open(self.process.stdout.fileno(), closefd=False)
 
     def stop(self):
@@ -56,7 +57,8 @@ class Worker:
                 assert answer in ({"ok"} if value else possible), (key, answer)
                 self.possible[key] = {str(value or answer)}
         if "" in answers:
-            assert self.process.wait() in (-signal.SIGKILL, -signal.SIGABRT)  # The latter if revoked as it opened.
+            # On a crowded machine it may be revoked while it opens the shards.
+            assert self.process.wait() == -signal.SIGKILL or b"revoked" in self.process.stderr.read()
             self.stop()
             self.start()
         else:
@@ -66,7 +68,8 @@ class Worker:
     def work(self, done):
         try:
             while not done.is_set():
-                keys = (f"{self.name}{self.random.randrange(1 + self.random.randrange(KEYS))}" for _ in range(BATCH))
+                limit = 1 + self.random.randrange(KEYS)
+                keys = (f"{self.name}{self.random.randrange(limit)}" for _ in range(BATCH))
                 self.ask([(key, self.random.choice([None, next(self.values)])) for key in keys])
             keys = list(self.possible)
             for first in range(0, len(keys), BATCH):

@@ -19,7 +19,7 @@ bool is_plain(const std::string& name) { return name == "left" || name == "right
 struct Writer {
   // The domain that is named first decides.
   Writer(Scene& scene, std::size_t first) : peer(scene.join()), names(kNames) {
-    std::ranges::rotate(names, names.begin() + static_cast<std::ptrdiff_t>(first));
+    std::rotate(names.begin(), names.begin() + static_cast<std::ptrdiff_t>(first), names.end());
     for (const Column& column : peer.columns(names)) {
       domains.push_back(column.domain());
       if (is_plain(column.domain().name())) {
@@ -112,7 +112,7 @@ TEST(TransactionCrash, ReadersAndOwnersFindAllOrNone) {
     const bool struck = crash_writer(scene, step, fate);
     const Peer& survivor = scene.join();
     Texts names = kNames;
-    std::ranges::rotate(names, names.begin() + static_cast<std::ptrdiff_t>(step % names.size()));
+    std::rotate(names.begin(), names.begin() + static_cast<std::ptrdiff_t>(step % names.size()), names.end());
     const bool committed = committed_for_reader(survivor, "left").value();
     EXPECT_TRUE(committed || struck);
     expect_all(survivor, committed, names);

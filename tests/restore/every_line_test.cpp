@@ -2,6 +2,7 @@
 // out.
 #include <random>
 
+#include "fablock/raw.hpp"
 #include "tests/restore/rig.hpp"
 
 namespace fablock::test {
@@ -57,6 +58,12 @@ class Judge {
 
 void look(const Furnished& rig, const Judge& judge) {
   for (const auto& column : kColumns) judge([&] { EXPECT_EQ(rig.rows(column.first), column.second); });
+  judge([&] {
+    std::string found(kPlain.size(), 'x');
+    const Read read{kPlainOffset, std::as_writable_bytes(std::span(found))};
+    DomainReader::open(rig.path(), "plain")->peek({&read, 1}, judge.patience()).value();
+    EXPECT_EQ(found, kPlain);
+  });
   for (const char* name : {"deleted", "vacant"}) EXPECT_FALSE(ColumnReader::open(rig.path(), name));
 }
 
@@ -96,6 +103,10 @@ void use(const Furnished& rig, const Judge& judge) {
     });
     judge([&] { EXPECT_EQ(settle(table, rig.token, judge.patience()).value(), Outcome::committed); });
     for (const auto& column : kColumns) judge([&] { use_column(table, column.first, judge); });
+    judge([&] {
+      Guard guard = table.domain("plain", 0, judge.patience())->lock(judge.patience()).value();
+      guard.write_all(std::array{Write{kPlainOffset, bytes(kPlain)}}).value();
+    });
     judge([&] { use_plain(table, judge); });
     judge([&] { table.remove("a", judge.patience()).value(); });
   });
