@@ -216,6 +216,12 @@ struct DomainInfo {
   std::uint64_t size = 0;
 };
 
+struct BackedUp {
+  std::size_t domains = 0;
+  // Those whose holders kept them throughout. They are copied as a crash would have left them.
+  std::vector<std::string> held{};
+};
+
 // One peer of a region. It leaves its seat when the last Table, Domain and Guard made from it is gone.
 class Table {
  public:
@@ -241,6 +247,10 @@ class Table {
   Result<> remove(std::string_view name, Deadline deadline = Deadline::never()) const;
   // The same for many names. Those that have no domain are passed over, so a failed call can be repeated.
   Result<> remove_all(std::span<const std::string> names, Deadline deadline = Deadline::never()) const;
+
+  // Copies the region as it is at one moment to a new file, for `fablock restore`. Writers go on, but for
+  // that moment, for which it takes every lock. A failure leaves no file. See docs/capacity.md.
+  Result<BackedUp> back_up(const std::string& path, Deadline deadline = Deadline::never()) const;
 
   // The present life, or the last one while the peer is rejoining.
   Identity identity() const;

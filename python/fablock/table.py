@@ -153,6 +153,13 @@ class Table:
         """The same for many names. Those that have no domain are passed over."""
         self._peer.remove_all(_listed(names), timeout)
 
+    def back_up(self, path: str | os.PathLike[str], timeout: float | None = None) -> builtins.list[str]:
+        """Copies the region as it is at one moment to a new file, for `fablock restore`.
+
+        Gives the domains whose holders kept them throughout, which are copied as a crash would have left them.
+        """
+        return self._peer.back_up(path, timeout)
+
     def settle(self, token: str, timeout: float | None = None) -> bool:
         """Whether the append that raised UnknownOutcome was committed. Hold none of its columns' locks."""
         return self._peer.settle(token, timeout)

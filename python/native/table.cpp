@@ -87,6 +87,11 @@ py::dict list(const Table& table, Timeout timeout) {
   return sizes;
 }
 
+std::vector<std::string> back_up(const Table& table, py::handle file, Timeout timeout) {
+  const std::string path = path_of(file);
+  return wait_in_line(timeout, [&](Deadline deadline) { return table.back_up(path, deadline); }).value().held;
+}
+
 void grow(const Domain& domain, std::uint64_t size, Timeout timeout) {
   wait_in_line(timeout, [&](Deadline deadline) { return domain.grow(size, deadline); }).value();
 }
@@ -146,6 +151,7 @@ void bind_table(py::module_& module) {
       .def("domain", domain)
       .def("domains", domains)
       .def("remove_all", remove_all)
+      .def("back_up", back_up)
       .def("sizes", list)
       .def("find", find)
       .def("remove", remove)

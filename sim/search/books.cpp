@@ -34,6 +34,7 @@ void RowBook::settle(RowId row, Outcome outcome) {
     checker_.fail(fmt::format("row {} was reported as not committed, but has been read", row));
   }
   attempt.outcome = outcome;
+  if (outcome != Outcome::unknown) attempt.known_before = std::min<RowId>(attempt.known_before, attempts_.size());
 }
 
 Position RowBook::known_tail(ColumnId column) const {
@@ -94,7 +95,29 @@ void RowBook::audit_order(ColumnId column, const std::map<Position, RowId>& rows
   }
 }
 
+void RowBook::backed_up(const std::vector<Rows>& columns) {
+  Backup& backup = backups_.emplace_back();
+  for (ColumnId column = 0; column < columns.size(); ++column) {
+    backup.tails.push_back(columns[column].next);
+    for (const Row& row : columns[column].rows) backup.rows.insert(columns_[column][row.position]);
+  }
+}
+
+// With a row come its other columns, and every row that was known to be in before it was begun.
+void RowBook::audit_backups() {
+  for (const Backup& backup : backups_) {
+    for (RowId row = 0; row < attempts_.size() && !backup.rows.empty(); ++row) {
+      if (!backup.rows.contains(row) && attempts_[row].known_before > *backup.rows.rbegin()) continue;
+      for (const auto& [column, position] : attempts_[row].places) {
+        if (position >= backup.tails[column])
+          checker_.fail(fmt::format("a backup is of no one moment: it lacks row {} in column {}", row, column));
+      }
+    }
+  }
+}
+
 void RowBook::audit() {
+  audit_backups();
   for (const auto& [column, rows] : columns_) audit_order(column, rows);
   for (RowId row = 0; row < attempts_.size(); ++row) {
     const Attempt& attempt = attempts_[row];

@@ -268,6 +268,7 @@ void Client::audit() {
   }
   stage_.rows.audit();
   if (stage_.setting.dataset) audit_dataset();
+  stage_.witness.audit();
   stage_.reigns.audit(stage_.rows);
   audit_registers();
   list();

@@ -61,6 +61,7 @@ class Client {
   // Capacity.
   void grow_plain();  // Or a passing one.
   void grow_column();
+  void back_up();
 
   // Submissions.
   void submit();

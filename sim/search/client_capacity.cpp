@@ -1,6 +1,93 @@
+#include "capacity/backup.hpp"
+#include "column/scan.hpp"
+#include "fabric/lines.hpp"
 #include "sim/search/stage.hpp"
+#include "table/assemble.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::sim {
+namespace {
+
+using detail::Fabric;
+
+// Stands in for a backup's file.
+class Image final : public detail::Pool {
+ public:
+  explicit Image(const detail::PoolSpec& spec) : spec_(spec) {}
+
+  const detail::PoolSpec& spec() const override { return spec_; }
+  detail::Costs costs() const override { return {}; }
+  std::unique_ptr<Fabric> attach(Seat /*seat*/, Life /*life*/) override { return nullptr; }
+  std::unique_ptr<Fabric> observe() override { return administer(); }
+  std::unique_ptr<Fabric> administer() override { return std::make_unique<Port>(lines_); }
+  void revoke(Seat /*seat*/, detail::Revocation /*revocation*/) override {}
+  void read_revocations(Seat /*first*/, std::span<detail::Revocation> /*into*/) override {}
+
+ private:
+  using Lines = std::unordered_map<Address, std::array<std::byte, kLineBytes>>;
+
+  struct Port final : Fabric {
+    explicit Port(Lines& lines) : lines(lines) {}
+
+    void load(Address address, std::span<std::byte> into) override {
+      detail::for_each_part<kLineBytes>(address, into, [&](Address line, std::size_t offset, auto part) {
+        std::copy_n(&lines[line][offset], part.size(), part.begin());
+      });
+    }
+    void store(Address address, Bytes from) override {
+      detail::for_each_part<kLineBytes>(address, from, [&](Address line, std::size_t offset, auto part) {
+        std::ranges::copy(part, &lines[line][offset]);
+      });
+    }
+    void flush(Address /*address*/, std::size_t /*size*/) override {}
+    void invalidate(Address /*address*/, std::size_t /*size*/) override {}
+    void fence() override {}
+    void complete() override {}
+
+    Lines& lines;
+  };
+
+  detail::PoolSpec spec_;
+  Lines lines_;
+};
+
+void judge_backup(Stage& stage, Fabric& copy, const BackedUp& done, std::span<const Position> known_tails,
+                  std::size_t since) {
+  const detail::Layout& layout = stage.world.layout();
+  for (const std::string& fault : check_catalogue(copy, layout)) stage.checker.fail("in a backup, " + fault);
+  std::vector<Rows> columns;
+  for (std::uint32_t column = 0; column < stage.setting.columns; ++column) {
+    const detail::DomainEntry entry = find_domain(copy, layout, Stage::column_name(column)).value();
+    columns.push_back(detail::read_unlocked({copy, layout, entry}, {}));
+    stage.rows.observe(column, columns.back(), known_tails[column]);
+  }
+  stage.rows.backed_up(columns);
+  for (std::uint32_t plain = 0; plain < stage.setting.plain_domains; ++plain) {
+    const detail::DomainEntry entry = find_domain(copy, layout, Stage::plain_name(plain)).value();
+    Witness::Words words;
+    copy.load(entry.extent.address, std::as_writable_bytes(std::span(words)));
+    if (std::ranges::count(done.held, entry.name) == 0)
+      stage.witness.backed_up({entry.index, entry.generation}, words, since);
+  }
+}
+
+}  // namespace
+
+void Client::back_up() {
+  join();
+  const Table table = session()->table;
+  detail::Peer& peer = detail::Access::peer(table);
+  std::vector<Position> known_tails;
+  for (ColumnId column = 0; column < stage_.setting.columns; ++column)
+    known_tails.push_back(stage_.rows.known_tail(column));
+  const std::size_t since = stage_.witness.now();
+  Image image(peer.pool().spec());
+  format_table(image, peer.layout(), detail::default_protocol(), {});
+  const Result<BackedUp> done = peer.call([&] { return back_up_table(peer, image, detail::kNever); });
+  if (!succeeded(done, {Errc::timeout})) return;
+  const Result<> read = detail::attempt([&] { judge_backup(stage_, *image.observe(), *done, known_tails, since); });
+  if (!read) stage_.checker.fail(std::string("in a backup, ") + read.error().what());
+}
 
 // By a little, so that columns still fill, and many growths fit in a run.
 void Client::grow_domain(const Domain& domain) {

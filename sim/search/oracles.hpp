@@ -21,8 +21,15 @@ class Witness {
   // Reads and writes at random through a guard that has not been used yet.
   void exercise(const Domain& domain, Guard& guard);
 
- private:
   using Words = std::array<std::uint64_t, 32>;
+  // Counts the owners so far, in all domains.
+  std::size_t now() const { return found_.size(); }
+  // Some owner after `since` must find what a backup has.
+  void backed_up(DomainId domain, const Words& words, std::size_t since) { copies_.emplace_back(domain, words, since); }
+  // Once every lasting domain has had a last owner.
+  void audit();
+
+ private:
   struct Shadow {
     Epoch epoch = 0;
     Words certain{};
@@ -36,6 +43,8 @@ class Witness {
   World& world_;
   Checker& checker_;
   std::map<DomainId, Shadow> shadows_;
+  std::vector<std::pair<DomainId, Words>> found_;
+  std::vector<std::tuple<DomainId, Words, std::size_t>> copies_;
   std::uint64_t writes_ = 0;
 };
 
@@ -70,6 +79,8 @@ class RowBook {
   // A read that starts now and goes to the end must get at least this far.
   Position known_tail(ColumnId column) const;
   void observe(ColumnId column, const Rows& rows, Position known_tail);
+  // A backup has these rows of every column, which must be as they all were at one moment.
+  void backed_up(const std::vector<Rows>& columns);
   // Once every column has been read to its end, with nobody appending.
   void audit();
 
@@ -79,6 +90,7 @@ class RowBook {
     std::optional<Sender> sender;
     bool follows;
     RowId precedes = ~RowId{0};
+    RowId known_before = ~RowId{0};  // The first row that was begun after its outcome was known.
     Outcome outcome = Outcome::unknown;
     std::map<ColumnId, Position> places{};
     std::map<ColumnId, Epoch> epochs{};
@@ -86,11 +98,17 @@ class RowBook {
   };
 
   void place(RowId row, ColumnId column, Position position, Epoch epoch);
+  void audit_backups();
   void audit_order(ColumnId column, const std::map<Position, RowId>& rows);
 
   Checker& checker_;
   std::vector<Attempt> attempts_;
   std::map<ColumnId, std::map<Position, RowId>> columns_;
+  struct Backup {
+    std::vector<Position> tails;
+    std::set<RowId> rows;
+  };
+  std::vector<Backup> backups_;
   std::set<std::pair<ColumnId, Epoch>> guarded_;
   std::map<std::pair<std::uint32_t, ColumnId>, Position> last_chances_;
 };

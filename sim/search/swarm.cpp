@@ -110,6 +110,7 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
     Script acts = draw_acts(chance, setting, threads, false);
     for (const Act act : {&Client::grow_plain, &Client::grow_column})
       acts.insert(acts.end(), 1 + acts.size() / 24, act);
+    acts.insert(acts.end(), 1 + acts.size() / 64, &Client::back_up);
     return acts;
   }
   if (mix == "datasets") {

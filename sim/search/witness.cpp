@@ -39,7 +39,15 @@ Witness::Words Witness::enter(const Domain& domain, const Guard& guard) {
                               word, domain.name(), found[word], shadow.certain[word]));
   }
   shadow = {guard.epoch(), found, found};
+  found_.emplace_back(id_of(domain), found);
   return found;
+}
+
+void Witness::audit() {
+  for (const auto& [domain, words, since] : copies_) {
+    if (std::ranges::count(std::span(found_).subspan(since), std::pair(domain, words)) == 0)
+      checker_.fail(fmt::format("a backup has bytes of domain {} that no later owner found", domain.first));
+  }
 }
 
 void Witness::write(const Domain& domain, Guard& guard, Words& expected) {

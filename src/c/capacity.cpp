@@ -1,4 +1,4 @@
-// Listing and growing domains, for C.
+// Listing, growing and backing up domains, for C.
 #include "c/boundary.hpp"
 
 using namespace fablock;
@@ -22,4 +22,8 @@ int fablock_domain_list(const fablock_table* table, int64_t timeout,
     }
     return 0;
   });
+}
+
+int fablock_back_up(const fablock_table* table, const char* path, int64_t timeout) {
+  return boundary([&] { return status(required(table, "table")->back_up(required(path, "path"), after(timeout))); });
 }

@@ -7,23 +7,36 @@ namespace {
 
 constexpr std::uint64_t kBytesAtOnce = 1 << 18;
 
-void copy_bytes(Fabric& from, Address source, Fabric& to, Address target, std::uint64_t size) {
-  std::vector<std::byte> buffer(std::min(size, kBytesAtOnce));
-  for (std::uint64_t done = 0; done < size; done += buffer.size()) {
-    const auto piece = std::span(buffer).first(std::min<std::uint64_t>(buffer.size(), size - done));
-    from.invalidate(source + done, piece.size());
-    from.fence();
-    from.load(source + done, piece);
+void read_piece(Fabric& fabric, AddressRange left, std::vector<std::byte>& buffer) {
+  buffer.resize(std::min(kBytesAtOnce, left.end - left.begin));
+  fabric.invalidate(left.begin, buffer.size());
+  fabric.fence();
+  fabric.load(left.begin, buffer);
+}
+
+// Calls `visit` for each stretch of the extent's first bytes that may be other than zeros.
+template <class Visit>
+void for_each_written(Pool& pool, const Ring& ring, std::uint64_t bytes, Visit&& visit) {
+  for (AddressRange left{ring.entry.extent.address, ring.entry.extent.address + bytes}; left.begin < left.end;) {
+    const AddressRange written = next_written(pool, ring.fabric, left);
+    visit(written);
+    left.begin = written.end;
+  }
+}
+
+}  // namespace
+
+void copy_range(Fabric& from, AddressRange range, Fabric& to, Address target) {
+  for (std::vector<std::byte> piece; range.begin < range.end; range.begin += piece.size(), target += piece.size()) {
+    read_piece(from, range, piece);
     // Even after a full disk, since lines left in the cache could land later, in another domain.
-    const Result<> stored = attempt([&] { to.store(target + done, piece); });
-    to.flush(target + done, piece.size());
+    const Result<> stored = attempt([&] { to.store(target, piece); });
+    to.flush(target, piece.size());
     to.fence();
     stored.value();
   }
   to.complete();
 }
-
-}  // namespace
 
 void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t count) {
   const auto address = [&](const Ring& ring) {
@@ -32,22 +45,30 @@ void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t 
   while (count != 0) {
     const std::uint64_t lines =
         std::min({count, from.capacity() - from.place(first), to.capacity() - to.place(first)});
-    copy_bytes(from.fabric, address(from), to.fabric, address(to), lines * kLineBytes);
+    copy_range(from.fabric, {address(from), address(from) + lines * kLineBytes}, to.fabric, address(to));
     first += lines;
     count -= lines;
   }
 }
 
 void copy_plain(Pool& pool, const Ring& from, const Ring& to, std::uint64_t bytes) {
-  const Address start = from.entry.extent.address;
-  for (AddressRange left{start, start + bytes}; left.begin < left.end;) {
-    const AddressRange written = next_written(pool, from.fabric, left);
-    if (written.begin < written.end) {
-      copy_bytes(from.fabric, written.begin, to.fabric, to.entry.extent.address + (written.begin - start),
-                 written.end - written.begin);
+  for_each_written(pool, from, bytes, [&](AddressRange range) {
+    copy_range(from.fabric, range, to.fabric, to.entry.extent.address + (range.begin - from.entry.extent.address));
+  });
+}
+
+bool has_same_bytes(Pool& pool, const Ring& from, Fabric& copy, std::uint64_t bytes) {
+  bool same = true;
+  std::vector<std::byte> original;
+  std::vector<std::byte> copied;
+  for_each_written(pool, from, bytes, [&](AddressRange range) {
+    for (; same && range.begin < range.end; range.begin += original.size()) {
+      read_piece(from.fabric, range, original);
+      read_piece(copy, range, copied);
+      same = original == copied;
     }
-    left.begin = written.end;
-  }
+  });
+  return same;
 }
 
 }  // namespace fablock::detail

@@ -5,10 +5,15 @@
 
 namespace fablock::detail {
 
-// Those lines, each to the place that its position has in `to`. It returns once they have landed.
+// These copy whole lines, and return once they have landed.
+void copy_range(Fabric& from, AddressRange range, Fabric& to, Address target);
+
+// Each line goes to the place that its position has in `to`.
 void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t count);
 
 // The first `bytes` of the extent, which are whole lines. `to` must be zeros, and a sparse file's holes stay.
 void copy_plain(Pool& pool, const Ring& from, const Ring& to, std::uint64_t bytes);
+// Whether `copy` has those bytes, at the same addresses.
+bool has_same_bytes(Pool& pool, const Ring& from, Fabric& copy, std::uint64_t bytes);
 
 }  // namespace fablock::detail

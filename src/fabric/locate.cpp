@@ -6,6 +6,7 @@
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -97,6 +98,24 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
     fill(*pool_in(std::move(medium), label, {}));
   };
   create_medium(region, spec, overwrite, {open_old, format_and_fill});
+}
+
+void create_backup_file(const std::string& path, const PoolSpec& spec, const std::function<void(Pool&)>& fill) {
+  if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
+  const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };
+  if (std::error_code unknown; std::filesystem::exists(path, unknown)) fail_taken();
+  const std::string draft = text(path, ".partial-", std::hex, system_platform().random());
+  const Result<> made = attempt([&] {
+    create_pool(draft, spec, /*overwrite=*/false, [&](Pool& pool) {
+      stamp_as_backup(Medium(draft));
+      fill(pool);
+    });
+    if (link(draft.c_str(), path.c_str()) != 0) errno == EEXIST ? fail_taken() : fail_errno(path);
+  });
+  unlink(draft.c_str());
+  unlink((draft + ".fablock-mark").c_str());
+  made.value();
+  sync_folder_of(path);
 }
 
 void require_latest_copy(const Pool& pool) {

@@ -16,6 +16,10 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts = {});
 
+// The same for a file that is refused until it has been restored. It takes its name, which must be free, only
+// once it is whole and on disk.
+void create_backup_file(const std::string& path, const PoolSpec& spec, const std::function<void(Pool&)>& fill);
+
 // Fails with Errc::bad_region if the pool is a file that is behind its mark, and so lacks writes.
 void require_latest_copy(const Pool& pool);
 

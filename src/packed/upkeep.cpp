@@ -11,6 +11,8 @@ constexpr std::uint64_t kLinesPerCopy = 4096;
 
 bool has_schema(const Ring& log) { return tail_of(log.read_cargo()) != log.entry.origin; }
 
+}  // namespace
+
 Log read_live_log(const Ring& log) {
   for (;;) {
     const Bounds bounds = bounds_unlocked(log);
@@ -18,8 +20,6 @@ Log read_live_log(const Ring& log) {
     if (read || log.read_head() <= bounds.head) return *std::move(read);
   }
 }
-
-}  // namespace
 
 void verify_block(const Store& store, const Block& block) {
   std::vector<std::size_t> all(store.shape.size());

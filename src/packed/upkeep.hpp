@@ -13,6 +13,8 @@ struct DatasetTotals {
 
 // Reads all of it, with no lock, and fails with Errc::corrupt at the first damage.
 DatasetTotals verify_dataset(const Ring& log);
+// Its whole log, with no lock.
+Log read_live_log(const Ring& log);
 // Fails with Errc::corrupt unless each of its chunks is intact.
 void verify_block(const Store& store, const Block& block);
 

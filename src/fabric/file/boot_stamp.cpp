@@ -80,6 +80,8 @@ void stamp_once(const Medium& medium) {
 
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
 
+void stamp_as_backup(const Medium& medium) { put(medium, kJoined, 1); }
+
 void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
 
 }  // namespace fablock::detail

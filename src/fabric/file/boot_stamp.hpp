@@ -22,6 +22,8 @@ void stamp_once(const Medium& medium);
 
 // Declares that the file's contents are sound.
 void stamp_this_boot(const Medium& medium);
+// Has a new file taken for a copy of one that was in use.
+void stamp_as_backup(const Medium& medium);
 // Has the file refused under every boot, until it is stamped again.
 void stamp_no_boot(const Medium& medium);
 

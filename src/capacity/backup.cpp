@@ -1,0 +1,260 @@
+#include "capacity/backup.hpp"
+
+#include <set>
+
+#include "capacity/locked_domains.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/side_by_side.hpp"
+#include "column/owner.hpp"
+#include "fabric/locate.hpp"
+#include "migrate/preview.hpp"
+#include "table/assemble.hpp"
+
+namespace fablock {
+namespace detail {
+namespace {
+
+using namespace std::chrono_literals;
+using Entries = std::vector<const DomainEntry*>;
+
+// A holder that has kept its lock for this many leases is not waited for. A dead one is gone by then.
+constexpr int kLeasesOfLongHold = 20;
+constexpr Duration kLongestHold = 1s;
+constexpr int kMostRounds = 12;
+
+// Why a round found no moment, or empty.
+using Obstacle = std::string;
+
+class Backup {
+ public:
+  Backup(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline)
+      : platform_(platform),
+        pool_(pool),
+        layout_(layout),
+        deadline_(deadline),
+        long_hold_(std::min(kLongestHold, kLeasesOfLongHold * layout.geometry().dead_after)),
+        source_(observe_as_current(platform, pool)),
+        target_(target.administer()),
+        copier_(pool, *source_, layout, target, *target_) {}
+
+  BackedUp run(const std::function<Obstacle()>& round) {
+    for (int rounds = 1;; ++rounds) {
+      const Result<Obstacle> obstacle = attempt(round);
+      if (obstacle && obstacle->empty()) break;
+      const bool may_pass = obstacle || obstacle.is(Errc::timeout);
+      if (!may_pass || rounds == kMostRounds || platform_.expired(deadline_))
+        fail(Errc::timeout, "found no moment for a consistent copy: ", obstacle.value());
+      platform_.mark("backup.again", rounds);
+      platform_.sleep_until(std::min(deadline_, platform_.now() + rounds * long_hold_ / 16));
+    }
+    copier_.write_locks();
+    BackedUp done{.domains = entries_.size()};
+    for (const DomainEntry* entry : those([&](const DomainEntry& one) { return long_held_.contains(one.index); }))
+      done.held.push_back(entry->name);
+    return done;
+  }
+
+  Obstacle seated_round(Peer& peer) {
+    const std::shared_ptr<Tenure> tenure = peer.tenure(deadline_);
+    return peer.during(*tenure, [&] {
+      LockedDomains locks(peer, tenure);
+      list();
+      copy_ahead({});
+      copy_ahead(find_long_holds(locks, *tenure->member));
+      const Entries wanted = those([&](const DomainEntry& entry) { return !long_held_.contains(entry.index); });
+      if (const DomainEntry* busy = locks.take(wanted, long_hold_, deadline_)) return held_by_another(*busy);
+      Obstacle obstacle;
+      with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
+        make_catalogue_whole(*tenure->member, catalogue);
+        tenure->member->fabric.complete();
+        obstacle = copy_at_the_moment(locks);
+      });
+      if (obstacle.empty()) copy_and_unlock(locks);
+      return obstacle;
+    });
+  }
+
+  Obstacle unseated_round() {
+    const Root root = read_root(*source_, layout_);
+    list();
+    copy_ahead({});
+    const std::map<DomainIndex, Epoch> earlier = owners();
+    if (!earlier.empty()) platform_.sleep_until(platform_.now() + long_hold_);
+    Obstacle obstacle = copy_if_still(all());
+    long_held_.clear();
+    for (const DomainEntry& entry : entries_) {
+      const Record& record = copier_.record(entry.index);
+      if (!record.owned || record.serving()) continue;
+      if (!earlier.contains(entry.index) || earlier.at(entry.index) != record.epoch) return held_by_another(entry);
+      long_held_.insert(entry.index);
+    }
+    copier_.copy_catalogue();
+    return read_root(*source_, layout_).version == root.version ? obstacle : "the catalogue keeps changing";
+  }
+
+ private:
+  static Obstacle held_by_another(const DomainEntry& entry) {
+    return text("domain '", entry.name, "' is held by another owner");
+  }
+
+  template <class Wanted>
+  Entries those(Wanted&& wanted) const {
+    Entries chosen;
+    for (const DomainEntry& entry : entries_) {
+      if (wanted(entry)) chosen.push_back(&entry);
+    }
+    return chosen;
+  }
+
+  Entries all() const {
+    return those([](const DomainEntry&) { return true; });
+  }
+
+  std::map<DomainIndex, Epoch> owners() {
+    std::map<DomainIndex, Epoch> epochs;
+    for (const DomainEntry& entry : entries_) {
+      if (const Record record = read_record(*source_, layout_, entry.index); record.owned)
+        epochs.emplace(entry.index, record.epoch);
+    }
+    return epochs;
+  }
+
+  void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body) {
+    side_by_side(platform_, pool_, entries.size(), [&](std::size_t i) {
+      if (platform_.expired(deadline_)) fail(Errc::timeout, "the deadline passed before the copy was whole");
+      body(*entries[i]);
+    });
+  }
+
+  void list() {
+    entries_ = list_domains(*source_, layout_);
+    copier_.track(entries_);
+  }
+
+  // `grants` has this peer's last in each domain, by index, if it has had one.
+  void copy_ahead(const std::vector<std::optional<Epoch>>& grants) {
+    for_each(all(), [&](const DomainEntry& entry) {
+      copier_.copy_ahead(entry.index, grants.empty() ? std::nullopt : grants[entry.index]);
+    });
+  }
+
+  // Tries every lock, holding no other, until only those that stay with one holder are left.
+  std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, const Member& member) {
+    std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
+    std::vector<std::optional<Epoch>> holders(grants.size());
+    const auto try_lock = [&](const DomainEntry& entry) {
+      std::optional<Epoch>& holder = holders[entry.index];
+      const auto holding = attempt([&] { return locks.take_one(entry, platform_.now()); });
+      if (holding.is(Errc::deleted)) return holder.reset();
+      if (*holding) {
+        const Grant grant = (*holding)->hold().grant();
+        const bool needs_repair = grant.cargo.value != tail_of(grant.cargo);
+        if (!needs_repair) grants[entry.index] = grant.epoch;
+        (*holding)->release(grant);
+        return holder.reset();
+      }
+      const Record record = read_record(member.fabric, layout_, entry.index);
+      const bool stays = !record.serving() && holder.value_or(record.holder_epoch()) == record.holder_epoch();
+      holder = stays ? std::optional(record.holder_epoch()) : std::nullopt;
+    };
+    for_each(all(), try_lock);
+    const auto suspects = [&] { return those([&](const DomainEntry& one) { return holders[one.index]; }); };
+    for (const Time until = platform_.now() + long_hold_; !suspects().empty() && platform_.now() < until;) {
+      platform_.sleep_until(platform_.now() + long_hold_ / 32);
+      for_each(suspects(), try_lock);
+    }
+    long_held_.clear();
+    for (const DomainEntry* entry : suspects()) long_held_.insert(entry->index);
+    return grants;
+  }
+
+  Obstacle copy_at_the_moment(LockedDomains& locks) {
+    list();
+    const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && !long_held_.contains(one.index); };
+    // They are out of order, so their holders may be waiting for this peer.
+    if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64, deadline_))
+      return held_by_another(*busy);
+    platform_.mark("backup.moment", entries_.size());
+    copier_.copy_catalogue();
+    return copy_if_still(those([&](const DomainEntry& entry) { return !locks.has(entry); }));
+  }
+
+  // All are copied before any is compared. If just one column has gained rows, the moment is when its tail was
+  // read, so it is copied again between two comparisons of the rest.
+  Obstacle copy_if_still(const Entries& entries) {
+    const Result<> copied =
+        attempt([&] { for_each(entries, [&](const DomainEntry& one) { copier_.copy(one.index, {}); }); });
+    if (copied.is(Errc::truncated) || copied.is(Errc::deleted)) return copied.error().what();
+    copied.value();
+    const DomainEntry* moving = nullptr;
+    for (int pass = 0; pass < 2; ++pass) {
+      for (const DomainEntry* entry : entries) {
+        const Copier::Change change = copier_.change_since_copy(entry->index);
+        if (change == Copier::Change::none) continue;
+        if (change == Copier::Change::other || (moving != nullptr && moving != entry))
+          return text("domain '", entry->name, "' keeps changing, and its lock cannot be had");
+        moving = entry;
+      }
+      if (moving == nullptr) break;
+      if (pass == 0) copier_.copy(moving->index, {});
+    }
+    return {};
+  }
+
+  // Plain bytes that have changed are copied whole, so those domains go last.
+  void copy_and_unlock(LockedDomains& locks) {
+    Entries entries = those([&](const DomainEntry& entry) { return locks.has(entry); });
+    std::ranges::stable_partition(entries, [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
+    locks.release(entries, [&](Holding& holding) {
+      Owner(holding).repair(deadline_);
+      if (holding.hold().grant().dirty) holding.fabric().complete();
+      copier_.copy(holding.entry().index, holding.hold().grant().epoch);
+    });
+  }
+
+  Platform& platform_;
+  Pool& pool_;
+  const Layout& layout_;
+  const Time deadline_;
+  const Duration long_hold_;
+  const std::unique_ptr<Fabric> source_;
+  const std::unique_ptr<Fabric> target_;
+  Copier copier_;
+  std::vector<DomainEntry> entries_;
+  std::set<DomainIndex> long_held_;
+};
+
+}  // namespace
+
+BackedUp back_up_table(Peer& peer, Pool& target, Time deadline) {
+  const std::shared_ptr<Tenure> first = peer.tenure(deadline);
+  Backup backup(peer.platform(), first->member->pool, peer.layout(), target, deadline);
+  return backup.run([&] { return backup.seated_round(peer); });
+}
+
+BackedUp back_up_unseated(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline) {
+  Backup backup(platform, pool, layout, target, deadline);
+  return backup.run([&] { return backup.unseated_round(); });
+}
+
+BackedUp write_backup(const std::string& path, const PoolSpec& spec, const Layout& layout,
+                      const std::function<BackedUp(Pool&)>& fill) {
+  BackedUp done;
+  create_backup_file(path, spec, [&](Pool& target) {
+    format_table(target, layout, default_protocol(), {});
+    done = fill(target);
+  });
+  return done;
+}
+
+}  // namespace detail
+
+Result<BackedUp> Table::back_up(const std::string& path, Deadline deadline) const {
+  return peer_->call([&] {
+    const detail::Time until = deadline.from(peer_->platform().now());
+    return write_backup(path, peer_->pool().spec(), peer_->layout(),
+                        [&](detail::Pool& target) { return back_up_table(*peer_, target, until); });
+  });
+}
+
+}  // namespace fablock

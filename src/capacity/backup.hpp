@@ -1,0 +1,26 @@
+// A copy of a live table as it was at one moment.
+//
+//   1. Copy every domain while its writers run.
+//   2. Take every lock, and the catalogue's last. This is the moment.
+//   3. Copy what has changed in each domain, and unlock it.
+//
+// A lock that stays with one holder, such as a leader, is not waited for. Its domain is copied during step 2
+// and then compared with the copy, which must show that it stood still.
+#pragma once
+
+#include "capacity/copier.hpp"
+#include "table/peer.hpp"
+
+namespace fablock::detail {
+
+// `target` has an empty table of the peer's layout, and zeros for data.
+BackedUp back_up_table(Peer& peer, Pool& target, Time deadline);
+
+// The same with no seat, where every domain must stand still.
+BackedUp back_up_unseated(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline);
+
+// Has `fill` write the backup into a new file of that shape, which takes its name only once it is on disk.
+BackedUp write_backup(const std::string& path, const PoolSpec& spec, const Layout& layout,
+                      const std::function<BackedUp(Pool&)>& fill);
+
+}  // namespace fablock::detail

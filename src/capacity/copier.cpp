@@ -1,0 +1,190 @@
+#include "capacity/copier.hpp"
+
+#include "column/copy.hpp"
+#include "catalogue/erase.hpp"
+#include "catalogue/lines.hpp"
+#include "column/gaps.hpp"
+#include "column/promise.hpp"
+#include "fabric/lines.hpp"
+#include "lock/protocol.hpp"
+#include "packed/upkeep.hpp"
+
+namespace fablock::detail {
+namespace {
+
+AddressRange pages_of(const DomainEntry& entry) { return first_pages(entry.extent, entry.extent.size); }
+
+bool is_same_extent(const DomainEntry& one, const DomainEntry& other) {
+  return one.generation == other.generation && one.extent == other.extent;
+}
+
+// Where those positions are: one range, or two if they wrap.
+std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to) {
+  std::vector<AddressRange> ranges;
+  while (from < to) {
+    const std::uint64_t lines = std::min(to - from, ring.capacity() - ring.place(from));
+    const Address address = ring.entry.extent.address + ring.place(from) * kLineBytes;
+    ranges.push_back({address, address + lines * kLineBytes});
+    from += lines;
+  }
+  return ranges;
+}
+
+}  // namespace
+
+void Copier::track(std::span<const DomainEntry> entries) {
+  std::map<DomainIndex, Progress> earlier = std::exchange(progress_, {});
+  for (const DomainEntry& entry : entries) {
+    const auto known = earlier.find(entry.index);
+    if (known != earlier.end() && is_same_extent(known->second.entry, entry)) {
+      progress_.insert(earlier.extract(known));
+    } else {
+      progress_.emplace(entry.index, Progress{.entry = entry});
+    }
+  }
+  for (auto& [index, gone] : earlier) {
+    start_again(gone);
+    // A list may show both a domain and the next to have its pages.
+    const AddressRange pages = pages_of(gone.entry);
+    for (auto& [other, kept] : progress_) {
+      if (pages_of(kept.entry).begin < pages.end && pages.begin < pages_of(kept.entry).end) start_again(kept);
+    }
+  }
+}
+
+void Copier::start_again(Progress& progress) {
+  erase(target_pool_, target_, pages_of(progress.entry));
+  target_.complete();
+  progress = {.entry = progress.entry};
+}
+
+Copier::Lines Copier::read_lines(const DomainEntry& entry) {
+  Lines lines{.record = read_undamaged_record(source_, layout_, entry.index)};
+  const Address heads = entry.extent.address + entry.ring_bytes();
+  request_line(source_, head_line(layout_, entry.index));
+  request_line(source_, delivery_line(layout_, entry.index));
+  if (entry.dataset) request_line(source_, heads);
+  source_.fence();
+  lines.head = load_line(source_, head_line(layout_, entry.index));
+  lines.deliveries = load_line(source_, delivery_line(layout_, entry.index));
+  if (entry.dataset) lines.dataset_heads = load_line(source_, heads);
+  return lines;
+}
+
+void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
+  Progress& progress = progress_.at(index);
+  const Ring ring{source_, layout_, progress.entry};
+  const Result<> copied = attempt([&] {
+    progress.lines = read_lines(ring.entry);
+    progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
+    if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
+    copy_rows(progress, ring);
+    if (ring.entry.dataset) copy_blocks(progress, ring);
+  });
+  if (!copied) start_again(progress);
+  copied.value();
+}
+
+void Copier::copy_ahead(DomainIndex index, std::optional<Epoch> grant) {
+  const Result<> copied = attempt([&] {
+    const DomainEntry& entry = progress_.at(index).entry;
+    // Nothing would show that plain bytes had stayed as they were.
+    if (grant || tail_of(read_record(source_, layout_, index).cargo) != entry.origin) copy(index, grant);
+  });
+  const bool overtaken = copied.is(Errc::corrupt) || copied.is(Errc::deleted) || copied.is(Errc::truncated);
+  if (!overtaken) copied.value();
+}
+
+// The head is read after the tail, so the rows between them fit in the ring. Any that it passes later are
+// erased from the copy, whatever was read of them.
+void Copier::copy_rows(Progress& progress, const Ring& ring) {
+  const Position tail = progress.tail;
+  const std::uint64_t lines = lines_used(ring, {std::min(ring.read_head(), tail), tail});
+  if (lines > ring.capacity() || tail < ring.entry.origin + lines)
+    fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
+  catch_up(progress.rows, {tail - lines, tail}, ring.capacity(),
+           [&](Position from, Position to) { return ranges_in(ring, from, to); });
+}
+
+void Copier::copy_blocks(Progress& progress, const Ring& ring) {
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(ring);
+  const Store store(ring, *stored);
+  const Position tail = read_live_log(ring).manifest.tail;
+  const Position head = std::min(store.read_heads().first_block, tail);
+  catch_up(progress.blocks, {head, tail}, store.capacity(),
+           [&](Position from, Position to) { return store.ranges(from, to); });
+  copy_range(source_, store.preamble(), target_, store.preamble().begin);
+}
+
+template <class Ranges>
+void Copier::catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges) {
+  const bool has_some = copied.head < copied.tail;
+  if (has_some && copied.head < now.head) {
+    const std::uint64_t dropped = std::min(now.head - copied.head, capacity - (now.tail - now.head));
+    for (const AddressRange range : ranges(now.head - dropped, now.head)) erase(target_pool_, target_, range);
+    target_.complete();
+  }
+  const bool goes_on = has_some && copied.head <= now.head && now.head <= copied.tail;
+  for (const AddressRange range : ranges(goes_on ? std::min(copied.tail, now.tail) : now.head, now.tail))
+    copy_range(source_, range, target_, range.begin);
+  copied = now;
+}
+
+void Copier::copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant) {
+  const std::optional<Epoch> last = std::exchange(progress.plain_in, grant);
+  if (last && grant == *last + 1) return;
+  const Extent& extent = ring.entry.extent;
+  erase(target_pool_, target_, {extent.address, extent.address + progress.plain_bytes});
+  target_.complete();
+  progress.plain_bytes =
+      decode_blank_start(layout_, ring.entry, progress.lines.deliveries).value_or(LineRange(0, extent.size).end);
+  copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
+}
+
+Copier::Change Copier::change_since_copy(DomainIndex index) {
+  const Progress& progress = progress_.at(index);
+  const Ring ring{source_, layout_, progress.entry};
+  if (!has_same_bytes(pool_, ring, target_, progress.plain_bytes)) return Change::other;
+  const Lines now = read_lines(ring.entry);
+  const Lines& then = progress.lines;
+  if (phase_of(then.record.cargo) == Phase::redo) return Change::other;
+  if (now.head != then.head || now.deliveries != then.deliveries || now.dataset_heads != then.dataset_heads)
+    return Change::other;
+  const Position tail = committed_tail(ring, tail_of(now.record.cargo));
+  if (tail != progress.tail) return Change::appended;
+  return now.record.cargo == then.record.cargo ? Change::none : Change::other;
+}
+
+void Copier::copy_catalogue() {
+  highest_ = highest_index(source_, layout_);
+  for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
+    const Address first = stripe * layout_.stripe_bytes() + Layout::catalogue(0);
+    copy_range(source_, {first, first + Layout::kCatalogueLines * kLineBytes}, target_, first);
+  }
+  copy_range(source_, {layout_.bucket(0), layout_.entry(highest_ + 1)}, target_, layout_.bucket(0));
+}
+
+void Copier::write_locks() {
+  const auto post_lock = [&](DomainIndex index, const Record& record) {
+    default_protocol().post_new_domain(target_, layout_, index, record);
+  };
+  post_lock(kCatalogueIndex, {.cargo = {.value = highest_}});
+  for (DomainIndex index = 1; index <= highest_; ++index) {
+    const auto found = progress_.find(index);
+    if (found == progress_.end()) {
+      const EntryState state = decode_state(layout_, index, read_line(target_, state_line(layout_, index)));
+      post_lock(index, {.cargo = {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()}});
+      continue;
+    }
+    const Progress& progress = found->second;
+    const Record& record = progress.lines.record;
+    post_line(target_, head_line(layout_, index), progress.lines.head);
+    post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
+    post_lock(index, {.epoch = record.holder_epoch(),
+                      .dirty = record.dirty,
+                      .cargo = {progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()}});
+  }
+  target_.complete();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,72 @@
+// Copies a table's domains to the same addresses of another region. It takes no lock.
+//
+// Committed rows never change, so a column is copied a part at a time while its writers run, and a later
+// copy adds only what is new. A copy is exact if the domain stood still while it was made.
+#pragma once
+
+#include <map>
+
+#include "column/ring.hpp"
+
+namespace fablock::detail {
+
+class Copier {
+ public:
+  // The target has an empty table of the same layout, and zeros for data.
+  Copier(Pool& pool, Fabric& source, const Layout& layout, Pool& target_pool, Fabric& target)
+      : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {}
+
+  // Makes ready for just these domains, and erases what was copied of any other.
+  void track(std::span<const DomainEntry> entries);
+
+  // These may run side by side, for different tracked domains.
+
+  // `grant` is the caller's last. Plain bytes are not copied again if nobody else has had one since.
+  void copy(DomainIndex index, std::optional<Epoch> grant);
+  // The same, for a copy that writers may spoil.
+  void copy_ahead(DomainIndex index, std::optional<Epoch> grant);
+  const Record& record(DomainIndex index) const { return progress_.at(index).lines.record; }
+  bool is_plain(DomainIndex index) const { return progress_.at(index).rows == Bounds{}; }
+  enum class Change : std::uint8_t { none, appended, other };
+  // What has happened to the domain since it was copied.
+  Change change_since_copy(DomainIndex index);
+
+  // These come last, and the catalogue must stand still for the first.
+  void copy_catalogue();
+  void write_locks();
+
+ private:
+  struct Lines {
+    Record record;
+    Line head{};
+    Line deliveries{};
+    Line dataset_heads{};
+  };
+  struct Progress {
+    DomainEntry entry;
+    Lines lines{};
+    Position tail = 0;
+    Bounds rows{};  // Those that the target has, as if the column had no gaps.
+    Bounds blocks{};
+    std::uint64_t plain_bytes = 0;
+    std::optional<Epoch> plain_in{};  // The grant whose bytes those are.
+  };
+
+  Lines read_lines(const DomainEntry& entry);
+  void copy_rows(Progress& progress, const Ring& ring);
+  void copy_blocks(Progress& progress, const Ring& ring);
+  void copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant);
+  template <class Ranges>
+  void catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
+  void start_again(Progress& progress);
+
+  Pool& pool_;
+  Fabric& source_;
+  const Layout& layout_;
+  Pool& target_pool_;
+  Fabric& target_;
+  std::map<DomainIndex, Progress> progress_;
+  DomainIndex highest_ = 0;
+};
+
+}  // namespace fablock::detail

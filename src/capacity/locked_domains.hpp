@@ -1,0 +1,33 @@
+// Many domains' locks at once, as one life holds them for a backup. It leaves each as it found it.
+#pragma once
+
+#include "table/open_domain.hpp"
+
+namespace fablock::detail {
+
+class LockedDomains {
+ public:
+  LockedDomains(Peer& peer, std::shared_ptr<Tenure> tenure) : peer_(peer), tenure_(std::move(tenure)) {}
+  LockedDomains(const LockedDomains&) = delete;
+  ~LockedDomains();
+
+  // Null if the deadline passes. Fails with Errc::deleted if the domain is gone.
+  std::shared_ptr<Holding> take_one(const DomainEntry& entry, Time deadline);
+
+  // Takes them in order of index, passing over any that has been deleted. Gives the first that it has waited
+  // for in vain.
+  const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience, Time deadline);
+  bool has(const DomainEntry& entry) const;
+
+  // Calls `last_use` for each, in order, and unlocks it.
+  void release(std::span<const DomainEntry* const> entries, const std::function<void(Holding&)>& last_use);
+
+ private:
+  void give_back(std::shared_ptr<Holding>& holding) const;
+
+  Peer& peer_;
+  std::shared_ptr<Tenure> tenure_;
+  std::map<DomainIndex, std::shared_ptr<Holding>> held_;
+};
+
+}  // namespace fablock::detail
