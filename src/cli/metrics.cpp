@@ -118,6 +118,18 @@ void add_totals(Metrics& metrics, const Report& report) {
   metrics.gauge("longest_wait_seconds", "The age of the oldest wait.").add({}, longest_wait);
 }
 
+void add_space(Metrics& metrics, const Space& space) {
+  metrics.gauge("free_bytes", "What is left for new domains and growth.").add({}, space.free_bytes);
+  metrics.gauge("largest_free_bytes", "The most of that in one piece.").add({}, space.largest_free_bytes);
+  Family& file = metrics.gauge("disk_file_bytes", "What the file takes, or that of the stripe's server.");
+  Family& left = metrics.gauge("disk_free_bytes", "What is free on that file's file system.");
+  for (std::size_t stripe = 0; const DiskUse& disk : space.disks) {
+    const Labels labels{{"stripe", std::to_string(stripe++)}};
+    file.add(labels, disk.file_bytes);
+    if (disk.free_bytes != DiskUse::kUnlimited) left.add(labels, disk.free_bytes);
+  }
+}
+
 void add_peers(Metrics& metrics, const Report& report) {
   Family& info = metrics.gauge("peer_info", "Who sits in a seat.");
   Family& silence =
@@ -150,11 +162,13 @@ void add_domains(Metrics& metrics, const Report& report) {
   Family& dirty = metrics.gauge("domain_dirty", "1 for each dirty domain. Clean ones are left out.");
   Family& held =
       metrics.gauge("domain_held_seconds", "The age of the hold, for each domain with a live holder.");
+  Family& fill = metrics.gauge("domain_fill_ratio", "How much of its size the rows take, if it has any.");
   Family& waiters = metrics.gauge("domain_waiters", "Peers waiting, for each domain that has any.");
   for (const DomainReport& domain : report.domains) {
     if (domain.damaged || domain.entry.index == kCatalogueIndex) continue;
     const Labels labels{{"domain", printable(domain.entry.name)}};
     epochs.add(labels, domain.epoch);
+    if (domain.row_bytes != 0) fill.add(labels, domain.fill());
     if (domain.dirty) dirty.add(labels, 1);
     if (domain.holder && domain.holder->age) held.add(labels, *domain.holder->age);
     if (!domain.waiters.empty()) waiters.add(labels, domain.waiters.size());
@@ -187,6 +201,7 @@ int print_metrics(const MetricsArguments& arguments) {
   Metrics metrics;
   if (sight.table) {
     add_totals(metrics, *sight.table);
+    add_space(metrics, sight.table->space);
     add_peers(metrics, *sight.table);
     if (!arguments.no_domains) add_domains(metrics, *sight.table);
   }

@@ -67,6 +67,11 @@ Json revocation_json(const RevocationReport& revocation) {
   return json;
 }
 
+Json disk_json(const DiskUse& disk) {
+  return {{"file_bytes", disk.file_bytes},
+          {"free_bytes", disk.free_bytes == DiskUse::kUnlimited ? Json() : Json(disk.free_bytes)}};
+}
+
 Json totals_json(const Report& report) {
   const Totals& totals = report.totals;
   return {{"peers", report.peers.size()},
@@ -76,6 +81,8 @@ Json totals_json(const Report& report) {
           {"dirty", totals.dirty},
           {"damaged", totals.damaged},
           {"allocated_bytes", totals.allocated_bytes},
+          {"free_bytes", report.space.free_bytes},
+          {"largest_free_bytes", report.space.largest_free_bytes},
           {"row_bytes", totals.row_bytes},
           {"grants_per_s", rounded(totals.grants_per_s)}};
 }
@@ -99,6 +106,7 @@ Json to_json(const std::string& region, const Report& report, bool all) {
             {"offers", report.has_offers},
             {"sampled_ms", milliseconds(report.sampled)},
             {"totals", totals_json(report)},
+            {"disks", array(report.space.disks, disk_json)},
             {"peers", array(report.peers, peer_json)},
             {"revocations", array(report.revocations, revocation_json)},
             {"hottest", array(hottest(report, kHottest), hot_json)}};

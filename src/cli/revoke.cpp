@@ -119,7 +119,7 @@ std::string drain_offers(const Region& region, const Who& victim, Time deadline)
 int revoke(const RevokeArguments& arguments) {
   if (!arguments.seat && !arguments.host && !arguments.pid)
     fail(Errc::invalid_argument, "say whom to revoke: SEAT, --of-host or --pid");
-  const Region region(arguments.region.path, arguments.region.options);
+  const Region region(arguments.region.path, arguments.region.options, Intent::write);
   const std::vector<Who> victims = choose_victims(region, arguments);
   revoke_all(region, victims, arguments.grace, arguments.patience);
   tell_the_survivors(region);

@@ -95,6 +95,16 @@ void add_table(Lines& lines, const Cells& heading, const Items& items, std::size
   if (items.size() > limit) lines.push_back(fmt::format("... and {} more", items.size() - limit));
 }
 
+// Of several disks, it shows the one that will fill first.
+std::string space_line(const Space& space) {
+  const std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes), human_bytes(space.largest_free_bytes));
+  if (space.disks.empty()) return pool;
+  const auto disk = std::ranges::min_element(space.disks, {}, &DiskUse::free_bytes);
+  return fmt::format("{}; {} takes {} of a disk with {} free", pool,
+                     space.disks.size() == 1 ? "its file" : fmt::format("stripe {}", disk - space.disks.begin()),
+                     human_bytes(disk->file_bytes), disk->free_bytes == DiskUse::kUnlimited ? "all" : human_bytes(disk->free_bytes));
+}
+
 Lines summary(const std::string& region, const Report& report) {
   const Totals& totals = report.totals;
   const Geometry& geometry = report.geometry;
@@ -104,6 +114,7 @@ Lines summary(const std::string& region, const Report& report) {
               fmt::format("{} of {} seats, {} of {} domains: {} held, {} waiting, {} dirty, {:.0f} grants/s",
                           report.peers.size(), geometry.seats, totals.domains, geometry.domains, totals.held,
                           totals.waiters, totals.dirty, totals.grants_per_s)};
+  lines.push_back(space_line(report.space));
   if (totals.damaged != 0) lines.push_back(fmt::format("! {} damaged: see `fablock check`", totals.damaged));
   if (!report.has_offers) {
     lines.push_back(report.gap_needed_for_offers == 0
@@ -139,8 +150,8 @@ Lines draw(const std::string& region, const Report& report, bool all, const RowL
             domain_row);
   add_table(lines, {"HOTTEST", "GRANTS/S", "EPOCH"}, hottest(report, limits.hottest), SIZE_MAX, hot_row);
 
-  add_table(lines, {"FULLEST", "FILL", "ROWS TAKE", "SIZE"}, fullest(report, limits.hottest), SIZE_MAX,
-            fill_row);
+  add_table(lines, {"FULLEST", "FILL", "ROWS TAKE", "SIZE"},
+            all ? fullest(report, limits.domains, 0) : fullest(report, limits.hottest), SIZE_MAX, fill_row);
 
   std::vector<PeerReport> peers = report.peers;
   if (peers.size() > limits.peers) {

@@ -23,7 +23,7 @@ DomainEntry find(Fabric& fabric, const Layout& layout, std::string_view name) {
 std::shared_ptr<SeatlessDomain> SeatlessDomain::open(const std::string& region, std::string_view name,
                                                      const OpenOptions& options) {
   return Maker(system_platform())
-      .own(new SeatlessDomain(system_platform(), open_pool(region, options), name));
+      .own(new SeatlessDomain(system_platform(), open_pool(region, options, Intent::read), name));
 }
 
 SeatlessDomain::SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, std::string_view name)

@@ -5,6 +5,7 @@
 #include "fabric/file/create.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
+#include "fabric/word/word_pool.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
 
@@ -76,12 +77,20 @@ std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
 
 }  // namespace
 
-std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options) {
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Intent intent) {
   if (word::is_remote(region)) return word::open_pool(region, options);
-  Medium medium(region);
+  Medium medium(region, intent);
   const Label label = read_ready_label(
       medium, std::min<std::chrono::milliseconds>(options.join_timeout, ByteLock::kPatience));
   return pool_in(std::move(medium), label, options);
+}
+
+std::vector<DiskUse> disk_use(Pool& pool) {
+  if (auto* const served = dynamic_cast<word::WordPool*>(&pool)) return served->disk_use();
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  if (mapped == nullptr || mapped->file().medium().is_device()) return {};
+  const Medium& file = mapped->file().medium();
+  return {DiskUse::of(file.descriptor(), file.path())};
 }
 
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,

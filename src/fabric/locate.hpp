@@ -4,12 +4,17 @@
 #include <functional>
 
 #include "fabric/file/file_pool.hpp"
+#include "platform/disk_use.hpp"
 
 namespace fablock::detail {
 
 // Opens a path, with the back end that the pool's label records, or tcp://HOST:PORT[,HOST:PORT...].
 // A missing, cut-short, foreign or newer pool is refused by name.
-std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options);
+// To read, a file needs only that permission, and its pool may then only be observed.
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Intent intent = Intent::write);
+
+// One for a file, one for each stripe's present server, and none for a device.
+std::vector<DiskUse> disk_use(Pool& pool);
 
 // Makes a pool, whose memory may hold anything, and has `fill` write its table. Nobody can open it before
 // `fill` has returned. Without `overwrite` it fails with Errc::already_exists rather than destroy anything.

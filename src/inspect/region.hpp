@@ -12,8 +12,8 @@ namespace fablock::inspect {
 using namespace detail;
 
 struct Region {
-  explicit Region(const std::string& name, const OpenOptions& options = {})
-      : pool(open_pool(name, options)),
+  explicit Region(const std::string& name, const OpenOptions& options = {}, Intent intent = Intent::read)
+      : pool(open_pool(name, options, intent)),
         fabric(observe_as_current(system_platform(), *pool)),
         layout(read_layout(*fabric, pool->spec())) {}
 

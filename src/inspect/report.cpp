@@ -67,10 +67,10 @@ std::vector<const DomainReport*> hottest(const Report& report, std::size_t count
   return domains;
 }
 
-std::vector<const DomainReport*> fullest(const Report& report, std::size_t count) {
+std::vector<const DomainReport*> fullest(const Report& report, std::size_t count, double least) {
   std::vector<const DomainReport*> columns;
   for (const DomainReport& domain : report.domains) {
-    if (domain.fill() >= 0.5) columns.push_back(&domain);
+    if (domain.row_bytes != 0 && domain.fill() >= least) columns.push_back(&domain);
   }
   std::ranges::stable_sort(columns, std::greater(), &DomainReport::fill);
   columns.resize(std::min(count, columns.size()));

@@ -3,6 +3,7 @@
 
 #include "catalogue/catalogue.hpp"
 #include "inspect/seats.hpp"
+#include "inspect/space.hpp"
 
 namespace fablock::inspect {
 
@@ -67,6 +68,7 @@ struct Report {
   Backend backend = Backend::shim;
   Duration sampled{};  // The time over which rates were measured.
   Totals totals{};
+  Space space{};
   std::vector<PeerReport> peers{};
   // Damaged, orphaned, awaited, held and dirty ones first, and within each kind the hottest first. The
   // catalogue's own lock is among them only while it is held or damaged.
@@ -85,7 +87,7 @@ std::string_view name(Backend backend);
 void summarize(Report& report);
 // By rate, and then by epoch, which counts all the grants there have been.
 std::vector<const DomainReport*> hottest(const Report& report, std::size_t count);
-// Columns that are at least half full, the fullest first.
-std::vector<const DomainReport*> fullest(const Report& report, std::size_t count);
+// Columns that have rows and are at least that full, the fullest first.
+std::vector<const DomainReport*> fullest(const Report& report, std::size_t count, double least = 0.5);
 
 }  // namespace fablock::inspect

@@ -84,6 +84,7 @@ void Watch::add_seats(Report& report) const {
 
 void Watch::add_domains(Report& report) {
   std::vector<DomainEntry> entries = list_domains(*region_.fabric, region_.layout, &report.catalogue_faults);
+  report.space = measure_space(region_, entries);
   entries.push_back({.name = std::string(kCatalogueName), .index = kCatalogueIndex});
   std::vector<Seat> present;
   for (const SeatView& seat : seats_) {

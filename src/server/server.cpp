@@ -54,7 +54,7 @@ class Server::Parts {
                                    : std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)),
         sockets_(loop_, allowed_address(options, secret_), secret_,
                  [this](const tcp::socket& socket) {
-                   if (!secret_) server::require_local_access(socket, file_->medium());
+                   return secret_ ? Intent::write : server::local_access(socket, file_->medium());
                  }),
         address_(text(sockets_.address())) {}
 

@@ -1,11 +1,14 @@
 """Listing, growing and backing up, with real processes."""
 import json
 import os
+import pathlib
 import signal
+import subprocess
+import tempfile
 
 import pytest
 
-from harness import EX_CANTCREAT, EX_DATAERR, FABLOCK, eventually, fablock
+from harness import EX_CANTCREAT, EX_DATAERR, FABLOCK, Region, eventually, fablock
 
 
 @pytest.fixture(autouse=True)
@@ -87,3 +90,50 @@ def test_a_backup_with_no_locks_takes_no_seat(regions, tmp_path):
     fablock("backup", "--no-locks", region, backup)
     fablock("restore", backup)
     assert rows(backup, "events") == b"row"
+
+
+def test_status_and_metrics_show_each_fill_and_what_is_left(region):
+    before = region.status()
+    fablock("append", "--size", "1M", region, "events", stdin=bytes(2**18 - 32))
+    after = region.status()
+    for key in "free_bytes", "largest_free_bytes":
+        assert before["totals"][key] - after["totals"][key] == 2**20
+    [disk] = after["disks"]
+    assert 0 < disk["file_bytes"] and 0 < disk["free_bytes"]
+    assert b"25%" in fablock("status", "--all", region).stdout
+    metrics = fablock("metrics", region).stdout.decode()
+    assert 'fablock_domain_fill_ratio{domain="events"} 0.25' in metrics
+    assert f"fablock_free_bytes {after['totals']['free_bytes']}" in metrics
+    assert 'fablock_disk_free_bytes{stripe="0"}' in metrics
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a command as another user")
+@pytest.mark.parametrize("kind", ["shim", "direct", "served"])
+def test_looking_needs_only_read_permission_and_gives_no_more(kind):
+    def as_nobody(*arguments):
+        # Through a descriptor, since that user may not be let into the build's folder.
+        with open(FABLOCK, "rb") as program:
+            return subprocess.run([f"/proc/self/fd/{program.fileno()}", *map(str, arguments)], input=b"",
+                                  pass_fds=[program.fileno()], user=65534, group=65534, extra_groups=[],
+                                  capture_output=True)
+
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
+        folder = pathlib.Path(name)
+        folder.chmod(0o1777)
+        region = Region(folder / "pool", kind == "served", "--size", "16M", "--domains", 8,
+                        "--fabric", "direct" if kind == "direct" else "shim")
+        try:
+            fablock("append", region, "events", stdin=b"row")
+            holder = region.hold("leader")
+            assert as_nobody("cat", region, "events").returncode != 0
+            os.chmod(region.path, 0o644)
+            assert as_nobody("cat", region, "events").stdout == b"row"
+            for words in ["status"], ["metrics"], ["check"], ["ls"], ["backup", "--no-locks"]:
+                done = as_nobody(*words, region, *[folder / "backup"] * (len(words) - 1))
+                assert done.returncode == 0, done.stderr
+            for words in (["append", "-w", 5, region, "events"], ["revoke", region, region.seat_of(holder)],
+                          ["restore", "--above", 1, region], ["init", "--force", "--above", 1, region]):
+                assert as_nobody(*words).returncode != 0
+            assert region.domain("leader")["state"] == "held"
+        finally:
+            region.close()

@@ -147,7 +147,7 @@ TEST(Connections, OfReadersMakeWayForOperatorsAndComeBackWhenNeeded) {
 }
 
 // The child asks, so that the socket is that user's.
-std::string outcome_for_user(uid_t user, const std::string& address) {
+std::string outcome_for_user(uid_t user, const std::string& address, Role role) {
   const int refused =
       Child([&] {
         asio::io_context own;
@@ -155,7 +155,7 @@ std::string outcome_for_user(uid_t user, const std::string& address) {
         if (setgid(user) != 0 || setuid(user) != 0) return 2;
         socket.connect(server::resolve(address));
         RawChannel client(std::move(socket), Side::client);
-        const std::string said = attach(client, Role::observer);
+        const std::string said = attach(client, role);
         return said == "ok" ? 0 : said.find("may not read and write") != std::string::npos ? 1 : 2;
       }).wait();
   return refused == 0 ? "ok" : refused == 1 ? "refused" : "failed";
@@ -167,12 +167,14 @@ TEST(Loopback, GivesAnotherUserNoMoreThanTheFileDoes) {
   const TemporaryRegion region;
   ServerProcess server({region.path(), "--memory"});
   expect_service(server.url());
-  const auto outcome_with = [&](uid_t owner, gid_t group, mode_t mode) {
+  const auto outcome_with = [&](uid_t owner, gid_t group, mode_t mode, Role role = Role::administrator) {
     EXPECT_EQ(chown(region.path().c_str(), owner, group) + chmod(region.path().c_str(), mode), 0);
-    return outcome_for_user(kNobody, server.address());
+    return outcome_for_user(kNobody, server.address(), role);
   };
   EXPECT_EQ(outcome_with(0, 0, 0600), "refused");
   EXPECT_EQ(outcome_with(0, 0, 0664), "refused");
+  EXPECT_EQ(outcome_with(0, 0, 0660, Role::observer), "refused");
+  EXPECT_EQ(outcome_with(0, 0, 0664, Role::observer), "ok");
   EXPECT_EQ(outcome_with(0, kNobody, 0660), "ok");
   EXPECT_EQ(outcome_with(0, 0, 0666), "ok");
   EXPECT_EQ(outcome_with(kNobody, 0, 0600), "ok");

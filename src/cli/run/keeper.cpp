@@ -202,7 +202,7 @@ void report_loss(const Job& job, std::string_view why) {
 
 void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause) {
   std::ignore = detail::attempt([&] {
-    const inspect::Region region(job.region.path, job.region.options);
+    const inspect::Region region(job.region.path, job.region.options, detail::Intent::write);
     for (const inspect::SeatView& seat : inspect::view_seats(region)) {
       if (!seat.occupant || seat.occupant->process != process || !seat.is_live(seat.occupant->life)) continue;
       const detail::Seat by = cause == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;

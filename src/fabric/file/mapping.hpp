@@ -8,8 +8,6 @@
 
 namespace fablock::detail {
 
-enum class Intent : std::uint8_t { read, write };
-
 // Touching a hole on a full disk raises SIGBUS. So a page is first asked for with a call that can fail, which
 // stands in for the page fault, and the answer is remembered.
 class Mapping {

@@ -32,9 +32,10 @@ bool same_file(const struct stat& one, const struct stat& other) {
   return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
 }
 
-Descriptor open_medium(const std::string& path, int flags) {
+Descriptor open_medium(const std::string& path, Intent intent, int flags) {
+  flags |= intent == Intent::write ? O_RDWR : O_RDONLY;
   reserve_standard_streams();
-  return Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
+  return Descriptor(open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
   return std::has_single_bit(geometry.alignment) ? geometry : DaxGeometry{};
 }
 
-Medium::Medium(std::string path, int flags) : path_(std::move(path)), descriptor_(open_medium(path_, flags)) {
+Medium::Medium(std::string path, Intent intent, int flags) : path_(std::move(path)), intent_(intent), descriptor_(open_medium(path_, intent, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
   absolute_path_ = std::filesystem::absolute(path_);
   const struct stat found = descriptor_ ? status() : (struct stat){};
@@ -103,7 +104,7 @@ bool Medium::still_named() const {
 }
 
 Descriptor Medium::reopen() const {
-  Descriptor again = open_medium(absolute_path_, 0);
+  Descriptor again = open_medium(absolute_path_, intent_, 0);
   struct stat found {};
   if (!again || fstat(again.get(), &found) != 0) fail_errno(path_);
   if (!same_file(found, status())) fail(Errc::bad_region, path_, " was replaced: open it again");

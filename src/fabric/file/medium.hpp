@@ -29,14 +29,18 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder);
 // closes.
 void reserve_standard_streams();
 
+enum class Intent : std::uint8_t { read, write };
+
 class Medium {
  public:
   // Opens `path` for reading and writing, with any further flags of open(2). Refuses other kinds of file.
-  explicit Medium(std::string path, int flags = 0);
+  explicit Medium(std::string path, int flags = 0) : Medium(std::move(path), Intent::write, flags) {}
+  Medium(std::string path, Intent intent, int flags = 0);
 
   const std::string& path() const { return path_; }
   int descriptor() const { return descriptor_.get(); }
   bool is_device() const { return dax_.size != 0; }
+  Intent intent() const { return intent_; }
   bool in_memory() const;
   struct stat status() const;
   // A rename or a new mount leaves it as it is. A copy has another.
@@ -62,6 +66,7 @@ class Medium {
  private:
   std::string path_;
   std::string absolute_path_;  // The program may change its folder.
+  Intent intent_;
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};
 };

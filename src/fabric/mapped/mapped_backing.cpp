@@ -89,6 +89,7 @@ std::uint32_t MappedBacking::pick(std::uint32_t bound) {
 }
 
 void MappedBacking::count(Hazard hazard) {
+  if (access_.observer) return;  // It may have no right to write the file.
   ++counts_[static_cast<std::size_t>(hazard)];
   counted_ |= 1U << static_cast<unsigned>(hazard);
 }

@@ -39,6 +39,8 @@ enum class Verb : std::uint8_t {
   // These need no attach. The mirrors define their fields.
   status,
   mirror,  // The connection is another mirror's from here on.
+  // This needs an attach.
+  disk_use,  // -> DiskUse
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest.
@@ -81,7 +83,8 @@ struct Attach {
   Role role = Role::control;
   std::uint8_t urgent = 0;     // Served ahead of data.
   std::uint8_t restoring = 0;  // Accepts a server that serves nobody else.
-  std::array<std::uint8_t, 5> reserved{};
+  std::uint8_t read_only = 0;  // A server sets it for a user who may only read its file.
+  std::array<std::uint8_t, 4> reserved{};
 };
 
 struct Welcome {

@@ -81,6 +81,13 @@ AddressRange WordPool::next_written(AddressRange within) {
   return found;
 }
 
+std::vector<DiskUse> WordPool::disk_use() {
+  std::vector<DiskUse> disks;
+  for (const Ticket& ticket : ask_all(message(Verb::disk_use)))
+    disks.push_back(std::get<0>(Reader(ticket->answer()).take_last<DiskUse>()));
+  return disks;
+}
+
 void WordPool::revoke(Seat seat, Revocation revocation) {
   if (!start_revoking(seat, revocation)) return;
   // A short wait saves most callers a second call. But a heartbeat that waited for a stalled stripe would

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "fabric/word/link.hpp"
+#include "platform/disk_use.hpp"
 
 namespace fablock::detail::word {
 
@@ -23,6 +24,7 @@ class WordPool : public Pool {
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
   AddressRange next_written(AddressRange within) override;
+  std::vector<DiskUse> disk_use();
   void revoke(Seat seat, Revocation revocation) override;
   void post_revocation(Seat seat, Revocation revocation) override { start_revoking(seat, revocation); }
   void read_revocations(Seat first, std::span<Revocation> into) override;

@@ -67,6 +67,8 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
     word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
   } else if (request.verb == Verb::next_written) {
     word::put(reply, machine.words().next_written(request.range));
+  } else if (request.verb == Verb::disk_use) {
+    word::put(reply, store.disk_use());
   } else if (request.verb == Verb::attach) {
     const PoolSpec& spec = store.options().label.spec;
     word::put(reply, word::Welcome{client.region, store.applied().term, state.lineage.newest(),

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "fabric/word/wire.hpp"
+#include "platform/disk_use.hpp"
 
 namespace fablock::detail::server {
 
@@ -52,7 +53,8 @@ class Disk {
 
   // The first offset from there on that is not in a hole. Past the file's end if there is none.
   virtual std::uint64_t next_data(std::uint64_t offset) = 0;
-  virtual std::uint64_t free_bytes() = 0;
+  virtual DiskUse use() = 0;
+  std::uint64_t free_bytes() { return use().free_bytes; }
 };
 
 using ConnectionId = std::uint64_t;  // Never 0, and never used twice.

@@ -25,6 +25,10 @@ class Parser {
     } else {
       verb == Verb::run ? run(client->role) : control(client->restoring != 0);
     }
+    const word::Attach& who = client ? *client : request_.attach;
+    const bool writes = who.role == Role::peer || who.role == Role::administrator || who.restoring != 0;
+    if (who.read_only != 0 && (writes || request_.control))
+      fail(Errc::refused, "this user may read its file, but may not read and write it");
     return std::move(request_);
   }
 
@@ -87,6 +91,8 @@ class Parser {
     } else if (request_.verb == Verb::next_written) {
       std::tie(request_.range) = reader_.take_last<AddressRange>();
       require_inside(request_.range.begin, request_.range.end - request_.range.begin);
+    } else if (request_.verb == Verb::disk_use) {
+      reader_.take_last();
     } else if (request_.verb == Verb::begin_restore && restoring) {
       request_.control = std::get<0>(reader_.take_last<BeginRestoreCommand>());
     } else if (request_.verb == Verb::end_restore && restoring) {

@@ -531,6 +531,8 @@ std::optional<Error> Store::lack_of_space() const {
   return Error(Errc::no_space, text("the server's disk is full: ", trouble->what()));
 }
 
+DiskUse Store::disk_use() const { return parts_->disk.use(); }
+
 bool Store::short_of_space() {
   Parts& parts = *parts_;
   if (const Time now = parts.loop.now(); now >= parts.free_bytes_due) {

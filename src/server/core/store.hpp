@@ -147,6 +147,7 @@ class Store {
   std::optional<Error> lack_of_space() const;
   // Whether the disk has no room for a page that is not stored yet.
   bool short_of_space();
+  DiskUse disk_use() const;
 
  private:
   class Parts;

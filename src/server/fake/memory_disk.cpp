@@ -49,7 +49,7 @@ std::uint64_t MemoryDisk::next_data(std::uint64_t offset) {
   return found == sectors_.end() ? kUnlimited / 2 : std::max(offset, found->first * kSectorBytes);
 }
 
-std::uint64_t MemoryDisk::free_bytes() { return capacity_ - std::min(capacity_, stored_bytes()); }
+DiskUse MemoryDisk::use() { return {stored_bytes(), capacity_ - std::min(capacity_, stored_bytes())}; }
 
 void MemoryDisk::lose_power() {
   for (const auto& [number, before] : unsynced_) {

@@ -22,7 +22,7 @@ class MemoryDisk : public Disk {
   void discard(std::uint64_t offset, std::uint64_t size) override;
   void sync() override;
   std::uint64_t next_data(std::uint64_t offset) override;
-  std::uint64_t free_bytes() override;
+  DiskUse use() override;
 
   // Each sector that is not synced is kept or lost at random. The disk works again.
   void lose_power();

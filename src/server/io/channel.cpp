@@ -126,10 +126,10 @@ void Channel::parse() {
     while (const std::optional<View> message = framing_.take_message()) {
       if (screen_) {
         lock.unlock();
-        std::exchange(screen_, {})(socket_);
+        allowed_ = std::exchange(screen_, {})(socket_);
         lock.lock();
       }
-      inbox_.push(*message);
+      allowed_ == Intent::write ? inbox_.push(*message) : inbox_.push(as_readers(*message));
       arrived = true;
       stalled = stalled_ = max_message_bytes_ == 0 || inbox_.bytes() >= kMaxInboxBytes;
       if (stalled) break;

@@ -9,6 +9,7 @@
 #include "fabric/word/framing.hpp"
 #include "server/core/environment.hpp"
 #include "server/io/message_queue.hpp"
+#include "server/io/local_user.hpp"
 
 namespace fablock::detail::server {
 
@@ -16,8 +17,8 @@ using asio::ip::tcp;
 
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
-  // Sees an incoming connection at its first message, and refuses it by throwing.
-  using Screen = std::function<void(const tcp::socket&)>;
+  // Sees an incoming connection at its first message, and says what it may do, or refuses it by throwing.
+  using Screen = std::function<Intent(const tcp::socket&)>;
 
   // They are called with no lock held, perhaps after close().
   struct Events {
@@ -74,6 +75,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // Only for the socket's thread, or for a handshake that it waits for.
   Screen screen_;
+  Intent allowed_ = Intent::write;
   Bytes input_;
   bool awaiting_room_ = false, closed_ = false;
 

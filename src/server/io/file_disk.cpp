@@ -1,7 +1,6 @@
 #include "server/io/file_disk.hpp"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 namespace fablock::detail::server {
@@ -47,12 +46,7 @@ void FileDisk::write_back() {
     fail_errno(text("cannot write to ", medium_.path()));
 }
 
-std::uint64_t FileDisk::free_bytes() {
-  struct statvfs system {};
-  if (fstatvfs(medium_.descriptor(), &system) != 0) fail_errno(medium_.path());
-  // A file system with no limit has no blocks.
-  return system.f_blocks == 0 ? ~std::uint64_t{0} : system.f_bavail * system.f_frsize;
-}
+DiskUse FileDisk::use() { return DiskUse::of(medium_.descriptor(), medium_.path()); }
 
 void FileDisk::resize(std::uint64_t size) const {
   if (ftruncate(medium_.descriptor(), static_cast<off_t>(size)) != 0) {

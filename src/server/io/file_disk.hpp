@@ -18,7 +18,7 @@ class FileDisk : public Disk {
   void sync() override;
   void write_back() override;
   std::uint64_t next_data(std::uint64_t offset) override { return medium_.next_data(offset); }
-  std::uint64_t free_bytes() override;
+  DiskUse use() override;
 
   void resize(std::uint64_t size) const;
 

@@ -70,14 +70,25 @@ bool is_member(uid_t user, gid_t group) {
 
 }  // namespace
 
-void require_local_access(const tcp::socket& socket, const Medium& file) {
+Intent local_access(const tcp::socket& socket, const Medium& file) {
   const uid_t user = owner_of_other_end(socket);
   const struct stat status = file.status();
-  if (user == 0 || user == geteuid() || user == status.st_uid) return;
-  const mode_t needed = is_member(user, status.st_gid) ? S_IRGRP | S_IWGRP : S_IROTH | S_IWOTH;
-  if ((status.st_mode & needed) == needed) return;
+  if (user == 0 || user == geteuid() || user == status.st_uid) return Intent::write;
+  const bool in_group = is_member(user, status.st_gid);
+  if ((status.st_mode & (in_group ? S_IRGRP : S_IROTH)) != 0)
+    return (status.st_mode & (in_group ? S_IWGRP : S_IWOTH)) != 0 ? Intent::write : Intent::read;
   fail(Errc::refused, "user ", user,
        " may not read and write its file: share a secret with --secret-file, or widen the file's mode");
+}
+
+word::Bytes as_readers(word::View message) {
+  word::Reader reader(message);
+  const auto verb = reader.take<word::Verb>();
+  if (verb == word::Verb::mirror) fail(Errc::refused, "a user who may only read its file cannot be a mirror");
+  if (verb != word::Verb::attach) return {message.begin(), message.end()};
+  auto [attach] = reader.take_last<word::Attach>();
+  attach.read_only = 1;
+  return word::message(verb, attach);
 }
 
 }  // namespace fablock::detail::server

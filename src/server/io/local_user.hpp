@@ -4,11 +4,15 @@
 #include <asio/ip/tcp.hpp>
 
 #include "fabric/file/medium.hpp"
+#include "fabric/word/wire.hpp"
 
 namespace fablock::detail::server {
 
-// Fails with Errc::refused unless the other end of a connection on this machine belongs to root, to the
-// server's own user, or to one whom the file's mode lets read and write it.
-void require_local_access(const asio::ip::tcp::socket& socket, const Medium& file);
+// What the user at the other end of a connection on this machine may do: anything for root and the server's own
+// user, and else what the file's mode says. Fails with Errc::refused if that is nothing.
+Intent local_access(const asio::ip::tcp::socket& socket, const Medium& file);
+
+// A message from a user who may only read, as the core must see it. Fails with Errc::refused if it is a mirror's.
+word::Bytes as_readers(word::View message);
 
 }  // namespace fablock::detail::server
