@@ -1,6 +1,6 @@
 #include "capacity/copier.hpp"
 
-#include "column/copy.hpp"
+#include "capacity/copy.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
 #include "column/gaps.hpp"

@@ -64,16 +64,6 @@ DatasetTotals verify_dataset(const Ring& ring) {
   return totals;
 }
 
-std::vector<AddressRange> ranges_beside_log(const Ring& log) {
-  if (!has_schema(log)) return {};
-  const std::shared_ptr<const StoredShape> stored = StoredShape::read(log);
-  const Store store(log, *stored);
-  const Heads heads = store.read_heads();
-  std::vector<AddressRange> ranges = store.ranges(heads.first_block, heads.written);
-  ranges.push_back(store.preamble());
-  return ranges;
-}
-
 void copy_beside_log(const Ring& from, const Ring& to) {
   if (!has_schema(from)) return;
   const std::shared_ptr<const StoredShape> stored = StoredShape::read(from);

@@ -18,11 +18,7 @@ Log read_live_log(const Ring& log);
 // Fails with Errc::corrupt unless each of its chunks is intact.
 void verify_block(const Store& store, const Block& block);
 
-// The rest is for the dataset's owner.
-
-// What it uses of its extent, beside its log.
-std::vector<AddressRange> ranges_beside_log(const Ring& log);
-// Copies all that to the same dataset in an extent that has at least as much room for blocks.
+// For its owner. Starts the writes that copy all but its log to the same dataset in a larger extent.
 void copy_beside_log(const Ring& from, const Ring& to);
 
 }  // namespace fablock::detail

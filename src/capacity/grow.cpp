@@ -1,8 +1,7 @@
-// Growing a domain belongs to this layer, since the place of a row or a block depends on the size of its
-// ring.
+// Growing a domain: what must be copied, and where to. catalogue/growth.hpp has the commit.
 #include "catalogue/erase.hpp"
 #include "catalogue/growth.hpp"
-#include "column/copy.hpp"
+#include "capacity/copy.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "fabric/lines.hpp"

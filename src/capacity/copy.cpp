@@ -1,4 +1,4 @@
-#include "column/copy.hpp"
+#include "capacity/copy.hpp"
 
 #include "catalogue/erase.hpp"
 
