@@ -67,6 +67,22 @@ class CTest : public RegionTest {
   fablock_receipt receipt{};
 };
 
+TEST_P(CTest, ListsGrowsAndBacksUp) {
+  ASSERT_OK(fablock_domain_grow(a, 8192, kLong));
+  ASSERT_OK(fablock_lock(b, &guard));
+  ASSERT_OK(fablock_grow(guard, 5000, kLong));
+  ASSERT_OK(fablock_unlock(&guard));
+  std::string listed;
+  const auto note = [](void* text, const char* name, std::uint64_t size) {
+    return *static_cast<std::string*>(text) += name + std::to_string(size), true;
+  };
+  ASSERT_OK(fablock_domain_list(table, kLong, note, &listed));
+  EXPECT_EQ(listed, "a8192b5000");
+  const TemporaryFolder folder;
+  ASSERT_OK(fablock_back_up(table, folder.file("backup").c_str(), kLong));
+  EXPECT_EQ(fablock_back_up(table, folder.file("backup").c_str(), kLong), EEXIST);
+}
+
 TEST_P(CTest, TheNextOwnerHasAHigherEpochAndSeesTheWrites) {
   ASSERT_OK(fablock_lock(a, &guard));
   const std::uint64_t epoch = fablock_epoch(guard);
