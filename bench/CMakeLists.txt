@@ -3,6 +3,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 add_subdirectory(alternatives/columns)
+add_subdirectory(alternatives/datasets)
 add_subdirectory(rivals)
 add_subdirectory(shim)
 

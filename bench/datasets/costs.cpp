@@ -14,22 +14,31 @@ namespace {
 
 using namespace detail;
 
-constexpr int kRepeats = 5;
+constexpr int kRepeats = 4;
 // The raw figures are those of whichever of these is fastest.
 constexpr std::array<std::size_t, 3> kRawPieces{16 << 10, 128 << 10, 1 << 20};
 
-double seconds_for(auto&& body) {
-  const auto start = std::chrono::steady_clock::now();
-  body();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
-}
+// The best of several tries, since other programs only ever slow one down.
+struct Fastest {
+  void time(auto&& body) {
+    const auto start = std::chrono::steady_clock::now();
+    body();
+    seconds =
+        std::min(seconds, std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+  }
 
-double median_of(auto&& seconds) {
-  std::array<double, kRepeats> all{};
-  std::ranges::generate(all, seconds);
-  std::ranges::sort(all);
-  return all[kRepeats / 2];
-}
+  double seconds = std::numeric_limits<double>::max();
+};
+
+struct Pair {
+  void print(std::size_t bytes) const {
+    fmt::print(" {:>5.2f}/{:<4.1f} {:>3.0f}%", static_cast<double>(bytes) / dataset.seconds / 1e9,
+               static_cast<double>(bytes) / raw.seconds / 1e9, 100 * raw.seconds / dataset.seconds);
+  }
+
+  Fastest dataset;
+  Fastest raw;
+};
 
 // A domain's extent, straight through the fabric.
 class RawExtent {
@@ -55,10 +64,10 @@ class RawExtent {
       fabric_.load(extent_.address + at, part);
     }
   }
-  // A DAX device has all its pages. A file gets them at their first use.
+  // Writes each page as it is. A DAX device has all its pages, but a file gets them at their first use.
   void touch() const {
-    std::vector<std::byte> buffer(kRawPieces.back());
-    read(extent_.size, buffer);
+    for (Address at = extent_.address; at < extent_.address + extent_.size; at += Layout::kPageBytes)
+      write_line(fabric_, at, read_line(fabric_, at));
   }
 
  private:
@@ -83,70 +92,62 @@ class Costs {
     }
     for (std::size_t column = 0; column < shape_.size(); ++column)
       plain_.resize(plain_.size() + bytes_in(column), std::byte{1});
+    source_->size = rows;
     export_schema(shape_.schema, schema_).value();
   }
   Costs(const Costs&) = delete;
   ~Costs() { schema_.release(&schema_); }
 
-  void print() {
-    const RawExtent raw(table_.domain("raw", plain_.size()).value());
-    raw.touch();
-    const double raw_write = fastest([&](std::size_t piece) { raw.write(plain_, piece); });
-    std::vector<double> raw_reads;
+  void print_heading() const {
+    fmt::print("GB/s of the dataset/raw\n{:>8} {:>6} {:>15}", "batch", "size", "write");
+    for (const Field& field : shape_.schema) fmt::print(" {:>15}", field.type);
+    fmt::print("\n");
+  }
+
+  // The raw accesses use the dataset's own pages, and take turns with its calls.
+  void print_line(std::size_t batch) {
+    Pair write;
+    std::vector<Pair> scans(shape_.size());
     std::vector<std::byte> buffer(kRawPieces.back());
-    fmt::print("GB/s, and the share of raw\n{:>8} {:>6} {:>12}", "batch", "size", "write");
-    for (const Field& field : shape_.schema) fmt::print(" {:>13}", field.type);
-    fmt::print("\n{:>8} {:>6} {:>12.2f}", "raw", "", gigabytes(plain_.size()) / raw_write);
-    for (std::size_t column = 0; column < shape_.size(); ++column) {
-      raw_reads.push_back(
-          fastest([&](std::size_t piece) { raw.read(bytes_in(column), std::span(buffer).first(piece)); }));
-      fmt::print(" {:>13.2f}", gigabytes(bytes_in(column)) / raw_reads.back());
-    }
-    for (const std::size_t batch : {1, 100, 512, 1024, 4096, 65'536, 1 << 20}) {
-      const double write = median_of([&] { return fill(batch); });
-      const Dataset dataset = Dataset::find(table_, "events").value();
-      fmt::print("\n{:>8} {:>6.3f} {:>6.2f} {:>4.0f}%", batch,
-                 space_of(dataset) / static_cast<double>(plain_.size()), gigabytes(plain_.size()) / write,
-                 100 * raw_write / write);
-      for (std::size_t column = 0; column < shape_.size(); ++column) {
-        const double scan = median_of([&] { return seconds_for([&] { read_column(column); }); });
-        fmt::print(" {:>7.2f} {:>4.0f}%", gigabytes(bytes_in(column)) / scan, 100 * raw_reads[column] / scan);
+    double space = 0;
+    const int fills = batch == 1 ? 1 : kRepeats;
+    for (int fill = 0; fill < fills; ++fill) {
+      const Dataset dataset = Dataset::open(table_, "events", shape_.schema, plain_.size() * 5 / 4).value();
+      const RawExtent raw(dataset.domain());
+      raw.touch();
+      write.dataset.time([&] { append_all(dataset, batch); });
+      space = space_of(dataset);
+      for (std::size_t turn = 0; turn < shape_.size() * kRepeats / fills; ++turn) {
+        const std::size_t column = turn % shape_.size();
+        for (const std::size_t piece : kRawPieces) {
+          scans[column].dataset.time([&] { read_column(column); });
+          scans[column].raw.time([&] { raw.read(bytes_in(column), std::span(buffer).first(piece)); });
+        }
       }
+      for (const std::size_t piece : kRawPieces) write.raw.time([&] { raw.write(plain_, piece); });
+      table_.remove("events").value();
     }
+    fmt::print("{:>8} {:>6.3f}", batch, space / static_cast<double>(plain_.size()));
+    write.print(plain_.size());
+    for (std::size_t column = 0; column < shape_.size(); ++column) scans[column].print(bytes_in(column));
     fmt::print("\n");
   }
 
  private:
-  static double gigabytes(std::size_t bytes) { return static_cast<double>(bytes) / 1e9; }
-  static double fastest(auto&& body) {
-    double best = std::numeric_limits<double>::max();
-    for (const std::size_t piece : kRawPieces)
-      best = std::min(best, median_of([&] { return seconds_for([&] { body(piece); }); }));
-    return best;
-  }
-
   std::size_t bytes_in(std::size_t column) const {
     return source_->columns[column].view().bytes(shape_.types[column], 0, rows_);
   }
 
-  // Gives the time that the appends took.
-  double fill(std::size_t batch) {
-    table_.remove_all(std::array{std::string("events")}).value();
-    const Dataset dataset = Dataset::open(table_, "events", shape_.schema, 2 * plain_.size()).value();
-    RawExtent(dataset.domain()).touch();
-    source_->size = rows_;
+  void append_all(const Dataset& dataset, std::size_t batch) const {
     ArrowArray array{};
     Batch(source_).export_to(array);
-    const double seconds = seconds_for([&] {
-      for (array.offset = 0; std::cmp_less(array.offset, rows_); array.offset += array.length) {
-        array.length = static_cast<std::int64_t>(std::min<std::size_t>(batch, rows_ - array.offset));
-        if (batch == 1) dataset.submit(event(array.offset)).value();
-        if (batch != 1) dataset.append(schema_, array).value();
-      }
-      flush(table_).value();
-    });
+    for (array.offset = 0; std::cmp_less(array.offset, rows_); array.offset += array.length) {
+      array.length = static_cast<std::int64_t>(std::min<std::size_t>(batch, rows_ - array.offset));
+      if (batch == 1) dataset.submit(event(array.offset)).value();
+      if (batch != 1) dataset.append(schema_, array).value();
+    }
+    flush(table_).value();
     array.release(&array);
-    return seconds;
   }
 
   // With a new handle, which has read nothing yet.
@@ -183,9 +184,13 @@ class Costs {
 int main(int argc, char** argv) {
   using namespace fablock;
   CLI::App app("Times a dataset's batches and scans on the direct back end, beside raw writes and reads.");
-  std::size_t rows = 2'000'000;
+  std::size_t rows = 4'000'000;
+  std::vector<std::size_t> batches{1, 100, 1000, 4096, 16'384, 65'536, 1 << 20};
   std::string folder = "/dev/shm";
-  app.add_option("--rows", rows)->capture_default_str()->check(CLI::Range(1'000, 100'000'000));
+  app.add_option("--rows", rows)->capture_default_str()->check(CLI::Range(10'000, 100'000'000));
+  app.add_option("--batches", batches, "Rows in each append")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
   app.add_option("--folder", folder, "For the region")->capture_default_str()->check(CLI::ExistingDirectory);
   CLI11_PARSE(app, argc, argv);
 
@@ -196,7 +201,9 @@ int main(int argc, char** argv) {
         folder + "/region",
         {.peers = 2, .domains = 4, .dead_after = std::chrono::minutes(1), .backend = Backend::direct})
         .value();
-    bench::Costs(folder + "/region", rows).print();
+    bench::Costs costs(folder + "/region", rows);
+    costs.print_heading();
+    for (const std::size_t batch : batches) costs.print_line(batch);
   });
   std::filesystem::remove_all(folder);
   if (!done) fmt::print(stderr, "{}\n", done.error().what());

@@ -20,6 +20,7 @@ namespace fablock {
 
 namespace detail {
 class DatasetSource;
+struct ScanState;
 struct SnapshotData;
 }  // namespace detail
 
@@ -39,7 +40,7 @@ struct Selection {
   std::optional<RowNumber> to{};  // Rows from here on are left out.
 };
 
-// One pass through a snapshot.
+// One pass through a snapshot, which its copies share.
 class Scan {
  public:
   // Empty at the end. It fails with Errc::truncated if the rows have been erased since the snapshot was
@@ -48,11 +49,9 @@ class Scan {
 
  private:
   friend class Snapshot;
-  explicit Scan(std::shared_ptr<const detail::SnapshotData> snapshot);
+  explicit Scan(std::shared_ptr<detail::ScanState> state) : state_(std::move(state)) {}
 
-  std::shared_ptr<const detail::SnapshotData> snapshot_;
-  Position block_;
-  std::size_t loose_ = 0;
+  std::shared_ptr<detail::ScanState> state_;
 };
 
 // The rows that were committed at one moment. It holds no lock and copies little: each scan reads them anew.
@@ -64,7 +63,7 @@ class Snapshot {
   // How many rows it has. That is the length of its range, unless a restore left a gap there.
   Result<std::uint64_t> count(Deadline deadline = Deadline::never()) const;
 
-  Scan scan() const { return Scan(data_); }
+  Scan scan() const;
   // A new scan as a stream of record batches. The caller releases `out`.
   void export_to(ArrowArrayStream& out) const;
 

@@ -42,6 +42,20 @@ Shape import_shape(const ArrowSchema& schema) {
   return Shape(std::move(fields));
 }
 
+// The usual case, which is far quicker to check.
+bool is_exactly(const Shape& shape, const ArrowSchema& schema) {
+  if (schema.release == nullptr || std::string_view(schema.format) != "+s" ||
+      std::cmp_not_equal(schema.n_children, shape.size()))
+    return false;
+  for (std::size_t column = 0; column < shape.size(); ++column) {
+    const ArrowSchema& field = *schema.children[column];
+    if (field.name == nullptr || field.name != shape.schema[column].name ||
+        field.format != shape.types[column].format || field.dictionary != nullptr || extension_of(field))
+      return false;
+  }
+  return true;
+}
+
 template <class Offset>
 bool rises(const std::byte* offsets, std::size_t rows) {
   Offset signs = load_as<Offset>(offsets);
@@ -80,11 +94,14 @@ bool has_nulls(const ArrowArray& array, std::size_t offset, std::size_t rows) {
 }  // namespace
 
 Importer::Importer(const Shape& shape, const ArrowSchema& schema) : shape_(shape) {
+  if (is_exactly(shape, schema)) {
+    for (const Type& type : shape.types) sources_.push_back({sources_.size(), type.large});
+    return;
+  }
   const Shape given = import_shape(schema);
   for (std::size_t column = 0; column < shape.size(); ++column) {
     const std::string& name = shape.schema[column].name;
-    const bool in_place = column < given.size() && given.schema[column].name == name;
-    const std::optional<std::size_t> child = in_place ? column : given.find(name);
+    const std::optional<std::size_t> child = given.find(name);
     if (!child) fail(Errc::invalid_argument, "the rows lack the dataset's column '", name, "'");
     const Type& type = given.types[*child];
     if (!shape.types[column].accepts(type)) {
@@ -93,7 +110,7 @@ Importer::Importer(const Shape& shape, const ArrowSchema& schema) : shape_(shape
     }
     sources_.push_back({*child, type.large});
   }
-  for (const Field& field : std::span(given.schema).first(given.size() == shape.size() ? 0 : given.size())) {
+  for (const Field& field : given.schema) {
     if (!shape.find(field.name))
       fail(Errc::invalid_argument, "the dataset has no column named '", field.name, "'");
   }

@@ -10,7 +10,7 @@ namespace {
 
 // Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
 // kept.
-constexpr std::uint64_t kFewestBulkRows = 512;
+constexpr std::uint64_t kFewestBulkRows = 4096;
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
@@ -19,23 +19,18 @@ bool fits_log(const Dataset& dataset, std::size_t bytes) {
 }
 
 std::vector<std::byte> frame_of(const Bulk& bulk) {
-  LooseWriter writer(*bulk.shape, bulk.rows);
+  std::vector<Array> columns = arrays_for(bulk.shape->types);
   for (const Slice& slice : bulk.slices) {
-    for (std::size_t row = 0; row < slice.rows; ++row) {
-      for (std::size_t column = 0; column < slice.columns.size(); ++column)
-        writer.add(slice.columns[column].at(bulk.shape->types[column], row));
-    }
+    for (std::size_t column = 0; column < columns.size(); ++column)
+      columns[column].add(slice.columns[column], 0, slice.rows);
   }
-  return std::move(writer).finish();
+  return encode_rows(*bulk.shape, columns);
 }
 
 // For one row that is too large for the log.
-Bulk bulk_of(const std::shared_ptr<const Shape>& shape, std::vector<std::byte> frame) {
-  Log log;
-  log.frames = {.rows = {{.size = frame.size()}}, .bytes = std::move(frame)};
-  log.loose = {{.rows = 1}};
+Bulk bulk_of(const std::shared_ptr<const Shape>& shape, Bytes frame) {
   std::vector<Array> columns = arrays_for(shape->types);
-  log.unpack(*shape, 0, 1, pointers_to(columns));
+  unpack_frame(*shape, frame, pointers_to(columns));
   Bulk bulk(shape, {slice_of(columns)});
   bulk.owned.push_back(std::move(columns));
   return bulk;
@@ -48,7 +43,8 @@ const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.sou
 DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row)
     : dataset_(dataset), frame_(encode_row(shape_of(dataset), row)) {
   if (fits_log(dataset, frame_.size())) return;
-  bulk_ = std::make_shared<Bulk>(bulk_of({dataset.source()->stored, &shape_of(dataset)}, std::move(frame_)));
+  bulk_ = std::make_shared<Bulk>(
+      bulk_of({dataset.source()->stored, &shape_of(dataset)}, std::exchange(frame_, {})));
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch)

@@ -88,7 +88,10 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   }
   snapshot.range = {from, std::clamp(selection.to.value_or(log.end), from, log.end)};
   snapshot.may_have_gaps = from < lowest_row_at(store.log.entry, bounds.tail);
-  snapshot.first_block = place.block;
+  const RowNumber to = snapshot.range.end;
+  const Place last =
+      seek(store, log.manifest, heads, to > from && to < log.manifest.next_row ? to - 1 : log.end);
+  snapshot.blocks = {place.block, to > from ? last.after : 0, last.links};
 }
 
 }  // namespace

@@ -83,7 +83,7 @@ class Encoder {
 std::vector<std::byte> encode_row(const Shape& shape, std::span<const Value> row) {
   if (row.size() != shape.size())
     fail(Errc::invalid_argument, "the row has ", row.size(), " values for ", shape.size(), " columns");
-  LooseWriter writer(shape, 1);
+  RowWriter writer(shape);
   std::uint64_t size = 0;
   for (std::size_t column = 0; column < row.size(); ++column) {
     Encoder encoder(shape.schema[column], shape.types[column]);

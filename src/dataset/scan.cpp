@@ -7,32 +7,28 @@ using namespace detail;
 
 namespace {
 
-// A batch takes blocks until it has one of these. Larger ones would fall out of the processor's cache.
+// A batch takes blocks until it has this much. A larger one would fall out of the processor's cache.
 constexpr std::uint64_t kBatchBytes = 1 << 20;
-constexpr std::size_t kBatchBlocks = 256;
 
-// Takes the blocks from `at` on that follow each other with no gap in their rows, and moves `at` past them.
-std::vector<Block> next_blocks(const Store& store, const SnapshotData& snapshot, Position& at) {
+// The first of them, as long as they follow each other with no gap in their rows.
+std::vector<Block> one_batch_of(const std::deque<Block>& ahead, const Shape& shape,
+                                std::span<const std::size_t> columns) {
   std::vector<Block> blocks;
-  const Position tail = snapshot.log.manifest.tail;
-  for (std::uint64_t bytes = 0; at < tail && bytes < kBatchBytes && blocks.size() < kBatchBlocks;) {
-    std::optional<Block> block = blocks.empty() ? read_block(store, at) : find_block(store, at);
-    if (!block || (!blocks.empty() && block->first_row != blocks.back().end_row())) break;
-    at = block->end_row() >= snapshot.range.end ? tail : block->end();
-    if (block->first_row >= snapshot.range.end || block->end_row() <= snapshot.range.first) continue;
-    bytes += bytes_of_chunks(store.shape, *block, snapshot.columns);
-    blocks.push_back(*std::move(block));
+  std::uint64_t bytes = 0;
+  for (const Block& block : ahead) {
+    if (!blocks.empty() && (bytes >= kBatchBytes || block.first_row != blocks.back().end_row())) break;
+    bytes += bytes_of_chunks(shape, blocks.emplace_back(block), columns);
   }
   return blocks;
 }
 
-// Runs `body(store)`. Blocks from `at` on that fail their checksums may only have been dropped.
+// Runs `body(store, the blocks ahead)`. Blocks that fail their checksums may only have been dropped.
 template <class Body>
-auto read_blocks(const SnapshotData& snapshot, Position at, Time deadline, Body&& body) {
+auto read_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline, Body&& body) {
   return snapshot.source->read(deadline, [&](const Store& store) {
-    auto result = attempt([&] { return body(store); });
+    auto result = attempt([&] { return body(store, walk.ahead(store)); });
     if (!result.is(Errc::corrupt)) return std::move(result).value();
-    if (const Heads heads = store.read_heads(); heads.first_block > at) {
+    if (const Heads heads = store.read_heads(); heads.first_block > walk.position()) {
       fail(Errc::truncated, "rows of the dataset '", store.name(),
            "' were dropped before the snapshot had been read; its rows now start at ", heads.first_row);
     }
@@ -60,11 +56,16 @@ Batch within_range(std::shared_ptr<BatchData> batch, RowRange range, RowNumber f
   return Batch(std::move(batch));
 }
 
-std::optional<Batch> batch_of_blocks(const Store& store, const SnapshotData& snapshot, Position& at) {
-  const std::vector<Block> blocks = next_blocks(store, snapshot, at);
-  if (blocks.empty()) return {};
-  std::shared_ptr<BatchData> batch = empty_batch(snapshot);
-  read_chunks(store, blocks, snapshot.columns, batch->columns);
+Batch batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline) {
+  std::shared_ptr<BatchData> batch;
+  const std::vector<Block> blocks =
+      read_blocks(snapshot, walk, deadline, [&](const Store& store, const std::deque<Block>& ahead) {
+        std::vector<Block> taken = one_batch_of(ahead, store.shape, snapshot.columns);
+        batch = empty_batch(snapshot);
+        read_chunks(store, taken, snapshot.columns, batch->columns);
+        return taken;
+      });
+  walk.pass(blocks.size());
   return within_range(std::move(batch), snapshot.range, blocks.front().first_row, blocks.back().end_row());
 }
 
@@ -83,24 +84,16 @@ std::optional<Batch> batch_of_loose_rows(const SnapshotData& snapshot, std::size
 
 }  // namespace
 
-Scan::Scan(std::shared_ptr<const SnapshotData> snapshot)
-    : snapshot_(std::move(snapshot)), block_(snapshot_->first_block) {}
-
 Result<std::optional<Batch>> Scan::next(Deadline deadline) {
-  const SnapshotData& snapshot = *snapshot_;
+  const SnapshotData& snapshot = *state_->snapshot;
   return snapshot.source->maker.call([&]() -> std::optional<Batch> {
     if (snapshot.range.first == snapshot.range.end) return {};
-    if (block_ < snapshot.log.manifest.tail) {
-      Position at = 0;
-      std::optional<Batch> batch =
-          read_blocks(snapshot, block_, deadline.from(snapshot.source->platform.now()),
-                      [&](const Store& store) { return batch_of_blocks(store, snapshot, at = block_); });
-      block_ = at;
-      if (batch) return batch;
-    }
-    return batch_of_loose_rows(snapshot, loose_);
+    if (state_->blocks.done()) return batch_of_loose_rows(snapshot, state_->loose);
+    return batch_of_blocks(snapshot, state_->blocks, deadline.from(snapshot.source->platform.now()));
   });
 }
+
+Scan Snapshot::scan() const { return Scan(std::make_shared<ScanState>(ScanState{data_, data_->blocks})); }
 
 const Schema& Snapshot::schema() const noexcept { return data_->schema; }
 
@@ -111,14 +104,13 @@ Result<std::uint64_t> Snapshot::count(Deadline deadline) const {
   return snapshot.source->maker.call([&] {
     if (!snapshot.may_have_gaps) return snapshot.range.end - snapshot.range.first;
     const Time until = deadline.from(snapshot.source->platform.now());
-    std::uint64_t count = read_blocks(snapshot, snapshot.first_block, until, [&](const Store& store) {
-      std::uint64_t packed = 0;
-      for (Position at = snapshot.first_block; at < snapshot.log.manifest.tail;) {
-        for (const Block& block : next_blocks(store, snapshot, at))
-          packed += overlap(snapshot.range, block.first_row, block.end_row());
-      }
-      return packed;
-    });
+    std::uint64_t count = 0;
+    for (BlockWalk walk = snapshot.blocks; !walk.done();) {
+      const std::deque<Block>& blocks = *read_blocks(
+          snapshot, walk, until, [](const Store&, const std::deque<Block>& ahead) { return &ahead; });
+      for (const Block& block : blocks) count += overlap(snapshot.range, block.first_row, block.end_row());
+      walk.pass(blocks.size());
+    }
     for (const LooseFrame& frame : snapshot.log.loose)
       count += overlap(snapshot.range, frame.first_row, frame.end_row());
     return count;

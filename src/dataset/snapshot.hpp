@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataset/source.hpp"
+#include "packed/walk.hpp"
 
 namespace fablock::detail {
 
@@ -11,8 +12,14 @@ struct SnapshotData {
   std::vector<std::size_t> columns;  // Where each of `schema` is in the dataset.
   RowRange range{};
   bool may_have_gaps = false;
-  Position first_block = 0;
-  Log log{};  // Its manifest says where the blocks end.
+  BlockWalk blocks{0, 0, {}};  // Those that have rows in the range. Each scan walks a copy.
+  Log log{};
+};
+
+struct ScanState {
+  std::shared_ptr<const SnapshotData> snapshot;
+  BlockWalk blocks;
+  std::size_t loose = 0;  // The next of the log's frames.
 };
 
 // The batch is `size` rows of the arrays, from `offset` on. Whole chunks are read, for their checksums.

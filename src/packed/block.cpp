@@ -5,8 +5,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::uint64_t kLinkStride = 32;
-
 std::uint64_t round_up(std::uint64_t size, std::uint64_t unit) { return (size + unit - 1) / unit * unit; }
 std::uint64_t padded(std::uint64_t size) { return round_up(size, sizeof(std::uint64_t)); }
 
@@ -103,9 +101,17 @@ void load_chunk(const Store& store, const Block& block, std::size_t column, std:
 }  // namespace
 
 std::optional<Block> find_block(const Store& store, Position at) {
-  std::vector<std::byte> lines(header_bytes(store.shape.size()));
-  store.request(at * kLineBytes, lines.size());
+  request_header(store, at);
   store.log.fabric.fence();
+  return load_header(store, at);
+}
+
+void request_header(const Store& store, Position at) {
+  store.request(at * kLineBytes, header_bytes(store.shape.size()));
+}
+
+std::optional<Block> load_header(const Store& store, Position at) {
+  std::vector<std::byte> lines(header_bytes(store.shape.size()));
   store.load(at * kLineBytes, lines);
   Block block{load_as<BlockHeader>(lines.data()), std::vector<Chunk>(store.shape.size())};
   if (block.position != at || block.checksum != header_checksum(store, lines)) return {};

@@ -8,6 +8,7 @@ namespace fablock::detail {
 
 // Where earlier blocks start: the last one, and the last whose count was a multiple of 32 and of 1,024.
 using Links = std::array<Position, 3>;
+inline constexpr std::uint64_t kLinkStride = 32;
 
 // Where the blocks end. Committing one to the log commits the blocks before it.
 struct Manifest {
@@ -47,7 +48,10 @@ struct Block : BlockHeader {
 
 // Empty unless an intact header and directory are there.
 std::optional<Block> find_block(const Store& store, Position at);
-// Fails with Errc::corrupt instead.
+// The same in two steps, with a fence between that several can share.
+void request_header(const Store& store, Position at);
+std::optional<Block> load_header(const Store& store, Position at);
+// As find_block(), but it fails with Errc::corrupt.
 Block read_block(const Store& store, Position at);
 // Starts the write of the header and the directory, and seals them.
 void post_header(const Store& store, const Block& block);

@@ -31,25 +31,65 @@ Bytes take_value(Bytes& rest, const Type& type) {
   return take(rest, type.kind == Type::boolean ? 1 : take<ValueSize>(rest));
 }
 
-}  // namespace
-
-LooseWriter::LooseWriter(const Shape& shape, RowCount rows) : shape_(shape) {
-  frame_.reserve(kUsualFrameBytes);
-  add_to(frame_, bytes_of(rows));
+void unpack_row(const Shape& shape, Bytes rest, std::span<Array* const> into) {
+  const Bytes nulls = take(rest, bytes_for_bits(shape.size()));
+  for (std::size_t column = 0; column < shape.size(); ++column) {
+    std::optional<Bytes> value;
+    if (!bit_at(nulls.data(), column)) value = take_value(rest, shape.types[column]);
+    if (into[column] != nullptr) into[column]->add(value);
+  }
 }
 
-void LooseWriter::add(std::optional<Bytes> value) {
-  if (column_ == 0) {
-    nulls_at_ = frame_.size();
-    frame_.resize(nulls_at_ + bytes_for_bits(shape_.size()));
-  }
+ArrayView take_column(Bytes& rest, const Type& type, RowCount rows) {
+  ArrayView view;
+  if (take<RowCount>(rest) != 0) view.validity = take(rest, bytes_for_bits(rows)).data();
+  if (type.varies()) view.offsets = take(rest, (rows + 1) * sizeof(Array::Offset)).data();
+  view.values = take(rest, type.varies() ? view.start(rows) : view.bytes(type, 0, rows)).data();
+  return view;
+}
+
+}  // namespace
+
+RowWriter::RowWriter(const Shape& shape) : shape_(shape) {
+  frame_.reserve(kUsualFrameBytes);
+  add_to(frame_, bytes_of(RowCount{1}));
+  frame_.resize(sizeof(RowCount) + bytes_for_bits(shape.size()));
+}
+
+void RowWriter::add(std::optional<Bytes> value) {
   if (value) {
     if (shape_.types[column_].varies()) add_to(frame_, bytes_of(static_cast<ValueSize>(value->size())));
     add_to(frame_, *value);
   } else {
-    frame_[nulls_at_ + column_ / 8] |= std::byte{1} << column_ % 8;
+    frame_[sizeof(RowCount) + column_ / 8] |= std::byte{1} << column_ % 8;
   }
-  if (++column_ == shape_.size()) column_ = 0;
+  ++column_;
+}
+
+std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> columns) {
+  if (columns.front().rows == 1) {
+    RowWriter writer(shape);
+    for (const Array& column : columns) writer.add(column.view().at(*column.type, 0));
+    return std::move(writer).finish();
+  }
+  std::vector<std::byte> frame;
+  frame.reserve(lines_for(columns) * kLineBytes);
+  add_to(frame, bytes_of(static_cast<RowCount>(columns.front().rows)));
+  for (const Array& column : columns) {
+    add_to(frame, bytes_of(static_cast<RowCount>(column.nulls)));
+    for (const Buffer* part : {&column.validity, &column.offsets, &column.values})
+      add_to(frame, part->bytes());
+  }
+  return frame;
+}
+
+void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into) {
+  const auto rows = take<RowCount>(frame);
+  if (rows == 1) return unpack_row(shape, frame, into);
+  for (std::size_t column = 0; column < shape.size(); ++column) {
+    const ArrayView view = take_column(frame, shape.types[column], rows);
+    if (into[column] != nullptr) into[column]->add(view, 0, rows);
+  }
 }
 
 std::vector<std::byte> encode_manifest(const Manifest& manifest) {
@@ -85,17 +125,8 @@ std::size_t Log::run_from(std::size_t first) const {
 
 void Log::unpack(const Shape& shape, std::size_t first, std::size_t count,
                  std::span<Array* const> into) const {
-  for (const LooseFrame& frame : std::span(loose).subspan(first, count)) {
-    Bytes rest = frames[frame.index].subspan(sizeof(RowCount));
-    for (RowCount row = 0; row < frame.rows; ++row) {
-      const Bytes nulls = take(rest, bytes_for_bits(shape.size()));
-      for (std::size_t column = 0; column < shape.size(); ++column) {
-        std::optional<Bytes> value;
-        if (!bit_at(nulls.data(), column)) value = take_value(rest, shape.types[column]);
-        if (into[column] != nullptr) into[column]->add(value);
-      }
-    }
-  }
+  for (const LooseFrame& frame : std::span(loose).subspan(first, count))
+    unpack_frame(shape, frames[frame.index], into);
 }
 
 Log read_log(const Ring& log, const Bounds& bounds, const LogCursor& known) {

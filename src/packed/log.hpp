@@ -1,7 +1,9 @@
 // What a dataset's log holds: manifests, and frames of loose rows.
 //
-// A frame of rows has their count (16 bits), and then for each a bit for each column that is null, and the
-// other columns' values. A value that varies follows its size (32 bits). A manifest has a count of all ones.
+// A frame starts with its count of rows (16 bits), which is all ones for a manifest. One row is a bit for
+// each column that is null, and then the other columns' values; one that varies follows its size (32 bits).
+// Any other count has each column as Arrow does: its count of nulls (16 bits), and its validity, offsets and
+// values.
 #pragma once
 
 #include "column/frame.hpp"
@@ -17,10 +19,10 @@ inline std::uint64_t most_loose_lines(const DomainEntry& entry) {
   return entry.ring_bytes() / kLineBytes / 4 - kManifestLines;
 }
 
-// Builds a frame, a value at a time. Each is given as ArrayView::at() does.
-class LooseWriter {
+// Builds the frame of one row, a value at a time. Each is given as ArrayView::at() does.
+class RowWriter {
  public:
-  LooseWriter(const Shape& shape, RowCount rows);
+  explicit RowWriter(const Shape& shape);
 
   void add(std::optional<Bytes> value);
   std::vector<std::byte> finish() && { return std::move(frame_); }
@@ -29,10 +31,14 @@ class LooseWriter {
   const Shape& shape_;
   std::vector<std::byte> frame_;
   std::size_t column_ = 0;
-  std::size_t nulls_at_ = 0;
 };
 
+// Fewer than 2^16 - 1 of them.
+std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> columns);
 std::vector<std::byte> encode_manifest(const Manifest& manifest);
+
+// Adds a frame's rows to an array for each column, or passes over a column whose array is null.
+void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into);
 
 // What is known of a log once it has been read up to `next`.
 struct LogCursor {
@@ -55,7 +61,7 @@ struct Log : LogCursor {
   void note(const DomainEntry& entry, std::size_t index);
   // How many of `loose`, from that one on, have no gap in their numbers.
   std::size_t run_from(std::size_t first) const;
-  // Adds the rows of those frames to an array for each column, or passes over a column whose array is null.
+  // unpack_frame() for so many of `loose`.
   void unpack(const Shape& shape, std::size_t first, std::size_t count, std::span<Array* const> into) const;
 
   Rows frames{};

@@ -6,13 +6,12 @@
 namespace fablock::detail {
 namespace {
 
-// Every snapshot reads the loose rows, and fewer of them make smaller blocks. journal/datasets.md has
-// figures.
-constexpr std::uint64_t kPackAfterLines = (512 << 10) / kLineBytes;
 // A block is put together in the processor's cache.
 constexpr std::uint64_t kBlockBytes = 512 << 10;
 // Space comes back a block at a time, so a small dataset has smaller ones.
 constexpr std::uint64_t kFewestBlocks = 16;
+// Waiters for the lock have their turns between these. Over a network any amount is one access.
+constexpr std::uint64_t kErasedAtOnce = 512 << 10;
 // A run of large appends moves the log's head only now and then.
 constexpr std::uint64_t kStaleLines = 32;
 
@@ -54,17 +53,32 @@ Position commit_manifest(Holding& holding, const Manifest& manifest) {
   return at;
 }
 
-// Gives back the space of the blocks that have been dropped (D3).
-Heads reclaim(Holding& holding, const Store& store, Heads heads, const Manifest& manifest) {
-  if (const Position kept = seek(store, manifest, heads, heads.first_row).block; kept > heads.first_block) {
-    heads.first_block = kept;
-    store.write_heads(heads);
-  }
-  if (heads.erased == heads.first_block) return heads;
-  store.erase(holding.tenure().member->pool, heads.erased, heads.first_block);
-  heads.erased = heads.first_block;
+// Moves the first block past those that have been dropped (D3).
+Heads pass_dropped_blocks(const Store& store, Heads heads, const Manifest& manifest) {
+  const Position kept = seek(store, manifest, heads, heads.first_row).block;
+  if (kept <= heads.first_block) return heads;
+  heads.first_block = kept;
   store.write_heads(heads);
   return heads;
+}
+
+Heads erase_up_to(Holding& holding, const Store& store, Heads heads, Position end) {
+  if (end == heads.erased) return heads;
+  store.erase(holding.tenure().member->pool, heads.erased, end);
+  heads.erased = end;
+  store.write_heads(heads);
+  return heads;
+}
+
+// One step of a chore. It ends where a page does, so that whole pages are freed.
+bool erase_some(Holding& holding, const StoredShape& stored) {
+  const Store store(Owner(holding).ring, stored);
+  const Heads heads = store.read_heads();
+  if (heads.erased == heads.first_block) return false;
+  const AddressRange next = store.ranges(heads.erased, heads.first_block).front();
+  const std::uint64_t most = holding.peer().pool().costs().network ? next.end : kErasedAtOnce;
+  const std::uint64_t bytes = std::min(next.end - next.begin, most - next.begin % Layout::kPageBytes);
+  return erase_up_to(holding, store, heads, heads.erased + bytes / kLineBytes).erased != heads.first_block;
 }
 
 // Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
@@ -82,7 +96,8 @@ Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body
   const Result<Manifest> written = attempt([&] { return write(heads); });
   if (!written) store.log.fabric.fence();
   if (!written.is(Errc::column_full)) return *written;
-  const Heads reclaimed = reclaim(holding, store, heads, log.manifest);
+  const Heads passed = pass_dropped_blocks(store, heads, log.manifest);
+  const Heads reclaimed = erase_up_to(holding, store, passed, passed.first_block);
   return reclaimed.erased == heads.erased ? *written : write(reclaimed);
 }
 
@@ -152,7 +167,7 @@ void Packer::create(Holding& holding) {
 std::uint64_t Packer::make_room(Holding& holding) {
   Owner owner(holding);
   const std::uint64_t capacity = owner.ring.capacity();
-  const std::uint64_t limit = std::min(capacity / 4 * 3, kPackAfterLines);
+  const std::uint64_t limit = capacity / 4 * 3;
   std::uint64_t used = capacity;
   std::uint64_t progress = 0;
   const Result<> packed = attempt_as_owner(owner, [&] {
@@ -224,13 +239,15 @@ void Packer::drop_before(Holding& holding, RowNumber row) {
       store.write_heads(heads);
       holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
     }
-    reclaim(holding, store, heads, log.manifest);
+    pass_dropped_blocks(store, heads, log.manifest);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
       pack(holding, store, log);
     } else {
       move_log_head(owner, *log.manifest_at);
     }
     owner.drop_and_erase(owner.ring.read_head());
+    holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
+    holding.work_until_wanted();
   }).value();
 }
 

@@ -191,7 +191,13 @@ std::vector<AddressRange> Store::ranges(Position from, Position to) const {
 }
 
 void Store::erase(Pool& pool, Position from, Position to) const {
-  for (const AddressRange range : ranges(from, to)) detail::erase(pool, log.fabric, range);
+  for (const AddressRange range : ranges(from, to)) {
+    if (log.keeps_space(pool)) {
+      log.fabric.Fabric::discard(range.begin, range.end - range.begin);
+    } else {
+      detail::erase(pool, log.fabric, range);
+    }
+  }
   log.fabric.fence();
 }
 

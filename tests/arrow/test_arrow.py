@@ -87,8 +87,9 @@ def read(snapshot):
     return found
 
 
-def test_every_type_comes_back_from_any_mix_of_rows_slices_and_chunks(table, rows, source):
-    events = table.dataset("events", SCHEMA)
+@pytest.mark.parametrize("size", [2**21, 2**24])  # The smaller one's log takes only the shortest batches.
+def test_every_type_comes_back_from_any_mix_of_rows_slices_and_chunks(table, rows, source, size):
+    events = table.dataset("events", SCHEMA, size)
     assert pa.schema(events) == SCHEMA
     chance = random.Random(2)
     while (done := events.bounds()[1]) < len(rows):

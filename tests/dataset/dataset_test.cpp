@@ -42,15 +42,32 @@ TEST_P(Datasets, AnyMixOfRowsAndBatchesReadsBackInAnyRangeThroughManyLaps) {
 }
 
 TEST_P(Datasets, ARowIsFoundAmongMoreThanAThousandBlocks) {
-  const Dataset dataset = samples(table, 16 << 20);
-  constexpr RowNumber kRows = 512;
-  for (RowNumber block = 0; block < 1100; ++block) submit_samples(dataset, block * kRows, kRows).value();
+  const Dataset dataset = Dataset::open(table, "flags", {{"flag", "bool"}}, 1 << 20).value();
+  constexpr RowNumber kRows = 4096;
+  const Dataset source = samples(table, 1 << 20);
+  append_samples(source, 0, kRows).value();
+  const Snapshot flags = source.snapshot({.columns = {{"flag"}}}).value();
+  for (RowNumber block = 0; block < 1100; ++block) {
+    ArrowArrayStream stream{};
+    flags.export_to(stream);
+    dataset.submit(stream).value();
+    stream.release(&stream);
+  }
   flush(table).value();
   for (const RowNumber dropped : {0, 33}) {
     dataset.drop_before(dropped * kRows).value();
     for (const RowNumber block : {0, 1, 31, 32, 33, 34, 64, 1023, 1024, 1025, 1056, 1099}) {
-      const RowNumber from = std::max(block, dropped) * kRows;
-      EXPECT_EQ(ids_in(dataset, {.from = from + 1, .to = from + 3}), ids_from(from + 1, from + 3));
+      for (const RowNumber count : {RowNumber{2}, 70 * kRows, 2000 * kRows}) {
+        RowNumber next = std::max(block, dropped) * kRows + 3;
+        const RowNumber end = std::min(next + count, 1100 * kRows);
+        for (Scan scan = dataset.snapshot({.from = next, .to = next + count})->scan();
+             const auto batch = scan.next().value();) {
+          ASSERT_EQ(batch->first(), next);
+          ASSERT_EQ(std::get<bool>(batch->value(0, 0)), next % kRows % 3 == 0);
+          next += batch->size();
+        }
+        EXPECT_EQ(next, end);
+      }
     }
   }
 }
@@ -107,30 +124,30 @@ TEST_P(Datasets, ARowLargerThanTheLogKeepsItsPlace) {
 
 TEST_P(Datasets, ASnapshotKeepsItsRowsOrSaysThatTheyWereDropped) {
   const Dataset dataset = samples(table, 1 << 20);
-  append_samples(dataset, 0, 1000).value();
-  append_singly(dataset, 1000, 1005);
+  append_samples(dataset, 0, 5000).value();
+  append_singly(dataset, 5000, 5005);
   const Snapshot snapshot = dataset.snapshot().value();
-  append_samples(dataset, 1005, 1000).value();
-  EXPECT_EQ(ids_in(snapshot), ids_from(0, 1005));
-  EXPECT_EQ(ids_in(dataset, {.from = snapshot.range().end}), ids_from(1005, 2005));
-  dataset.drop_before(1500).value();
+  append_samples(dataset, 5005, 5000).value();
+  EXPECT_EQ(ids_in(snapshot), ids_from(0, 5005));
+  EXPECT_EQ(ids_in(dataset, {.from = snapshot.range().end}), ids_from(5005, 10005));
+  dataset.drop_before(5500).value();
   EXPECT_TRUE(sim::read_samples(snapshot).is(Errc::truncated));
-  EXPECT_THAT(refusal(dataset.snapshot({.from = 1499}), Errc::truncated), HasSubstr("now start at 1500"));
-  EXPECT_TRUE(dataset.snapshot({.from = 2006}).is(Errc::out_of_range));
-  EXPECT_TRUE(dataset.drop_before(2006).is(Errc::out_of_range));
+  EXPECT_THAT(refusal(dataset.snapshot({.from = 5499}), Errc::truncated), HasSubstr("now start at 5500"));
+  EXPECT_TRUE(dataset.snapshot({.from = 10006}).is(Errc::out_of_range));
+  EXPECT_TRUE(dataset.drop_before(10006).is(Errc::out_of_range));
   dataset.drop_before(10).value();
-  EXPECT_EQ(ids_in(dataset), ids_from(1500, 2005));
+  EXPECT_EQ(ids_in(dataset), ids_from(5500, 10005));
 }
 
 TEST_P(Datasets, ASnapshotTakesNoLockAndHasTheChosenColumnsInOrder) {
   const Dataset dataset = samples(table, 1 << 20);
-  append_samples(dataset, 0, 600).value();
-  append_singly(dataset, 600, 601);
+  append_samples(dataset, 0, 6000).value();
+  append_singly(dataset, 6000, 6001);
   const Guard held = open().find("events")->lock().value();
-  const Snapshot snapshot = dataset.snapshot({.columns = {{"flag", "id"}}, .from = 599}).value();
+  const Snapshot snapshot = dataset.snapshot({.columns = {{"flag", "id"}}, .from = 5999}).value();
   EXPECT_EQ(snapshot.schema(), (Schema{{"flag", "bool"}, {"id", "int64", false}}));
   Scan scan = snapshot.scan();
-  for (const std::string expected : {"false599", "true600"}) {
+  for (const std::string expected : {"false5999", "true6000"}) {
     const Batch batch = scan.next()->value();
     EXPECT_EQ(batch.text(0, 0) + batch.text(1, 0), expected);
     EXPECT_THROW(batch.value(2, 0), Error);
@@ -150,10 +167,10 @@ TEST_P(Datasets, AWaitEndsWithTheNextRowOrAtItsDeadline) {
 
 TEST_P(Datasets, AReaderGoesOnThroughItsPeersRevocation) {
   const Dataset dataset = samples(table, 1 << 20);
-  append_samples(dataset, 0, 600).value();
+  append_samples(dataset, 0, 6000).value();
   const Snapshot snapshot = dataset.snapshot().value();
   revoke(table.identity());
-  EXPECT_EQ(ids_in(snapshot), ids_from(0, 600));
+  EXPECT_EQ(ids_in(snapshot), ids_from(0, 6000));
 }
 
 TEST_P(Datasets, ASchemaThatDiffersIsRefusedByItsColumn) {
@@ -204,7 +221,7 @@ TEST_P(Datasets, PeersThatShareOneKeepTheirOwnOrderUnderADropperAndAReader) {
       const Table own = open();
       const Dataset mine = Dataset::find(own, "events").value();
       for (sim::SampleId done = 0, count = 0; done < kEach; done += count)
-        submit_samples(mine, first + done, count = done % 3000 == 100 ? 600 : 1).value();
+        submit_samples(mine, first + done, count = done == 100 ? 4096 : done == 5000 ? 600 : 1).value();
       flush(own).value();
     });
   }
