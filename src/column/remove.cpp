@@ -30,20 +30,23 @@ auto unless_damaged(Read&& read, std::invoke_result_t<Read> otherwise) {
   return found.is(Errc::corrupt) ? otherwise : *found;
 }
 
-// Readers with no lock must keep out from now on. And the redo area has a copy of the last transaction.
-void retire_plain_data(Holding& holding, Time deadline) {
-  Owner owner(holding);
+// It has a copy of the last transaction's writes.
+void erase_redo_area(Holding& holding) {
+  const Member& member = *holding.tenure().member;
+  const Extent area =
+      unless_damaged([&] { return redo_area(member.fabric, member.layout, holding.entry().index); }, {});
+  erase(member.pool, member.fabric, {area.address, area.address + area.size});
+  member.fabric.fence();
+}
+
+// Readers with no lock must keep out from now on. A redo that is in force is not applied, which a full disk
+// could prevent, so its area must last until the deletion is certain.
+void retire_plain_data(Holding& holding) {
+  const Owner owner(holding);
   if (owner.tail() != owner.ring.entry.origin) return;
   holding.begin_writing();
   if (unless_damaged([&] { return holding.blank().in_use(1); }, 1) == 0) return;
-  unless_damaged(
-      [&] {
-        if (phase_of(owner.grant().cargo) == Phase::redo) owner.repair(deadline);
-        const Extent area = redo_area(owner.ring.fabric, owner.ring.layout, owner.ring.entry.index);
-        erase(holding.tenure().member->pool, owner.ring.fabric, {area.address, area.address + area.size});
-        return 0;
-      },
-      0);
+  if (phase_of(owner.grant().cargo) != Phase::redo) erase_redo_area(holding);
   owner.ring.fabric.complete();
 }
 
@@ -63,7 +66,7 @@ class Doomed {
     Owner owner(*holding_);
     unless_damaged([&] { return owner.keep_promises(deadline_), 0; }, 0);
     const ScopedDeadline bounded(owner.ring.fabric, deadline_);
-    retire_plain_data(*holding_, deadline_);
+    retire_plain_data(*holding_);
     return {.entry = owner.ring.entry,
             .epoch = owner.grant().epoch,
             .tail = unless_damaged([&] { return committed_tail(owner.ring, owner.tail()); },
@@ -74,6 +77,8 @@ class Doomed {
 
   void release(const Deletion& deletion, bool certain) {
     if (!deletion.begun) return;
+    if (certain && phase_of(holding_->hold().grant().cargo) == Phase::redo)
+      std::ignore = attempt([&] { erase_redo_area(*holding_); });
     const std::shared_ptr<Holding> holding = std::move(holding_);
     Hold hold = holding->take_hold();
     Grant outcome = hold.grant();

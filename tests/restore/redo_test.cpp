@@ -95,7 +95,9 @@ TEST(Redo, DamageToTheBytesOfAnAreaNeverReachesTheExtent) {
   const Interrupted rig;
   rig.flip(rig.area("follower").address + kLineBytes, 65);
   EXPECT_TRUE(rig.text("follower", true).is(Errc::corrupt));
+  const Extent area = rig.area("follower");
   rig.open().remove("follower").value();
+  EXPECT_THAT(rig.copy(area.address, area.size).second, testing::Each(std::byte{0}));
   EXPECT_EQ(rig.text("decider", true).value(), "new");
 }
 
