@@ -218,6 +218,21 @@ TEST(TransactionCrash, AReaderThatHasSeenOnePartSeesTheOthersOrWaits) {
   });
 }
 
+TEST(TransactionCrash, APlainWriteNeverOverwritesAFirstRowThatACrashHasHidden) {
+  at_every_crash([&](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer& victim = scene.join();
+    const std::vector<Column> columns = victim.columns({"a", "b"});
+    const bool struck =
+        scene.crash(victim, step, fate, [&] { std::ignore = append_all(columns, bytes("row")); });
+    const Peer& survivor = scene.join();
+    const bool committed = !rows_unlocked(survivor.column("a")).empty();
+    for (const char* name : {"b", "a"})
+      EXPECT_EQ(survivor.table.find(name)->lock()->write(0, bytes("x")).is(Errc::invalid_argument),
+                committed);
+    return struck;
+  });
+}
+
 // The whole transaction falls between two steps of the reader, or as much of it as a crash allows.
 TEST(TransactionCrash, AReaderOfAColumnNeverSeesItHalfChanged) {
   for (std::uint64_t last = 100; last < 260 && !HasFailure(); last += kSanitized ? 31 : 3) {
