@@ -110,6 +110,8 @@ NoteFiles::NoteFiles(const std::string& region) {
   if (!file_.empty()) beside_ = fs::path(file_) += kSuffix;
 }
 
+NoteFiles::~NoteFiles() = default;
+
 std::vector<fs::path> NoteFiles::search() const {
   std::set<fs::path> notes;
   for (const fs::path& file : files_in(file_.parent_path())) {

@@ -18,6 +18,7 @@ class NoteFiles final : public RestoreNotes {
  public:
   // `region` is a path or a URL.
   explicit NoteFiles(const std::string& region);
+  ~NoteFiles() override;
 
   Recalled recall(std::uint64_t table_id) override;
   bool keep(std::uint64_t table_id, const Floors& floors) override;

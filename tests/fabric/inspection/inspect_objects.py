@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer", "table", "column",
-                "raw", "packed", "restore", "submit", "dataset")
+                "raw", "packed", "restore", "capacity", "submit", "dataset")
 KEEPS_FILES_OF_ITS_OWN = "restore/notes.cpp.o"
 
 HARMLESS_C = re.compile(
@@ -27,7 +27,8 @@ HARMLESS_C = re.compile(
     r"|pthread_mutex_(un|try)?lock|pthread_rwlock_(rd|wr|un)lock|pthread_once|__once_proxy|__dynamic_cast"
 )
 FILE_ACCESS = re.compile(r"std::(basic_[io]?fstream|basic_filebuf|__basic_file|filesystem)")
-LOCATING = re.compile(r"fablock::detail::(open_pool|create_pool)\(")
+LOCATING = re.compile(
+    r"fablock::detail::(open_pool|create_pool|create_backup_file|has_had_a_table|has_every_write)\(")
 
 INSTRUCTION = re.compile(r"\s*[0-9a-f]+:\t(.*)")
 SYSTEM_CALL = re.compile(r"syscall|sysenter|int\s+\$0x80|svc\b")
