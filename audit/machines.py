@@ -44,14 +44,14 @@ class Machine:
         members = [Member(self.host, role, self.region) for role in roles]
         dead_after_ms = self._dead_after_ms()
         members[0].lease_ms = LONGER_LEASE * dead_after_ms
-        faults = among([*schedule.PEER_FAULTS, *schedule.AMBUSHES, schedule.revoke_sender], wanted)
+        faults = among([*schedule.PEER_FAULTS, *schedule.FAULTS_IN_CALLS, schedule.revoke_sender], wanted)
         with (
             self._conducting(members, tuning) as (recorder, fleet),
             recorder.call("load", busy=busy),
             busy_cores() if busy else nullcontext(),
         ):
             end = time.monotonic() + seconds
-            world = World(self.region, fleet, recorder, dead_after_ms / 1000)
+            world = World(self.region, fleet, recorder, dead_after_ms / 1000, host=self.host)
             while time.monotonic() < end:
                 time.sleep(random.uniform(0, LONGEST_REST))
                 if faults:

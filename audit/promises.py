@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from audit.checks import (
+    backups,
     causes,
     columns,
     datasets,
@@ -137,6 +138,7 @@ OF_RAW = [
     Promise("peeks", raw.peeks_show_what_an_owner_left, changing("peek", {"result": "ok"}, words=[1])),
     Promise("transactions", raw.transactions_are_whole, doctor.lose_a_step),
     Promise("growth", raw.growth_is_seen, changing("grow", {"result": "ok"}, size=0)),
+    Promise("backups", backups.copies_show_one_moment, doctor.back_up_too_early),
 ]
 
 OF_DATASETS = [

@@ -52,7 +52,7 @@ class Scenario:
             return mirrors.FAULTS if self.mirrored else schedule.HARMLESS_FAULTS * 4
         return (
             schedule.PEER_FAULTS
-            + schedule.AMBUSHES
+            + schedule.FAULTS_IN_CALLS
             + schedule.OFFER_FAULTS * self.streams
             + schedule.NETWORK_FAULTS * (self.servers > 0 and self.proxied)
             + mirrors.FAULTS * self.mirrored

@@ -22,6 +22,7 @@ ALSO_POSSIBLE = {
     "drop": {"timeout"},
     "peek": {"timeout"},
     "grow": {"timeout"},
+    "backup": {"timeout"},
     "pulse": {"unknown_outcome"},
     "bounds": {"timeout"},
     "rows": {"timeout", "truncated"},

@@ -19,6 +19,12 @@ def starts(history: History) -> dict[str, set[int]]:
     return found
 
 
+def ends_seen(history: History) -> HighWater:
+    found, committed = starts(history), [call for call in history.calls("ingest") if call.ok]
+    ends = [("", number + call["count"], call) for call in committed for number in found[call["row"]]]
+    return HighWater(ends + [("", scan["range"][1], scan) for scan in scans(history)])
+
+
 def rows_land_once(history: History, verdict: Verdict) -> None:
     """Whatever became of its writer, a batch is there whole, side by side and once, or not at all."""
     found, calls = starts(history), {call["row"]: call for call in history.calls("ingest")}
@@ -38,14 +44,7 @@ def rows_land_once(history: History, verdict: Verdict) -> None:
 
 def snapshots_are_consistent(history: History, verdict: Verdict) -> None:
     """A scan has every row of its range, which ends with a whole batch and has all that were committed."""
-    found, counts = starts(history), {call["row"]: call["count"] for call in history.calls("ingest")}
-    ends = [("", scan["range"][1], scan) for scan in scans(history)] + [
-        ("", number + call["count"], call)
-        for call in history.calls("ingest")
-        if call.ok
-        for number in found[call["row"]]
-    ]
-    seen = HighWater(ends)
+    seen, counts = ends_seen(history), {call["row"]: call["count"] for call in history.calls("ingest")}
     for scan in scans(history):
         (first, end), runs = scan["range"], scan["runs"]
         gapless = [run[0] for run in runs] + [end] == [first] + [run[0] + run[3] for run in runs]

@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.checks import columns, ledger, locks, progress, raw, submits
-from audit.record import SECOND, Call, Fields, History
+from audit.checks import backups, columns, ledger, locks, progress, raw, submits
+from audit.record import NEVER, SECOND, Call, Fields, History
 from audit.workload import KEPT, LEDGERS
 
 # A doctor offers calls, each with the fields to change. The first is used.
@@ -207,6 +207,12 @@ def lose_a_step(history: History) -> Forgeries:
     for call in history.calls("write"):
         if landed.get(call.get("transaction", "")) == {True} and call.ok:
             yield call, {"stamp": 0}
+
+
+def back_up_too_early(history: History) -> Forgeries:
+    """The first copy is made to have been begun after everything else."""
+    for backup, _ in backups.copies(history):
+        yield backup, {"start": NEVER}
 
 
 def drop_a_run(history: History) -> Forgeries:

@@ -11,8 +11,8 @@ from audit.workload import BEAT, LEDGERS, LIMIT_WHEN_BUSY
 RECLAIM_LIMIT = SECOND // 4
 LATENESS_LIMIT = SECOND // 10
 LATENESS_LIMIT_WITH_SERVERS = SECOND * 3 // 10  # A silent word server is given up to 250 ms.
-LASTING_PEERS = {"c++", "c", "python", "pulse"}
-NEEDS_A_LIFE = {"joined", "lock", "read", "write", "check", "append", "pulse"}
+LASTING_PEERS = {"c++", "c", "python", "pulse", "backup"}
+NEEDS_A_LIFE = {"joined", "lock", "read", "write", "check", "append", "pulse", "backup"}
 
 
 def waits(history: History) -> list[tuple[Call, Call]]:

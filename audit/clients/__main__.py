@@ -7,7 +7,7 @@ from pathlib import Path
 
 import fablock
 
-from audit.clients import chores, holder, idle, reclaim
+from audit.clients import backup, chores, holder, idle, reclaim
 from audit.clients.command import CommandUser
 from audit.clients.holder import Ending
 from audit.clients.load import python_load
@@ -42,6 +42,7 @@ def play(given: argparse.Namespace, recorder: Recorder) -> int:
         "sit": holder.sit,
         "hoard": holder.hoard,
         "reclaim": lambda peer: take(peer, folder),
+        "backup": lambda peer: backup.back_up(peer, folder),
         "finish": lambda peer: chores.finish(peer, folder),
     }
     match given.role:

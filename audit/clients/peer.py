@@ -26,6 +26,10 @@ def describe_row(position: int, epoch: int, content: bytes) -> list[object]:
     return [position, epoch, "+".join(sorted(set(content.decode(errors="replace").split()))), len(content)]
 
 
+def describe_rows(rows: fablock.Rows) -> list[list[object]]:
+    return [describe_row(*row) for row in zip(rows.positions(), rows.epochs(), map(bytes, rows))]
+
+
 def make_row(word: str) -> bytes:
     return " ".join([word] * random.randint(1, 8)).encode() + b"\n"
 
@@ -136,6 +140,5 @@ class Peer:
     def read_all_rows(self, name: str, grant: Grant) -> bool:
         with self.call("rows", domain=name, guard=grant.call) as outputs:
             rows = grant.guard.rows()
-            found = zip(rows.positions(), rows.epochs(), map(bytes, rows))
-            outputs.update(rows=[describe_row(*row) for row in found], next=rows.next)
+            outputs.update(rows=describe_rows(rows), next=rows.next)
         return "rows" in outputs

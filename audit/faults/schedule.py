@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,7 +20,7 @@ from audit.faults.fleet import Fleet, Member, await_condition
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk
 from audit.record import Recorder
-from audit.workload import BURST_PERIOD, COLUMNS, revoked_processes, run_command, state
+from audit.workload import BURST_PERIOD, COLUMNS, STEADY_HOST, revoked_processes, run_command, state
 
 Hosts = list[str]
 OUT_OF_REACH = (fablock.errors.Unavailable, fablock.errors.Timeout)  # By a fault from outside.
@@ -37,6 +38,7 @@ class World:
     empty_disk: Path | None = None
     cluster: Cluster | None = None
     calm: bool = False  # No fault strikes a peer.
+    host: str = STEADY_HOST  # Where chores run.
 
     def some_member(self) -> Member:
         return random.choice(self.fleet.members)
@@ -111,6 +113,15 @@ def ambush(world: World) -> Iterator[Hosts]:
         fleet.kill([victim])
     yield [victim.host]
     fleet.send([victim], signal.SIGCONT)
+
+
+@contextmanager
+def back_up_live(world: World) -> Iterator[Hosts]:
+    """It is no fault, but it takes every lock, and a fault may strike meanwhile."""
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(world.fleet.chore, "backup", world.region, world.host)
+        yield []
+        done.result()
 
 
 def tail(reader: fablock.ColumnReader) -> int:
@@ -260,7 +271,7 @@ def empty_disk(world: World) -> Iterator[Hosts]:
 
 
 PEER_FAULTS: list[Fault] = [kill_peer, pause_peer, kill_host, pause_host, revoke_host, kill_every_peer]
-AMBUSHES: list[Fault] = [ambush] * 3
+FAULTS_IN_CALLS: list[Fault] = [ambush, ambush, ambush, back_up_live]
 OFFER_FAULTS: list[Fault] = [revoke_sender] * 4
 HARMLESS_FAULTS: list[Fault] = [drop_connections, pause_server, kill_server]
 NETWORK_FAULTS: list[Fault] = [
