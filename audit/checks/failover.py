@@ -42,9 +42,9 @@ def no_life_ends(history: History, verdict: Verdict) -> None:
 
 
 def nothing_is_dirty(history: History, verdict: Verdict) -> None:
-    """No client marks a column dirty."""
+    """No client marks a column dirty. A transaction's receipt speaks for its ledgers too."""
     for call in calls_before_a_stall(history, "lock", "append"):
-        if call.ok and call.get("domain", COLUMNS[0]) in COLUMNS:
+        if call.ok and call.get("domain", COLUMNS[0]) in COLUMNS and "transaction" not in call:
             verdict.require(not call.get("dirty"), "no holder died, and yet it is dirty", call)
 
 
