@@ -40,6 +40,9 @@ def python_load(peer: Peer) -> None:
     def append() -> None:
         peer.append(random.sample(columns, random.randint(1, 3)))
 
+    def peek() -> None:
+        peer.peek(random.choice(ledgers))
+
     def take_census() -> None:
         with peer.call("census") as outputs:
             report = status(peer.region)
@@ -62,7 +65,7 @@ def python_load(peer: Peer) -> None:
             grant.guard.check()
         peer.unlock(grant)
 
-    actions = [take_census, list_waiters, take_census, peer.note_life, *[use_ledger, append] * 20]
+    actions = [take_census, list_waiters, take_census, peer.note_life, *[use_ledger, append, peek] * 15]
     repeat_until_stopped(peer.recorder, actions, 0.01)
     with peer.recorder.call("farewell"):
         while not (last := peer.lock(ledgers[-1])):

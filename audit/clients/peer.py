@@ -90,6 +90,11 @@ class Peer:
         with self.call("write", guard=grant.call, first=first, count=count, stamp=stamp):
             grant.guard.write(BLOCK_OFFSET + first * 8, array("Q", [stamp] * count))
 
+    def peek(self, domain: fablock.Domain) -> None:
+        with self.call("peek", domain=domain.name) as outputs:
+            seen = domain.peek([(BLOCK_OFFSET, BLOCK_WORDS * 8)], USUAL_TIMEOUT)
+            outputs.update(words=list(array("Q", seen[0])), epoch=seen.epoch, dirty=seen.dirty)
+
     def check(self, grant: Grant) -> None:
         with self.call("check", guard=grant.call):
             grant.guard.check()
