@@ -2,15 +2,24 @@
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
+namespace {
+
+class Helping {
+ public:
+  explicit Helping(std::atomic<std::uint32_t>& helpers) : helpers_(helpers) { ++helpers_; }
+  Helping(const Helping&) = delete;
+  // Inlined, its instruction is put down to the next line, and the inspection for atomics cannot place it.
+  [[gnu::noinline]] ~Helping() { --helpers_; }
+
+ private:
+  std::atomic<std::uint32_t>& helpers_;
+};
+
+}  // namespace
 
 Time Submitter::drive() {
   if (over_network_) return kNever;
-  struct Helping {
-    std::atomic<std::uint32_t>& helpers;
-    ~Helping() { --helpers; }
-  };
-  ++helpers_;
-  const Helping helping{helpers_};
+  const Helping helping(helpers_);
   Time due = kNever;
   for (Exchange& exchange : exchanges_) {
     if (!stopping_) due = std::min(due, exchange.drive());
