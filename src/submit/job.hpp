@@ -109,8 +109,7 @@ struct ColumnQueue {
   std::size_t charged = 0;
 
   Tries tries;
-  Time left_at = Time::min();  // When this peer last unlocked it after a visit, and with which tail.
-  Position left_tail = 0;
+  Sight last_sight;  // When this peer unlocked it after a visit, or read its record to find a route.
   Traffic traffic;
   std::optional<Route> route;
   bool may_be_served = true;    // Nothing has shown otherwise since its last route, or its first use.

@@ -155,14 +155,15 @@ void Sender::load(Member& member, Time now) {
 void Sender::read_route(Member& member, ColumnQueue& column, Time now) {
   const auto bits = attempt([&] { return record_of(member, column).try_load(member.fabric); });
   if (!bits.is(Errc::corrupt)) bits.value();
-  std::optional<Route> route;
-  if (bits && *bits) route = submitter_.route_from(unpack<Record>(**bits), column, member, now);
+  const std::optional<Record> record = bits && *bits ? std::optional(unpack<Record>(**bits)) : std::nullopt;
+  std::optional<Route> route = record ? submitter_.route_from(*record, column, member, now) : std::nullopt;
   if (route) {
     const SeatState holder = member.roster.state(route->holder);
     if (!holder.live() || holder.needs_sweep()) route.reset();
   }
   const Lock lock(submitter_.backlog);
   column.route = route.value_or(Route{.ended = true});
+  if (record) column.last_sight = {now, tail_of(record->cargo)};
 }
 
 void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now) {

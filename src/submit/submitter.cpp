@@ -139,7 +139,15 @@ void Submitter::queue_first_visit(Lock& lock, ColumnQueue& column) {
   visits.columns.push_back(&column);
   if (visits.tasks == pacing::most_first_visits(layout_.geometry().stripes)) return;
   ++visits.tasks;
-  const auto work = [this, &visits] {
+  // With several columns to visit it may well meet others. Once it has found the mailboxes, it looks for
+  // routes.
+  const bool scouts = visits.tasks == pacing::kVisitsOfABusyPeer;
+  const auto work = [this, &visits, scouts, &exchange = exchange_of(column)] {
+    if (scouts)
+      std::ignore = attempt([&] {
+        const std::shared_ptr<Tenure> tenure = life(Time::min()).value();
+        exchange.find_mailboxes(*tenure->member);
+      });
     while (ColumnQueue* next = visits.next_or_retire(Lock(backlog))) visit(*next, nullptr, kNever);
   };
   start_task(lock, work, [this, &visits](Lock& lock, const Error& error) {

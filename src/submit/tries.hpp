@@ -20,6 +20,11 @@ class Traffic {
   Duration for_each_line_ = std::chrono::seconds(1);
 };
 
+struct Sight {
+  Time time = Time::min();
+  Position tail = 0;
+};
+
 // A column's tries since one of its jobs was last decided.
 struct Tries {
   // Whether brief tries will not do, so that a thread or a task must wait for the column.

@@ -124,8 +124,8 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
   Hold& hold = holding.hold();
   const Time now = platform_.now();
   const Position tail = tail_of(hold.grant().cargo);
-  const bool follows_others = over_network_ && tail != column.left_tail &&
-                              column.left_at > now - pacing::network_stay(member.pool.costs()).idle;
+  const bool follows_others = over_network_ && tail != column.last_sight.tail &&
+                              column.last_sight.time > now - pacing::network_stay(member.pool.costs()).idle;
   column.traffic.see(tail, now);
   if (!hold.can_serve()) may_serve_ = false;
   if (!visit.contended && column.tries.grants_missed == 0 && !column.tries.stalled && !follows_others)
@@ -167,7 +167,7 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
     owner.ring.publish(owner.tail(), end);
     const bool cleans = !jobs.empty() && jobs.front()->clears_notice(owner.grant().dirty);
     token = owner.token();
-    column.left_tail = end;
+    column.last_sight.tail = end;
     // Past this, the release is still on its way, and the rows are in doubt.
     const ScopedDeadline bounded(holding.fabric(),
                                  over_network_ && deadline != kNever
@@ -180,7 +180,7 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
   const Time now = platform_.now();
   Lock lock(backlog);
   if (!committed) return take_back(lock, column, std::move(jobs), token, committed.error(), now);
-  column.left_at = now;
+  column.last_sight.time = now;
   backlog.commit(lock, jobs);
   dispatch(lock, column, now);
 }
