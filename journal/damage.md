@@ -86,3 +86,10 @@ If the write that damage turns back had committed a row, the row is dropped, and
 are those of a writer that died just before its commit, in which case the row must not be assumed: it may have been an
 abandoned draft. Keeping it needs every commit written twice, which is one more access on each append, or a
 checksum in every word, and the record uses all 184 bits of its cell.
+
+## Openings and farewells
+
+Mailboxes are not formatted, so a word that failed its check counted as "no mailbox", and one flipped bit could let a life be swept
+while a holder could still commit its rows. Formatting them would take 16 MB a stripe at 1,024 seats. Keeping each word twice hides
+damage but cannot name it, since a writer may die between the copies. So a seat completes its own table at first use, and then writes
+an anchor in another line. Damage to one line then hits the anchor, which harms no word, or a word, which the anchor exposes.

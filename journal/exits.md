@@ -56,3 +56,9 @@ The worst time stayed at about 50 ms in nearly every run, under every option. We
 watch. The simulator had it too with the same seed, and its history showed the neighbour being killed or paused 0.25 ms
 after the victim, by a fault aimed at revokers. No peer of the host had survived after all. The benchmark now counts such
 a kill as a lost host, and the table of worst cases above leaves out the one in each run.
+
+## A stopped peer that had "exited"
+
+A test once found a stopped peer revoked as `exited`. We repeated it 5,163 times and saw that twice, within the same 55 ms in two
+unrelated runs. Both processes had really ended, one of them by a SIGHUP that no part of the test sends. We did not find the sender.
+The test now says so if its victim has died.

@@ -55,3 +55,12 @@ ring and polled the baton every 3 ms, and the load made beats late, which brough
 
 Now a joiner marks such lives itself, readings are spaced even for deaths, and a sweeper sleeps through another's turn. A peer whose
 own beat was half a lease late also stretches its lease and its patience for 2 s. The same run then used 1,118 lives.
+
+That left two loops, which showed with 1,024 processes on 8 cores of a busy 32-core AMD EPYC VM. They took 12 to 17 s to join.
+
+- Readings of the seats were spaced to take ten cores, which is more than there were. Under strain they now take one.
+- While a death was unswept, watchers fenced the repair life of any late peer. That was itself an unswept death with an urgent ring, so
+  the load made more peers late. One seat had been through 13 repair lives in 2 s.
+
+With both cut, and a grace while a crowd arrives, twelve runs on 8 cores took 0.6 to 0.9 s. Nine revoked nobody, and three revoked one
+or two peers. On all 32 cores three runs took 0.2 s, and revoked nobody.

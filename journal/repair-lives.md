@@ -23,10 +23,35 @@ ever have. At 16 those are 15 and 268 million; at 100 a region of 64 seats that 
 Waiting until a sweeper meets the flag uses up most of the 250 ms, so the watchers act on silence alone, whenever a death is unswept.
 They may fence a peer that was not repairing, which costs it one number.
 
-## What was left
+## A flag that is half raised
 
-A peer that stops while the line that raises its flag is half written still holds the domain for its lease. That tear looks the same
-as damage that hides a winning claim. The tear of the write that lowers the flag is now passed, since that write can do nothing else.
+A peer that stopped inside the line that raises its flag left a tear, which looks the same as damage that hides a winning claim. The
+options were weighed by argument.
+
+| Option | Why not |
+|---|---|
+| Believe a tear in which two or more words are old | It would add a kind of damage that gives two owners |
+| Write every claim twice | An access more on the fast path |
+| A witness in the claim line | Anyone may overwrite it |
+| **Write the flag twice, first with an odd sequence number** | Chosen. Every word shows the parity, and a repair costs one access more |
+
+## When the fifteen are used up
+
+Such a peer repaired as itself under its whole lease. A larger step would only put that off, and would use up a seat's lives sooner.
+Now a sweeper revokes the peer itself on the same terms as a repair life. That breaks its lease, which costs a library only its locks.
+It would leave a command under `fablock run` unprotected, so that peer abstains.
+
+## A waiter on a slow link
+
+Reclaim took 278 to 568 ms through mirrors behind loaded proxies, which we first put down to the proxies. A round trip there took about
+12 ms. A sweeper leaves a domain to its own peer's waiter, and that waiter asked why the record stood still only after 30 round
+trips. While a death is unswept it now asks after 10 ms. The worst of five timings in the simulator:
+
+| Round trip | Before | After |
+|---|---|---|
+| 2 ms | 97 ms | 52 ms |
+| 8 ms | 390 ms | 149 ms |
+| 12 ms | 372 ms | 145 ms |
 
 ## A lone survivor
 

@@ -49,3 +49,24 @@ third about two times in three.
 - `linux/rseq.h` requires the thread's descriptor pointer to be cleared before its memory goes away. The first
   version left it set, which could have hurt a program that unloads the library. We found it by reading the header.
 - Where there is no rseq we refuse to attach. A fallback with a gap would break the promise silently.
+
+## Races with real signals
+
+These races ran on a busy 32-core AMD EPYC VM. A trial revokes a process that does nothing
+but write, overwrites its lines, lets it run on, and looks for its words.
+
+| The victim | Trials | Late writes | Median revocation | 99th percentile |
+|---|---|---|---|---|
+| Stopped by SIGSTOP | 40,000 | 0 | 74 us | 243 us |
+| Being stopped meanwhile | 40,000 | 0 | 53 us | 217 us |
+| Running | 40,000 | 0 | 2.4 us | 12 us |
+
+```console
+$ FABLOCK_RACE_TRIALS=40000 build/bin/fabric_tests --gtest_filter='RevocationRace.*Writer*Afterwards'
+```
+
+## Filters of system calls
+
+systemd's `SystemCallFilter=~@resources` answers `sched_setaffinity` with SIGSYS, which killed a revoker. Never moving under a filter
+would have been simplest, but every container has one, and there `/proc` helps least. Nothing reads a filter without privileges. So
+under a filter a `vfork` child makes the call first, and the revoker moves only if that child lives.

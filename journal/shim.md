@@ -97,3 +97,14 @@ are tied to shared counters, which a punch raises.
 The revocation word had eight unused bits, which format 1's programs ignore. So its check went there, and the upgrade can
 be cut short at any word. The gate used to compare "at least this life", which a flipped bit could reopen. It now goes on
 only while the word equals one that it has just checked.
+
+## What an access takes
+
+`fablock-shim-costs`, on a busy 32-core AMD EPYC VM:
+
+| Access, `serial` | Charged | A write takes | A read takes |
+|---|---|---|---|
+| A table line | 600 ns | 660 ns | 660 ns |
+| 128 bytes of data | 630 ns | 730 ns | 690 ns |
+| 4 KiB | 2.5 us | 3.4 us | 3.4 us |
+| 64 KiB | 31 us | 47 us | 36 us |
