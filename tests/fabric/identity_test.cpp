@@ -105,6 +105,18 @@ TEST_P(FileIdentity, ACopyMadeWhileAPeerHadItOpenIsOlderOnceThatPeerHasClosed) {
   EXPECT_THAT(visit(), FailsWith(Errc::bad_region, "older copy"));
 }
 
+TEST_P(FileIdentity, ACopyMadeWhileAPeerHasItOpenIsSoonOlderThoughNobodyJoinsOrCloses) {
+  const auto pool = open();
+  const auto peer = pool->attach(1, 1);
+  const Visits& visits = *static_cast<FilePool&>(*pool).file().visits();
+  const std::string old = contents();
+  const std::uint64_t then = visits.count();
+  ASSERT_TRUE(eventually([&] { return peer->complete(), visits.count() > then; }));
+  write_over(old);
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, "older copy"));
+  EXPECT_TRUE(eventually([&] { return attempt([&] { peer->complete(); }).is(Errc::revoked); }));
+}
+
 TEST_P(FileIdentity, ADamagedMarkIsNamedAndAMissingOneIsMadeAgain) {
   visit().value();
   std::fstream(mark_) << "damage";

@@ -9,6 +9,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kLookPeriod{250};
+constexpr std::chrono::milliseconds kVisitPeriod{500};
 
 // Cheap enough to read at every access.
 Duration coarse_now() {
@@ -102,6 +103,25 @@ void PoolFile::require_present(Errc code) const {
     fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
   }
   next_look_ = now + kLookPeriod;
+  if (joined_) keep_visits_rising(now);
+}
+
+// Or a copy that was made while the same peers stayed could be put back unnoticed, under them or after their
+// crash. One peer's visit spares the others theirs.
+void PoolFile::keep_visits_rising(Duration now) const {
+  if (now < visits_rose_at_.load() + kVisitPeriod) return;
+  std::ignore = attempt([&] { visits_->add(); });
+  note_visits(now);
+}
+
+// False if the count has gone back.
+bool PoolFile::note_visits(Duration now) const {
+  const std::uint64_t before = visits_seen_;
+  const std::uint64_t visits = visits_->count();
+  if (visits <= before) return visits == before;
+  visits_seen_ = visits;
+  visits_rose_at_ = now;
+  return true;
 }
 
 Revocation PoolFile::decode(std::uint64_t word) const {
@@ -118,10 +138,7 @@ bool PoolFile::look_for_file() const {
   // A label that cannot be read may be one that is being raised.
   const Result<Label> stored = attempt([&] { return read_label(medium_); });
   if (stored && stored->id != label_.id) return false;
-  const std::uint64_t before = visits_seen_;
-  const std::uint64_t visits = visits_->count();
-  visits_seen_ = visits;
-  return visits >= before;
+  return note_visits(coarse_now());
 }
 
 std::atomic<std::uint32_t> ForkCheck::forks{0};

@@ -82,6 +82,8 @@ class PoolFile {
  private:
   Revocation decode(std::uint64_t word) const;
   bool look_for_file() const;
+  void keep_visits_rising(Duration now) const;
+  bool note_visits(Duration now) const;
 
   Medium medium_;
   const Label label_;
@@ -95,6 +97,7 @@ class PoolFile {
 
   mutable std::atomic<Duration> next_look_{};  // By the coarse clock. It stays due once the file has gone.
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
+  mutable std::atomic<Duration> visits_rose_at_{};
   mutable std::atomic<bool> gone_ = false;
 };
 

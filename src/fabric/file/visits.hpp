@@ -1,5 +1,6 @@
-// The mark of a file that is opened by path. Its count is of visits: each join and each close adds one.
-// Neither is synced, since such a file is refused after a restart in any case.
+// The mark of a file that is opened by path. Its count is of visits: each join and each close adds one,
+// and so does a peer that stays, once a second or more often. Neither is synced, since such a file is refused
+// after a restart in any case.
 #pragma once
 
 #include "fabric/file/label.hpp"
