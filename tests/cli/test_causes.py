@@ -13,14 +13,14 @@ SANITIZED = bool(os.environ.get("FABLOCK_SANITIZE"))
 
 def in_namespaces(script, folder):
     """Runs a script as root of a private mount table and network, and gives what it printed."""
-    unshare = ["unshare", "--map-root-user", "--mount", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    unshare = "unshare --map-root-user --mount --net --pid --fork --mount-proc --kill-child".split()
     if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
         pytest.skip("this system allows no private namespaces")
     loopback_up = ("import fcntl, socket, struct; "
                    "fcntl.ioctl(socket.socket(), 0x8914, struct.pack('16sH22x', b'lo', 1))")  # SIOCSIFFLAGS
     path = f"{os.path.dirname(FABLOCK)}:{os.environ['PATH']}"
-    done = subprocess.run([*unshare, "bash", "-ec", f'/usr/bin/python3 -c "{loopback_up}"\n{script}'], cwd=folder,
-                          env=os.environ | {"PATH": path}, timeout=PATIENCE, text=True,
+    done = subprocess.run([*unshare, "bash", "-ec", f'/usr/bin/python3 -c "{loopback_up}"\n{script}'],
+                          cwd=folder, env=os.environ | {"PATH": path}, timeout=PATIENCE, text=True,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     assert done.returncode == 0, done.stdout
     return done.stdout

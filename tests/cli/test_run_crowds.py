@@ -5,7 +5,8 @@ JOBS = 40
 
 
 def start_jobs(region):
-    jobs = [region.start("run", region, f"job{number}", "--", "sh", "-c", "echo; read line") for number in range(JOBS)]
+    jobs = [region.start("run", region, f"job{number}", "--", "sh", "-c", "echo; read line")
+            for number in range(JOBS)]
     assert all(job.stdout.readline() for job in jobs)
     return jobs
 

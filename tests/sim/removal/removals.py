@@ -31,7 +31,10 @@ DECISION_FILES = (
     "src/reclaim/sweep.cpp",
 )
 
-VERBS = r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|(?:request(?!_stop)|post|write|ring|secure)"
+VERBS = (
+    r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|"
+    r"(?:request(?!_stop)|post|write|ring|secure)"
+)
 ACCESS = re.compile(
     rf"(?:[;{{}})]|else)\s+(?P<call>(?:\w+(?:\([^()]*\))?(?:\.|->))*(?:{VERBS}(?:_\w+)?)\()"
 )
