@@ -48,6 +48,7 @@ std::optional<Seat> find_holder(Pool& pool, Fabric& fabric, const Layout& layout
                                 std::vector<OpenMailbox>& drained) {
   const std::vector<OpenMailbox> open = open_mailboxes(fabric, maps, sender.seat, swept);
   std::vector<TablePlace> tables;
+  tables.reserve(open.size());
   for (const OpenMailbox& mailbox : open)
     tables.push_back({mailbox.map, mailbox.map->farewells(mailbox.holder)});
   const std::vector<Lives> farewells = read_life_tables(fabric, tables);

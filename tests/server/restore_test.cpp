@@ -54,13 +54,13 @@ TEST(Restore, ShutsOutAPeerThatWasStillConnected) {
   const Served served;
   const auto pool = served.pool();
   const auto fabric = pool->attach(0, 1);
-  publish(*fabric, data_line(*pool, 0), 1);
+  const Address line = pool->spec().stripe_bytes / 2;  // Past the mailboxes, which a restore erases.
+  publish(*fabric, line, 1);
   restore(served.url());
-  EXPECT_THAT(failure_of([&] { publish(*fabric, data_line(*pool, 0), 2); }),
-              fails_with(Errc::revoked, "restored"));
+  EXPECT_THAT(failure_of([&] { publish(*fabric, line, 2); }), fails_with(Errc::revoked, "restored"));
   EXPECT_THAT(failure_of([&] { pool->revoked_through(0); }), fails_with(Errc::refused, "open it again"));
   const auto fresh = served.pool();
-  EXPECT_EQ(detail::read_word(*fresh->observe(), data_line(*pool, 0)), 1);
+  EXPECT_EQ(detail::read_word(*fresh->observe(), line), 1);
   EXPECT_EQ(fresh->revoked_through(0), 1);
 }
 
