@@ -71,7 +71,7 @@ void time_calls(const Settings& settings) {
   timed("append, a column's first", [&] { return columns[1].append(small); }).value();
   timed("append", [&] { return columns[1].append(small); }).value();
   timed("append 64 KiB", [&] { return columns[1].append(large); }).value();
-  timed("submit and wait", [&] { return columns[1].submit(small)->wait(); }).value();
+  timed("submit and wait", [&] { return columns[1].submit(small)->wait().value(); }).value();
   timed("append_all, 16 columns", [&] { return append_all(columns, small); }).value();
   timed("bounds", [&] { return columns[1].bounds(); }).value();
   timed("read", [&] { return columns[1].read(); }).value();

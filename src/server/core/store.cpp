@@ -93,7 +93,8 @@ class Store::Parts : public Log::Listener {
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
   // As in Pace.
   double log_load() const {
-    return static_cast<double>(log->used_blocks()) / (log->blocks() / 8 * 7 - kSpareLogBlocks);
+    const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
+    return static_cast<double>(log->used_blocks()) / usable;
   }
   double memory_load() const { return static_cast<double>(pages->unsaved_pages()) / max_dirty_pages(); }
   double load() const { return std::max(log_load(), memory_load()); }
