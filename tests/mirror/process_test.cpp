@@ -108,6 +108,14 @@ TEST_F(Mirrors, FillAnEmptyFile) {
   expect_it_has_everything(0);
 }
 
+TEST_F(Mirrors, FillAFileOfZeros) {
+  cluster_.stop(1);
+  const std::uintmax_t size = fs::file_size(cluster_.file(1));
+  for (const std::uintmax_t length : {std::uintmax_t{0}, size}) fs::resize_file(cluster_.file(1), length);
+  bring_back(1);
+  load_->expect_unharmed();
+}
+
 TEST_F(Mirrors, MendDamagedPages) {
   cluster_.stop(1);
   overwrite(cluster_.file(1), detail::kRegionOffset, 1 << 16);

@@ -161,6 +161,10 @@ TEST_F(Scenario, ALeaderThatOnlyTheClientsCannotReachHandsOver) {
   for (const Machine client : std::span(machines).subspan(kMirrors)) world_.cut(client, host(0).machine, 1h);
   time_to_replace(0);
   EXPECT_TRUE(writes_within(2s));
+  for (int look = 0; look < 200; ++look) {
+    world_.run_for(50ms);
+    ASSERT_NE(stripe_->leader(), 0U) << "it took the lead back";
+  }
   expect_recovery();
 }
 

@@ -12,7 +12,11 @@ namespace fablock::detail::server::mirror {
 bool needs_filling(const std::string& path) {
   if (!std::filesystem::exists(path)) return true;
   const Medium file(path);
-  return file.size() == 0 || has_damaged_label(file) || file.size() < read_label(file).medium_bytes();
+  // Zeros are what a blank volume holds, or a copy that the power cut short.
+  std::array<std::byte, kLineBytes> start{};
+  file.read_start(start);
+  return (is_zero(start) && !file.is_device()) || has_damaged_label(file) ||
+         file.size() < read_label(file).medium_bytes();
 }
 
 // It is made under another name, so that a crash leaves nothing that could pass for an unused region.

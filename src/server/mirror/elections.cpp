@@ -74,6 +74,7 @@ void Mirror::check_role() {
 
 void Mirror::stop_leading() {
   if (!leader_) return;
+  shunned_at_ = leader_->shunned() ? ticks_ : 0;
   leader_.reset();
   links_.set_leading(false);
   timer_.lose_leader();

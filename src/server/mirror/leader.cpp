@@ -114,7 +114,7 @@ void Leader::consider_handing_over() {
     const bool failing = stuck_ > tuning_.election || held_up_ > tuning_.calm || must_give_way();
     const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
     if (!report->bids && !failing && !shunned) continue;
-    hand_over_ = {candidate.follower(), ticks_};
+    hand_over_ = {candidate.follower(), ticks_, shunned};
     next_hand_over_ = ticks_ + tuning_.bid;
   }
 }

@@ -19,6 +19,8 @@ class Leader {
 
   // Its first entry is applied, and so is all that earlier leaders committed.
   bool established() const { return replica_.applied() >= first_; }
+  // It has begun to hand over because clients cannot reach it.
+  bool shunned() const { return hand_over_ && hand_over_->shunned; }
   Ticks age() const { return ticks_; }
   Feed& feed(Number follower) { return feeds_[feeds_[0].follower() == follower ? 0 : 1]; }
   const std::array<Feed, 2>& feeds() const { return feeds_; }
@@ -53,6 +55,7 @@ class Leader {
   struct HandOver {
     Number to;
     Ticks since;
+    bool shunned;
     bool invited = false;
   };
 

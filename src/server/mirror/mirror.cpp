@@ -128,7 +128,8 @@ void Mirror::tick() {
   if (replica_.store().crowded()) calm_at_ = ticks_ + options_.tuning.calm;
   if (replica_.disk_wait() > options_.tuning.slow_disk)
     bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);
-  const Ticks between_reports = startup_.whole() ? options_.tuning.report : options_.tuning.heartbeat;
+  const Ticks between_reports =
+      startup_.whole() && !report().sought ? options_.tuning.report : options_.tuning.heartbeat;
   if (links_.tick() || ticks_ % between_reports == 0) send_report();
   if (leader_) {
     leader_->tick();

@@ -131,7 +131,8 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
 
   std::array<Ticks, kMirrors> heard_at_{};
   mutable Ticks first_sought_ = 0, last_sought_ = 0;  // Of an unbroken series of clients turned away.
-  Ticks hopeless_ = 0;                                // For how long fresh reports have shown two logs lost.
+  Ticks shunned_at_ = 0;  // It does not ask to lead again until a client has reached it since.
+  Ticks hopeless_ = 0;    // For how long fresh reports have shown two logs lost.
   Ticks ticks_ = 0, calm_at_ = 0, bid_at_ = 0, bid_wait_;
   bool work_posted_ = false;
   Time wake_at_{};

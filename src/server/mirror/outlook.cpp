@@ -28,7 +28,7 @@ Report Mirror::report() const {
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
-  report.bids = rank_ == 0 && ticks_ >= bid_at_;
+  report.bids = rank_ == 0 && ticks_ >= bid_at_ && (shunned_at_ == 0 || last_sought_ > shunned_at_);
   report.sought = ticks_ <= last_sought_ + options_.tuning.shunned &&
                   last_sought_ >= first_sought_ + options_.tuning.shunned;
   return report;
