@@ -14,3 +14,6 @@ target_link_libraries(quickstart-c PRIVATE fablock::fablock)
 
 add_executable(dictionary dictionary.cpp)
 target_link_libraries(dictionary PRIVATE fablock::fablock)
+
+add_executable(compactor compactor.cpp)
+target_link_libraries(compactor PRIVATE fablock::fablock)

@@ -31,8 +31,13 @@ std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) 
   return load_pages(fabric, layout, address);
 }
 
+std::uint64_t count_bytes(const Layout& layout) {
+  return pages_for(layout.seats() * kSeatCountBytes) * Layout::kPageBytes;
+}
+
 std::uint64_t wanted_bytes(const Layout& layout) {
-  return wanted_offer_bytes(layout) + wanted_redo_bytes(layout);
+  const std::uint64_t needed = wanted_offer_bytes(layout) + wanted_redo_bytes(layout);
+  return needed == 0 ? 0 : needed + count_bytes(layout);
 }
 
 // The largest share that lets as many default domains fit in the gap after the offers as before.
@@ -49,8 +54,9 @@ std::uint64_t share_after_offers(const Layout& layout, std::uint64_t gap_pages) 
 
 std::uint64_t wanted_offer_bytes(const Layout& layout) {
   const std::uint64_t pairs = std::uint64_t{layout.seats()} * layout.seats();
+  const std::uint64_t share = std::max(layout.data(0).size / kLargestShareOfStripe, count_bytes(layout));
   const std::uint64_t pages =
-      std::min(pairs * kBytesForEachPair, layout.data(0).size / kLargestShareOfStripe) / Layout::kPageBytes;
+      std::min(pairs * kBytesForEachPair, share - count_bytes(layout)) / Layout::kPageBytes;
   return pages * Layout::kPageBytes < pairs * kLeastBytesForEachPair ? 0 : pages * Layout::kPageBytes;
 }
 

@@ -13,6 +13,9 @@ Extent offer_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 // Those of all stripes in one batch, or none.
 std::vector<Extent> offer_spaces(Fabric& fabric, const Layout& layout);
 
+// What is set aside ends with so much for each seat. See table/seat_counts.hpp.
+inline constexpr std::uint64_t kSeatCountBytes = 3 * kLineBytes;
+
 bool has_offer_space(Fabric& fabric, const Layout& layout);
 // The same for whatever the region sets aside, which in a small one may be only redo areas.
 bool has_reserved_space(Fabric& fabric, const Layout& layout);

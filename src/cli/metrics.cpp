@@ -1,85 +1,37 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
-#include <deque>
+#include <filesystem>
 #include <map>
 
 #include "cli/command.hpp"
-#include "cli/output.hpp"
+#include "cli/prometheus.hpp"
 #include "cli/viewer.hpp"
 
 namespace fablock::cli {
 namespace {
 
 using namespace inspect;
-using Labels = std::map<std::string, std::string>;
 
 struct MetricsArguments {
   RegionArguments region;
+  std::string label;
   bool no_domains = false;
   bool json = false;
 };
 
-struct Family {
-  std::string name;
-  std::string type;
-  std::string help;
-  std::vector<std::pair<Labels, double>> samples;
-
-  template <class Number>
-  void add(const Labels& labels, Number value) {
-    samples.emplace_back(labels, static_cast<double>(value));
+// Slots show the peers that wait, and a peer's beats show its thread that has waited longest behind another.
+std::map<DomainIndex, Duration> longest_waits(const Report& report) {
+  std::map<DomainIndex, Duration> waits;
+  const auto note = [&](DomainIndex index, Duration age) { waits[index] = std::max(waits[index], age); };
+  for (const DomainReport& domain : report.domains) {
+    for (const Party& waiter : domain.waiters) note(domain.entry.index, waiter.age.value_or(Duration()));
   }
-  void add(const Labels& labels, Duration value) {
-    add(labels, std::chrono::duration<double>(value).count());
+  for (const PeerReport& peer : report.peers) {
+    if (peer.queue.threads != 0) note(peer.queue.domain, peer.queue.longest_wait);
   }
-};
-
-class Metrics {
- public:
-  Family& gauge(const std::string& name, const std::string& help) { return declare(name, "gauge", help); }
-  Family& counter(const std::string& name, const std::string& help) { return declare(name, "counter", help); }
-
-  std::string to_text() const {
-    std::string text;
-    for (const Family& family : families_) {
-      text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family.name, family.help, family.type);
-      for (const auto& [labels, value] : family.samples)
-        text += fmt::format("{}{} {}\n", family.name, braces(labels), value);
-    }
-    return text;
-  }
-
-  Json to_json() const {
-    Json json;
-    for (const Family& family : families_) {
-      Json samples = Json::array();
-      for (const auto& [labels, value] : family.samples)
-        samples.push_back({{"labels", labels}, {"value", value}});
-      json[family.name] = {{"type", family.type}, {"help", family.help}, {"samples", std::move(samples)}};
-    }
-    return json;
-  }
-
- private:
-  Family& declare(const std::string& name, const std::string& type, const std::string& help) {
-    families_.push_back({"fablock_" + name, type, help, {}});
-    return families_.back();
-  }
-
-  // Values are printable ASCII already, so only quotes and backslashes could break out.
-  static std::string braces(const Labels& labels) {
-    std::string text;
-    for (const auto& [name, value] : labels) {
-      text.append(text.empty() ? "{" : ",").append(name).append("=\"");
-      for (const char letter : value) text.append(letter == '"' || letter == '\\' ? "\\" : "") += letter;
-      text += '"';
-    }
-    return text.empty() ? text : text + '}';
-  }
-
-  std::deque<Family> families_;
-};
+  return waits;
+}
 
 void add_totals(Metrics& metrics, const Report& report) {
   const Totals& totals = report.totals;
@@ -87,14 +39,10 @@ void add_totals(Metrics& metrics, const Report& report) {
   Duration longest_wait{};
   for (const DomainReport& domain : report.domains) {
     if (domain.holder) longest_hold = std::max(longest_hold, domain.holder->age.value_or(Duration()));
-    for (const Party& waiter : domain.waiters)
-      longest_wait = std::max(longest_wait, waiter.age.value_or(Duration()));
   }
+  for (const auto& [index, wait] : longest_waits(report)) longest_wait = std::max(longest_wait, wait);
   std::size_t queued_threads = 0;
-  for (const PeerReport& peer : report.peers) {
-    queued_threads += peer.queue.threads;
-    longest_wait = std::max<Duration>(longest_wait, peer.queue.longest_wait);
-  }
+  for (const PeerReport& peer : report.peers) queued_threads += peer.queue.threads;
   metrics.gauge("size_bytes", "The size of the region.").add({}, report.geometry.size);
   metrics.gauge("allocated_bytes", "The sizes of all domains.").add({}, totals.allocated_bytes);
   metrics.gauge("row_bytes", "What the rows of all columns take.").add({}, totals.row_bytes);
@@ -128,6 +76,25 @@ void add_space(Metrics& metrics, const Space& space) {
     file.add(labels, disk.file_bytes);
     if (disk.free_bytes != DiskUse::kUnlimited) left.add(labels, disk.free_bytes);
   }
+}
+
+void add_counts(Metrics& metrics, const SeatCounts& counts) {
+  Family& revocations = metrics.counter("revocations_total", "Lives that ended other than by leaving.");
+  for (std::size_t i = 0; i < kCountedCauses.size(); ++i)
+    revocations.add({{"cause", std::string(name(kCountedCauses[i]))}}, counts.revocations[i]);
+  metrics.counter("timeouts_total", "Locks and appends that waited, and met their deadline.")
+      .add({}, counts.tally[Tally::kTimeouts]);
+  Family& commits = metrics.histogram("commit_seconds", "From an append or a submit until its commit.");
+  std::uint64_t so_far = 0;
+  for (std::size_t i = 0; i <= kCommitBounds.size(); ++i) {
+    const std::string bound =
+        i == kCommitBounds.size()
+            ? "+Inf"
+            : fmt::format("{}", std::chrono::duration<double>(kCommitBounds[i]).count());
+    commits.add({{"le", bound}}, so_far += counts.tally[Tally::kFirstBucket + i], "_bucket");
+  }
+  commits.add({}, static_cast<double>(counts.tally[Tally::kCommitNanoseconds]) / std::nano::den, "_sum");
+  commits.add({}, so_far, "_count");
 }
 
 void add_peers(Metrics& metrics, const Report& report) {
@@ -164,6 +131,9 @@ void add_domains(Metrics& metrics, const Report& report) {
       metrics.gauge("domain_held_seconds", "The age of the hold, for each domain with a live holder.");
   Family& fill = metrics.gauge("domain_fill_ratio", "How much of its size the rows take, if it has any.");
   Family& waiters = metrics.gauge("domain_waiters", "Peers waiting, for each domain that has any.");
+  Family& waited =
+      metrics.gauge("domain_wait_seconds", "The age of the oldest wait, for each domain that has one.");
+  const std::map<DomainIndex, Duration> waits = longest_waits(report);
   for (const DomainReport& domain : report.domains) {
     if (domain.damaged || domain.entry.index == kCatalogueIndex) continue;
     const Labels labels{{"domain", printable(domain.entry.name)}};
@@ -172,6 +142,7 @@ void add_domains(Metrics& metrics, const Report& report) {
     if (domain.dirty) dirty.add(labels, 1);
     if (domain.holder && domain.holder->age) held.add(labels, *domain.holder->age);
     if (!domain.waiters.empty()) waiters.add(labels, domain.waiters.size());
+    if (waits.contains(domain.entry.index)) waited.add(labels, waits.at(domain.entry.index));
   }
 }
 
@@ -196,12 +167,20 @@ void add_mirrors(Metrics& metrics, const MirrorReports& mirrors) {
   }
 }
 
+std::string label_for(const MetricsArguments& arguments) {
+  const std::string& region = arguments.region.path;
+  if (!arguments.label.empty()) return arguments.label;
+  return region.starts_with("tcp://") ? region
+                                      : std::filesystem::absolute(region).lexically_normal().string();
+}
+
 int print_metrics(const MetricsArguments& arguments) {
   const Sight sight = look_once(arguments.region, kUsualWindow);
-  Metrics metrics;
+  Metrics metrics(printable(label_for(arguments)));
   if (sight.table) {
     add_totals(metrics, *sight.table);
     add_space(metrics, sight.table->space);
+    if (sight.table->counts) add_counts(metrics, *sight.table->counts);
     add_peers(metrics, *sight.table);
     if (!arguments.no_domains) add_domains(metrics, *sight.table);
   }
@@ -219,6 +198,10 @@ int print_metrics(const MetricsArguments& arguments) {
 Action declare_metrics(CLI::App& command) {
   const auto arguments = std::make_shared<MetricsArguments>();
   add_region(command, arguments->region);
+  command
+      .add_option("--label", arguments->label,
+                  "The `region` label of every series (default: its full path or URL)")
+      ->type_name("NAME");
   command.add_flag("--no-domains", arguments->no_domains, "Leave out the series that name a domain");
   add_json_flag(command, arguments->json);
   add_examples(command, {"fablock metrics /dev/shm/pool",

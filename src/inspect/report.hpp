@@ -4,6 +4,7 @@
 #include "catalogue/catalogue.hpp"
 #include "inspect/seats.hpp"
 #include "inspect/space.hpp"
+#include "table/seat_counts.hpp"
 
 namespace fablock::inspect {
 
@@ -75,6 +76,7 @@ struct Report {
   std::vector<DomainReport> domains{};
   std::vector<RevocationReport> revocations{};
   std::vector<std::string> catalogue_faults{};  // Entries that are missing from `domains`.
+  std::optional<SeatCounts> counts{};           // The sum over all seats, if the region has room for them.
   bool has_offers = false;
   std::uint64_t gap_needed_for_offers = 0;  // On each stripe. 0 if the region is too small ever to have them.
 };

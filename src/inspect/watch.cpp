@@ -55,6 +55,7 @@ Report Watch::report() {
   seats_ = view_seats(region_);
   hear();
   add_seats(report);
+  add_counts(report);
   add_domains(report);
   summarize(report);
   return report;
@@ -79,6 +80,20 @@ void Watch::add_seats(Report& report) const {
          .by = revocation.by != kNoSeat ? std::optional(revocation.by) : std::nullopt,
          .cause = revocation.cause,
          .swept = seat.state.swept >= revocation.life});
+  }
+}
+
+// The end of a seat's last life is written down by its next, which may not have come.
+void Watch::add_counts(Report& report) const {
+  const Layout& layout = region_.layout;
+  const Result<Address> place = attempt([&] { return find_seat_counts(*region_.fabric, layout); });
+  if (place.is(Errc::corrupt) || *place == 0) return;
+  SeatCounts& sum = report.counts.emplace();
+  auto seat = seats_.begin();
+  for (SeatCounts& counts : read_seat_counts(*region_.fabric, layout, *place, every_seat(layout))) {
+    counts.count(seat++->revocation);
+    std::ranges::transform(sum.revocations, counts.revocations, sum.revocations.begin(), std::plus());
+    std::ranges::transform(sum.tally, counts.tally, sum.tally.begin(), std::plus());
   }
 }
 

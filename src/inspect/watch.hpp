@@ -33,6 +33,7 @@ class Watch {
 
   void hear();
   void add_seats(Report& report) const;
+  void add_counts(Report& report) const;
   void add_domains(Report& report);
   DomainReport describe(DomainEntry entry, const Census& census) const;
   Party party(const SeatedSlot& slot) const;

@@ -119,9 +119,9 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
 
 namespace {
 
-bool queue_at(Gate& gate, Member& member, const Call& call) {
-  const QueuedThreads::Entry queued(member.queued_threads, member.platform.now());
-  return gate.enter(member.platform, call.deadline, call.cancel);
+bool queue_at(LocalLock& local, Member& member, const Call& call) {
+  const QueuedThreads::Entry queued(member.queued_threads, member.platform.now(), local.index);
+  return local.gate.enter(member.platform, call.deadline, call.cancel);
 }
 
 void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
@@ -141,7 +141,7 @@ void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
 Visit LockTable::visit(LocalLock& local, const Call& call) {
   const bool brief = call.brief(member_.platform.now());
   if (!member_.job_locks.empty()) refuse_wait_for_own_job(member_, local.index, call.deadline);
-  if (!local.gate.try_enter() && (brief || !queue_at(local.gate, member_, call))) {
+  if (!local.gate.try_enter() && (brief || !queue_at(local, member_, call))) {
     member_.require_alive();
     return {.contended = true};
   }

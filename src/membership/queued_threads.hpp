@@ -12,6 +12,7 @@ namespace fablock::detail {
 struct ThreadQueue {
   std::uint32_t threads = 0;
   std::chrono::milliseconds longest_wait{};
+  std::uint32_t domain = 0;  // The index of the one that is waited for longest.
 
   bool operator==(const ThreadQueue&) const = default;
 };
@@ -21,7 +22,8 @@ class QueuedThreads {
   // Counts a thread while it lives.
   class Entry {
    public:
-    Entry(QueuedThreads& list, Time since) : list_(list), since_(since) {
+    Entry(QueuedThreads& list, Time since, std::uint32_t domain)
+        : list_(list), since_(since), domain_(domain) {
       const std::scoped_lock lock(list_.mutex_);
       next_ = std::exchange(list_.first_, this);
       if (next_ != nullptr) next_->link_ = &next_;
@@ -38,6 +40,7 @@ class QueuedThreads {
 
     QueuedThreads& list_;
     const Time since_;
+    const std::uint32_t domain_;
     Entry** link_ = &list_.first_;  // What points to this one.
     Entry* next_;
   };
@@ -49,8 +52,8 @@ class QueuedThreads {
     seen_ = {};
     for (const Entry* entry = first_; entry != nullptr; entry = entry->next_) {
       ++seen_.threads;
-      seen_.longest_wait =
-          std::max(seen_.longest_wait, std::chrono::floor<std::chrono::milliseconds>(now - entry->since_));
+      const auto wait = std::chrono::floor<std::chrono::milliseconds>(now - entry->since_);
+      if (wait >= seen_.longest_wait) seen_ = {seen_.threads, wait, entry->domain_};
     }
     return seen_;
   }

@@ -45,7 +45,7 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 }
 
 // The pulse needs no check, since a watcher asks only whether it has changed.
-enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait };
+enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait, kWaitedFor };
 
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
@@ -57,7 +57,8 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const auto interval = get(line, layout, address, kInterval);
   if (!life || !lease || !grace || !interval) return {.count = count, .damaged = true};
   const ThreadQueue queue{get(line, layout, address, kQueuedThreads).value_or(0),
-                          milliseconds(get(line, layout, address, kLongestWait).value_or(0))};
+                          milliseconds(get(line, layout, address, kLongestWait).value_or(0)),
+                          get(line, layout, address, kWaitedFor).value_or(0)};
   return {*life, count, milliseconds(*lease), milliseconds(*grace), std::chrono::microseconds(*interval),
           queue};
 }
@@ -124,6 +125,7 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kQueuedThreads, beat.queue.threads);
   put(line, layout, address, kLongestWait,
       std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));
+  put(line, layout, address, kWaitedFor, beat.queue.domain);
   post_line(fabric, address, line);
 }
 

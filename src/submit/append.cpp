@@ -30,7 +30,8 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
 bool Submitter::lead_or_wait(Job& job, Member& member, Time deadline) {
   for (bool tried = false; job.state != Job::kDone; tried = true) {
     if (job.state == Job::kWaiting) {
-      const QueuedThreads::Entry seen_waiting(member.queued_threads, job.queued_at);
+      const QueuedThreads::Entry seen_waiting(member.queued_threads, job.queued_at,
+                                              job.part.column->entry().index);
       wait_until(deadline, &job, [&](Lock&) { return job.state != Job::kWaiting; });
     }
     if (job.state != Job::kLeading || (tried && platform_.expired(deadline))) return job.state == Job::kDone;

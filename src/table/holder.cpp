@@ -31,11 +31,13 @@ std::string name_holder(Member& member, DomainIndex index) {
         return roster.state(seat).swept;
       }).front();
   if (census.holders.empty()) return {};
-  const auto revoked = [&](const SeatedSlot& holder) {
-    return roster.known_revoked(holder.seat, holder.slot.life);
-  };
-  const SeatedSlot& holder = *std::ranges::min_element(census.holders, {}, revoked);
-  return text(name_process(member, holder.seat, holder.slot.life), ", in seat ", holder.seat, ", epoch ",
+  // A slot that only reports the death of its seat's last life stands for that life.
+  std::vector<SeatedLife> lives;
+  for (const auto& [seat, slot] : census.holders)
+    lives.push_back({seat, slot.may_hold(seat, census.record) ? slot.life : last_ended(slot.life - 1)});
+  const auto revoked = [&](const SeatedLife& one) { return roster.known_revoked(one.seat, one.life); };
+  const SeatedLife holder = std::ranges::min(lives, {}, revoked);
+  return text(name_process(member, holder.seat, holder.life), ", in seat ", holder.seat, ", epoch ",
               census.record.holder_epoch(), revoked(holder) ? ", revoked and not yet reclaimed" : "");
 }
 

@@ -7,6 +7,7 @@
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
+#include "table/scribe.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -209,14 +210,16 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
   Member& member = *tenure->member;
   member.fabric.expedite();
   Heartbeat heartbeat(member, me, wake_keeper_);
+  std::optional<Scribe> scribe(std::in_place, member, tally, tally_written_);
   std::optional<Sweeper> sweeper;
-  const auto beat = [&] { beat_until_leaving(tenure, heartbeat, sweeper); };
+  const auto beat = [&] { beat_until_leaving(tenure, heartbeat, *scribe, sweeper); };
   pool_->costs().network ? platform_.run_beside_sockets(beat) : beat();
   sweeper.reset();
+  scribe.reset();
   leave(*tenure);
 }
 
-void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat,
+void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Scribe& scribe,
                               std::optional<Sweeper>& sweeper) {
   Member& member = *tenure->member;
   const Time noticed = platform_.now() + member.notice();
@@ -224,7 +227,7 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
     const Time began = platform_.now();
     const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
-    if (!answered) warn_if_cut_off(*tenure);
+    answered ? scribe.look() : warn_if_cut_off(*tenure);
     Time next_beat = began + heartbeat.interval();
     if (answered && !sweeper) {
       if (platform_.now() >= noticed || member.roster.live_count() == 1) {

@@ -14,6 +14,7 @@
 
 namespace fablock::detail {
 
+class Scribe;
 class Sweeper;
 
 class Peer : public std::enable_shared_from_this<Peer> {
@@ -72,7 +73,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void keep();
   void live_one_life();
   void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me);
-  void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat,
+  void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Scribe& scribe,
                           std::optional<Sweeper>& sweeper);
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
@@ -105,6 +106,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::unordered_map<DomainIndex, std::weak_ptr<OpenDomain>> domains_;
   bool bound_to_ended_lives_ = false;  // Some of those may be.
 
+  Tally::Counts tally_written_{};
   std::weak_ptr<Peer> handle_;
   std::unique_ptr<Activity> keeper_;
 };

@@ -101,10 +101,10 @@ def test_status_and_metrics_show_each_fill_and_what_is_left(region):
     [disk] = after["disks"]
     assert 0 < disk["file_bytes"] and 0 < disk["free_bytes"]
     assert b"25%" in fablock("status", "--all", region).stdout
-    metrics = fablock("metrics", region).stdout.decode()
-    assert 'fablock_domain_fill_ratio{domain="events"} 0.25' in metrics
-    assert f"fablock_free_bytes {after['totals']['free_bytes']}" in metrics
-    assert 'fablock_disk_free_bytes{stripe="0"}' in metrics
+    metrics = fablock("metrics", "--label", "r", region).stdout.decode()
+    assert 'fablock_domain_fill_ratio{domain="events",region="r"} 0.25' in metrics
+    assert f'fablock_free_bytes{{region="r"}} {after["totals"]["free_bytes"]}' in metrics
+    assert 'fablock_disk_free_bytes{region="r",stripe="0"}' in metrics
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a command as another user")

@@ -2,6 +2,7 @@
 import json
 import os
 import pathlib
+import pathlib
 import re
 import signal
 import socket
@@ -9,7 +10,7 @@ import subprocess
 
 import pytest
 
-from harness import EX_DATAERR, EX_NOINPUT, EX_USAGE, PATIENCE, eventually, fablock, state
+from harness import EX_DATAERR, EX_NOINPUT, EX_TEMPFAIL, EX_USAGE, PATIENCE, eventually, fablock, state
 
 ROSTER_BELL_OFFSET = (2 << 20) + 64  # In the file: the region's second line.
 
@@ -190,13 +191,15 @@ def parse_metrics(text):
     label = r'[a-z_]+="(?:[^"\\\n]|\\["\\n])*"'
     samples, typed = {}, []
     for line in text.splitlines():
-        if found := re.fullmatch(r"# TYPE (\w+) (gauge|counter)", line):
+        if found := re.fullmatch(r"# TYPE (\w+) (gauge|counter|histogram)", line):
             assert found[1] not in typed
             typed.append(found[1])
         elif not line.startswith("# HELP "):
             found = re.fullmatch(rf"((\w+)(?:\{{{label}(?:,{label})*\}})?) (\S+)", line)
-            assert found and found[2] == typed[-1] and found[1] not in samples, line
-            samples[found[1]] = float(found[3])
+            assert found and re.fullmatch(typed[-1] + "(_bucket|_sum|_count)?", found[2]), line
+            series, labelled = re.subn(r',?region="[^"]*",?', lambda m: "," * (m[0].count(",") // 2), found[1])
+            assert labelled == 1 and series.removesuffix("{}") not in samples, line
+            samples[series.removesuffix("{}")] = float(found[3])
     return samples
 
 
@@ -211,6 +214,52 @@ def test_metrics_are_in_prometheus_text_format(region):
     assert b"domain=" not in fablock("metrics", "--no-domains", region).stdout
     families = json.loads(fablock("metrics", "--json", region).stdout)
     assert families["fablock_peers"]["samples"][0]["value"] == 2
+
+
+def metrics_of(region):
+    return parse_metrics(fablock("metrics", region).stdout.decode())
+
+
+def test_two_regions_share_no_series(regions):
+    first, second = regions(), regions()
+    series = [{line.rpartition(" ")[0] for line in fablock("metrics", *arguments).stdout.decode().splitlines()
+               if not line.startswith("#")} for arguments in ([first], [second], ["--label", 'a"b', first])]
+    assert series[0] and not series[0] & series[1]
+    assert f'fablock_peers{{region="{first}"}}' in series[0] and r'fablock_peers{region="a\"b"}' in series[2]
+
+
+def test_the_manuals_alert_on_waits_passes_over_a_standby(region):
+    manual = (pathlib.Path(__file__).parents[2] / "docs/operating.md").read_text()
+    metric, excluded, limit = re.search(r'`(fablock_\w*wait\w*)\{domain!~"(.*)"\} > (\d+)`', manual).groups()
+    for domain in ("leader/compactor", "stuck"):
+        region.hold(domain)
+        region.queue(domain, "true")
+
+    def long_waits():
+        found = ((re.fullmatch(metric + r'\{domain="(.*)"\}', series), age) for series, age in metrics_of(region).items())
+        return {match[1] for match, age in found if match and age > int(limit)}
+
+    eventually(lambda: len(long_waits()) == 2)
+    assert {domain for domain in long_waits() if not re.fullmatch(excluded, domain)} == {"stuck"}
+
+
+def test_counts_outlast_the_peers_that_made_them(regions, served):
+    region = regions(served, peers=2)
+    for _ in range(3):
+        fablock("append", region, "events", stdin=b"row")
+    for _ in range(3):
+        holder = region.hold("job")
+        assert f"pid {holder.pid} on " in fablock(
+            "run", "--verbose", "-w", 1, region, "job", "--", "true", status=1).stderr.decode()
+        fablock("revoke", "--pid", holder.pid, region)
+        assert holder.wait() == EX_TEMPFAIL
+    samples = metrics_of(region)
+    assert samples["fablock_timeouts_total"] == 3
+    assert {series: count for series, count in samples.items() if "revocations" in series and count} == {
+        'fablock_revocations_total{cause="operator"}': 3}
+    buckets = [count for series, count in samples.items() if series.startswith("fablock_commit_seconds_bucket")]
+    assert buckets == sorted(buckets) and buckets[-1] == samples["fablock_commit_seconds_count"] == 3
+    assert samples["fablock_commit_seconds_sum"] > 0
 
 
 def test_a_host_label_stays_text(region):

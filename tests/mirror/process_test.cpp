@@ -165,8 +165,8 @@ TEST_F(Mirrors, WaitForAnAbsentOneAfterARestartAndSayForWhom) {
   }));
   EXPECT_TRUE(says({"status"}, "waits for mirror 2 (" + cluster_.address(2) + ")"));
   EXPECT_TRUE(says({"top", "-n", "1"}, "unreachable"));
-  EXPECT_TRUE(says({"metrics"}, "fablock_stripe_up{stripe=\"0\"} 0"));
-  EXPECT_TRUE(says({"metrics"}, "fablock_mirror_up{mirror=\"2\",stripe=\"0\"} 0"));
+  EXPECT_TRUE(says({"metrics", "--label=r"}, "fablock_stripe_up{region=\"r\",stripe=\"0\"} 0"));
+  EXPECT_TRUE(says({"metrics", "--label=r"}, "fablock_mirror_up{mirror=\"2\",region=\"r\",stripe=\"0\"} 0"));
   cluster_.start(2);
   load_->expect_unharmed();
 }

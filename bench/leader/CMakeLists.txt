@@ -1,0 +1,2 @@
+add_executable(time-leaders main.cpp)
+target_link_libraries(time-leaders PRIVATE fablock_internal)

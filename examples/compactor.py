@@ -1,0 +1,63 @@
+"""An elected compactor. Run `python compactor.py REGION` on several hosts: one leads, and the rest stand by.
+
+Anybody appends rows such as b"pens 3" to the column `events`. The leader folds them into one row of the
+column `totals`, which starts with how far it has read, and drops what that row replaces. A crash leaves
+nothing to repair, and a leader that was paused and replaced can change neither column.
+"""
+
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+
+import fablock
+
+
+def add(totals: Counter[bytes], words: list[bytes]) -> None:
+    for key, amount in zip(words[::2], words[1::2]):
+        totals[key] += int(amount)
+
+
+def lead(table: fablock.Table, stop: fablock.Stop) -> None:
+    with stop, table.lock("leader/compactor") as office:
+        office.mark_clean()  # The domain holds no data.
+        lost = threading.Event()
+        office.on_loss(lambda _: lost.set())
+        print("leading in epoch", office.epoch, flush=True)
+        events, summary = (table.column(name).under(office) for name in ("events", "totals"))
+
+        totals: Counter[bytes] = Counter()
+        cursor = None
+        if known := summary.read():
+            first, *words = bytes(known[-1]).split()
+            cursor = int(first)
+            add(totals, words)
+
+        while not lost.wait(0.005) and not stop.requested:
+            if fresh := events.read(cursor):
+                for row in fresh:
+                    add(totals, bytes(row).split())
+                cursor = fresh.next
+                lines = [b"%d" % cursor, *(b"%s %d" % entry for entry in totals.items())]
+                receipt = summary.append(b"\n".join(lines))
+                fablock.truncate_all([events, summary], [cursor, receipt.position])
+
+
+def main(region: str = "compactor.region", lease_ms: str = "10000") -> None:
+    stop = fablock.Stop()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: stop.request())
+    with fablock.Table(region, lease=int(lease_ms) / 1000) as table:
+        while not stop.requested:
+            try:
+                lead(table, stop)
+            except fablock.Cancelled:
+                return
+            except fablock.Error as error:  # Such as a revocation. The next leader goes on from `totals`.
+                print(error, file=sys.stderr)
+                time.sleep(0.05)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,61 @@
+#include "table/scribe.hpp"
+
+#include "fabric/access.hpp"
+#include "membership/patience.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::milliseconds kBetweenWrites{250};
+
+}  // namespace
+
+Scribe::~Scribe() {
+  stopping_ = true;
+  news_.raise();
+  thread_.reset();
+  const bool leaving = std::uncaught_exceptions() == 0;  // Otherwise the life can write no more.
+  if (leaving && tally_.read() != written_) std::ignore = attempt([&] { write(); });
+}
+
+// A failure costs only counts.
+void Scribe::look() {
+  const Time now = member_.platform.now();
+  if (now < next_look_) return;
+  next_look_ = now + kBetweenWrites;
+  std::ignore = attempt([&] {
+    bool news = false;
+    if (!predecessor_) {
+      Revocation latest;
+      member_.pool.read_revocations(member_.seat, {&latest, 1});
+      news = SeatCounts().count(predecessor_.emplace(latest));
+    }
+    const Tally::Counts counts = tally_.read();
+    if (std::exchange(seen_, counts) == counts && !news) return;
+    if (thread_) return news_.raise();
+    thread_ = member_.platform.start_thread("fablock-count", [this] { run(); });
+  });
+}
+
+void Scribe::run() {
+  do {
+    const std::uint32_t ticket = news_.ticket();
+    const bool again = attempt([&] { write(); }).is(Errc::timeout);
+    if (!stopping_) news_.wait(ticket, again ? member_.platform.now() + kBetweenWrites : kNever);
+  } while (!stopping_);
+}
+
+void Scribe::write() {
+  Fabric& fabric = member_.fabric;
+  const ScopedDeadline bounded(fabric, member_.platform.now() + patience::kDeparture);
+  if (place_ == 0) place_ = find_seat_counts(fabric, member_.layout);
+  if (place_ == 0) return;
+  SeatCounts counts = read_seat_counts(fabric, member_.layout, place_, {&member_.seat, 1}).front();
+  if (predecessor_) counts.count(*predecessor_);
+  // A write that times out still lands, so it counts as made.
+  const Tally::Counts before = std::exchange(written_, tally_.read());
+  for (std::size_t i = 0; i < before.size(); ++i) counts.tally[i] += written_[i] - before[i];
+  write_seat_counts(fabric, member_.layout, place_, member_.seat, counts);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,36 @@
+// What each seat's lives have counted for operators, all together. It lies in the space that stripe 0 sets
+// aside.
+//
+// Only the seat's present life writes it. Each word only grows, so a torn or stale read gives a recent count.
+// Nothing but `fablock metrics` acts on it, so the words have no checks.
+#pragma once
+
+#include "membership/lives.hpp"
+#include "membership/tally.hpp"
+#include "region/layout.hpp"
+
+namespace fablock::detail {
+
+// The ends of a life that count as revocations.
+inline constexpr std::array kCountedCauses{Cause::silent, Cause::exited, Cause::link_lost,
+                                           Cause::by_operator};
+
+struct SeatCounts {
+  std::uint64_t mark = 0;             // Tells it from garbage.
+  std::uint64_t counted_through = 0;  // The last life whose end is among `revocations`.
+  std::array<std::uint64_t, kCountedCauses.size()> revocations{};
+  Tally::Counts tally{};
+  std::array<std::uint64_t, 3> spare{};
+
+  // Adds the seat's latest revocation, if it ended a peer's life and has not been counted. False if not.
+  bool count(const Revocation& latest);
+};
+
+// Where the first seat's are. 0 if the region has set nothing aside.
+Address find_seat_counts(Fabric& fabric, const Layout& layout);
+// Needs no seat.
+std::vector<SeatCounts> read_seat_counts(Fabric& fabric, const Layout& layout, Address place,
+                                         std::span<const Seat> seats);
+void write_seat_counts(Fabric& fabric, const Layout& layout, Address place, Seat seat, SeatCounts counts);
+
+}  // namespace fablock::detail
