@@ -137,7 +137,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   check_grant(party, index, *grant);
   count_bypasses(index, caller);
   note_reclaim(index);
-  ledger.epoch = grant->epoch;
+  ledger.epoch = ledger.released_epoch = grant->epoch;
   ledger.owner = party;
   ledger.inside = true;
   ledger.cargoes.assign(1, grant->cargo);
