@@ -21,6 +21,7 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
   std::vector<Seat> seats;
   for (const SeatedLife& who : lives) seats.push_back(who.seat);
   const std::vector<Beat> beats = read_beats(observer_, layout_, seats);
+  const std::vector<std::optional<Life>> swept = read_swept(observer_, layout_, seats);
   const Time now = platform_.now();
 
   interval_ = beat_interval(layout_.geometry().dead_after);
@@ -31,6 +32,10 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
   std::vector<Sighting> beating;
   for (std::size_t i = 0; i < lives.size(); ++i) {
     const SeatedLife who = lives[i];
+    if (swept[i] >= who.life) {  // It has left, and its own revocation was lost.
+      pool_.revoke(who.seat, {who.life, who.seat, Cause::left});
+      continue;
+    }
     Suspect& watched = suspect(who);
     Silence& silence = watched.silence;
     silence.observe(beats[i], now, pool_.recovered_at());

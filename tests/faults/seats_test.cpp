@@ -80,6 +80,15 @@ TEST(Seats, ThatAreTakenAreNotContendedFor) {
   EXPECT_EQ(full.marks("join.lost_seat"), 0U);
 }
 
+TEST(Seats, OfALeaverThatDiedBeforeItsRevocationComeFreeWithoutItsLease) {
+  Cluster cluster({.seats = 1});
+  const Peer& leaver = cluster.join();
+  const Identity life = leaver.table.identity();
+  leaver.process.kill();
+  post_swept(cluster.world.memory(), cluster.world.layout(), life.seat, life.life);
+  EXPECT_TRUE(cluster.world.start_process().open({.join_timeout = 250ms}));
+}
+
 TEST(Seats, AreTakenAgainByAJoinerThatIsRevokedBeforeItsCallerKnows) {
   Cluster cluster({.seats = 1});
   sim::Process& joiner = cluster.world.start_process();

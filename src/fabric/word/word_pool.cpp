@@ -49,7 +49,11 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
 }
 
 // One link's task may call another link.
+// A peer that leaves has just asked for its own revocation. Were that dropped, its seat would stay taken.
 WordPool::~WordPool() {
+  const Time until = platform_.now() + 250ms;
+  for (const auto& asked : revoking_)
+    std::ignore = attempt([&] { await_revocation(asked.first, until - platform_.now()); });
   for (std::uint32_t stripe = remote_.stripes(); stripe-- > 0;) links_[stripe]->stop();
 }
 
@@ -92,7 +96,10 @@ void WordPool::revoke(Seat seat, Revocation revocation) {
   if (!start_revoking(seat, revocation)) return;
   // A short wait saves most callers a second call. But a heartbeat that waited for a stalled stripe would
   // have its own life taken for dead.
-  Duration wait = (this_caller(platform_).beats ? 0ms : 5ms) + 4 * remote_.round_trip();
+  await_revocation(seat, (this_caller(platform_).beats ? 0ms : 5ms) + 4 * remote_.round_trip());
+}
+
+void WordPool::await_revocation(Seat seat, Duration wait) {
   for (const auto& link : links_) wait = link->silence() > wait ? 0ns : wait;
   const Time until = platform_.now() + wait;
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {

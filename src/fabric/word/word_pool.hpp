@@ -46,6 +46,7 @@ class WordPool : public Pool {
   Ticket ask(std::uint32_t stripe, Bytes request);
   void await(std::uint32_t stripe, const Request& request);
   void tell_all(const std::vector<Bytes>& requests);
+  void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);
 
