@@ -74,3 +74,33 @@ We blamed its new back-off, but without that it held 200,000. The cause was eras
 truncation punched a hole, and every hole was unmapped in 64 processes and faulted in again under the lock. Overwriting small rings with zeros brought
 the rate back, and took blocking `append` beside 32 busy programs from 275,000 to 377,000-399,000 a second. So steps 2 and 3 above were measured with that
 cost in them, and part of step 4's gain came from the benchmark no longer truncating under `submit`. How much is not known.
+
+## Blocking appends on crowded cores
+
+Beside 32 busy programs, 0.5% of appends saw four grants pass and took a place in the lock's queue, where they slept through their turns. Each cell is a
+run of 2.5 s on 64 processes. The machine's host stole 6 to 13% in the first two runs, and 1 to 4% in the third.
+
+| Design | Thousands a second | p99, ms | Places taken |
+|---|---|---|---|
+| Watch for 90 µs, and serve only after queueing | 322, 346, 397 | 992, 795, 300 | 4,400-5,200 |
+| Watch for 25 µs | 302, 301, 335 | 1,271, 1,258, 843 | 1,200-1,700 |
+| Watch for 400 µs | 376, 349, 398 | 610, 673, 153 | 5,600-5,800 |
+| Serve once overtaken | 298, 368, 399 | 1,044, 456, 93 | 66-77 |
+| Both of the last two | 360, 386, 398 | 539, 330, 99 | 143-196 |
+
+We kept both. Serving once overtaken took the simulator's p99 on idle cores from 21 to 69 µs, so it applies only while yields are slow.
+
+## The highest rate on memory
+
+At 2.8 M/s the 32 cores are full. By a profile, about 45% of a row's 11 µs is the emulated fabric's latency, for some ten accesses a grant, and the rest is spread
+thinly over cache misses: no function of ours has 3%. The benchmark keeps two cores for its checker, so twelve peers have a third of a core each, or 7.6 µs a row. They keep up only by
+committing several rows a grant.
+
+| Design, offered 2.8 M/s | M/s held, three runs | p99, ms |
+|---|---|---|
+| Watch a held column for 20 µs | 2.61, 2.47, 2.65 | 439, 757, 619 |
+| One look, if other columns are due | 2.70, 2.64, 2.71 | 445, 556, 486 |
+| The same, yielding every 500 µs and not every 50 | 2.31, 2.53, 2.51 | 1,120, 812, 858 |
+| The same, every 20 ms | 1.84, 2.21, 2.44 | 2,299, 1,112, 929 |
+
+We had guessed that the yields were waste. Without them peers lose their cores with locks held.

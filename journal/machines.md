@@ -1,0 +1,50 @@
+# The headline load on separate machines
+
+All runs are on virtual machines about 2 ms apart: 12 servers of 4 cores, and 27 to 32 hosts of 2. Their traffic goes through tunnels that use
+the machines' own cores, at about 50 µs a packet, and a machine's host steals up to 17% of its time. Each figure in this file is one run of 6 to 10 s,
+with 64 peers, three mirrors on disk and TLS. [Performance](../docs/performance.md) has the present figures.
+
+## The problem
+
+The first run held the rate and checked clean, with a p50 of 72 ms and a p99 of 333. The target is a p99 of 60. On the same machines:
+
+| At Zipf 0.99 | p50, ms | p99, ms | Round trip, p50 / p99 |
+|---|---|---|---|
+| Valkey's XADD with no lock, 12 shards: 400,000 / 600,000 / 800,000 a second | 27 / 32 / 40 | 55 / 73 / 206 | |
+| A prototype of mailboxes with no faults, checkpoints or TLS, and fixed holders: 4 stripes, 400,000/s | 22 | 34 | 4.7 / 7.6 |
+| The same, 12 stripes: 400,000 / 1,400,000 a second | 27 / 28 | 41 / 50 | 5.6 / 9.2 |
+| Ours, 4 stripes | 67-75 | 302-333 | 9-18 / 27-54 |
+| Ours, 12 stripes | 72-86 | 290-489 | 13-22 / 36-83 |
+
+An offered row takes about 4.5 round trips in both: half a wait for the sender's pass, the parcel, the holder's read of the heads, its read of the parcel,
+the commit, and the sender's read of the verdict. So the whole gap was in the round trip, and in the first seconds.
+
+## What we found
+
+**A crowd of handshakes never ended.** With 4 stripes the peers did not even open the table. The machine's OpenSSL configuration put P-384 first, at
+milliseconds a handshake, each peer dialled again every 200 ms and dropped its old calls, and the mirrors' own messages waited behind all that, so the
+lead went round. The protocol now names X25519, the pause doubles, and handshakes have a thread of their own.
+
+**Checkpoints doubled the round trip.** We first blamed the tunnels, but an echo took 3 to 5 ms under the same load, where a request spent 8 to 13 ms in the
+leader. Then we blamed the log's sync, but `--memory` was as slow. The disk's counters showed 138 MB/s in up to 14,000 writes a second, for a log of 24 MB/s: every
+second a checkpoint rewrote a page of each of 4,096 mailboxes. With checkpoints held off the round trip was 7.5 / 18 ms and the p50 38 ms. They are now rare and paced.
+
+**Each peer learnt each route by a visit.** That is a task and five round trips or more, 262,144 times. A read of the record in the exchange's own pass
+does the same in one. The first second's p50 fell from about 120 to 50 ms.
+
+**Newcomers never served.** A peer that dashes into a free column has met nobody, so it commits and leaves, and it beats those who are watching by a round trip.
+A tenth of the first visits waited 100 ms and then queued. Now a peer serves a column that has grown since it looked for the route. In the simulator, with round
+trips of 6 ms, the first 0.8 s went from a p99 of 132 ms to 84, and the peers that queued from 2,450 to 329.
+
+**A stall ended every hold.** A holder left after a time with no rows, and a sender gave up on a parcel after a time, so after a server's stall all peers visited all columns at once.
+Both now count passes as well.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| Each peer holds columns of one stripe only, as in the prototype | Counted from the protocol, it saves 4 of 12 accesses a row. But a leader's time follows packets, and every peer still polls every stripe as a sender |
+| Two passes in flight | It saves three quarters of a round trip and doubles the packets, of which a leader already takes 14,000 a second |
+| The holder reads the start of every ring along with the heads | It saves a round trip, for 8 KB a pass: about 90 MB/s more from each leader |
+| Polls that skip the leader's round to its mirrors | They would need packets of their own, and the promise that no read is stale would get an exception |
+| A shorter stay, so that cold columns are visited | For blocking `append` in the simulator, stays of 128 / 32 / 16 / 8 round trips held 53,000 / 52,000 / 47,000 / 47,000 a second. Stale routes cost more than visits saved |
