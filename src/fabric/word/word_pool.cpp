@@ -52,8 +52,10 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
 // A peer that leaves has just asked for its own revocation. Were that dropped, its seat would stay taken.
 WordPool::~WordPool() {
   const Time until = platform_.now() + 250ms;
-  for (const auto& asked : revoking_)
-    std::ignore = attempt([&] { await_revocation(asked.first, until - platform_.now()); });
+  for (const auto& entry : revoking_) {
+    if (entry.second.asked.empty()) continue;
+    std::ignore = attempt([&] { await_revocation(entry.first, until - platform_.now()); });
+  }
   for (std::uint32_t stripe = remote_.stripes(); stripe-- > 0;) links_[stripe]->stop();
 }
 
