@@ -38,7 +38,7 @@ def main(folder: str) -> None:
     numbers = numpy.arange(ROWS)
     events = pa.table({"at": numbers, "user": (numbers % 100_003).astype("int32"), "amount": numbers / 4,
                        "page": pa.array(["/", "/basket", "/products/pens"]).take(numbers % 3), "paid": numbers % 3 == 0})
-    fablock.format(f"{folder}/region", peers=2, domains=4, dead_after=60, backend="direct")
+    fablock.format(f"{folder}/region", peers=2, domains=8, dead_after=60, backend="direct")
     table = fablock.Table(f"{folder}/region")
     names = iter(["a", "b", "c", "d", "e"])
 
