@@ -30,7 +30,7 @@ def sell(region: str, till: int) -> None:
 
 
 def main(region: str) -> None:
-    fablock.format(region, peers=8, domains=4, size=2**32)
+    fablock.format(region, peers=8, domains=4, size=2**32, dead_after=10)
     sales = fablock.Table(region).dataset("sales", SCHEMA)
     tills = [multiprocessing.get_context("spawn").Process(target=sell, args=(region, n)) for n in range(4)]
     for process in tills:
@@ -44,7 +44,7 @@ def main(region: str) -> None:
     snapshot = sales.snapshot()
     totals = duckdb.sql("select till, count(*), sum(cents) from snapshot group by 1 order by 1").fetchall()
     grouped = pa.table(snapshot).group_by("till").aggregate([("cents", "count"), ("cents", "sum")])
-    assert totals == sorted((row["till"], row["cents_count"], row["cents_sum"]) for row in grouped.to_pylist())
+    assert totals == sorted((t["till"], t["cents_count"], t["cents_sum"]) for t in grouped.to_pylist())
     whole_batches = totals[0][1] // BATCH * BATCH
     assert totals == [(till, n, sum(range(n))) for till, n in enumerate([whole_batches, SALES, SALES, SALES])]
     print(*(f"till {till}: {count} sales, {cents} cents" for till, count, cents in totals), sep="\n")

@@ -36,8 +36,9 @@ def time_sums(source: str, events: Any, batches: Callable[[], Any]) -> None:
 
 def main(folder: str) -> None:
     numbers = numpy.arange(ROWS)
+    pages = pa.array(["/", "/basket", "/products/pens"]).take(numbers % 3)
     events = pa.table({"at": numbers, "user": (numbers % 100_003).astype("int32"), "amount": numbers / 4,
-                       "page": pa.array(["/", "/basket", "/products/pens"]).take(numbers % 3), "paid": numbers % 3 == 0})
+                       "page": pages, "paid": numbers % 3 == 0})
     fablock.format(f"{folder}/region", peers=2, domains=8, dead_after=60, backend="direct")
     table = fablock.Table(f"{folder}/region")
     names = iter(["a", "b", "c", "d", "e"])
@@ -49,15 +50,22 @@ def main(folder: str) -> None:
     def read_file() -> Any:
         return pa.ipc.open_file(pa.memory_map(f"{folder}/events.arrow")).read_all().select(["at"]).to_reader()
 
+    def write_dataset() -> None:
+        table.dataset(next(names), events.schema, 2**30).append(events)
+
+    def read_dataset() -> Any:
+        return pa.RecordBatchReader.from_stream(table.dataset("a").snapshot(["at"]))
+
     report("write a new Arrow file", events.nbytes, write_file)
-    report("append to a new dataset", events.nbytes, lambda: table.dataset(next(names), events.schema, 2**30).append(events))
+    report("append to a new dataset", events.nbytes, write_dataset)
     time_sums("the mapped file", events, read_file)
-    time_sums("the dataset", events, lambda: pa.RecordBatchReader.from_stream(table.dataset("a").snapshot(["at"])))
+    time_sums("the dataset", events, read_dataset)
 
     singly = table.dataset("singly", events.schema, 2**30)
-    for call in singly.append, singly.submit:
+    for name in "append", "submit":
+        call = getattr(singly, name)
         seconds = timeit.timeit(lambda: call((1, 2, 0.5, "/basket", True)), number=SINGLE_ROWS)
-        print(f"{call.__name__ + ' one row':52}{seconds / SINGLE_ROWS * 1e6:6.2f} us")
+        print(f"{name + ' one row':52}{seconds / SINGLE_ROWS * 1e6:6.2f} us")
 
 
 if __name__ == "__main__":

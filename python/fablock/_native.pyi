@@ -359,7 +359,7 @@ DatasetRows: TypeAlias = _ArrowArray | _ArrowStream | tuple[Any, ...] | list[Any
 
 
 class Snapshot:
-    """The rows that were committed at one moment. pyarrow, DuckDB and pandas can read it, any number of times.
+    """The rows that were committed at one moment. pyarrow, DuckDB and pandas can read it many times.
 
     A read fails, with that library's own error, if rows are damaged or have been erased since.
     """
@@ -368,6 +368,7 @@ class Snapshot:
     def schema(self) -> dict[str, str]: ...
     @property
     def start(self) -> int: ...
+
     @property
     def stop(self) -> int:
         """Where the next snapshot starts, to see each row once."""
@@ -417,7 +418,12 @@ class Dataset(_DatasetReading):
         """As Column.append(). A column that a dict leaves out is null."""
 
     def submit(
-        self, rows: DatasetRows, timeout: float | None = None, *, receipts: Receipts | None = None, tag: int = 0
+        self,
+        rows: DatasetRows,
+        timeout: float | None = None,
+        *,
+        receipts: Receipts | None = None,
+        tag: int = 0,
     ) -> Submission:
         """As Column.submit()."""
 
@@ -429,7 +435,9 @@ class PreparedRows:
     def try_submit(self) -> Submission: ...
 
 
-def open_dataset(peer: Peer, name: str, schema: Schema | None, size: int, timeout: float | None, /) -> Dataset: ...
+def open_dataset(
+    peer: Peer, name: str, schema: Schema | None, size: int, timeout: float | None, /
+) -> Dataset: ...
 def start_waiting(dataset: Dataset | DatasetReader, row: int, /) -> Errand: ...
 def start_dropping(dataset: Dataset, row: int, /) -> Errand: ...
 

@@ -87,8 +87,8 @@ Receipt DatasetInput::append(Deadline deadline) const {
 }
 
 Result<Submission> DatasetInput::submit(const SubmitOptions& options) {
-  if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
   return submit_job(dataset_.log_, options, [&](Job& job) {
+    if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
     if (bulk_) return job.add_bulk(bulk_);
     job.rows.reserve(sizeof(RowSize) + frame_.size());
     job.add_row(frame_);

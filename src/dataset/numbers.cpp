@@ -33,9 +33,9 @@ void negate(Limbs& number) {
 
 char take_last_digit(Limbs& number) {
   std::uint64_t rest = 0;
-  for (auto limb = number.rbegin(); limb != number.rend(); ++limb) {
-    rest = rest << 32 | *limb;
-    *limb = static_cast<std::uint32_t>(rest / 10);
+  for (std::size_t limb = number.size(); limb-- != 0;) {
+    rest = rest << 32 | number[limb];
+    number[limb] = static_cast<std::uint32_t>(rest / 10);
     rest %= 10;
   }
   return static_cast<char>('0' + rest);
@@ -85,7 +85,7 @@ bool parse_decimal(const Type& type, std::string_view text, std::span<std::byte>
 }
 
 std::string decimal_text(const Type& type, Bytes value) {
-  const bool negative = value.back() >> 7 != std::byte{0};
+  const bool negative = value.back() >= std::byte{0x80};
   Limbs number;
   number.fill(negative ? ~0U : 0);
   std::memcpy(number.data(), value.data(), value.size());

@@ -211,7 +211,7 @@ bool is_utf8(Bytes text) {
     if (more == 0 || more >= kLeast.size() || more > text.size() - at) return false;
     std::uint32_t code = lead & (0x3F >> more);
     for (const std::byte byte : text.subspan(at, more)) {
-      if (byte >> 6 != std::byte{2}) return false;
+      if ((byte >> 6) != std::byte{2}) return false;
       code = code << 6 | (std::to_integer<std::uint32_t>(byte) & 0x3F);
     }
     if (code < kLeast[more] || code > 0x10FFFF || (code >= 0xD800 && code < 0xE000)) return false;

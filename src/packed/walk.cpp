@@ -35,10 +35,10 @@ void BlockWalk::find_milestones(const Store& store) {
 
 void BlockWalk::read_on(const Store& store) {
   std::vector<Chain> chains{{unread_, end_}};
-  for (auto next = milestones_.rbegin(); next != milestones_.rend(); ++next) {
-    chains.back().end = *next;
+  for (std::size_t next = milestones_.size(); next-- != 0;) {
+    chains.back().end = milestones_[next];
     if (chains.size() == kChains) break;
-    chains.push_back({*next, end_});
+    chains.push_back({milestones_[next], end_});
   }
   for (std::size_t round = 0; round < kLinkStride && std::ranges::any_of(chains, &Chain::goes_on); ++round) {
     for (const Chain& chain : chains) {

@@ -47,7 +47,8 @@ def blobs(chance):
 MAKERS = {
     **{pa.type_for_alias(f"{'' if signed else 'u'}int{bits}"): integers(bits, signed)
        for bits in (8, 16, 32, 64) for signed in (False, True)},
-    **{kind: lambda chance: chance.randrange(-999, 999) / 4 for kind in (pa.float16(), pa.float32(), pa.float64())},
+    **{kind: lambda chance: chance.randrange(-999, 999) / 4
+       for kind in (pa.float16(), pa.float32(), pa.float64())},
     **{pa.timestamp(unit): moments() for unit in ("s", "ms", "us", "ns")},
     pa.timestamp("us", "UTC"): moments(UTC),
     pa.date32(): days, pa.date64(): days,
@@ -65,8 +66,9 @@ SCHEMA = pa.schema([(str(kind), kind) for kind in MAKERS])
 def rows():
     """Stretches with no nulls, with some, and with nothing else."""
     chance = random.Random(1)
-    return [[None if chance.random() < (0, 0.3, 1, 0)[row // 700 % 4] else make(chance) for make in MAKERS.values()]
-            for row in range(6000)]
+    shares = [(0, 0.3, 1, 0)[row // 700 % 4] for row in range(6000)]
+    return [[None if chance.random() < share else make(chance) for make in MAKERS.values()]
+            for share in shares]
 
 
 @pytest.fixture(scope="module")
@@ -95,9 +97,10 @@ def test_every_type_comes_back_from_any_mix_of_rows_slices_and_chunks(table, row
     while (done := events.bounds()[1]) < len(rows):
         part = source.slice(done, chance.choice([1, 1, 1, 2, 9, 65, 513, 777]))
         cut = chance.randrange(len(part))
-        forms = [part.to_batches()[0], pa.concat_tables([part[:cut], part[:0], part[cut:]]), part.to_reader(7),
-                 part.select(SCHEMA.names[::-1]), source.to_struct_array().chunk(0).slice(done, len(part)), rows[done]]
-        form = chance.choice(forms)
+        form = chance.choice([
+            part.to_batches()[0], pa.concat_tables([part[:cut], part[:0], part[cut:]]), part.to_reader(7),
+            part.select(SCHEMA.names[::-1]), source.to_struct_array().chunk(0).slice(done, len(part)),
+            rows[done]])
         events.append(form) if chance.random() < 0.5 else events.submit(form).wait()
     assert read(events.snapshot()) == source
     for _ in range(50):
@@ -189,5 +192,5 @@ def test_a_stream_that_waits_for_room_in_asyncio_is_read_only_once(table):
 def test_the_example_is_short_and_finds_the_right_totals():
     example = Path(__file__).parents[2] / "examples/ingest.py"
     assert len(example.read_text().splitlines()) < 60
-    printed = subprocess.run([sys.executable, example], check=True, stdout=subprocess.PIPE, text=True, timeout=300).stdout
+    printed = subprocess.check_output([sys.executable, example], text=True, timeout=300)
     assert printed.endswith("till 3: 20000 sales, 199990000 cents\n")

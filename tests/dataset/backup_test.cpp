@@ -20,7 +20,8 @@ std::uint64_t number_in(Guard& guard) {
 // Each step counts in two plain domains under one hold, then in two columns, and then in the dataset.
 void write_until(const Table& table, const std::stop_token& stop, std::atomic<std::uint64_t>& steps) {
   const std::vector<Domain> counters = table.domains(Texts{"one", "two"}, kSize).value();
-  const std::array columns{Column(table.domain("a", kSize).value()), Column(table.domain("b", kSize).value())};
+  const std::array columns{Column(table.domain("a", kSize).value()),
+                           Column(table.domain("b", kSize).value())};
   const Dataset dataset = samples(table, kSize);
   for (std::uint64_t step = 1; !stop.stop_requested(); steps = step++) {
     for (std::vector<Guard> guards = lock_all(counters).value(); Guard & guard : guards)
