@@ -1,0 +1,90 @@
+"""A region of format 2 with one of everything, by path and as a killed server left it, opens whole.
+
+Run this file to write the archive. Never change one that has been released.
+"""
+
+import os
+import pathlib
+import re
+import subprocess
+import tempfile
+
+import fablock
+import pytest
+
+ARCHIVE = pathlib.Path(__file__).parent / "format2.tar.xz"
+SCHEMA = {"id": "int64 not null", "name": "string"}
+EVENTS = 3000  # Enough that most are packed.
+ROWS = [b"row %d" % number for number in range(40)]
+
+
+def serve(path, *options):
+    command = ["fablock", "serve", path, "--listen", "127.0.0.1:0", "--threads", "2", *options]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    return process, re.search(r"tcp://[\d.:]+\d", process.stdout.readline())[0]
+
+
+def furnish(region):
+    with fablock.Table(region) as table:
+        grown, partner = table.column("grown", size=4096), table.column("partner", size=4096)
+        for row in ROWS:
+            grown.append(row)
+        fablock.truncate_all([grown], [10])
+        table.find("grown").grow(1 << 16)
+        token = fablock.append_all([grown, partner], [b"left", b"right"]).token
+        with table.lock("raw") as guard:
+            guard.write_all([(0, token.encode()), (5000, b"far")])
+        events = table.dataset("events", SCHEMA, size=1 << 18)
+        for number in range(EVENTS):
+            events.append((number, None if number % 7 == 0 else f"n{number}"))
+        events.drop_before(100)
+
+
+def write_archive():
+    with tempfile.TemporaryDirectory() as folder:
+        os.chdir(folder)
+        for name in "by-path", "served":
+            fablock.format(name, peers=4, domains=8, size=8 << 20, dead_after=5)
+        furnish("by-path")
+        # Clears the stamp's mark of use, so that a copy needs no restore.
+        with open("by-path", "r+b") as file:
+            file.seek(88)
+            file.write(bytes(8))
+        process, url = serve("served")
+        furnish(url)
+        process.kill()
+        process.wait()
+        subprocess.run(["tar", "-ScJf", ARCHIVE, "by-path", "served"], check=True)
+
+
+@pytest.fixture(params=["by-path", "served"])
+def region(request, tmp_path):
+    subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", tmp_path, request.param], check=True)
+    path = str(tmp_path / request.param)
+    if request.param == "by-path":
+        yield path
+        return
+    process, url = serve(path, "--moved")
+    with process:
+        yield url
+        process.kill()
+
+
+def test_everything_is_there_and_takes_more(region, table):
+    assert table.list()["grown"] == 1 << 16
+    assert list(table.column("grown").read(10)) == [*ROWS[10:], b"left"]
+    assert list(table.column("partner").read()) == [b"right"]
+    token, far = table.find("raw").peek([(0, 100), (5000, 3)])
+    assert far == b"far" and table.settle(token.rstrip(b"\0").decode())
+
+    events = table.dataset("events", SCHEMA)
+    events.append((EVENTS, "new"))
+    assert events.bounds() == (100, EVENTS + 1)
+    printed = subprocess.check_output(["fablock", "cat", region, "events"], text=True).splitlines()
+    old = [f"{number}," + (f"n{number}" if number % 7 else "") for number in range(100, EVENTS)]
+    assert printed == ["id,name", *old, f"{EVENTS},new"]
+    subprocess.run(["fablock", "check", region], check=True)
+
+
+if __name__ == "__main__":
+    write_archive()
