@@ -29,8 +29,12 @@ class Dictionary:
 
     def get(self, key: bytes) -> int | None:
         shard, bucket = self.place(key)
-        at, value = shard.peek(lambda moment: find(lambda at, n: moment.read([(at, n)])[0], bucket, key))
-        return value if at else None
+
+        def look_up(moment: fablock.Moment) -> int | None:
+            at, value = find(lambda offset, size: moment.read([(offset, size)])[0], bucket, key)
+            return value if at else None
+
+        return shard.peek(look_up)
 
     def put(self, key: bytes, value: int) -> None:
         shard, bucket = self.place(key)
