@@ -2,16 +2,21 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <fstream>
+
+#include "fabric/file/label.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/gate.hpp"
 #include "tests/edges/rig.hpp"
 
 namespace {
 std::atomic<bool> next_sync_fails{false};
+std::function<void()> before_sync;
 }  // namespace
 
 // Like the kernel's, it reports a failed write-back only once.
 extern "C" int fdatasync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  if (before_sync) before_sync();
   if (!next_sync_fails.exchange(false)) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
@@ -82,6 +87,23 @@ TEST(TooFewDescriptors, GiveAResultAndNoException) {
     };
     EXPECT_EQ(in_child(open_a_table), 0) << limit;
   }
+}
+
+TEST(AFormat, SyncsTheWholeTableBeforeItsLabelSaysReadyAndThenTheLabel) {
+  const TemporaryFolder folder;
+  const std::string path = folder.file("region");
+  const auto contents = [&] { return detail::text(std::ifstream(path).rdbuf()); };
+  std::vector<std::string> on_disk;
+  before_sync = [&] { on_disk.push_back(contents()); };
+  Table::format(path, {.peers = 2, .domains = 4, .size = 1 << 20}).value();
+  before_sync = nullptr;
+
+  const std::string whole = contents();
+  const auto ready = std::ranges::find_if(on_disk, [&](const std::string& synced) {
+    return synced.starts_with(whole.substr(0, detail::kLineBytes));
+  });
+  ASSERT_TRUE(ready != on_disk.begin() && ready != on_disk.end());
+  EXPECT_TRUE(std::prev(ready)->ends_with(whole.substr(detail::kRegionOffset)));
 }
 
 TEST(AFailedSync, IsNeverForgottenBecauseALaterOneSucceeds) {
