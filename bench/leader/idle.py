@@ -31,7 +31,8 @@ def start(stack: ExitStack, *command: str) -> subprocess.Popen[str]:
 
 def start_peers(stack: ExitStack, region: str) -> dict[str, int]:
     def python(lease: float | None, then: str) -> list[str]:
-        return [sys.executable, "-c", f"import fablock, time; t = fablock.Table({region!r}, lease={lease}); {then}"]
+        code = f"import fablock, time; t = fablock.Table({region!r}, lease={lease}); {then}"
+        return [sys.executable, "-c", code]
 
     commands = {
         "`fablock run`, holding": ["fablock", "run", region, "leader", "--", "sleep", "600"],
@@ -45,7 +46,7 @@ def start_peers(stack: ExitStack, region: str) -> dict[str, int]:
 def main() -> None:
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory())
-        peers = {}
+        peers: dict[str, int] = {}
         for way in ("path", "tcp"):
             region = f"{folder}/{way}"
             subprocess.run(["fablock", "init", region], check=True, stdout=subprocess.DEVNULL)

@@ -84,9 +84,9 @@ void time_stop_and_loss(const std::string& region) {
     std::promise<void> heard;
     guard->on_loss([&](const Error&) { heard.set_value(); }).value();
     std::this_thread::sleep_for(std::random_device()() % 150 * 1ms);
-    const auto [seat, life] = table.identity();
+    const Identity me = table.identity();
     const auto took = each_of(1, [&] {
-      while (pool->revoked_through(seat) < life) pool->revoke(seat, {life});
+      while (pool->revoked_through(me.seat) < me.life) pool->revoke(me.seat, {me.life});
       heard.get_future().wait();
     });
     std::ignore = guard->unlock();
@@ -120,8 +120,11 @@ Clock::duration time_succession(int signal, const std::function<void(const std::
 
 void time_successions(const std::string& region) {
   const auto lead = [&](const std::function<void()>& inside) {
-    const Guard guard = Table::open(region, standby_options())->domain("leader/next")->lock().value();
+    const Table table = Table::open(region, standby_options()).value();
+    Guard guard = table.domain("leader/next")->lock().value();
     inside();
+    guard.unlock().value();
+    std::this_thread::sleep_for(200ms);  // Its leaving would wake the standby.
   };
   report("from an unlock until a parked standby leads", 5,
          [&] { return time_succession(SIGTERM, lead, lead); });

@@ -39,6 +39,7 @@ void Client::work_for(Term& term) {
   const std::vector<ColumnId> numbers =
       world_.random(4) == 0 ? pick_several(stage_.setting.columns) : std::vector{pick_column()};
   std::vector<Column> columns;
+  columns.reserve(numbers.size());
   for (const ColumnId number : numbers) columns.push_back(term.columns[number]);
   const bool submits = world_.random(2) == 0;
   const bool queues = submits || numbers.size() == 1;

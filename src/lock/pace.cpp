@@ -56,9 +56,11 @@ void Pace::pause(DomainIndex index, const Record& record) {
   const Roster& roster = member_.roster;
   const Time now = member_.platform.now();
   const Duration still = now - still_since_.value_or(now);
-  const bool parks =
-      still > kParkAfter && call_.cancel == nullptr && roster.lives_swept() == roster.lives_revoked();
-  if (parks) {
+  const std::uint64_t revoked = roster.lives_revoked();
+  const bool all_swept = roster.lives_swept() == revoked;
+  // After a death its long naps start afresh.
+  if (std::exchange(revoked_seen_, revoked) != revoked && !all_swept && still > kParkAfter) moved();
+  if (still > kParkAfter && all_swept && call_.cancel == nullptr) {
     park(member_, index, record, roster_ticket_,
          std::min(call_.deadline, now + std::min(2 * still, kLongestPark)));
   } else {

@@ -23,11 +23,14 @@ class Silence {
       grace_ = beat.grace;
       interval_ = beat.interval > Duration::zero() ? beat.interval : beat_interval(lease_);
     }
+    const Duration gap = now - last_read_;
+    const Duration beaten = last_beat_ ? (beat.count - last_beat_->count) * beat_interval(lease_) : gap;
+    behind_ = beaten == Duration::zero() ? gap > interval_ / 2 : gap > beaten + 2 * interval_;
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
       length_ = {};
     } else if (now >= recovered_at + kRecoverySpread) {
-      length_ += std::min(now - last_read_, 2 * interval());
+      length_ += std::min(gap, 2 * interval());
     }
     last_beat_ = beat;
     last_read_ = now;
@@ -43,6 +46,8 @@ class Silence {
   Duration interval() const { return interval_; }
   // Whether it beats as seldom as only a peer with a lease of seconds does.
   bool resting() const { return interval_ > 2 * beat_interval(lease_); }
+  // Whether its beats did not fill the time between the last two reads. It accuses nobody.
+  bool behind() const { return behind_; }
   bool late() const { return length_ >= 2 * interval(); }
   bool beating() const { return heard_ && !late(); }
   Duration time_left() const { return std::max(lease_, grace_) - length_; }
@@ -57,6 +62,7 @@ class Silence {
   Time last_read_{};
   Duration length_{};
   bool heard_ = false;
+  bool behind_ = false;
 };
 
 }  // namespace fablock::detail

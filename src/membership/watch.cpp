@@ -136,11 +136,12 @@ void SilenceWatch::fence_silent_repairers() {
 }
 
 // Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find
-// it late.
+// it late. A restful one cannot wait for that, so it asks at the first sign, and on memory at every look.
 void SilenceWatch::ask_about_the_late() {
   std::vector<SeatedLife> late;
   for (const auto& [seat, silence] : silences_) {
-    if (silence.late()) late.push_back({seat, silence.life()});
+    const bool suspect = restful_ && (silence.behind() || !member_.pool.costs().network);
+    if (silence.late() || suspect) late.push_back({seat, silence.life()});
   }
   if (!late.empty()) spread_revocations(member_, late);
 }

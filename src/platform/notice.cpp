@@ -49,7 +49,7 @@ void Notice::give(const Error& cause) {
 }
 
 std::shared_ptr<Notice> Notices::add() {
-  const auto notice = std::make_shared<Notice>();
+  auto notice = std::make_shared<Notice>();
   const std::lock_guard lock(mutex_);
   if (end_) notice->give(*end_);
   if (notices_.size() == notices_.capacity())

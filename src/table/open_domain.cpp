@@ -222,7 +222,7 @@ Error OpenDomain::timed_out(std::string cause) {
     const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_.index); });
     if (holder && !holder->empty()) cause += ": " + *holder;
   }
-  const Error error = Interruption::explain({Errc::timeout, cause});
+  Error error = Interruption::explain({Errc::timeout, cause});
   if (error.code() == Errc::timeout) peer_->tally.count_timeout();
   return error;
 }

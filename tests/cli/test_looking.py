@@ -2,7 +2,6 @@
 import json
 import os
 import pathlib
-import pathlib
 import re
 import signal
 import socket
@@ -197,7 +196,7 @@ def parse_metrics(text):
         elif not line.startswith("# HELP "):
             found = re.fullmatch(rf"((\w+)(?:\{{{label}(?:,{label})*\}})?) (\S+)", line)
             assert found and re.fullmatch(typed[-1] + "(_bucket|_sum|_count)?", found[2]), line
-            series, labelled = re.subn(r',?region="[^"]*",?', lambda m: "," * (m[0].count(",") // 2), found[1])
+            series, labelled = re.subn(r',region="[^"]*"|region="[^"]*",?', "", found[1])
             assert labelled == 1 and series.removesuffix("{}") not in samples, line
             samples[series.removesuffix("{}")] = float(found[3])
     return samples
@@ -236,8 +235,8 @@ def test_the_manuals_alert_on_waits_passes_over_a_standby(region):
         region.queue(domain, "true")
 
     def long_waits():
-        found = ((re.fullmatch(metric + r'\{domain="(.*)"\}', series), age) for series, age in metrics_of(region).items())
-        return {match[1] for match, age in found if match and age > int(limit)}
+        return {series.split('"')[1] for series, age in metrics_of(region).items()
+                if series.startswith(metric + "{") and age > int(limit)}
 
     eventually(lambda: len(long_waits()) == 2)
     assert {domain for domain in long_waits() if not re.fullmatch(excluded, domain)} == {"stuck"}
@@ -257,7 +256,7 @@ def test_counts_outlast_the_peers_that_made_them(regions, served):
     assert samples["fablock_timeouts_total"] == 3
     assert {series: count for series, count in samples.items() if "revocations" in series and count} == {
         'fablock_revocations_total{cause="operator"}': 3}
-    buckets = [count for series, count in samples.items() if series.startswith("fablock_commit_seconds_bucket")]
+    buckets = [count for series, count in samples.items() if "commit_seconds_bucket" in series]
     assert buckets == sorted(buckets) and buckets[-1] == samples["fablock_commit_seconds_count"] == 3
     assert samples["fablock_commit_seconds_sum"] > 0
 

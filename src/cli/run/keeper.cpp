@@ -207,6 +207,7 @@ void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause
       if (!seat.occupant || seat.occupant->process != process || !seat.is_live(seat.occupant->life)) continue;
       const detail::Seat by = cause == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
       region.pool->revoke(seat.seat, {seat.occupant->life, by, cause});
+      detail::ring_roster_bell(detail::system_platform(), *region.pool->administer());
     }
   });
 }
