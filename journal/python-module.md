@@ -43,6 +43,20 @@ a new mapping for each batch and paid its page faults, and Python kept one for f
 untimed batches first. Even so, on a quiet machine the median of such an append moved by 40 us between processes, so
 the benchmark compares fastest batches.
 
+## Sixteen threads
+
+Sixteen threads that append should not be slower than one. Keeping the GIL through a small append took them from a quarter of one thread's rate to most of it. The rest
+is the interpreter's forced switch every 5 ms, which wakes a thread on another core with cold caches. A loop of `zlib.adler32`, with no fablock in it, shows the same.
+
+| 16 threads against 1, four runs | Any core | Pinned to one core |
+|---|---|---|
+| `zlib.adler32` | 89-95% | 95-99% |
+| `append`, one column | 82-97% | 96-99% |
+| `append`, a column each | 84-86% | 94-97% |
+| `submit` | 65-73% | 79-97% |
+
+This was Python 3.11 on a 32-core VM with a load of about 35. To gain, threads would have to overlap their 5 us of native work, and handing the GIL over costs more than that.
+
 ## A guard that nobody unlocked
 
 In C++ a destructor can see whether an exception is unwinding. A Python finaliser cannot, so a guard that is

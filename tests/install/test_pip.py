@@ -1,6 +1,6 @@
 """pip builds the module from a git URL, and installs a wheel of it, for the oldest Python and the newest.
 
-Those come from conda-forge. A machine with no micromamba tries its own Python instead.
+Those and their build tools come from conda-forge. A machine with no micromamba tries its own Python, with PyPI's.
 """
 
 import shutil
@@ -9,22 +9,22 @@ import pytest
 from conftest import CHECKOUT, run
 
 URL = f"git+file://{CHECKOUT}"
+TOOLS = "pip pybind11 pytest scikit-build-core"
 INSTALLS = {
-    "python=3.9": f"pip install '{URL}'",
-    "python": f"pip wheel '{URL}' && pip install --no-index ./fablock-*.whl",
+    "python=3.9": f"pip install --no-build-isolation '{URL}'",
+    "python": f"pip wheel --no-build-isolation '{URL}' && pip install --no-index ./fablock-*.whl",
 }
 
 
 @pytest.mark.parametrize("python, install", INSTALLS.items(), ids=["oldest, from git", "newest, from a wheel"])
 def test_pip_installs_a_module_that_passes_its_tests(python, install, tmp_path):
-    make = "/usr/bin/python3 -m venv env"
+    make = f"/usr/bin/python3 -m venv env && env/bin/pip install {TOOLS}"
     if shutil.which("micromamba"):
-        make = f"micromamba create --yes --quiet --prefix ./env --override-channels --channel conda-forge {python} pip"
+        make = f"micromamba create --yes --quiet --prefix ./env --override-channels -c conda-forge {python} {TOOLS}"
     tests = " ".join(f"'{CHECKOUT}/tests/python/test_{name}.py'" for name in ["locks", "columns", "submit", "aio"])
     run(f"""
         {make}
         PATH="$PWD/env/bin:{CHECKOUT}/build/bin:$PATH"
         {install}
-        pip install pytest
         python -B -m pytest -q -p no:cacheprovider {tests}
     """, tmp_path, {"PYTHONPATH": "", "TMPDIR": str(tmp_path), "CCACHE_BASEDIR": str(tmp_path)}, timeout=1800)
