@@ -116,7 +116,9 @@ class Table:
         """
         return self._peer.domain(name, size, timeout)
 
-    def domains(self, names: Iterable[str], size: int = 0, timeout: float | None = None) -> builtins.list[Domain]:
+    def domains(
+        self, names: Iterable[str], size: int = 0, timeout: float | None = None
+    ) -> builtins.list[Domain]:
         """The same for many names, which share their round trips. If it fails, some may have been created."""
         return self._peer.domains(_listed(names), size, timeout)
 
@@ -156,7 +158,7 @@ class Table:
     def back_up(self, path: str | os.PathLike[str], timeout: float | None = None) -> builtins.list[str]:
         """Copies the region as it is at one moment to a new file, for `fablock restore`.
 
-        Gives the domains whose holders kept them throughout, which are copied as a crash would have left them.
+        Gives the domains that stayed held throughout, which are copied as a crash would have left them.
         """
         return self._peer.back_up(path, timeout)
 

@@ -34,7 +34,8 @@ void RowBook::settle(RowId row, Outcome outcome) {
     checker_.fail(fmt::format("row {} was reported as not committed, but has been read", row));
   }
   attempt.outcome = outcome;
-  if (outcome != Outcome::unknown) attempt.known_before = std::min<RowId>(attempt.known_before, attempts_.size());
+  if (outcome != Outcome::unknown)
+    attempt.known_before = std::min<RowId>(attempt.known_before, attempts_.size());
 }
 
 Position RowBook::known_tail(ColumnId column) const {
@@ -110,7 +111,8 @@ void RowBook::audit_backups() {
       if (!backup.rows.contains(row) && attempts_[row].known_before > *backup.rows.rbegin()) continue;
       for (const auto& [column, position] : attempts_[row].places) {
         if (position >= backup.tails[column])
-          checker_.fail(fmt::format("a backup is of no one moment: it lacks row {} in column {}", row, column));
+          checker_.fail(
+              fmt::format("a backup is of no one moment: it lacks row {} in column {}", row, column));
       }
     }
   }

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "fablock/submit.hpp"
-#include "sim/search/registers.hpp"
 #include "sim/search/dataset_book.hpp"
+#include "sim/search/registers.hpp"
 #include "sim/search/reigns.hpp"
 
 namespace fablock::sim {

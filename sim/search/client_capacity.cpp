@@ -85,7 +85,8 @@ void Client::back_up() {
   format_table(image, peer.layout(), detail::default_protocol(), {});
   const Result<BackedUp> done = peer.call([&] { return back_up_table(peer, image, detail::kNever); });
   if (!succeeded(done, {Errc::timeout})) return;
-  const Result<> read = detail::attempt([&] { judge_backup(stage_, *image.observe(), *done, known_tails, since); });
+  const Result<> read =
+      detail::attempt([&] { judge_backup(stage_, *image.observe(), *done, known_tails, since); });
   if (!read) stage_.checker.fail(std::string("in a backup, ") + read.error().what());
 }
 

@@ -25,7 +25,9 @@ class Witness {
   // Counts the owners so far, in all domains.
   std::size_t now() const { return found_.size(); }
   // Some owner after `since` must find what a backup has.
-  void backed_up(DomainId domain, const Words& words, std::size_t since) { copies_.emplace_back(domain, words, since); }
+  void backed_up(DomainId domain, const Words& words, std::size_t since) {
+    copies_.emplace_back(domain, words, since);
+  }
   // Once every lasting domain has had a last owner.
   void audit();
 

@@ -25,5 +25,6 @@ int fablock_domain_list(const fablock_table* table, int64_t timeout,
 }
 
 int fablock_back_up(const fablock_table* table, const char* path, int64_t timeout) {
-  return boundary([&] { return status(required(table, "table")->back_up(required(path, "path"), after(timeout))); });
+  return boundary(
+      [&] { return status(required(table, "table")->back_up(required(path, "path"), after(timeout))); });
 }

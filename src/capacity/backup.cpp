@@ -49,7 +49,8 @@ class Backup {
     }
     copier_.write_locks();
     BackedUp done{.domains = entries_.size()};
-    for (const DomainEntry* entry : those([&](const DomainEntry& one) { return long_held_.contains(one.index); }))
+    for (const DomainEntry* entry :
+         those([&](const DomainEntry& one) { return long_held_.contains(one.index); }))
       done.held.push_back(entry->name);
     return done;
   }
@@ -61,7 +62,8 @@ class Backup {
       list();
       copy_ahead({});
       copy_ahead(find_long_holds(locks, *tenure->member));
-      const Entries wanted = those([&](const DomainEntry& entry) { return !long_held_.contains(entry.index); });
+      const Entries wanted =
+          those([&](const DomainEntry& entry) { return !long_held_.contains(entry.index); });
       if (const DomainEntry* busy = locks.take(wanted, long_hold_, deadline_)) return held_by_another(*busy);
       Obstacle obstacle;
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
@@ -85,7 +87,8 @@ class Backup {
     for (const DomainEntry& entry : entries_) {
       const Record& record = copier_.record(entry.index);
       if (!record.owned || record.serving()) continue;
-      if (!earlier.contains(entry.index) || earlier.at(entry.index) != record.epoch) return held_by_another(entry);
+      if (!earlier.contains(entry.index) || earlier.at(entry.index) != record.epoch)
+        return held_by_another(entry);
       long_held_.insert(entry.index);
     }
     copier_.copy_catalogue();
@@ -170,7 +173,9 @@ class Backup {
 
   Obstacle copy_at_the_moment(LockedDomains& locks) {
     list();
-    const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && !long_held_.contains(one.index); };
+    const auto is_new = [&](const DomainEntry& one) {
+      return !locks.has(one) && !long_held_.contains(one.index);
+    };
     // They are out of order, so their holders may be waiting for this peer.
     if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64, deadline_))
       return held_by_another(*busy);
@@ -179,8 +184,8 @@ class Backup {
     return copy_if_still(those([&](const DomainEntry& entry) { return !locks.has(entry); }));
   }
 
-  // All are copied before any is compared. If just one column has gained rows, the moment is when its tail was
-  // read, so it is copied again between two comparisons of the rest.
+  // All are copied before any is compared. If just one column has gained rows, the moment is when its tail
+  // was read, so it is copied again between two comparisons of the rest.
   Obstacle copy_if_still(const Entries& entries) {
     const Result<> copied =
         attempt([&] { for_each(entries, [&](const DomainEntry& one) { copier_.copy(one.index, {}); }); });
@@ -204,7 +209,8 @@ class Backup {
   // Plain bytes that have changed are copied whole, so those domains go last.
   void copy_and_unlock(LockedDomains& locks) {
     Entries entries = those([&](const DomainEntry& entry) { return locks.has(entry); });
-    std::ranges::stable_partition(entries, [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
+    std::ranges::stable_partition(entries,
+                                  [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
     locks.release(entries, [&](Holding& holding) {
       Owner(holding).repair(deadline_);
       if (holding.hold().grant().dirty) holding.fabric().complete();

@@ -136,8 +136,8 @@ void Copier::copy_plain_bytes(Progress& progress, const Ring& ring, std::optiona
   const Extent& extent = ring.entry.extent;
   erase(target_pool_, target_, {extent.address, extent.address + progress.plain_bytes});
   target_.complete();
-  progress.plain_bytes =
-      decode_blank_start(layout_, ring.entry, progress.lines.deliveries).value_or(LineRange(0, extent.size).end);
+  progress.plain_bytes = decode_blank_start(layout_, ring.entry, progress.lines.deliveries)
+                             .value_or(LineRange(0, extent.size).end);
   copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
 }
 
@@ -173,16 +173,18 @@ void Copier::write_locks() {
     const auto found = progress_.find(index);
     if (found == progress_.end()) {
       const EntryState state = decode_state(layout_, index, read_line(target_, state_line(layout_, index)));
-      post_lock(index, {.cargo = {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()}});
+      post_lock(index,
+                {.cargo = {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()}});
       continue;
     }
     const Progress& progress = found->second;
     const Record& record = progress.lines.record;
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
-    post_lock(index, {.epoch = record.holder_epoch(),
-                      .dirty = record.dirty,
-                      .cargo = {progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()}});
+    post_lock(index,
+              {.epoch = record.holder_epoch(),
+               .dirty = record.dirty,
+               .cargo = {progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()}});
   }
   target_.complete();
 }

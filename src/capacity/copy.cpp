@@ -17,7 +17,8 @@ void read_piece(Fabric& fabric, AddressRange left, std::vector<std::byte>& buffe
 // Calls `visit` for each stretch of the extent's first bytes that may be other than zeros.
 template <class Visit>
 void for_each_written(Pool& pool, const Ring& ring, std::uint64_t bytes, Visit&& visit) {
-  for (AddressRange left{ring.entry.extent.address, ring.entry.extent.address + bytes}; left.begin < left.end;) {
+  for (AddressRange left{ring.entry.extent.address, ring.entry.extent.address + bytes};
+       left.begin < left.end;) {
     const AddressRange written = next_written(pool, ring.fabric, left);
     visit(written);
     left.begin = written.end;
@@ -27,7 +28,8 @@ void for_each_written(Pool& pool, const Ring& ring, std::uint64_t bytes, Visit&&
 }  // namespace
 
 void copy_range(Fabric& from, AddressRange range, Fabric& to, Address target) {
-  for (std::vector<std::byte> piece; range.begin < range.end; range.begin += piece.size(), target += piece.size()) {
+  for (std::vector<std::byte> piece; range.begin < range.end;
+       range.begin += piece.size(), target += piece.size()) {
     read_piece(from, range, piece);
     // Even after a full disk, since lines left in the cache could land later, in another domain.
     const Result<> stored = attempt([&] { to.store(target, piece); });
@@ -53,7 +55,8 @@ void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t 
 
 void copy_plain(Pool& pool, const Ring& from, const Ring& to, std::uint64_t bytes) {
   for_each_written(pool, from, bytes, [&](AddressRange range) {
-    copy_range(from.fabric, range, to.fabric, to.entry.extent.address + (range.begin - from.entry.extent.address));
+    copy_range(from.fabric, range, to.fabric,
+               to.entry.extent.address + (range.begin - from.entry.extent.address));
   });
 }
 

@@ -1,7 +1,7 @@
 // Growing a domain: what must be copied, and where to. catalogue/growth.hpp has the commit.
+#include "capacity/copy.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/growth.hpp"
-#include "capacity/copy.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "fabric/lines.hpp"

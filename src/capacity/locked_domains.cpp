@@ -43,7 +43,8 @@ const DomainEntry* LockedDomains::take(std::span<const DomainEntry* const> entri
       side_by_side(*tenure_->member, window.size(),
                    [&](std::size_t i) { taken[i] = take_by(*window[i], platform.now()) ? 1 : 0; });
       const auto later = window.subspan(std::ranges::find(taken, 0) - taken.begin());
-      side_by_side(*tenure_->member, later.size(), [&](std::size_t i) { give_back(held_.at(later[i]->index)); });
+      side_by_side(*tenure_->member, later.size(),
+                   [&](std::size_t i) { give_back(held_.at(later[i]->index)); });
       entries = entries.subspan(window.size() - later.size());
       if (later.empty()) continue;
     }

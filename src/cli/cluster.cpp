@@ -10,13 +10,13 @@
 #include <random>
 
 #include "cli/command.hpp"
-#include "restore/notes.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
 #include "fabric/word/url.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "restore/notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
 

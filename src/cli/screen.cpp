@@ -97,12 +97,15 @@ void add_table(Lines& lines, const Cells& heading, const Items& items, std::size
 
 // Of several disks, it shows the one that will fill first.
 std::string space_line(const Space& space) {
-  const std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes), human_bytes(space.largest_free_bytes));
+  const std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes),
+                                       human_bytes(space.largest_free_bytes));
   if (space.disks.empty()) return pool;
   const auto disk = std::ranges::min_element(space.disks, {}, &DiskUse::free_bytes);
-  return fmt::format("{}; {} takes {} of a disk with {} free", pool,
-                     space.disks.size() == 1 ? "its file" : fmt::format("stripe {}", disk - space.disks.begin()),
-                     human_bytes(disk->file_bytes), disk->free_bytes == DiskUse::kUnlimited ? "all" : human_bytes(disk->free_bytes));
+  return fmt::format(
+      "{}; {} takes {} of a disk with {} free", pool,
+      space.disks.size() == 1 ? "its file" : fmt::format("stripe {}", disk - space.disks.begin()),
+      human_bytes(disk->file_bytes),
+      disk->free_bytes == DiskUse::kUnlimited ? "all" : human_bytes(disk->free_bytes));
 }
 
 Lines summary(const std::string& region, const Report& report) {

@@ -109,7 +109,8 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
   create_medium(region, spec, overwrite, {open_old, format_and_fill});
 }
 
-void create_backup_file(const std::string& path, const PoolSpec& spec, const std::function<void(Pool&)>& fill) {
+void create_backup_file(const std::string& path, const PoolSpec& spec,
+                        const std::function<void(Pool&)>& fill) {
   if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
   const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };
   if (std::error_code unknown; std::filesystem::exists(path, unknown)) fail_taken();

@@ -11,7 +11,8 @@ namespace fablock::detail {
 // Opens a path, with the back end that the pool's label records, or tcp://HOST:PORT[,HOST:PORT...].
 // A missing, cut-short, foreign or newer pool is refused by name.
 // To read, a file needs only that permission, and its pool may then only be observed.
-std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Intent intent = Intent::write);
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options,
+                                Intent intent = Intent::write);
 
 // One for a file, one for each stripe's present server, and none for a device.
 std::vector<DiskUse> disk_use(Pool& pool);
@@ -23,7 +24,8 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 
 // The same for a file that is refused until it has been restored. It takes its name, which must be free, only
 // once it is whole and on disk.
-void create_backup_file(const std::string& path, const PoolSpec& spec, const std::function<void(Pool&)>& fill);
+void create_backup_file(const std::string& path, const PoolSpec& spec,
+                        const std::function<void(Pool&)>& fill);
 
 // Fails with Errc::bad_region if the pool is a file that is behind its mark, and so lacks writes.
 void require_latest_copy(const Pool& pool);
@@ -31,7 +33,8 @@ void require_latest_copy(const Pool& pool);
 // False for a copy, and for a file that was in use when its machine restarted.
 bool has_every_write(const Pool& pool);
 
-// Whether a format would destroy a table, even one that cannot be read. It fails for a file that is being served.
+// Whether a format would destroy a table, even one that cannot be read. It fails for a file that is being
+// served.
 bool has_had_a_table(const std::string& region);
 
 // False once a word server has taken the file over.

@@ -38,7 +38,8 @@ OldTable read_old_table(const std::string& region) {
   const std::shared_ptr<Pool> pool = open_pool(region, {});
   const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), *pool);
   const Layout layout = read_layout(*fabric, pool->spec());
-  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(*pool)};
+  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)),
+          has_every_write(*pool)};
 }
 
 void format_region(const std::string& region, const FormatOptions& options,

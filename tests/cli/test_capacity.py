@@ -30,7 +30,8 @@ def test_a_full_column_takes_more_once_it_has_grown(region):
     fablock("append", region, "events", stdin=row)
     assert rows(region, "events") == row + row
     assert fablock("ls", region).stdout.splitlines()[0] == b"events\t8192"
-    assert [domain["name"] for domain in json.loads(fablock("ls", "--json", region).stdout)] == ["events", "neighbour"]
+    listed = json.loads(fablock("ls", "--json", region).stdout)
+    assert [domain["name"] for domain in listed] == ["events", "neighbour"]
     fablock("check", region)
 
 
@@ -64,10 +65,12 @@ def test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again(tmp_pat
                        "--", "sh", "-ec", script.replace("fablock", FABLOCK)).stdout
 
     backup = tmp_path / "backup"
-    in_cluster(tmp_path / "pool", f"""for name in a b; do echo row $name | fablock append $FABLOCK_REGION $name; done
-                                      fablock backup $FABLOCK_REGION {backup}""")
+    in_cluster(tmp_path / "pool", f"""
+        for name in a b; do echo row $name | fablock append $FABLOCK_REGION $name; done
+        fablock backup $FABLOCK_REGION {backup}""")
     fablock("restore", backup)
-    assert b"row a\nrow b\n" in in_cluster(backup, "for name in a b; do fablock cat $FABLOCK_REGION $name; done")
+    output = in_cluster(backup, "for name in a b; do fablock cat $FABLOCK_REGION $name; done")
+    assert b"row a\nrow b\n" in output
 
 
 def test_a_backup_that_is_stopped_leaves_no_file_and_nothing_dirty(regions, tmp_path):

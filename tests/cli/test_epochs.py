@@ -1,4 +1,4 @@
-"""No restore and no format grants an epoch or a position again. Where nothing says how high they went, it asks."""
+"""No restore or format grants an epoch or a position again. Where it cannot tell, it asks."""
 import json
 import os
 import pathlib
@@ -61,7 +61,8 @@ def test_without_its_note_a_backup_needs_the_highest_epoch(pool, command, loss, 
     if loss == "deleted":
         note(pool).unlink()
     else:
-        note(pool).write_bytes(b"x" * 40 if loss == "damaged" else note(tmp_path / "backup/pool").read_bytes())
+        old = note(tmp_path / "backup/pool").read_bytes()
+        note(pool).write_bytes(old[::-1] if loss == "damaged" else old)
     before = pool.read_bytes()[REGION_AT:]
     assert_asks(*command, pool)
     assert pool.read_bytes()[REGION_AT:] == before

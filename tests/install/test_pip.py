@@ -1,6 +1,6 @@
 """pip builds the module from a git URL, and installs a wheel of it, for the oldest Python and the newest.
 
-Those and their build tools come from conda-forge. A machine with no micromamba tries its own Python, with PyPI's.
+Those and their build tools come from conda-forge. With no micromamba, it is the system's Python and PyPI's.
 """
 
 import shutil
@@ -16,15 +16,14 @@ INSTALLS = {
 }
 
 
-@pytest.mark.parametrize("python, install", INSTALLS.items(), ids=["oldest, from git", "newest, from a wheel"])
+@pytest.mark.parametrize("python, install", INSTALLS.items(), ids=["oldest-git", "newest-wheel"])
 def test_pip_installs_a_module_that_passes_its_tests(python, install, tmp_path):
     make = f"/usr/bin/python3 -m venv env && env/bin/pip install {TOOLS}"
     if shutil.which("micromamba"):
-        make = f"micromamba create --yes --quiet --prefix ./env --override-channels -c conda-forge {python} {TOOLS}"
-    tests = " ".join(f"'{CHECKOUT}/tests/python/test_{name}.py'" for name in ["locks", "columns", "submit", "aio"])
+        make = f"micromamba create -y -q -p ./env --override-channels -c conda-forge {python} {TOOLS}"
     run(f"""
         {make}
         PATH="$PWD/env/bin:{CHECKOUT}/build/bin:$PATH"
         {install}
-        python -B -m pytest -q -p no:cacheprovider {tests}
+        python -B -m pytest -q -p no:cacheprovider '{CHECKOUT}'/tests/python/test_{{locks,columns,submit,aio}}.py
     """, tmp_path, {"PYTHONPATH": "", "TMPDIR": str(tmp_path), "CCACHE_BASEDIR": str(tmp_path)}, timeout=1800)

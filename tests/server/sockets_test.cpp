@@ -34,7 +34,8 @@ class Echo : public server::Network::Handler {
   }
   void on_closed(server::ConnectionId /*connection*/, const Error& /*why*/) override {}
 
-  server::Sockets sockets_{loop, server::resolve("127.0.0.1:0"), secret, [](const server::tcp::socket&) { return Intent::write; }};
+  server::Sockets sockets_{loop, server::resolve("127.0.0.1:0"), secret,
+                           [](const server::tcp::socket&) { return Intent::write; }};
 };
 
 void await_echo(word::Connection& connection, Signal& ready) {

@@ -30,7 +30,8 @@ std::uint64_t memo_bits(std::uint64_t pages, Intent intent) {
 }
 
 // After mlockall(MCL_FUTURE), a mapping that could be touched would be filled at once.
-void* map(std::uint64_t size, int flags, int descriptor, const std::string& path, Intent intent = Intent::write) {
+void* map(std::uint64_t size, int flags, int descriptor, const std::string& path,
+          Intent intent = Intent::write) {
   void* memory = mmap(nullptr, size, PROT_NONE, flags, descriptor, 0);
   if (memory == MAP_FAILED) fail_errno(text("cannot map ", size, " bytes for ", path));
   munlock(memory, size);
@@ -56,7 +57,9 @@ Mapping::Mapping(const Medium& medium, std::uint64_t size)
     : medium_(medium),
       reads_allocate_(medium.in_memory()),
       size_((size + medium.alignment() - 1) / medium.alignment() * medium.alignment()),
-      memory_(static_cast<std::byte*>(map(size_, MAP_SHARED, medium.descriptor(), medium.path(), medium.intent())), {size_}),
+      memory_(static_cast<std::byte*>(
+                  map(size_, MAP_SHARED, medium.descriptor(), medium.path(), medium.intent())),
+              {size_}),
       memos_(static_cast<std::uint64_t*>(map(kMemoBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, medium.path())),
              {kMemoBytes}) {
   if (medium.is_device()) require_huge_pages(medium);
@@ -115,7 +118,8 @@ void Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) 
   const std::uint64_t end = offset + std::popcount(pages) * kPageBytes;
   const auto system_page_bytes = static_cast<std::uint64_t>(getpagesize());
   const std::uint64_t first = offset / system_page_bytes * system_page_bytes;
-  const int advice = std::min(intent, medium_.intent()) == Intent::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
+  const int advice =
+      std::min(intent, medium_.intent()) == Intent::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   if (madvise(data() + first, end - first, advice) == 0) return;
   if (errno != EFAULT && errno != ENOMEM) fail_errno(text("cannot populate a page of ", medium_.path()));
   if (medium_.size() < size_) fail(Errc::bad_region, medium_.path(), " was truncated while in use");

@@ -57,7 +57,8 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
   return std::has_single_bit(geometry.alignment) ? geometry : DaxGeometry{};
 }
 
-Medium::Medium(std::string path, Intent intent, int flags) : path_(std::move(path)), intent_(intent), descriptor_(open_medium(path_, intent, flags)) {
+Medium::Medium(std::string path, Intent intent, int flags)
+    : path_(std::move(path)), intent_(intent), descriptor_(open_medium(path_, intent, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
   absolute_path_ = std::filesystem::absolute(path_);
   const struct stat found = descriptor_ ? status() : (struct stat){};

@@ -8,8 +8,8 @@
 
 #include "fabric/word/framing.hpp"
 #include "server/core/environment.hpp"
-#include "server/io/message_queue.hpp"
 #include "server/io/local_user.hpp"
+#include "server/io/message_queue.hpp"
 
 namespace fablock::detail::server {
 
