@@ -209,8 +209,8 @@ class Backup {
   // Plain bytes that have changed are copied whole, so those domains go last.
   void copy_and_unlock(LockedDomains& locks) {
     Entries entries = those([&](const DomainEntry& entry) { return locks.has(entry); });
-    std::ranges::stable_partition(entries,
-                                  [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
+    std::stable_partition(entries.begin(), entries.end(),
+                          [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
     locks.release(entries, [&](Holding& holding) {
       Owner(holding).repair(deadline_);
       if (holding.hold().grant().dirty) holding.fabric().complete();

@@ -25,5 +25,6 @@ def test_pip_installs_a_module_that_passes_its_tests(python, install, tmp_path):
         {make}
         PATH="$PWD/env/bin:{CHECKOUT}/build/bin:$PATH"
         {install}
-        python -B -m pytest -q -p no:cacheprovider '{CHECKOUT}'/tests/python/test_{{locks,columns,submit,aio}}.py
+        python -B -m pytest -q -p no:cacheprovider \
+            '{CHECKOUT}'/tests/python/test_{{locks,columns,submit,aio}}.py
     """, tmp_path, {"PYTHONPATH": "", "TMPDIR": str(tmp_path), "CCACHE_BASEDIR": str(tmp_path)}, timeout=1800)
