@@ -145,9 +145,10 @@ class Backup {
   std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, const Member& member) {
     std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
     std::vector<std::optional<Epoch>> holders(grants.size());
+    Duration patience{};
     const auto try_lock = [&](const DomainEntry& entry) {
       std::optional<Epoch>& holder = holders[entry.index];
-      const auto holding = attempt([&] { return locks.take_one(entry, platform_.now()); });
+      const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
       if (holding.is(Errc::deleted)) return holder.reset();
       if (*holding) {
         const Grant grant = (*holding)->hold().grant();
@@ -161,9 +162,9 @@ class Backup {
       holder = stays ? std::optional(record.holder_epoch()) : std::nullopt;
     };
     for_each(all(), try_lock);
+    patience = long_hold_ / 32;  // A free lock may need a repair first, for which a mere try has no time.
     const auto suspects = [&] { return those([&](const DomainEntry& one) { return holders[one.index]; }); };
     for (const Time until = platform_.now() + long_hold_; !suspects().empty() && platform_.now() < until;) {
-      platform_.sleep_until(platform_.now() + long_hold_ / 32);
       for_each(suspects(), try_lock);
     }
     long_held_.clear();

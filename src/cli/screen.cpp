@@ -97,8 +97,8 @@ void add_table(Lines& lines, const Cells& heading, const Items& items, std::size
 
 // Of several disks, it shows the one that will fill first.
 std::string space_line(const Space& space) {
-  const std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes),
-                                       human_bytes(space.largest_free_bytes));
+  std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes),
+                                 human_bytes(space.largest_free_bytes));
   if (space.disks.empty()) return pool;
   const auto disk = std::ranges::min_element(space.disks, {}, &DiskUse::free_bytes);
   return fmt::format(
