@@ -28,15 +28,15 @@ TEST_F(Peek, GivesWhatTheLastOwnerLeftAndZerosBeyond) {
 
 TEST_F(Peek, WritesNothingAndTakesFourAccesses) {
   write_text(written, 0, "hello");
-  bool watching = true;
-  scene.world.on_step([&](sim::Process& process, const sim::Step& step) {
-    const bool in_seats = step.address < scene.world.layout().bucket(0);
-    EXPECT_FALSE(watching && &process == &reader.process && step.kind == sim::Step::Kind::write && !in_seats);
+  const auto writes = std::make_shared<int>();
+  scene.world.on_step([writes, mine = &reader.process, seats_end = scene.world.layout().bucket(0)](
+                          sim::Process& process, const sim::Step& step) {
+    if (&process == mine && step.kind == sim::Step::Kind::write && step.address >= seats_end) ++*writes;
   });
   const std::uint64_t before = scene.world.thread_accesses();
   EXPECT_EQ(peek_text(domain, 0, 5), "hello");
   EXPECT_EQ(scene.world.thread_accesses() - before, 4U);
-  watching = false;
+  EXPECT_EQ(*writes, 0);
 }
 
 TEST_F(Peek, PassesAHolderThatHasNotWritten) {

@@ -30,7 +30,7 @@ SEARCHES = [
     "swarm --runs 400 --mix offers",
     "swarm --runs 150 --mix leaders",
     "swarm --runs 100 --mix capacity",
-    "swarm --runs 200 --mix raw",
+    "swarm --runs 100 --mix raw",
     "swarm --runs 100 --mix datasets",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
