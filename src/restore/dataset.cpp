@@ -50,7 +50,9 @@ class Mender {
   void run() {
     is_intact([&] { old_heads_ = store_.read_heads(); });
     read_what_is_left_of_log();
-    keep_whole_appends(committed_blocks());
+    const std::vector<Block> found = find_every_block(pool_, store_);
+    keep_whole_appends(committed_among(found));
+    spoil_the_rest(found);
     renumber_loose_rows();
 
     Manifest manifest = relink();
@@ -94,8 +96,7 @@ class Mender {
     });
   }
 
-  std::vector<Block> committed_blocks() const {
-    std::vector<Block> blocks = find_every_block(pool_, store_);
+  std::vector<Block> committed_among(std::vector<Block> blocks) const {
     std::erase_if(blocks, [&](const Block& block) {
       return (old_heads_ && block.position < old_heads_->first_block) || !may_be_committed(block) ||
              !is_intact([&] { verify_block(store_, block); });
@@ -124,6 +125,16 @@ class Mender {
       if (!kept_.emplace_back(std::move(block)).continued) whole = kept_.size();
     }
     kept_.resize(whole);
+  }
+
+  // If this restore is cut short, the old manifest's links must not lead a reader to them.
+  void spoil_the_rest(std::span<const Block> found) const {
+    for (const Block& block : found) {
+      const bool between =
+          !kept_.empty() && block.position > kept_.front().position && block.position < kept_.back().position;
+      if (between && !std::ranges::binary_search(kept_, block.position, {}, &Block::position))
+        store_.erase(pool_, block.position, block.position + 1);
+    }
   }
 
   // A row that may have had another number gets one that nobody has seen.

@@ -2,7 +2,7 @@
 #include <random>
 #include <thread>
 
-#include "fablock/raw.hpp"
+#include "fablock/fablock.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/interfaces/region_test.hpp"
 
@@ -171,6 +171,21 @@ TEST_P(Datasets, AReaderGoesOnThroughItsPeersRevocation) {
   const Snapshot snapshot = dataset.snapshot().value();
   revoke(table.identity());
   EXPECT_EQ(ids_in(snapshot), ids_from(0, 6000));
+}
+
+TEST_P(Datasets, AReaderWhosePeerWillNotRejoinIsToldOfItsRevocation) {
+  const Table once = Table::open(region(), {.rejoin = false}).value();
+  const Dataset dataset = samples(once, 1 << 20);
+  revoke(once.identity());
+  EXPECT_TRUE(dataset.snapshot().is(Errc::revoked));
+}
+
+TEST_P(Datasets, AStopEndsAWait) {
+  const Dataset dataset = samples(table, 1 << 20);
+  const std::stop_source stop;
+  const std::jthread stopper([&] { stop.request_stop(); });
+  const StopScope scope(stop.get_token());
+  EXPECT_TRUE(dataset.wait(0).is(Errc::cancelled));
 }
 
 TEST_P(Datasets, ASchemaThatDiffersIsRefusedByItsColumn) {

@@ -74,12 +74,21 @@ TEST(DatasetRestore, DamageToAnyLineIsNamedOrHarmlessAndCostsOnlyWholeAppends) {
   const Ids all = ids_in(events(rig));
   const detail::Extent extent = rig.entry("events").extent;
   const Rig::Copy backup = rig.copy_stripe();
+  // One word of each line in use, and every word of the heads and of the domain's lines in the table.
+  std::vector<std::pair<detail::Address, unsigned>> words;
+  for (std::uint64_t line = 0; line < kSize / 2 / detail::kLineBytes; ++line)
+    words.emplace_back(extent.address + line * detail::kLineBytes, line % 3);
+  const detail::DomainLines lines = rig.layout.domain(rig.entry("events").index);
+  for (const detail::Address line : {extent.address + rig.entry("events").ring_bytes(), lines.record(),
+                                     lines.column(0), lines.column(1)}) {
+    for (unsigned word = 0; word < std::tuple_size_v<detail::Line>; ++word) words.emplace_back(line, word);
+  }
   std::size_t harmful = 0;
-  for (detail::Address line = extent.address; line < extent.address + kSize / 2 && !HasFailure();
-       line += detail::kLineBytes) {
-    SCOPED_TRACE(line - extent.address);
+  for (const auto& [line, word] : words) {
+    if (HasFailure()) break;
+    SCOPED_TRACE(detail::text("line ", line, ", word ", word));
     rig.put_back(backup);
-    rig.flip(line, 9);
+    for (const unsigned bit : {9, 20}) rig.flip(line, 64 * word + bit);
     const auto read =
         detail::attempt([&] { return ids_in(DatasetReader::open(rig.path(), "events").value()); });
     EXPECT_TRUE(read.is(Errc::corrupt) ? !rig.faults().empty() : *read == all);
