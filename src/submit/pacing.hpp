@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 // One commit carries about this much of a peer's own rows, so that others wait for about one write.
 inline constexpr std::size_t kBatchBytes = std::size_t{256} * 1024;
 // A visitor takes a place in the lock's queue, where an operator can see it, once the lock has stood still
-// this long.
-inline constexpr Duration kLookFor = 100ms;
-// It does so after this long in any case, even if it was seldom running to see grants pass.
-inline constexpr Duration kLongestLooking = 1s;
+// this long. Behind an overloaded server a look is slow, and the queue would only add to the load.
+inline Duration look_for(const Costs& costs) { return std::max<Duration>(100ms, 16 * costs.access); }
+// It does so after so many times that in any case, even if it was seldom running to see grants pass.
+inline constexpr int kLooksInAll = 10;
 // An append with less time than this is not offered, since it would only end in doubt.
 inline constexpr int kAccessesForAnOffer = 16;
 // An append that is being committed at its deadline waits this much longer for a silent server.

@@ -70,7 +70,7 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void start_task(Lock& lock, std::function<void()> body, std::function<void(Lock&, const Error&)> failed);
 
  private:
-  // Of one stripe, over a network. A first try ends within pacing::kLookFor, so columns can take turns at a
+  // Of one stripe, over a network. A first try ends within pacing::look_for(), so columns can take turns at a
   // few tasks.
   struct FirstVisits {
     ColumnQueue* next_or_retire(const Lock& lock);

@@ -31,11 +31,12 @@ struct Tries {
   bool need_patience(Time now) const { return in_task || must_wait || need_a_place(now); }
   bool need_a_place(Time now) const {
     const bool looked_long =
-        last_look - still_since >= pacing::kLookFor || now - first >= pacing::kLongestLooking;
+        last_look - still_since >= look_for || now - first >= pacing::kLooksInAll * look_for;
     return grants_missed >= kGrantsPastALook || (count != 0 && looked_long);
   }
 
   std::uint32_t count = 0;
+  Duration look_for{};
   Time first{};
   Time still_since{};  // When the lock was last seen to move.
   Time last_look{};

@@ -66,6 +66,7 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
   Tries& tries = column.tries;
   const bool brief = deadline == Time::min() || (leader != nullptr && !needs_patience(column, now));
   const std::uint32_t earlier = tries.count++;
+  if (earlier == 0 || over_network_) tries.look_for = pacing::look_for(member.pool.costs());
   if (earlier == 0) tries.first = tries.still_since = now;
   if (brief) {
     // Most stalls are a holder that has lost its core, so one look will do. A longer one repairs if need be.
@@ -77,7 +78,7 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
   }
   if (tries.must_wait || !first->may_offer) return Call{Manner::wait, deadline, &stopping_};
   if (tries.need_a_place(now)) return Call{Manner::queue, deadline, &stopping_};
-  return Call{Manner::look, std::min(deadline, tries.still_since + pacing::kLookFor), &stopping_};
+  return Call{Manner::look, std::min(deadline, tries.still_since + tries.look_for), &stopping_};
 }
 
 void Submitter::turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit) {

@@ -25,7 +25,7 @@ class Serving {
     Guard blocker = other.domain().lock().value();
     holder.process.at_mark("offer.serving", [this] { holder.process.pause(); });
     first_.emplace(holder.process.async([this] { return held.append(bytes("first")); }));
-    scene.world.run_for(detail::pacing::kLookFor + 3ms);
+    scene.world.run_for(detail::pacing::look_for({}) + 3ms);
     blocker.unlock().value();
     ASSERT_TRUE(scene.world.run_until([&] { return holder.process.paused(); }));
   }
