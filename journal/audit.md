@@ -40,7 +40,7 @@ servers with their true disks. The findings were at the edges, or about time.
 | 12 | The wire format did not give the causes of a revocation | Writing a client from that page | Documented |
 | 13 | The manual said that a request of `fablock revoke` stands after status 75. Held up on its way to one stripe, it never reached stripe 0, and the victim kept its locks | A proxy that cuts the link at that request | The promise was wrong, since a request may reach no server. The manual and the command say to run it again |
 | 14 | Dropping a Python guard kept the GIL, so a paused server froze every thread | A drill of "every call releases the GIL" | Fixed |
-| 15 | Sweepers repaired hundreds of domains two to four times | `status` showed domains as orphaned whose records had just been read as free | A sweeper now looks again just before its batch. Far fewer are repeated, and [some still are](audit.md#reclaim-between-machines) |
+| 15 | Sweepers repaired hundreds of domains two to four times | `status` showed domains as orphaned whose records had just been read as free | A sweeper now looks again just before its batch. Far fewer are repeated, and [some still are](#reclaim-between-machines) |
 
 ## The audit's own mistakes
 
@@ -208,3 +208,47 @@ Longer runs on a 32-core VM with a load average of 60 to 110 found no violation.
 | `--only failover reconnect --dead-after-ms 300 --seconds 60` | 56 faults of mirrors, 228 of servers and connections | No life ended |
 
 On two cores the audit takes three minutes, and only a handful of rows are offered on memory.
+
+## Datasets, raw domains, growth and backups
+
+| To show | How |
+|---|---|
+| A peek shows what an owner left | The replay gives the ledger's words after each grant, and the peek names its epoch |
+| A transaction is whole | It stamps two ledgers, adds a row and truncates. The next owner of each shows what landed |
+| A snapshot pairs the right values | The third column is a function of the other two. Rows are recorded in runs, and dropped only once recorded |
+| A backup shows one moment | It is restored and read. Each joint row and transaction must lie on one side of that moment in all its domains |
+| A fault inside a short call | In about 150 faults from outside, none fell inside a recorded transaction. Now a client, when signalled, sets a timer that stops it at a random point of its next one. About one such stop in five cuts a transaction short |
+| The length of a failover | First the longest submit: up to 2.2 s, but most of that was the hot column's queue behind the proxies. Now a column that nobody shares, with an append, a submit and a lock in each pulse |
+
+| Finding | Outcome |
+|---|---|
+| An append that was cancelled while its row was on offer said `timeout`, 2 s early | Fixed |
+| A mirror whose file was all zeros, from an unsynced copy and a loss of power, exited as on a foreign file | It now fills the file from the others |
+| A preferred leader that no peer could reach took the lead back every few seconds, at about 490 ms each time | It now waits until a client has reached it |
+
+Four failures were the audit's own. `fairness` took a peer's next `lock()` for the waiter, when a peek of that peer had been
+the one in the queue. `holds` did not expect an owner to append after reading. `spared-domains` read a transaction's `dirty` as its
+column's, though it covers the ledgers. `sweep` timed a holder that had been revoked already, under a lease of 4 ms.
+
+With `--dead-after-ms 4 --rest-ms 8 --threads 3 --seconds 25`, ten scenarios made 3.3 million calls under 910 faults, and nothing else failed.
+
+## Mirrors on separate machines
+
+Virtual machines at least 2 ms apart, through tunnels: three of 4 cores with a mirror of each of two stripes, and hosts of 2 cores with
+six clients each. `dead_after` was 500 ms. These runs came before the last two fixes above.
+
+| Run | Calls | Faults | Result |
+|---|---|---|---|
+| Four hosts, no peer struck | 113,747 | 15 of one mirror; then the file of zeros, which stopped the run | Nothing else failed. Rows were not judged |
+| The same again | 200,410 | 19 of one mirror, 33 elections. The leader's machine was destroyed last, and no new one could be had | Every check held. 62,761 rows |
+| Three hosts, two of them busy; one mirror on 2 cores | 95,193 | 170 of peers and 16 backups. Power lost on all mirrors three times, on one, and on a host. Hosts paused and cut off each way. An old and an empty disk while another mirror was away. 2% loss, with reordering and duplicates | Every check held. 26,070 rows. Reclaim took up to 171 ms, and a sweep of 64 domains 175 ms |
+
+| The leader | Longest pulse in each fault of the first two runs, ms |
+|---|---|
+| Is restarted, also old or empty, or has a disk of 20 operations a second | Under 150 |
+| Loses power | 224, 568, 363, 375 |
+| Is cut off from all, both ways or either way | 382, 355, 761, 355, 263, under 150 |
+| Is cut off from the other mirrors | 494, 509, 683, 409, 420, 509 |
+| Is cut off from the peers | 860, 437, 502 |
+| Is paused | 246, 399 |
+| Is destroyed | 443 |

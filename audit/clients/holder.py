@@ -34,7 +34,7 @@ class Ending(StrEnum):
 
 
 class Missed(Exception):
-    """The holder was cut off and revoked before the watch had begun, so there is nothing to time."""
+    """The holder was revoked before the watch had begun, so there is nothing to time."""
 
 
 def await_revocation(table: fablock.Table, identity: tuple[int, int]) -> None:

@@ -9,12 +9,12 @@ from contextlib import closing
 from pathlib import Path
 
 from audit.clients.chores import insist
-from audit.clients.holder import Ending, Holder, holder_in, idle_domains, victim
+from audit.clients.holder import Ending, Holder, Missed, holder_in, idle_domains, victim
 from audit.clients.lines import Lines
 from audit.clients.peer import Grant, Peer, status
 from audit.clients.snapshot import LocalServer
 from audit.record import SECOND, Fields, Recorder
-from audit.wire import Role, addresses, every_stripe
+from audit.wire import Role, addresses, every_stripe, leader
 from audit.workload import KEPT, LIMIT_WHEN_BUSY, PATIENCE, command
 
 # How the domains are asked for. A wait outlasts every limit, since a call that gives up repairs on its way.
@@ -95,6 +95,9 @@ def watch_by_wire(recorder: Recorder, holder: Holder, ending: Ending) -> Fields:
     with every_stripe(holder.region, Role.OBSERVER) as stripes:
         lines = Lines(stripes)
         records = lines.records_held_by(holder.seat, holder.life)
+        with closing(leader(holder.region, Role.CONTROL)) as first_stripe:
+            if holder.is_revoked(first_stripe):
+                raise Missed
         began = time.monotonic_ns()
         with holder.ended(ending, recorder) as unrevoked:
             revoked = time.monotonic_ns()
