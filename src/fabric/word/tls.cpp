@@ -7,6 +7,10 @@
 
 #include <shared_mutex>
 
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
+
 namespace fablock::detail::word {
 namespace {
 
@@ -24,8 +28,18 @@ const unsigned char* raw(std::string_view text) {
 // A handshake takes locks that all of OpenSSL shares, and a child forked meanwhile would find them taken for
 // ever. So fork() waits for this one.
 constinit std::shared_mutex setting_up;
-[[maybe_unused]] const int made_at_load = pthread_atfork(
-    [] { setting_up.lock(); }, [] { setting_up.unlock(); }, [] { new (&setting_up) std::shared_mutex; });
+
+// A child's thread has another number, and so cannot unlock it.
+void renew_in_child() {
+#ifdef __SANITIZE_THREAD__
+  __tsan_mutex_pre_unlock(&setting_up, 0);
+  __tsan_mutex_post_unlock(&setting_up, 0);
+#endif
+  new (&setting_up) std::shared_mutex;
+}
+
+[[maybe_unused]] const int made_at_load =
+    pthread_atfork([] { setting_up.lock(); }, [] { setting_up.unlock(); }, renew_in_child);
 
 std::string take_reason() {
   const char* const reason = ERR_reason_error_string(ERR_get_error());
