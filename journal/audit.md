@@ -217,7 +217,7 @@ On two cores the audit takes three minutes, and only a handful of rows are offer
 | A transaction is whole | It stamps two ledgers, adds a row and truncates. The next owner of each shows what landed |
 | A snapshot pairs the right values | The third column is a function of the other two. Rows are recorded in runs, and dropped only once recorded |
 | A backup shows one moment | It is restored and read. Each joint row and transaction must lie on one side of that moment in all its domains |
-| A fault inside a short call | In about 150 faults from outside, none fell inside a recorded transaction. Now a client, when signalled, sets a timer that stops it at a random point of its next one. About one such stop in five cuts a transaction short |
+| A fault inside a short call | In about 170 faults from outside, none fell inside a recorded transaction. Now a client, when signalled, sets a timer that stops it at a random point of its next one. About one such stop in five cuts a transaction short |
 | The length of a failover | First the longest submit: up to 2.2 s, but most of that was the hot column's queue behind the proxies. Now a column that nobody shares, with an append, a submit and a lock in each pulse |
 
 | Finding | Outcome |
@@ -239,7 +239,7 @@ six clients each. `dead_after` was 500 ms. These runs came before the last two f
 
 | Run | Calls | Faults | Result |
 |---|---|---|---|
-| Four hosts, no peer struck | 113,747 | 15 of one mirror; then the file of zeros, which stopped the run | Nothing else failed. Rows were not judged |
+| Four hosts, no peer struck | 113,747 | 14 of one mirror; then the file of zeros, which stopped the run | Nothing else failed. Rows were not judged |
 | The same again | 200,410 | 19 of one mirror, 33 elections. The leader's machine was destroyed last, and no new one could be had | Every check held. 62,761 rows |
 | Three hosts, two of them busy; one mirror on 2 cores | 95,193 | 170 of peers and 16 backups. Power lost on all mirrors three times, on one, and on a host. Hosts paused and cut off each way. An old and an empty disk while another mirror was away. 2% loss, with reordering and duplicates | Every check held. 26,070 rows. Reclaim took up to 171 ms, and a sweep of 64 domains 175 ms |
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from audit.drills import (
     commands,
+    features,
     leases,
     migration,
     python,
@@ -34,6 +35,9 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "fencing": [tables.unfenced_host_keeps_its_domains],
     "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix, storage.sizes_are_respected],
     "queues": [submits.full_queue_takes_nothing, submits.failures_are_told, submits.closing_flushes],
+    "ties": [features.tied_calls_end_with_the_guard],
+    "whole-or-not": [features.refused_transactions_leave_nothing, features.refused_rows_leave_nothing],
+    "room": [features.full_domains_can_grow],
     "erasure": [storage.dropped_rows_leave_the_file],
     "migration": [migration.version_1_opens_whole, migration.interruptions_lose_nothing],
     "old-tokens": [tables.tokens_are_never_guessed],

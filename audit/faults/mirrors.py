@@ -1,5 +1,6 @@
 """The faults of a mirrored stripe. Each waits until all three mirrors are in service, and ends likewise."""
 
+import os
 import random
 import signal
 import time
@@ -91,6 +92,18 @@ def empty_leader(world: World) -> Iterator[Hosts]:
 
 
 @contextmanager
+def zeroed_leader(world: World) -> Iterator[Hosts]:
+    """As a loss of power leaves a copy that was never synced."""
+    with striking(world) as (_, leader):
+        leader.stop()
+        size = leader.disk.stat().st_size
+        os.truncate(leader.disk, 0)
+        os.truncate(leader.disk, size)
+        leader.launch()
+        yield from outage(world)
+
+
+@contextmanager
 def old_majority(world: World) -> Iterator[Hosts]:
     """A follower falls behind, and the leader forgets. Only the third, which is slow to return, knows all."""
     with striking(world) as (cluster, leader):
@@ -124,6 +137,7 @@ FAULTS: list[Fault] = [
     cut_off_leader,
     old_leader,
     empty_leader,
+    zeroed_leader,
     old_majority,
     kill_every_mirror,
 ]
