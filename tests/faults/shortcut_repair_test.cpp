@@ -111,10 +111,16 @@ TEST(ShortcutPastRepair, ASweepsWritesDoNotWaitForTheNextBeat) {
   Trio trio({.world = served()});
   trio.stall_sweeper(trio.ann);
   const Guard dead = trio.eve.lock();
+  bool looked = false;
+  trio.bob.process.at_mark("repair.dead_holder", [&] {
+    trio.ann.process.spawn("look", [&] {
+      trio.ann.process.sleep_for(300us);  // A first repair connects, attaches and then writes.
+      EXPECT_GT(trio.record().epoch, dead.epoch());
+      looked = true;
+    });
+  });
   trio.crash(trio.eve);
-  trio.await_mark("repair.dead_holder");
-  trio.world.run_for(200us);
-  EXPECT_GT(trio.record().epoch, dead.epoch());
+  trio.await([&] { return looked; });
 }
 
 }  // namespace
