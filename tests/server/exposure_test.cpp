@@ -175,6 +175,7 @@ TEST(Loopback, GivesAnotherUserNoMoreThanTheFileDoes) {
   EXPECT_EQ(outcome_with(0, 0, 0664), "refused");
   EXPECT_EQ(outcome_with(0, 0, 0660, Role::observer), "refused");
   EXPECT_EQ(outcome_with(0, 0, 0664, Role::observer), "ok");
+  EXPECT_EQ(outcome_with(0, 0, 0664, Role::peer), "refused");
   EXPECT_EQ(outcome_with(0, kNobody, 0660), "ok");
   EXPECT_EQ(outcome_with(0, 0, 0666), "ok");
   EXPECT_EQ(outcome_with(kNobody, 0, 0600), "ok");
