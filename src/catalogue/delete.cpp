@@ -1,6 +1,7 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/plan.hpp"
+#include "catalogue/redo_space.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -28,7 +29,8 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
     const DomainEntry& entry = deletion->entry;
     deletion->begun = true;
     Line line = change.stored_line(state_line(layout, entry.index));
-    put_state(layout, entry.index, {.erasing = deletion->used_bytes != 0, .generation = entry.generation},
+    put_state(layout, entry.index,
+              {.erasing = deletion->used_bytes != 0 || deletion->has_redo, .generation = entry.generation},
               line);
     change.post_ahead(state_line(layout, entry.index), line);
   }
@@ -36,6 +38,8 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
   for (const Deletion* deletion : deletions) {
     const DomainEntry& entry = deletion->entry;
     erase(member.pool, member.fabric, first_pages(entry.extent, deletion->used_bytes));
+    const Extent redo = deletion->has_redo ? redo_area(member.fabric, layout, entry.index) : Extent{};
+    erase(member.pool, member.fabric, {redo.address, redo.address + redo.size});
     put_state(layout, entry.index, {.generation = entry.generation},
               change.edit_line(state_line(layout, entry.index)));
   }

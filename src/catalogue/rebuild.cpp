@@ -4,6 +4,7 @@
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/growth.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/redo_space.hpp"
 #include "catalogue/truncation.hpp"
 
 namespace fablock::detail {
@@ -62,8 +63,10 @@ void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
   if (const auto entry =
           decode_name(layout, index, state.generation, change.line(name_line(layout, index)))) {
     erase(pool, change.fabric(), first_pages(entry->extent, entry->extent.size));
-    change.fabric().fence();
   }
+  const Extent redo = redo_area(change.fabric(), layout, index);
+  erase(pool, change.fabric(), {redo.address, redo.address + redo.size});
+  change.fabric().fence();
   put_state(layout, index, {.generation = state.generation}, change.edit_line(state_line(layout, index)));
 }
 

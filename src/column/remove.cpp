@@ -72,13 +72,12 @@ class Doomed {
             .tail = unless_damaged([&] { return committed_tail(owner.ring, owner.tail()); },
                                    owner.tail() + owner.ring.capacity()),
             .used_bytes =
-                unless_damaged([&] { return bytes_ever_written(*holding_); }, owner.ring.entry.extent.size)};
+                unless_damaged([&] { return bytes_ever_written(*holding_); }, owner.ring.entry.extent.size),
+            .has_redo = phase_of(owner.grant().cargo) == Phase::redo};
   }
 
   void release(const Deletion& deletion, bool certain) {
     if (!deletion.begun) return;
-    if (certain && phase_of(holding_->hold().grant().cargo) == Phase::redo)
-      std::ignore = attempt([&] { erase_redo_area(*holding_); });
     const std::shared_ptr<Holding> holding = std::move(holding_);
     Hold hold = holding->take_hold();
     Grant outcome = hold.grant();

@@ -116,6 +116,38 @@ TEST_F(Transactions, RemovingADomainErasesItsRedoArea) {
   EXPECT_EQ(contents(), std::string(area.size, '\0'));
 }
 
+TEST(Transaction, ADeletionCutShortAtAnyStepLeavesNoPendingRedoBehind) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene;
+    Peer& writer = scene.join();
+    Peer& deleter = scene.join();
+    const Table next = scene.join().table;
+    const Domain plain = writer.table.domain("plain", kPage).value();
+    const detail::DomainIndex index = scene.entry("plain").index;
+    const auto writing = writer.process.async([&] {
+      Guard guard = plain.lock().value();
+      std::ignore = guard.write_all(std::array{Write{0, bytes("a secret")}});
+    });
+    EXPECT_TRUE(scene.world.run_until([&] {
+      return phase_of(read_record(scene.world.memory(), scene.world.layout(), index).cargo) ==
+             detail::Phase::redo;
+    }));
+    writer.process.kill(sim::Fate::lost);
+    writer.process.revoke();
+    scene.world.run_for(10ms);
+
+    const bool struck =
+        scene.crash(deleter, step, sim::Fate::lost, [&] { std::ignore = deleter.table.remove("plain"); });
+    next.remove_all(Texts{"plain"}).value();
+    next.domain("other", kPage).value();
+    const detail::Extent area = redo_area(scene.world.memory(), scene.world.layout(), index);
+    std::string text(area.size, '?');
+    scene.world.memory().load(area.address, into(0, text).into);
+    EXPECT_EQ(text, std::string(area.size, '\0'));
+    return struck;
+  });
+}
+
 TEST(Transaction, ARegionTooSmallForRedoAreasSaysSo) {
   Scene scene(1, {.peers = 2, .domains = 100, .size = 1 << 20});
   const Domain domain = scene.join().table.domain("plain").value();
