@@ -108,6 +108,7 @@ class Domain:
     @property
     def size(self) -> int: ...
     def lock(self, timeout: float | None = ...) -> Guard: ...
+
     def grow(self, size: int, timeout: float | None = ...) -> None:
         """Takes the lock, and makes the domain at least `size` bytes. It keeps all that it holds."""
 

@@ -41,7 +41,7 @@ class Check : public ::testing::Test {
   std::vector<Fault> faults() const { return check_region(file.path(), {}, Scope::table_and_rows).faults; }
 
   const test::TemporaryRegion file;
-  const Region region{file.path()};
+  const Region region{file.path(), {}, Intent::write};
   const Layout& layout = region.layout;
 };
 

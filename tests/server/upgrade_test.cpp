@@ -1,4 +1,6 @@
 // A server's first start on a file: one that version 1 served, and one that was used by path.
+#include <sysexits.h>
+
 #include <sys/uio.h>
 
 #include "fablock/column.hpp"
@@ -109,7 +111,9 @@ TEST_F(Version1, WithAGapInItsLogIsRefusedAndLosesNothingThatItsPagesHad) {
   const std::string path = unpack("region");
   zero(path, (128 << 10) + 10 * 4096, 64);
   EXPECT_THAT(opening(path), fails_with(Errc::refused, "damaged"));
-  ASSERT_EQ(Command({"restore", path}).child().wait(), 0);
+  // Format 1 kept no note of restores.
+  ASSERT_EQ(Command({"restore", path}).child().wait(), EX_USAGE);
+  ASSERT_EQ(Command({"restore", "--above", "0", path}).child().wait(), 0);
   expect_whole(path);
 }
 

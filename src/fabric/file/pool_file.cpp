@@ -48,6 +48,8 @@ PoolFile::~PoolFile() {
 }
 
 void PoolFile::upgrade(const std::function<void()>& add_checks) {
+  if (medium_.intent() == Intent::read)
+    fail(Errc::invalid_argument, medium_.path(), " is open only to be read");
   if (checked_) return;
   const std::scoped_lock one_thread(upgrading_);
   const ByteLock one_process(medium_, kFormatLockByte);
