@@ -20,7 +20,7 @@ void noting_damage(Census& census, Seat seat, Read&& read) {
 
 Seats Census::worth_reading(std::span<const Seat> seats) const {
   Seats wanted = idle() ? Seats() : Seats(seats.begin(), seats.end());
-  if (record.owned || record.biased) wanted.push_back(record.seat);
+  if (record.owned || record.favours()) wanted.push_back(record.seat);
   return wanted;
 }
 

@@ -1,7 +1,10 @@
 // The protocol. A domain has a `record` of its owner, a `claim` and a `door` for the splitter, a `bell` that
 // waiters ring, and a `slot` for each seat. The record's `cursor` goes round the seats.
 //
-//   lock    take a new request number;  try to enter, by the cheapest way
+//   lock    take a new request number, and try the cheapest way in:
+//             a favourite, which has had the last few grants, only checks that the claim is still its own
+//             over a network, dash: take all the splitter's steps in one round trip, and then see who won
+//             otherwise read the record, and if it is free run the splitter
 //           loop:  slot = waiting;  ring the bell, once for each holder
 //                  r = record
 //                  if r names my request, or r is free and I win its splitter: enter
@@ -13,6 +16,10 @@
 //                       and otherwise whoever rang lately
 //           record = owned by the heir;  with none, open the door, and then record = free
 //           slot = idle
+//
+// A peer sits in a `seat`, and one stay there is a `life`. A revoked life can write no more, and is `swept`
+// once the survivors have freed all that it held. A holder that is `serving` commits other peers' rows too.
+// A comment in [brackets] marks a step that tests/sim/removal takes out, to see that a test notices.
 //
 // I1  At most one peer enters on each opening of the door. Only the owner or the one repairer opens it, and
 //     before it frees the record.
@@ -67,7 +74,7 @@ Visit HandoverLock::visit(const Call& call) {
 
 bool HandoverLock::lock(const Call& call) {
   require_room();
-  if (first_try(call)) return true;
+  if (first_try()) return true;
   attempt_.visit.contended = true;
   attempt_.visit.since = view_.now();
   const bool queues = call.manner != Manner::look;
@@ -81,7 +88,7 @@ bool HandoverLock::lock(const Call& call) {
     if (pace.expired()) return queues && last_try();
 
     if (!queues || !announce(pace)) pace.pause(view_.index(), record_);
-    if (look() && enters()) return true;
+    if (poll() && try_enter()) return true;
     if (record_.holder_epoch() != pace.epoch())
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
     if (!out_of_patience()) continue;
@@ -90,47 +97,48 @@ bool HandoverLock::lock(const Call& call) {
   }
 }
 
-bool HandoverLock::first_try(const Call& call) {
+bool HandoverLock::first_try() {
   const Tuning tuning = view_.tuning();
   const Record last = record_;
   if (last.favours() && !tuning.network()) {
     // While that record stands, a challenger is under way.
-    return splitter_.come_back(last, attempt_.request) || (look_twice() && enters(record_ == last));
+    return splitter_.come_back(last, attempt_.request) || (poll_twice() && try_enter(record_ == last));
   }
   splitter_.reset();
   if (tuning.network() && !turned_away_) {  // [dash-unseen]
     if (dash()) return true;
     // A holder with no queue behind it has most often gone a round trip later, which spares both a ring.
-    const bool lone_holder = !record_.owned && !record_.biased && !view_.load_bell().rung();
-    return lone_holder && !member_.platform.expired(call.deadline) && dash();
+    const bool lone_holder = !record_.owned && !record_.favours() && !view_.load_bell().rung();
+    return lone_holder && !member_.platform.expired(attempt_.deadline) && dash();
   }
-  // A moving cursor shows recent waiters. A look at the claim is then cheaper than the collisions it
-  // prevents.
+  // A moving cursor shows recent waiters, whose claims this one might spoil.
   if (tuning.reads_ahead() && !turned_away_ && last.cursor == 0) {  // [claim-unseen]
     splitter_.claim_unseen(last.holder_epoch());
-    if (look() && !record_.owned) return enters();
+    if (poll() && !record_.owned) return try_enter();
     splitter_.reset();
     return false;
   }
-  return look_twice() && enters(tuning.reads_ahead() || record_.cursor != 0);
+  if (!poll_twice()) return false;
+  const bool busy = tuning.is_busy(record_.epoch - last.epoch, view_.now() - hold_.since);
+  return try_enter(tuning.reads_ahead() || record_.cursor != 0 || busy);
 }
 
 // Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
 bool HandoverLock::last_try() {
   withdraw();
-  if (look_twice() && enters()) return true;
+  if (poll_twice() && try_enter()) return true;
   withdraw();
   // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
   // [brief-repair]
   Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
-  if (stuck() && repair(brief) && look() && enters()) return true;
+  if (stuck() && repair(brief) && poll() && try_enter()) return true;
   view_.mark("lock.gave_up");
   return false;
 }
 
 // False if the record is in the middle of a write, or must be read again. A waiter also asks for the slots
 // that it would look at first if it were the heir. They must not be older than the record (I5).
-bool HandoverLock::look() {
+bool HandoverLock::poll() {
   const Tuning tuning = view_.tuning();
   std::optional<Record> record;
   if (tuning.network()) {
@@ -162,7 +170,7 @@ void HandoverLock::see(const Record& record) {
 }
 
 // On the record just seen.
-bool HandoverLock::enters(bool look_first) {
+bool HandoverLock::try_enter(bool look_first) {
   if (record_.owned) return record_.seat == view_.me() && record_.request == attempt_.request;  // [granted]
   if (!view_.tuning().network()) return splitter_.wins(record_, attempt_.request, look_first);
   if (splitter_.won(record_)) return splitter_.admits(record_);
@@ -174,7 +182,7 @@ bool HandoverLock::dash() {
   const std::optional<Record> met = splitter_.dash(attempt_.request);
   if (!met) return false;
   see(*met);
-  return record_.owned ? enters() : splitter_.admits(record_);  // [dash-admitted]
+  return record_.owned ? try_enter() : splitter_.admits(record_);  // [dash-admitted]
 }
 
 // Says "waiting" in the slot, and then rings once for each holder. False if there was nothing new to say.
@@ -306,7 +314,7 @@ bool HandoverLock::wanted() {
 
 void HandoverLock::release(const Grant& outcome) {
   // A dash has read the bell, unless a favourite's slot came after.
-  const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.biased;
+  const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.favours();
   if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));  // [prompt]
   view_.complete();
 }

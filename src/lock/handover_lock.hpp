@@ -56,13 +56,13 @@ class HandoverLock final : public DomainLock {
   };
 
   bool lock(const Call& call);
-  bool first_try(const Call& call);
+  bool first_try();
   bool last_try();
-  bool look();
+  bool poll();
   // A record caught changing is most often just being freed.
-  bool look_twice() { return look() || look(); }
+  bool poll_twice() { return poll() || poll(); }
   void see(const Record& record);
-  bool enters(bool look_first = true);
+  bool try_enter(bool look_first = true);
   bool dash();
   bool announce(const Pace& pace);
   void drop_lost_claim();

@@ -69,30 +69,29 @@ void Pace::pause(DomainIndex index, const Record& record) {
   roster_ticket_ = roster.changed.ticket();
 }
 
-// A look sleeps for its answer. But every look loads the server, so only those near their turn look at once.
+// A look sleeps for its answer. But every look loads the server, so only the next in turn looks at once.
 Duration Pace::pause_over_a_network(Duration still) {
-  constexpr int kNear = 2;
   constexpr int kEagerRoundTrips = 32;
-  dozing_ = grants_ahead_ > kNear;
+  dozing_ = grants_ahead_ > 1;
   // A stall of the server inflates the measured round trip for a while, and an heir must not sleep on that.
   const Duration round_trip = member_.pool.costs().access;
-  const Duration until_turn = std::min<Duration>((grants_ahead_ - kNear) * round_trip, 8ms);
+  const Duration until_turn = std::min<Duration>((grants_ahead_ - 1) * round_trip * 3 / 2, 16ms);
   return still < kEagerRoundTrips * round_trip ? until_turn : std::max(until_turn, long_nap(still));
 }
 
-// A yield would lose the core for a whole slice. So it spins through a short stall, and after that sleeps
-// until about its turn, since a thread that has slept gets its core back soon.
+// A yield would lose the core for a whole slice. So it spins through a short stall, and after that only naps.
+// The scheduler wakes a thread on time as long as it uses less than its share of the core.
 Duration Pace::pause_in_a_crowd(Duration still, Time now) {
   constexpr Duration kShortStall = 500us;
   constexpr Duration kLongestSpin = 1ms;
-  constexpr Duration kHeirsSpin = 300us;
+  constexpr Duration kShortestNap = 150us;
   constexpr Duration kHandOver = 18us;
   // Its thread's other tasks must not wait for a spin.
-  const bool may_spin = !member_.platform.in_task();
-  if (may_spin && !dozing_ && still < kShortStall && now - began_ < kLongestSpin) return {};
-  if (may_spin && grants_ahead_ <= 1 && still < kHeirsSpin) return {};
+  if (!member_.platform.in_task() && !dozing_ && still < kShortStall && now - began_ < kLongestSpin)
+    return {};
   dozing_ = still < kLongStillness;
-  return std::max({(grants_ahead_ - 1) * kHandOver, std::min<Duration>(still / 8, 1ms), long_nap(still)});
+  return std::max(kShortestNap,
+                  dozing_ ? std::min<Duration>(grants_ahead_ * kHandOver, 1ms) : long_nap(still));
 }
 
 // It spins while the lock is moving, then offers its core, then sleeps.

@@ -20,11 +20,11 @@ class Pace {
   // Whether it sleeps until its turn, so that a grant before then would have to wait for it.
   bool dozing() const { return dozing_; }
 
+  Epoch epoch() const { return epoch_; }
   // The lock has changed hands.
   void moved() { still_since_.reset(); }
   // The same, to that epoch, and the cursor has so many seats to pass before the waiter's.
   void moved(Epoch epoch, std::uint32_t seats_ahead);
-  Epoch epoch() const { return epoch_; }
 
  private:
   Duration pause_over_a_network(Duration still);

@@ -13,6 +13,7 @@ bool holds_or_repairs(Roster& roster, Seat seat, const Slot& slot, const Record&
 }
 
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
+// A dash leaves poor hints, too, so a long hold would be met by needless repairs.
 bool any_slot_accounts_for(DomainView& view, const Record& record) {
   Roster& roster = view.member().roster;
   std::vector<Seat> seats = roster.present_seats();
@@ -39,7 +40,7 @@ bool accounted_for(DomainView& view, const Record& record, Seat& likely) {
     return holds_or_repairs(view.member().roster, seat, slot, record);
   };
   if (accounts(likely)) return true;
-  if ((record.owned || record.biased) && accounts(record.seat)) return true;
+  if ((record.owned || record.favours()) && accounts(record.seat)) return true;
   if (!record.owned && accounts(view.read_door().seat())) return true;
   return accounts(view.read_claim().seat());
 }
@@ -225,6 +226,7 @@ bool Repair::finish() {
   }
 
   view_.mark(holder_died_ ? "repair.dead_holder" : "repair.no_holder");
+  // Somebody may have held the holder's epoch, so even a free record goes past it.
   Record next{.epoch = stuck_.holder_epoch() + 1,  // [skip-epoch]
               .seat = view_.me(),
               .dirty = stuck_.dirty || holder_died_,  // [sticky]

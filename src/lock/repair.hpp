@@ -10,7 +10,8 @@
 //              record = owned by the first waiter from the cursor on,  or open the door and record = free
 //              slot = not repairing
 //
-// The last writes go through a repair life. A flag keeps others out only until that life is revoked.
+// Seats only break the tie between repairers. The last writes go through a `repair life`: a second access to
+// the memory, which others can revoke without ending the peer's own. A flag keeps them out only until then.
 #pragma once
 
 #include "lock/domain_view.hpp"

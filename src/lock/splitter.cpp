@@ -49,11 +49,11 @@ std::optional<Record> Splitter::dash(Request request) {
     slot.request = request;
     slot.entry = Entry::dashing;
   });
-  claim_ = {0, view_.me()};
+  claim_ = {0, view_.me()};  // The seat alone tells claims apart.
   view_.write_claim(claim_);
   const auto record = view_.read_record_later();  // [record-first]
   const auto door = view_.read_door_later();
-  view_.write_door(Sign::blank());
+  view_.write_door(Sign::blank());  // Open for no record.
   view_.request_claim();
   view_.request_bell();
   view_.fence();

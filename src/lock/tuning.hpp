@@ -17,6 +17,11 @@ class Tuning {
 
   // After this many grants in a row, a peer may come back without the splitter.
   bool favours(unsigned streak) const { return !network() && streak >= 4; }
+  // Whether so many grants in that time make a look at the claim cheaper than the collisions that it
+  // prevents.
+  bool is_busy(std::uint64_t grants, Duration span) const {
+    return grants > 0 && span / grants < 10'000 * costs_.access;
+  }
   // How many slots the cursor may pass in one release, and how many come with each look of a waiter.
   int cursor_stride() const { return network() ? 64 : 1; }
   int slots_with_a_look() const { return network() ? 8 : 0; }

@@ -52,6 +52,9 @@ class Platform {
   virtual void sleep_until(Time time) = 0;
   // Lets another runnable thread have the core.
   virtual void yield() = 0;
+  // Runs `wait`, at whose end the calling thread takes no core from another. Only for the library's own
+  // threads.
+  virtual void wait_politely(const std::function<void()>& wait) { wait(); }
 
   // Sleeps while `word` holds `expected`, until wake() or the deadline. It may return early.
   virtual void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) = 0;

@@ -101,6 +101,15 @@ void SystemPlatform::yield() {
   std::this_thread::yield();
 }
 
+// Only for the wait, since a thread's policy passes to those that it starts.
+void SystemPlatform::wait_politely(const std::function<void()>& wait) {
+  const sched_param none{};
+  const bool lowered =
+      !in_task() && sched_getscheduler(0) == SCHED_OTHER && sched_setscheduler(0, SCHED_BATCH, &none) == 0;
+  wait();
+  if (lowered) sched_setscheduler(0, SCHED_OTHER, &none);
+}
+
 void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
   if (Interruption* const interruption = Interruption::current())
     deadline = interruption->before_sleep(*this, word, deadline);

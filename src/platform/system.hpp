@@ -13,6 +13,7 @@ class SystemPlatform : public Platform {
   bool expired(Time deadline) override;
   void sleep_until(Time time) override;
   void yield() override;
+  void wait_politely(const std::function<void()>& wait) override;
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void pause(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void wake(const std::atomic<std::uint32_t>* word) override;

@@ -14,7 +14,9 @@ constexpr Duration kSlowYield = 1ms;
 constexpr int kSlowYieldsOfACrowd = 2;  // One may be just a hiccup of the machine.
 constexpr Duration kCrowdedFor = 200ms;
 constexpr Duration kTurn = 1ms;  // Well short of a time slice, which could end inside a lock.
-// A convoy empties only if its members stay away for longer than it takes to serve them all.
+constexpr Duration kLookEvery = 40ms;
+constexpr Duration kLookEveryAfterAConvoy = 4ms;
+// A convoy empties only if its members stay away for as long as it takes to serve them all.
 constexpr Duration kLongestBackoffPerPeer = 1ms;
 constexpr int kBackoffsRemembered = 4;
 
@@ -41,21 +43,25 @@ void YieldPolicy::between_locks(Duration waited) {
   }
   if (now - last_unlock_.exchange(now) - waited > kTurn) turn_began_ = now;
   const Time yielded = last_yield_;
-  if (now - std::max(turn_began_.load(), yielded) > kTurn || now - yielded > kCrowdedFor / 5) yield();
+  const Duration look_every = now < backoff_until_.load() + kCrowdedFor ? kLookEveryAfterAConvoy : kLookEvery;
+  if (now - std::max(turn_began_.load(), yielded) > kTurn || now - yielded > look_every) yield();
 }
 
 // As on Ethernet: a pause of random length, which doubles each time that the caller comes back to a convoy.
 // The first costs nothing, so a caller that has other things to do never pauses.
 void YieldPolicy::back_off(const Convoy& convoy) {
   const bool again = convoy.joined < backoff_until_.load();
-  const Duration backoff =
-      again ? std::min(std::max(2 * backoff_.load(), convoy.waited), convoy.peers * kLongestBackoffPerPeer)
-            : 0ms;
-  const Duration pause = backoff / 4 + Duration(platform_.random() % (1 + backoff.count() * 3 / 2));
-  const Time end = platform_.now() + pause;
+  const Duration longest = convoy.peers * kLongestBackoffPerPeer;
+  const Duration backoff = again ? std::min(std::max(2 * backoff_.load(), convoy.waited), longest) : 0ms;
+  // Where the core is not crowded, the pause stays short until that has failed time after time. It is spent
+  // yielding, since a core that went idle would draw a busy program over from another, unseen.
+  const bool brief = !crowded() && backoff < longest;
+  const Duration mean = brief ? std::min(backoff, longest / 8) : backoff;
+  const Time end = platform_.now() + mean / 4 + Duration(platform_.random() % (1 + mean.count() * 3 / 2));
   backoff_ = backoff;
-  backoff_until_ = end + kBackoffsRemembered * std::max(backoff, convoy.waited);
+  backoff_until_ = end + kBackoffsRemembered * std::max(mean, convoy.waited);
   if (!again) return between_locks(convoy.waited);
+  while (brief && !crowded() && !platform_.expired(end)) yield();
   // A wait, unlike a sleep, ends when a binding wants to answer an interrupt.
   const std::atomic<std::uint32_t> never{0};
   while (!platform_.expired(end)) platform_.wait(never, 0, end);

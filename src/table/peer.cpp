@@ -237,7 +237,9 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
         next_beat = std::min(next_beat, noticed);
       }
     }
-    wake_keeper_.wait(ticket, next_beat);
+    // A holder that a beat pushed off a crowded core would stay off it for a whole slice.
+    const auto wait = [&] { wake_keeper_.wait(ticket, next_beat); };
+    member.yield_policy.crowded() ? platform_.wait_politely(wait) : wait();
   }
 }
 
