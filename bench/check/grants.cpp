@@ -15,14 +15,17 @@ void GrantCheck::add(const Event& call, const Rules& rules, Verdict& verdict) {
   ClockView& view = clocks_[call.clock];
   if (same_grant) return check_bypass(call, view, rules, verdict);
 
-  verdict.expect(call.epoch != epoch_ && call.granted >= view.held_until, Promise::exclusion, call,
-                 "granted while peer ", peer_, " held epoch ", epoch_);
-  verdict.expect(call.epoch >= epoch_ && call.granted >= view.last_called, Promise::order, call,
-                 "the epochs fell; the one judged before was ", epoch_);
-  // A peer whose history is lost may have come in between, and cleared the notice.
-  if (abandoned_ && rules.lost_peers.empty()) {
-    verdict.expect(call.dirty, Promise::dirty, call, "not told that peer ", peer_, " died in epoch ", epoch_);
-  }
+  const sim::Succession succession{
+      .last_epoch = epoch_,
+      .last_still_held = call.granted < view.held_until,
+      .last_came_later = call.granted < view.last_called,
+      // A peer whose history is lost may have come in between, and cleared the notice.
+      .last_unfinished = abandoned_ && rules.lost_peers.empty(),
+      .epoch = call.epoch,
+      .told_dirty = call.dirty};
+  succession.judge([&](bool kept, Promise promise, std::string_view complaint) {
+    verdict.expect(kept, promise, call, complaint, "; before it, peer ", peer_, " had epoch ", epoch_);
+  });
   verdict.dirty_grants += call.dirty ? 1 : 0;
   ++grants_;
   check_bypass(call, view, rules, verdict);
@@ -53,7 +56,8 @@ void GrantCheck::check_bypass(const Event& call, const ClockView& view, const Ru
   if (call.announced == Duration{}) return;
   const std::uint64_t passed = passed_since(call.announced);
   verdict.max_bypass = std::max(verdict.max_bypass, passed);
-  verdict.expect(passed <= rules.peers, Promise::bypass, call, "a waiter was passed ", passed, " times");
+  verdict.expect(sim::within_bypass_bound(passed, rules.peers), Promise::bypass, call, "a waiter was passed ",
+                 passed, " times");
 }
 
 void GrantCheck::count_streak(const Event& call, Verdict& verdict) {

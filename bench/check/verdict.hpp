@@ -8,15 +8,14 @@
 #include "check/event.hpp"
 #include "check/histogram.hpp"
 #include "platform/fail.hpp"
+#include "sim/check/grant_rules.hpp"
 
 namespace fablock::bench {
 
-// The five promises, then the columns' own, then that no call fails for a reason that faults cannot explain.
-enum class Promise : std::uint8_t { exclusion, order, dirty, reclaim, bypass, appends, errors };
+using sim::kReclaimLimit;
+using sim::Promise;
 inline constexpr std::array<std::string_view, 7> kPromiseNames{"exclusion", "order",   "dirty", "reclaim",
                                                                "bypass",    "appends", "errors"};
-
-inline constexpr Duration kReclaimLimit = std::chrono::milliseconds(250);
 
 struct Rules {
   std::uint32_t peers = 0;

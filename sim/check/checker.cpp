@@ -160,9 +160,9 @@ void Checker::count_bypasses(DomainIndex index, const Waiter& winner) {
                                 winner.thread->requested_at < waiter.announced_at;
     waiter.bypasses += decided_before ? 0 : 1;
     extremes_.merge({.bypasses = waiter.bypasses, .bypasses_from_call = ++waiter.bypasses_from_call});
-    if (waiter.bypasses <= waiter.peers) continue;
+    if (within_bypass_bound(waiter.bypasses, waiter.peers)) continue;
     waiter.peers = attendance_.seats_taken_since(waiter.horizon);
-    if (waiter.bypasses > waiter.peers) {
+    if (!within_bypass_bound(waiter.bypasses, waiter.peers)) {
       fail(fmt::format("promise 5: {} was passed {} times on domain {}, among {} peers", waiter.party,
                        waiter.bypasses, index, waiter.peers));
     }
@@ -176,9 +176,14 @@ void Checker::check_grant(const Party& party, DomainIndex index, const Grant& gr
                      grant.epoch, ledger.epoch));
   };
   const bool survived = ledger.owner && !revoked(*ledger.owner);
-  if (ledger.inside && survived) broken(fmt::format("promise 1: {} is still the owner", *ledger.owner));
-  if (ledger.inside && !grant.dirty) broken("promise 3: not told that the last owner died inside");
-  if (ledger.left_dirty && !grant.dirty) broken("promise 3: not told that the last owner left it dirty");
+  const Succession succession{.last_epoch = ledger.epoch,
+                              .last_still_held = ledger.inside && survived,
+                              .last_unfinished = ledger.inside || ledger.left_dirty,
+                              .epoch = grant.epoch,
+                              .told_dirty = grant.dirty};
+  succession.judge([&](bool kept, Promise promise, std::string_view complaint) {
+    if (!kept) broken(fmt::format("promise {}: {}", static_cast<int>(promise) + 1, complaint));
+  });
   if (grant.dirty && !ledger.left_dirty && !ledger.inside && !any_life_ended_) {
     broken("told dirty, though no life has ended");
   }

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "sim/check/attendance.hpp"
+#include "sim/check/grant_rules.hpp"
 
 namespace fablock::sim {
 
@@ -31,8 +32,6 @@ struct Extremes {
 
 class Checker {
  public:
-  static constexpr std::chrono::milliseconds kReclaimLimit{250};
-
   Checker(World& world, const FormatOptions& options,
           const detail::Protocol& lock = detail::default_protocol());
   Checker(const Checker&) = delete;
