@@ -76,18 +76,26 @@ TEST(Fairness, HoldsForAStalledWaiterWhoseRingADeadHolderErased) {
 }
 
 TEST(Fairness, HoldsForAJoinerWhoseRingALateClearingErased) {
-  Cluster cluster({.world = served()});
-  const Peer& holder = cluster.join();
-  Guard held = holder.lock();
-  detail::write_line(cluster.world.memory(), cluster.lines().bell(), {1});
-  std::optional<Asking> stalled;
-  holder.process.before_write(cluster.lines().bell(), [&] {
-    const Peer& joiner = cluster.join();
-    stalled.emplace(cluster.queue(joiner));
-    joiner.process.pause();
+  at_every_step([](std::uint64_t step) {
+    Cluster cluster({.world = served()});
+    const Peer& holder = cluster.join();
+    Guard held = holder.lock();
+    append(held, {}).value();  // So that the joiner finds an owner, and waits.
+    detail::write_line(cluster.world.memory(), cluster.lines().bell(), {1});
+    std::optional<Asking> stalled;
+    const auto join_and_stall = [&] {
+      const Peer& joiner = cluster.join();
+      if (!cluster.record().owned) return;
+      stalled.emplace(cluster.queue(joiner));
+      joiner.process.pause();
+    };
+    const bool struck =
+        cluster.interrupt(holder.process, step, join_and_stall, [&] { held.unlock().value(); });
+    if (stalled) {
+      EXPECT_LE(holder.take_turns(8, 200us).get(), 2);
+    }
+    return struck;
   });
-  held.unlock().value();
-  EXPECT_LE(holder.take_turns(8, 200us).get(), 2);
 }
 
 TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {

@@ -4,7 +4,7 @@
 namespace fablock::test {
 namespace {
 
-constexpr Duration kLimit = sim::Checker::kReclaimLimit;
+constexpr Duration kLimit = sim::kReclaimLimit;
 
 enum class Mishap { paused, killed, thread_stalled, cut_off };
 

@@ -7,7 +7,7 @@
 namespace fablock::test {
 namespace {
 
-constexpr Duration kLimit = sim::Checker::kReclaimLimit;
+constexpr Duration kLimit = sim::kReclaimLimit;
 
 // The beats and the batches of a network.
 constexpr sim::WorldOptions kSlowLinks{.stated_latency = detail::Latency{2ms, 30ns}};
