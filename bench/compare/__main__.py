@@ -5,7 +5,7 @@ import os
 
 from . import real_time, tables, valkey
 from .plots import plots
-from .runs import Runner, build_baseline
+from .runs import EFFORT, Runner, build_baseline
 
 PARTS = {
     part.__name__: part
@@ -17,6 +17,7 @@ PARTS = {
         tables.sizes,
         plots,
         real_time.round_trips,
+        real_time.one_domain,
         real_time.processes,
         real_time.process_faults,
         real_time.main_job,
@@ -36,8 +37,11 @@ def main() -> None:
     parser.add_argument(
         "--jobs", type=int, default=os.cpu_count(), help="simulations at a time; each may take 4 GB"
     )
+    parser.add_argument("--quick", action="store_true", help="one seed, and runs a tenth as long")
     options = parser.parse_args()
-    if {"simulated", "processes"} & set(options.only):
+    if options.quick:
+        EFFORT.seeds, EFFORT.share = (1,), 0.1
+    if {"simulated", "traces", "processes"} & set(options.only):
         build_baseline()
     for name in options.only:
         print(f"{PARTS[name](Runner(options.jobs))}\n", flush=True)

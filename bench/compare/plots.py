@@ -1,4 +1,4 @@
-"""The plots of the performance page."""
+"""Plots of the p99 wait in the simulator."""
 
 from collections.abc import Mapping
 
@@ -23,11 +23,11 @@ def plot(runner: Runner, path: str, label: str, loads: Mapping[float, str]) -> s
     axes.grid(alpha=0.3)
     axes.legend()
     picture.savefig(path, dpi=110)
-    return f"![p99 wait against {label}]({path.removeprefix('docs/')})"
+    return f"![p99 wait against {label}]({path})"
 
 
 def plots(runner: Runner) -> str:
-    """The p99 wait against load and against peers, written into docs/."""
+    """The p99 wait against load and against peers, written into build/."""
     rates = (0.1, 0.2, 0.4, 0.8, 1.2, 1.6, 2, 2.5, 3, 4)
     by_rate = {rate: f"--rate {rate}e6 --seconds {min(0.5, 0.4 / rate):.3f}" for rate in rates}
     by_peers = {
@@ -36,7 +36,7 @@ def plots(runner: Runner) -> str:
     }
     return "\n".join(
         [
-            plot(runner, "docs/p99-by-load.png", "million acquires a second", by_rate),
-            plot(runner, "docs/p99-by-peers.png", "peers", by_peers),
+            plot(runner, "build/p99-by-load.png", "million acquires a second", by_rate),
+            plot(runner, "build/p99-by-peers.png", "peers", by_peers),
         ]
     )

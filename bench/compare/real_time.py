@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .runs import SEEDS, Report, Runner, bench
+from .runs import EFFORT, Report, Runner, bench
 from .tables import (
     HEADER, RATE_AND_WAITS, RECOVERIES, TREES, WAITS_WITH_FAULTS, figure, markdown, rate_and_waits,
     side_by_side, spread,
@@ -29,7 +29,7 @@ def processes(_: Runner) -> str:
     reports: dict[tuple[Load, str], list[Report]] = {
         (load, lock): [] for load in LOADS for lock in load.locks
     }
-    for seed in SEEDS:
+    for seed in EFFORT.seeds:
         for (load, lock), runs in reports.items():
             runs.append(bench(lock, f"--fabric shm --seconds 3 {load.flags}", seed))
     columns = {
@@ -57,6 +57,7 @@ def main_job(_: Runner) -> str:
         "Idle cores": "",
         "Beside 4 busy programs": "--busy 4",
         "Beside 32 busy programs": "--busy 32",
+        "Columns truncated as they fill": "--consume",
         "One fault a second": "--faults kill,pause,restart --fault-rate 1 --seconds 10",
     }
     ways = [("fablock", "submit"), ("fablock", "append"), ("fablock", "lock"), ("tuned", "submit"),
@@ -70,17 +71,24 @@ def main_job(_: Runner) -> str:
     return markdown(["Load", "Lock", "Call", *RATE_AND_WAITS], rows)
 
 
+def one_domain(_: Runner) -> str:
+    """64 peers that all lock one domain, through a word server on this machine."""
+    case = ("fablock", "--fabric tcp --domains 1 --rate 8000 --seconds 2 --timeout-ms 200")
+    rates = figure(Runner(1).reports([case])[case], "acquires_per_s")
+    return f"64 peers take one domain {spread(rates)} times a second through a loopback server."
+
+
 def process_faults(_: Runner) -> str:
     """Real processes with one fault a second. It needs 32 idle cores."""
     flags = "--fabric shm --seconds 26 --faults kill,pause,restart --fault-rate 1"
-    runs = [bench("fablock", flags, seed) for seed in SEEDS]
+    runs = [bench("fablock", flags, seed) for seed in EFFORT.seeds]
     measures = {
         **WAITS_WITH_FAULTS,
         **RECOVERIES,
         "Private memory of a peer (MB)": "private_mb_per_peer",
     }
     rows = [[title, *(spread(figure([run], key)) for run in runs)] for title, key in measures.items()]
-    return markdown(["Measure", *(f"Seed {seed}" for seed in SEEDS)], rows)
+    return markdown(["Measure", *(f"Seed {seed}" for seed in EFFORT.seeds)], rows)
 
 
 def round_trips(_: Runner) -> str:

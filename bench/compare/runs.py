@@ -14,12 +14,27 @@ Item = TypeVar("Item")
 Value = TypeVar("Value")
 
 BUILD = Path("build")
-BASELINE_COMMIT = "5bf840a"
-SEEDS = (1, 2, 3)
+BASELINE_COMMIT = "988abf3"  # Release 0.1.0.
+
+
+@dataclass
+class Effort:
+    seeds: tuple[int, ...] = (1, 2, 3)
+    share: float = 1  # Of each run's length.
+
+    def length(self, seconds: float) -> str:
+        return f"{seconds * self.share:g}"
+
+
+EFFORT = Effort()
 
 
 def run(*command: str, excused: str = "") -> Report:
     """A run that finds a violation ends the comparison, unless it broke only the excused promise."""
+    command = tuple(
+        EFFORT.length(float(word)) if flag == "--seconds" else word
+        for flag, word in zip(("", *command), command)
+    )
     finished = subprocess.run(command, capture_output=True, text=True, check=False)
     report: Report = json.loads(finished.stdout or "{}")
     broken = {name for name, counts in report.get("promises", {}).items() if counts["broken"]}
@@ -29,7 +44,7 @@ def run(*command: str, excused: str = "") -> Report:
 
 
 def build_baseline() -> None:
-    folder = BUILD / "baseline"
+    folder = BUILD / BASELINE_COMMIT
     if not folder.exists():
         archive = subprocess.run(["git", "archive", BASELINE_COMMIT], capture_output=True, check=False)
         if archive.returncode != 0:
@@ -41,7 +56,7 @@ def build_baseline() -> None:
 
 def bench(lock: str, flags: str, seed: int) -> Report:
     """The lock named "baseline" is the library as it was at that commit."""
-    build, lock = (BUILD / "baseline/build", "fablock") if lock == "baseline" else (BUILD, lock)
+    build, lock = (BUILD / BASELINE_COMMIT / "build", "fablock") if lock == "baseline" else (BUILD, lock)
     command = [str(build / "bin/fablock-bench"), "--json", "--lock", lock, "--seed", str(seed)]
     # Its releases go by an earlier scan, so it has no bound on bypasses.
     return run(*command, *flags.split(), excused="bypass" if lock == "request" else "")
@@ -65,5 +80,5 @@ class Runner:
     def reports(self, cases: Iterable[tuple[str, str]]) -> dict[tuple[str, str], list[Report]]:
         """Each (lock, flags) with every seed. They take turns, so that a noisy minute hits them alike."""
         todo = list(dict.fromkeys(cases))
-        done = self.map(lambda job: bench(*job), [(*case, seed) for seed in SEEDS for case in todo])
-        return {case: [done[(*case, seed)] for seed in SEEDS] for case in todo}
+        done = self.map(lambda job: bench(*job), [(*case, seed) for seed in EFFORT.seeds for case in todo])
+        return {case: [done[(*case, seed)] for seed in EFFORT.seeds] for case in todo}

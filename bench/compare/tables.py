@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from .runs import BUILD, SEEDS, Report, Runner, bench, growth
+from .runs import BUILD, EFFORT, Report, Runner, bench, growth
 
 PUBLISHED = ("bakery", "tournament", "triangle", "request")
 TREES = ("tournament", "triangle")
@@ -85,7 +85,7 @@ def side_by_side(title: str, values: dict[str, list[float]], more_is_better: boo
     ]
 
 
-HEADER = ("Measure", "fablock", "Best published", "`tuned`", "Limit", "Baseline")
+HEADER = ("Measure", "fablock", "Best published", "`tuned`", "Limit", "0.1.0")
 
 
 def compare(runner: Runner, rows: Sequence[Row]) -> str:
@@ -133,8 +133,8 @@ def highest_rate(runner: Runner) -> str:
         return low
 
     locks = ("fablock", *TREES, "tuned", "ticket")
-    rates = runner.map(search, [(lock, seed) for lock in locks for seed in SEEDS])
-    values = {lock: [rates[lock, seed] for seed in SEEDS] for lock in locks}
+    rates = runner.map(search, [(lock, seed) for lock in locks for seed in EFFORT.seeds])
+    values = {lock: [rates[lock, seed] for seed in EFFORT.seeds] for lock in locks}
     return markdown(
         HEADER, [side_by_side("Highest rate with p99 ≤ 100 µs (M/s)", values, more_is_better=True)]
     )
@@ -142,10 +142,9 @@ def highest_rate(runner: Runner) -> str:
 
 def traces(runner: Runner) -> str:
     """Each kind of traffic that bench/traces/generate.py makes."""
-    subprocess.run(
-        [sys.executable, "bench/traces/generate.py", TRACES], stdout=subprocess.DEVNULL, check=True
-    )
-    rivals = (*TREES, "request", "tuned")
+    generate = [sys.executable, "bench/traces/generate.py", str(TRACES), "--seconds", EFFORT.length(0.5)]
+    subprocess.run(generate, stdout=subprocess.DEVNULL, check=True)
+    rivals = (*TREES, "request", "tuned", "baseline")
     rows = [
         Row(f"p99 wait, {path.stem.replace('_', ' ')} (µs)", f"--trace {path}", rivals=rivals)
         for path in sorted(Path(TRACES).glob("*.csv"))
@@ -187,11 +186,11 @@ def sizes(runner: Runner) -> str:
         "reclaim_ms": "Reclaim (ms)",
         "table_mb": "Table (MB)",
     }
-    done = runner.map(lambda job: growth(*job), [(*shape, seed) for shape in shapes for seed in SEEDS])
+    done = runner.map(lambda job: growth(*job), [(*shape, seed) for shape in shapes for seed in EFFORT.seeds])
     rows = [
         [
             *(f"{count:,}" for count in shape),
-            *(spread(done[(*shape, seed)][key] for seed in SEEDS) for key in columns),
+            *(spread(done[(*shape, seed)][key] for seed in EFFORT.seeds) for key in columns),
         ]
         for shape in shapes
     ]

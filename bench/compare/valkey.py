@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .runs import BUILD, SEEDS, Report, Runner, bench, run
+from .runs import BUILD, EFFORT, Report, Runner, bench, run
 from .tables import RATE_AND_WAITS, figure, markdown, rate_and_waits, spread
 
 SERVER = shutil.which(os.environ.get("VALKEY_SERVER", "valkey-server"))
@@ -55,7 +55,7 @@ def valkey(_: Runner) -> str:
         "Disk, uniform, 20,000/s": (True, "--rate 20000 --zipf 0"),
     }
     reports: dict[tuple[str, str, str], list[Report]] = {}
-    for seed, title, (system, api) in itertools.product(SEEDS, loads, CONTESTANTS):
+    for seed, title, (system, api) in itertools.product(EFFORT.seeds, loads, CONTESTANTS):
         reports.setdefault((title, system, api), []).append(measure(system, api, *loads[title], seed))
     rows = [
         [*names, *rate_and_waits(runs), spread(figure(runs, "cpu_us_per_append"))]
