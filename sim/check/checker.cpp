@@ -228,10 +228,10 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
     world_.note(fmt::format("{} releases domain {}{}", party, index, outcome.dirty ? ", dirty" : ""));
   }
   ledger.cargoes.push_back(outcome.cargo);
+  ledger.released_epoch = outcome.epoch;
   if (revoked(party)) return;
   ledger.inside = false;
   ledger.left_dirty = outcome.dirty;
-  ledger.released_epoch = outcome.epoch;
 }
 
 void Checker::made_durable(const Party& party, DomainIndex index) {
