@@ -46,7 +46,7 @@ bool Holding::keep(Hold hold, Time deadline) {
     alive.value();
     fail_deleted();
   }
-  existed_at_ = grant.epoch;
+  shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   hold_.emplace(std::move(hold));
   return true;
 }
@@ -106,12 +106,16 @@ void Holding::release(Grant outcome) {
   if (rest) work_in_turns(std::move(rest));
 }
 
+// Submitters only look at a held domain, and do not ring. So on a shared one it also stops unasked.
 void Holding::work_until_wanted(Time not_before) {
+  constexpr std::chrono::microseconds kLongestTurn{20};
+  const Time not_after = peer_->platform().now() + kLongestTurn;
   for (Chore step = std::exchange(chore, nullptr); step(*this);) {
-    if (peer_->platform().now() < not_before) continue;
+    const Time now = peer_->platform().now();
+    if (now < not_before) continue;
     hold_->request_bell();
     fabric().fence();
-    if (!hold_->wanted_locally() && !hold_->wanted()) continue;
+    if ((!shared_ || now < not_after) && !hold_->wanted_locally() && !hold_->wanted()) continue;
     chore = std::move(step);
     return;
   }
@@ -133,6 +137,7 @@ void Holding::work_in_turns(Chore rest) {
     for (Time asked = platform.now(); rest && acquire(asked + kChoresPatience); asked = platform.now()) {
       platform.mark("chore.turn", entry_.index);
       chore = std::move(rest);
+      shared_ = true;
       std::ignore = attempt([&] { work_until_wanted(platform.now() + (platform.now() - asked) / 4); });
       rest = std::exchange(chore, nullptr);
       Hold hold = take_hold();

@@ -89,6 +89,7 @@ class Holding {
   std::shared_ptr<Tie> tie_;
   std::shared_ptr<Notice> loss_notice_;
   Epoch existed_at_ = 0;
+  bool shared_ = false;  // Others have had the domain between this grant and the last.
   Blank blank_{*tenure_->member, entry_};
 };
 

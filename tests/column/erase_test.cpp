@@ -72,7 +72,7 @@ TEST(Erasing, ThatACrashCutShortIsFinishedByTheNextOwner) {
 
 // A truncation of many pages, with a second peer that has come to wait for the lock meanwhile.
 struct ContendedTruncation : testing::Test {
-  static constexpr std::size_t kPages = 32;
+  static constexpr std::size_t kPages = 256;
 
   ContendedTruncation() {
     while (column.append(bytes("secret" + pattern(1000)))) continue;
@@ -130,6 +130,17 @@ TEST_F(ContendedTruncation, DoesNotWaitForAHolderThatStaysAndIsFinishedByTheNext
   Guard kept = staying.get();
   ASSERT_TRUE(has_secret());
   truncate(kept).value();
+  EXPECT_FALSE(has_secret());
+}
+
+TEST_F(ContendedTruncation, LetsInAnAppendThatDoesNotQueue) {
+  guard.unlock().value();
+  theirs.domain().lock().value();
+  guard = column.domain().lock().value();
+  truncate(guard).value();
+  auto appending = queue_up([&] { return theirs.append(bytes("row")) && has_secret(); });
+  guard.unlock().value();
+  EXPECT_TRUE(appending.get());
   EXPECT_FALSE(has_secret());
 }
 
