@@ -52,3 +52,61 @@ back-off's memory cut to a quarter, or its cap to a tenth.
 What is left seems to be the bound itself. The hottest domain makes 64 grants in 1.5 ms, and a thread that loses its core
 is away for a tick of 4 ms. So each pre-emption of a waiter or a holder stops the domain, and that stops everybody. We
 inferred this from the settings that mattered, and have no profile of it. Offers avoid it, since their senders hold up nobody.
+
+# The second attempt
+
+This time we counted, for each grant that waited 0.7 ms or more for its heir, what the heir had been doing, and each hold that lasted as long.
+`bench/alternatives/waiting.patch` has the counters and the switches. Figures are from runs of 2 s on an otherwise idle 32-core AMD EPYC VM, whose host stole 0 to 3%.
+
+| In 2 s | Heir was napping | Had yielded | Was pre-empted | Holder was pre-empted |
+|---|---|---|---|---|
+| 4 busy programs, a run that held | 3 | 4 | 0 | 2 |
+| 4, a run that collapsed | 78 | 119 | 0 | 11 |
+| 32 | 490-520 | 30 | 9 | 50-70 |
+
+So the bound was not the whole story. Each column had a cause of its own.
+
+- **Yields.** Peers on quiet cores slept after a convoy. Their cores went idle, the kernel moved the busy programs there, and the peers woke to yield
+  in a queue beside a stranger that they had not seen. That started the next convoy.
+- **Naps.** A thread beside a busy program that only napped for 200 µs was never late in 1,821 naps. With a second such thread, and 100 µs of spinning
+  between naps, it was late 36 times in 802. Our heir's spin spent the credit that it needed to be woken.
+- **Holders** were pushed off their cores by our own heartbeats, and the busy program then got the core for a slice.
+
+| Design | 4 busy: p99, ms | 32 busy: thousands/s | 3% stolen: p99, ms | 256 on one domain, thousands/s |
+|---|---|---|---|---|
+| As it was, with erasing mended | 5.5, 417 | 275, 286 | 14 | |
+| No rest at all | 3,200 | | | |
+| Spinning through stalls, with no naps | 646 | 210 | | |
+| Everybody rests at the first convoy, with naps alone | 630, 680 | 255, 271 | 98 | |
+| Only a peer that was late, or is crowded, rests | 6.6-24 | 323 | 600, and once a collapse | 6 |
+| Quiet peers rest by yielding | 6.4-16 | 307-380 | 8.5, 16 | 4-15 |
+| The same, but sleeping | 81, 167 | 302 | 8.6 | 22-27 |
+| The same, with the full 1 ms a peer | | 317 | | 52-75 |
+
+The last four have the heartbeat wake as `SCHED_BATCH`. In a series of its own that took 32 busy from 277-304 to 380-400, and the pre-empted holders from 60-73 to 8-11.
+The choice is the third row from the end, which turns into the last when a quiet peer's back-off has doubled to its limit.
+
+Remembering a crowd through each rest made it last for ever: 64 processes stayed at half their rate after the busy programs had gone.
+
+| As built, three seeds | Result |
+|---|---|
+| Idle cores: p99 | 78-102 µs in five runs and 383 in one. The last release had 80-109, and no lock 44-50 |
+| 4 busy programs | 399,000/s, p99 6.8-19 ms |
+| 32 busy programs | 302,000-391,000/s |
+| 8% stolen | 354,000-366,000/s |
+| 256 processes on one domain | 42,000-52,000/s in the first second, then 68,000-78,000 |
+| 64 processes, after busy programs have ended | 87-91% in the first second, 101% in the next |
+
+## One domain through a server
+
+64 peers take one domain about 1,700 to 2,000 times a second on that machine, where 3,000 was wanted. The simulator shows 1.6 round trips for a hand-over, against a least of 1.5: the release's way
+out, half a poll, and the poll's way back. The round trip is the rest. It takes 210 µs with one idle peer and about 330 under this load, and 45% of a profile is the kernel switching and waking threads: the caller, its
+peer's I/O thread and the server's.
+
+| Waiters that poll at once | Round trips for an acquire | Grants a second: 8 busy cores / 32 idle |
+|---|---|---|
+| The next two, and others nap a round trip for each grant ahead | 17-19 | 1,540 / 1,700 |
+| **The next one, and others nap one and a half** | 10-11 | 2,060-2,700 / 1,700-1,900 |
+| None | 11 | 2,060 / 1,900 |
+
+With only 3 peers it is 2,000 too. A server that told a waiter of its grant would halve the hand-over, but it may offer only reads and writes.

@@ -26,3 +26,24 @@ row has been dropped, only until three more holders of that column have died.
 
 Erasing before the deletion would leave a live domain half empty after a crash. So the entry is first marked as deleted and erasing, and whoever recovers the catalogue finishes the job. The erasure
 runs under the catalogue's lock, since the extent must not be handed out meanwhile.
+
+## Erasing in turn with the waiters
+
+With 64 processes on idle cores, the plain lock's p99 went from 0.1 ms to 17-255 ms when erasing arrived. The benchmark drops half of a column
+twice a second, and zeroing half of the hottest takes about 3 ms. That queues every peer, and a full queue is slow to empty
+([convoys.md](convoys.md)). Our first test of this, on a shared machine, showed nothing: with the zeroing switched off the p99 was still 180-370 ms, and the
+last release had 150 ms or worse. Two later results did. In the simulator, columns too large to need truncating took the p99.9 at Zipf 1.2 from 230 to 53 µs. And
+on a quiet 32-core AMD EPYC VM, the change below, with no other, gave a p99 of 104 and 114 µs.
+
+| Option | Why not |
+|---|---|
+| Erase with no lock, in space reserved for it | Appenders need that space at once, and would wait for a paused eraser until it was revoked |
+| Pass the work on with the lock, to whoever holds it while nobody waits | The neatest, but it needs a bit in the record and a word in the head line, and both are full |
+| Move the head in small steps | A truncation would no longer be all or nothing |
+| A thread of the truncating peer | A process could exit with the work undone, and the thread is one more that can lose its core with the lock |
+| **The truncator erases until somebody waits, and its unlock takes further turns** | Chosen, and the only one built |
+
+Appends and submits only look at a held column, so the eraser never heard them, and blocking `append` kept a p99 of 2-46 ms. On a column that others use it now stops after 20 µs.
+
+A step is a page of zeros, or 512 KiB of a hole. A turn lasts at least a quarter as long as the wait before it, so that a slow queue cannot keep the unlock for long. The cost is in the promise: if the
+truncator dies between two turns, or another holder keeps the column for 250 ms, the bytes stay until the next truncation.

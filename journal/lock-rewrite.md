@@ -32,3 +32,18 @@ runs the splitter, so the states are a product.
 
 The folder did not get shorter. The rewrite took out two heuristics and eight files, and visits, serving, repair lives and
 the new ways of waiting put more back: 2,324 lines became about 2,600.
+
+## A second try at deleting
+
+We switched off five more, in the simulator, and kept them all. So the folder is still longer than before the rewrite.
+
+| Without | Effect |
+|---|---|
+| The last claimer's early questions | None on the floors. The `bursts` trace loses 1.4%, which puts it over 5% behind the last release |
+| The second dash | Uniform load over a 2 ms network: the median goes from 4.2 to 5.3 ms |
+| Reading all slots over a network before a repair | None in short holds. Behind a long one every waiter starts needless repairs |
+| The sweep's hints | When 255 of 256 peers die, reclaiming takes 570 ms in place of 73 |
+| Leaving dead seats' slots out of a repair | The same case: 600 ms |
+
+The estimate of others' traffic came back, as one comparison. Without it `bursts` had twice the repairs, and a p99 of 15.1 µs where the last release had 13.8.
+Listening would take the p99 at 3 M/s from 98-104 µs to 44, but the floor holds without it.
