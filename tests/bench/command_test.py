@@ -180,7 +180,7 @@ def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, l
     ("--fabric shm --lock ticket", "simulator"),
     ("--fabric shm --lock home", "simulator"),
     ("--lock home --faults kill", "cannot recover"),
-    ("--busy 2", "needs real processes"),
+    ("--busy 2", "need real processes"),
     ("--fabric shm --servers 2", "need --fabric tcp or sim"),
     ("--fabric tcp --faults server", "needs --mirrors 3"),
     ("--prepare", "need --fabric tcp://"),
