@@ -113,3 +113,50 @@ happened to pick the real holder as its heir. Each of the five now has a test th
 
 The first test of a stall at every step used a new seed for each step. Seeds number the steps differently, so some were
 never hit. Now a whole sweep has one seed, and there are twelve sweeps.
+
+## The largest searches
+
+None found a violation. `CALLS` counts all peers' calls, and `REPAIRS` those begun while faults go on. The three rows
+with `VICTIM` together cover a revocation of any seat. Each search used one core of a busy 32-core AMD EPYC VM, and at
+most 30 GB:
+
+```console
+$ GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PAN_FLAGS=-O2 PAN_OPTIONS=-w28 spec/check ARGUMENTS
+```
+
+| Arguments | Million states | Seconds |
+|---|---:|---:|
+| `lock PEERS=2 CALLS=4 KILLS=1 REPAIRS=2` | 1,122 | 2,190 |
+| `lock PEERS=3 CALLS=3 KILLS=1 REPAIRS=1 VICTIM=0` | 532 | 1,370 |
+| `lock PEERS=3 CALLS=3 KILLS=1 REPAIRS=1 VICTIM=1` | 535 | 1,430 |
+| `lock PEERS=3 CALLS=3 KILLS=1 REPAIRS=1 VICTIM=2` | 532 | 1,470 |
+| `lock PEERS=3 CALLS=3 KILLS=0 REPAIRS=2` | 726 | 1,680 |
+| `lock PEERS=3 CALLS=2 KILLS=1 REPAIRS=2` | 468 | 1,130 |
+| `lock PEERS=2 CALLS=2 KILLS=2 REPAIRS=2` | 48 | 73 |
+| `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 DAMAGE` | 59 | 84 |
+| `lock PEERS=2 CALLS=5 KILLS=1 REPAIRS=0 BYPASS OLD_RINGS` | 97 | 161 |
+| `lock PEERS=2 CALLS=4 KILLS=0 REPAIRS=2 BYPASS OLD_RINGS` | 45 | 56 |
+| `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 PROGRESS OLD_RINGS` | 45 | 62 |
+| `lock PEERS=3 CALLS=2 KILLS=1 REPAIRS=1 PROGRESS OLD_RINGS` | 66 | 118 |
+| `lock PEERS=2 CALLS=2 KILLS=2 REPAIRS=1 PROGRESS TORN_SLOTS` | 39 | 45 |
+| `offer HOLDERS=1 HOLDS=2 ROWS=2 WINDOW=2 KILLS=1` | 22 | 43 |
+| `cell WORDS=8 WRITES=3 CRASHES=2` | 180 | 1,250 |
+| `cell WORDS=6 WRITES=4 CRASHES=2` | 50 | 179 |
+| `cell WORDS=4 WRITES=5 CRASHES=3` | 6 | 15 |
+
+`-w` sizes the hash table, and affects only time and memory. It was 29 for the first row, 27 for the sixth, and 26 for
+those under 200 million states.
+
+The bypass bound is thus proved only for two peers. With three, `CALLS=5 KILLS=0 REPAIRS=0 BYPASS TIMEOUTS=0 OLD_RINGS`
+had met no violation in 869 million states and 41 minutes, and did not finish.
+
+Three removals take too long for the test suite:
+
+```console
+$ spec/check lock PEERS=2 CALLS=2 KILLS=1 REPAIRS=2 DAMAGE WITHOUT=RECORD_AFTER_OUTSIDE
+$ spec/check lock PEERS=2 CALLS=6 KILLS=0 REPAIRS=0 BYPASS WITHOUT=CLEARING_THE_BELL_BEFORE_SLOTS
+$ spec/check lock PEERS=3 CALLS=5 KILLS=0 REPAIRS=0 BYPASS TIMEOUTS=0 WITHOUT=STOPPING_THE_CURSOR_AT_THE_HEIR  # 7 GB
+```
+
+A search takes 24 bytes of memory for each state. The three batches in which the lock's model reorders accesses are the unseen claim's reads, the
+splitter's two writes and a release's reads of slots.
