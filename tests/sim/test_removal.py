@@ -18,7 +18,7 @@ def remove(*arguments):
 
 @pytest.mark.parametrize("removal, finding", [
     ("the door is not looked at", "promise [12]"),
-    ("guard.cpp write: without fabric.flush", "promise 2"),
+    ("redo.cpp post_writes: without fabric.flush", "promise 2"),
     ("a dead holder leaves it clean", "promise 3|corrupt"),
     ("a new life forgets its seat's death", "promise [34]|corrupt"),
     ("the cursor stands still", "promise 5"),

@@ -17,6 +17,7 @@ ACCESS_FILES = (
     "src/table/*",
     "src/catalogue/*",
     "src/column/*",
+    "src/raw/*",
     "src/offer/*",
     "src/submit/*",
 )
