@@ -25,10 +25,13 @@ A low priority for the checkpoint's thread was not tried: it holds the inode's l
 mirror that was as busy. Now pieces grow to 4 MiB as the checkpoint falls behind, each piece earns the writers room (`pace.hpp`), and only a mirror that has been calm for 2 s
 takes over. A lone server on disk then gave 7.9 M accesses/s in batches of 800, and 8.4 M/s in batches ten times as large.
 
+On an idle machine of the same kind, three runs at 1 M accesses/s on disk then had a p99 of 3.8 to 4.4 ms, where it had been 10 to 31. **The longest wait was still 52 to 56 ms.** A stall of the server
+for that long would have held up 250 batches and shown in the p99, so it strikes only some clients. Where we could trace it, on a crowded machine, such waits fell in a client's second and third batches. We did not find its cause.
+
 ## Processor time
 
 A third of the core's time was cache misses that the code prefetched. The program had no prefetch instruction: GCC takes a function that only prefetches for one with no effect.
-With that mended, holes remembered, and no allocation for a message, `--memory` went from 3.7-4.3 to 5.4-6.5 M accesses/s. Version 0.1.0 had 8.7 on four threads over a mapped
+With that mended, holes remembered, and no allocation for a message, `--memory` went from 3.7-4.3 to 5.4-6.5 M accesses/s. The idle machine gave only 4.4 to 5.0, and 3.2 to 3.4 on disk, with no run of the old code beside it. Version 0.1.0 had 8.7 on four threads over a mapped
 file. Matching that needs reads off the core's thread, which was not built.
 
 Under `submit`, a leader's time follows runs and not rows. With TLS, 32 peers and three mirrors, it used 2.2 cores at 100,000 rows a second, and 2.2 at 594,000. Over half is the kernel
@@ -36,6 +39,9 @@ sending and waking threads. So entries leave four times in a commit's time and n
 
 On separate machines, 64 peers opening at once kept a stripe down for minutes. Handshakes shared the sockets' threads with the mirrors' heartbeats, and clients gave up calls that the server
 went on answering. Handshakes now have a thread, which skips such calls, and the leader's connections to its mirrors have another.
+
+`lock` by 64 peers on one domain makes 1,640 to 1,680 grants a second there. The simulator shows 1.9 round trips for each, and a real one takes about 250 us, over the three threads that it wakes.
+On the crowded machine, spinning for the answer gave 2,290 against 2,170 to 2,330. Fewer looks, with one thread for the sockets, gave 2,500 against 1,680. Neither reached 3,000, and neither was kept.
 
 ## Calls over slow links
 
