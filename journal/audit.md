@@ -252,3 +252,6 @@ six clients each. `dead_after` was 500 ms. These runs came before the last two f
 | Is cut off from the peers | 860, 437, 502 |
 | Is paused | 246, 399 |
 | Is destroyed | 443 |
+
+On one machine with a load average of 60 to 130, reclaim took 370 ms once on a mapped region, 328 ms once through proxies, and 223 ms
+once on a direct one. The cause was not found. 192 further timings on those three, under the same load, were all within 51 ms.
