@@ -50,6 +50,8 @@ void YieldPolicy::between_locks(Duration waited) {
 // As on Ethernet: a pause of random length, which doubles each time that the caller comes back to a convoy.
 // The first costs nothing, so a caller that has other things to do never pauses.
 void YieldPolicy::back_off(const Convoy& convoy) {
+  // Where nobody else has wanted the core, the wait was for a long hold, and a pause would not help.
+  if (!crowded() && shared_until_.load() < convoy.joined) return;
   const bool again = convoy.joined < backoff_until_.load();
   const Duration longest = convoy.peers * kLongestBackoffPerPeer;
   const Duration backoff = again ? std::min(std::max(2 * backoff_.load(), convoy.waited), longest) : 0ms;
