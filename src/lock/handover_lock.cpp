@@ -119,7 +119,8 @@ bool HandoverLock::first_try() {
     return false;
   }
   if (!poll_twice()) return false;
-  const bool busy = tuning.is_busy(record_.epoch - last.epoch, view_.now() - hold_.since);
+  const bool busy =
+      tuning.is_busy(record_.epoch - last.epoch, view_.now() - hold_.since, member_.roster.live_count());
   return try_enter(tuning.reads_ahead() || record_.cursor != 0 || busy);
 }
 

@@ -19,8 +19,9 @@ class Tuning {
   bool favours(unsigned streak) const { return !network() && streak >= 4; }
   // Whether so many grants in that time make a look at the claim cheaper than the collisions that it
   // prevents.
-  bool is_busy(std::uint64_t grants, Duration span) const {
-    return grants > 0 && span / grants < 10'000 * costs_.access;
+  bool is_busy(std::uint64_t grants, Duration span, std::uint32_t peers) const {
+    const Duration repair = 12 * costs_.access + std::min(peers, 64U) * costs_.next_line;
+    return grants > 0 && span / grants < 96 * repair;
   }
   // How many slots the cursor may pass in one release, and how many come with each look of a waiter.
   int cursor_stride() const { return network() ? 64 : 1; }
