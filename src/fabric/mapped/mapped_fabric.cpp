@@ -1,5 +1,6 @@
 #include "fabric/mapped/mapped_fabric.hpp"
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -18,6 +19,14 @@ struct ThreadPort {
   Cache cache;
   MappedBacking backing;
   MappedShim shim;
+};
+
+// A detached thread leaves its id to one that never joined it. This orders their uses of a port.
+struct IdHandover {
+  IdHandover() { threads_ended.load(std::memory_order_acquire); }
+  ~IdHandover() { threads_ended.fetch_add(1, std::memory_order_release); }
+
+  static inline std::atomic<std::uint64_t> threads_ended{0};
 };
 
 class MappedFabric final : public Fabric {
@@ -77,6 +86,7 @@ class MappedFabric final : public Fabric {
 
   // Thread ids are reused, and their ports with them.
   ThreadPort& find_port() {
+    static thread_local const IdHandover handover;
     const std::scoped_lock lock(mutex_);
     return ports_.try_emplace(std::this_thread::get_id(), access_, spec_).first->second;
   }
