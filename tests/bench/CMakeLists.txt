@@ -11,4 +11,5 @@ foreach(suite ${suites})
   set_tests_properties(bench_${suite} PROPERTIES TIMEOUT 900 ENVIRONMENT
                        "FABLOCK_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONDONTWRITEBYTECODE=1")
 endforeach()
-set_tests_properties(bench_chaos PROPERTIES RUN_SERIAL TRUE)
+# It is long, and asserts only safety, so it starts early and beside the others.
+set_tests_properties(bench_chaos PROPERTIES PROCESSORS 8 COST 900)
