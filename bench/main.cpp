@@ -163,7 +163,7 @@ void complete(const CLI::App& app, Command& command) {
   if (app.count("--peers") == 0 && !settings.trace.empty()) settings.peers = 0;
   if (app.count("--api") == 0 && settings.workers > 1) settings.api = Api::append;
   if ((settings.busy != 0 || settings.steal_percent != 0) && settings.simulated()) {
-    throw CLI::ValidationError("each of --busy and --steal needs real processes: give --fabric shm or tcp");
+    throw CLI::ValidationError("--busy and --steal need real processes: give --fabric shm or tcp");
   }
   complete_servers(app, settings);
   const bool served = settings.fabric.starts_with("tcp://");
