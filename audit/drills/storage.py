@@ -87,7 +87,7 @@ def two_lost_mirrors_need_a_restore(drill: Drill) -> None:
             mirror.launch()
         status = eventually(lambda: str(visit_as_newcomer(cluster.url).returncode), passing=("69",))
         drill.expect("a newcomer", status, str(REFUSED))
-        run_command("restore", cluster.url, check=True)
+        run_command("restore", "--above", before, cluster.url, check=True)
         epoch, dirty = visit_as_newcomer(cluster.url).stdout.split()
         drill.expect("once restored", [int(epoch) > before, dirty], [True, "1"])
         drill.expect("the rows", run_command("cat", cluster.url, "rows").stdout, "kept")

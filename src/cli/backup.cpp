@@ -57,8 +57,8 @@ int backup(const BackupArguments& arguments) {
   }
   for (const std::string& name : done.held)
     print(fmt::format("{}: copied while it was held, as a crash would have left it\n", name));
-  print(fmt::format("copied {} domains to {}; `fablock restore` makes a region of it\n", done.domains,
-                    arguments.file));
+  print(fmt::format("copied {} domain{} to {}; `fablock restore` makes a region of it\n", done.domains,
+                    done.domains == 1 ? "" : "s", arguments.file));
   return EX_OK;
 }
 

@@ -16,7 +16,7 @@
 #include "fabric/word/url.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
-#include "restore/notes.hpp"
+#include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
 
@@ -116,7 +116,10 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
   std::string addresses;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
     const auto [process, url] = start_server(servers, stripe, [&] {
-      return detail::word::Server({.region = arguments.region, .memory = arguments.memory, .stripe = stripe});
+      return detail::word::Server({.region = arguments.region,
+                                   .memory = arguments.memory,
+                                   .stripe = stripe,
+                                   .note_keeper = detail::lone_note_keeper(arguments.region)});
     });
     const std::string address = url.substr(detail::word::kScheme.size());
     fmt::print("server {} is process {}, at {}\n", stripe, process, address);
@@ -128,12 +131,13 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
 void start_mirrors(Processes& servers, const ClusterArguments& arguments, const detail::Label& label,
                    const std::string& url) {
   for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
-    const detail::word::ServerOptions options{
+    detail::word::ServerOptions options{
         .region = mirror::local_file(arguments.region, number), .listen = "", .memory = arguments.memory};
     if (mirror::needs_filling(options.region)) mirror::create_blank_file(options, label);
     if (detail::read_label(detail::Medium(options.region)).id != label.id) {
       fail(Errc::bad_region, options.region, " is a mirror of another region: move it away");
     }
+    options.note_keeper = detail::mirror_note_keeper(options.region);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process = start_server(servers, stripe, [&] {
                               return mirror::Servers(options, {url, number, stripe});
@@ -155,7 +159,6 @@ detail::Label find_region(const ClusterArguments& arguments) {
                               .dead_after = 250ms,
                               .stripes = arguments.servers};
   Table::format(arguments.region, options).value();
-  detail::NoteFiles(arguments.region).link();
   const detail::Medium file(arguments.region);
   detail::Label label = detail::read_label(file);
   label.mirrored = arguments.mirrors != 1U;

@@ -9,7 +9,7 @@
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/system.hpp"
-#include "restore/notes.hpp"
+#include "restore/region_notes.hpp"
 #include "server/server.hpp"
 
 namespace fablock::cli {
@@ -45,19 +45,21 @@ void save_rows(const std::string& path, std::span<const TakenRow> rows) {
 }
 
 // A region that refuses to be looked at is out of service already.
-void refuse_early(const std::string& region, const OpenOptions& open, RestoreNotes& notes,
+void refuse_early(const std::string& region, const OpenOptions& open, NoteFiles& here,
                   const RestoreOptions& options) {
   const auto pool = attempt([&] { return open_pool(region, open); });
-  const Result<> restorable =
-      pool ? attempt([&] { require_restorable(system_platform(), **pool, notes, options); }) : Result<>();
+  if (!pool) return;
+  RegionNotes notes(here, **pool);
+  const Result<> restorable = attempt([&] { require_restorable(system_platform(), **pool, notes, options); });
   if (!restorable.is(Errc::refused) && !restorable.is(Errc::bad_region)) restorable.value();
 }
 
 Restored restore_region(const RegionArguments& region, const RestoreOptions& options) {
   const bool remote = word::is_remote(region.path);
-  NoteFiles notes(region.path);
+  NoteFiles here(region.path);
   Restored restored;
   const auto rewrite = [&](Pool& pool, auto...) {
+    RegionNotes notes(here, pool);
     restored = restore_table(system_platform(), pool, notes, options);
   };
   std::optional<word::LocalServers> servers;
@@ -65,7 +67,7 @@ Restored restore_region(const RegionArguments& region, const RestoreOptions& opt
     servers.emplace(
         word::ServerOptions{.region = region.path, .secret_file = region.options.secret_file, .threads = 1});
   const std::string name = servers ? servers->url() : region.path;
-  refuse_early(name, region.options, notes, options);
+  refuse_early(name, region.options, here, options);
   word::is_remote(name) ? word::restore_pool(name, region.options, rewrite)
                         : restore_file(name, region.options, rewrite);
   return restored;
@@ -87,8 +89,9 @@ void report(const RestoreArguments& arguments, const Restored& restored,
   for (const Loss& loss : restored.losses)
     print((loss.domain.empty() ? "" : loss.domain + ": ") + loss.what + '\n');
   if (saved_to) print(fmt::format("the rows that were taken out are in {}\n", *saved_to));
-  print(fmt::format("restored {}: every life is revoked, {} domains are dirty, and epochs go on above {}\n",
-                    arguments.region.path, restored.domains, restored.floors.epoch));
+  print(fmt::format("restored {}: every life is revoked, {} {} dirty, and epochs go on above {}\n",
+                    arguments.region.path, restored.domains,
+                    restored.domains == 1 ? "domain is" : "domains are", restored.floors.epoch));
 }
 
 int restore(const RestoreArguments& arguments) {

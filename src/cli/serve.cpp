@@ -10,7 +10,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
-#include "restore/notes.hpp"
+#include "restore/region_notes.hpp"
 #include "server/mirror/servers.hpp"
 
 namespace fablock::cli {
@@ -70,7 +70,6 @@ void announce(const word::ServerOptions& options, const std::string& url, bool m
 }
 
 int serve(ServeArguments& arguments) {
-  detail::NoteFiles(arguments.options.region).link();
   word::ServerOptions& options = arguments.options;
   options.report = [](const std::string& news) { complain("word server: " + news); };
   allow_many_connections();
@@ -91,8 +90,11 @@ int serve(ServeArguments& arguments) {
       constexpr timespec kPause{0, 100'000'000};
       return sigtimedwait(&stops, nullptr, &kPause) > 0;
     };
-    return mirror::await_file(options, place, stopped) ? run(mirror::Servers(options, place)) : EX_OK;
+    if (!mirror::await_file(options, place, stopped)) return EX_OK;
+    options.note_keeper = detail::mirror_note_keeper(options.region);
+    return run(mirror::Servers(options, place));
   }
+  options.note_keeper = detail::lone_note_keeper(options.region);
   if (!arguments.stripe) return run(word::LocalServers(options));
   options.stripe = *arguments.stripe;
   return run(word::Server(options));

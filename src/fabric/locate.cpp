@@ -93,6 +93,12 @@ std::vector<DiskUse> disk_use(Pool& pool) {
   return {DiskUse::of(file.descriptor(), file.path())};
 }
 
+std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const std::byte> request) {
+  auto* const served = dynamic_cast<word::WordPool*>(&pool);
+  if (served == nullptr) return {};
+  return served->ask_note_keepers(request);
+}
+
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts) {
   check_hosts(spec, hosts);

@@ -17,6 +17,10 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
 // One for a file, one for each stripe's present server, and none for a device.
 std::vector<DiskUse> disk_use(Pool& pool);
 
+// Each stripe's answer from whatever keeps the restores' notes beside its server's file. None without
+// servers.
+std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const std::byte> request);
+
 // Makes a pool, whose memory may hold anything, and has `fill` write its table. Nobody can open it before
 // `fill` has returned. Without `overwrite` it fails with Errc::already_exists rather than destroy anything.
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,

@@ -5,7 +5,7 @@
 #include "platform/system.hpp"
 #include "region/header.hpp"
 #include "restore/margins.hpp"
-#include "restore/notes.hpp"
+#include "restore/region_notes.hpp"
 #include "table/assemble.hpp"
 
 namespace fablock {
@@ -18,13 +18,23 @@ void require_above(const std::string& region, const FormatOptions& options, std:
        " went, so give the highest that was granted as --above (", why, ")");
 }
 
+// A note that cannot be written fails the format here, while the region still works.
+Recalled recall(const std::string& region, NoteFiles& here, std::uint64_t table_id) {
+  if (!region.starts_with("tcp://")) return here.recall(table_id);
+  const std::shared_ptr<Pool> pool = open_pool(region, {});
+  RegionNotes notes(here, *pool);
+  const Recalled noted = notes.recall(table_id);
+  if (noted.complete) notes.keep(table_id, noted.floors);
+  return noted;
+}
+
 Floors past_old_table(const std::string& region, const FormatOptions& options, NoteFiles& notes,
                       const Result<OldTable>& old) {
   if (!old) {
     require_above(region, options, old.error().what());
     return past_lost_writes(notes.left_beside().value_or(Floors{}), options.epochs_above);
   }
-  const Recalled noted = notes.recall(old->id);
+  const Recalled noted = recall(region, notes, old->id);
   const Floors known = old->floors.raised_to(noted.floors);
   if (old->latest && old->floors.epoch >= noted.floors.epoch)
     return past_live_table(known, options.epochs_above);
@@ -47,7 +57,7 @@ void format_region(const std::string& region, const FormatOptions& options,
   const Layout layout = plan_layout(system_platform(), options, default_protocol());
   NoteFiles notes(region);
   Floors floors = past_live_table({}, options.epochs_above);
-  std::optional<std::uint64_t> replaced;
+  std::uint64_t replaced = 0;
   if (options.overwrite && has_had_a_table(region)) {
     const Result<OldTable> old = attempt([&] { return read_old(region); });
     if (old.is(Errc::unavailable)) old.value();
@@ -56,10 +66,12 @@ void format_region(const std::string& region, const FormatOptions& options,
   } else if (const std::optional<Floors> left = notes.left_beside(); left && options.overwrite) {
     floors = past_lost_writes(*left, options.epochs_above);
   }
-  create_pool(
-      region, pool_spec(layout, options), options.overwrite,
-      [&](Pool& pool) { format_table(pool, layout, default_protocol(), floors); }, options.hosts);
-  notes.begin(layout.salt(), floors, replaced);
+  const auto fill = [&](Pool& pool) {
+    if (options.overwrite) RegionNotes(notes, pool).begin(layout.salt(), floors, replaced);
+    format_table(pool, layout, default_protocol(), floors);
+  };
+  create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts);
+  notes.begin(layout.salt(), floors);
 }
 
 }  // namespace detail

@@ -63,12 +63,13 @@ void share_like_region(const fs::path& note, const Descriptor& file) {
   fchmod(file.get(), region.st_mode & DEFFILEMODE);
 }
 
-bool write_note(const fs::path& path, Note note) {
+// Each version gets a new inode, so an older one that is written over it is known for a copy.
+bool write_note(const fs::path& path, Note note, bool original) {
   std::string fresh = path.string() + ".XXXXXX";
   const Descriptor file(mkostemp(fresh.data(), O_CLOEXEC));
   if (!file) return false;
   share_like_region(path, file);
-  note.inode = inode_of(file);
+  note.inode = original ? inode_of(file) : 0;
   note.checksum = note.sum();
   if (write(file.get(), &note, sizeof note) == sizeof note && fsync(file.get()) == 0 &&
       rename(fresh.c_str(), path.c_str()) == 0) {
@@ -76,6 +77,13 @@ bool write_note(const fs::path& path, Note note) {
   }
   unlink(fresh.c_str());
   return false;
+}
+
+void raise_note(const fs::path& path, const Floors& floors, bool original) {
+  const std::optional<Found> found = read_note(path);
+  if (found && !write_note(path, {found->note.table_id, found->note.floors.raised_to(floors)}, original))
+    fail(Errc::system, "cannot replace ", path.string(),
+         ", which later restores would trust: free some space, run this as its owner, or delete it");
 }
 
 std::vector<fs::path> files_in(const fs::path& folder) {
@@ -103,17 +111,15 @@ fs::path state_folder() {
   return home != nullptr && *home != '\0' ? fs::path(home) / ".local/state/fablock" : fs::path();
 }
 
-NoteFiles::NoteFiles(const std::string& region) {
+NoteFiles::NoteFiles(const std::string& region, Vouch vouch) : vouch_(vouch) {
   std::error_code unknown;
   if (region.starts_with("tcp://") || fs::is_character_file(region, unknown)) return;
   file_ = fs::weakly_canonical(fs::absolute(region, unknown), unknown);
   if (!file_.empty()) beside_ = fs::path(file_) += kSuffix;
 }
 
-NoteFiles::~NoteFiles() = default;
-
 std::vector<fs::path> NoteFiles::search() const {
-  std::set<fs::path> notes;
+  std::set<fs::path> notes{beside_};
   for (const fs::path& file : files_in(file_.parent_path())) {
     if (file.extension() == kSuffix) notes.insert(file);
   }
@@ -137,7 +143,7 @@ std::optional<Floors> NoteFiles::left_beside() const {
   return found ? std::optional(found->note.floors) : std::nullopt;
 }
 
-Recalled NoteFiles::recall(std::uint64_t table_id) {
+Recalled NoteFiles::recall(std::uint64_t table_id) const {
   Recalled recalled{.floors = left_beside().value_or(Floors{})};
   const fs::path own = own_note(table_id);
   std::vector<fs::path> paths = search();
@@ -146,34 +152,36 @@ Recalled NoteFiles::recall(std::uint64_t table_id) {
     const std::optional<Found> found = read_note(path);
     if (!found || found->note.table_id != table_id) continue;
     recalled.floors = recalled.floors.raised_to(found->note.floors);
-    if (found->original && path != own) recalled.complete = true;
+    if (found->original && path != own && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
   }
   return recalled;
 }
 
-bool NoteFiles::keep(std::uint64_t table_id, const Floors& floors) {
-  const Note note{table_id, floors};
+void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
   const std::vector<fs::path> paths = originals(table_id);
-  bool kept = true;
-  for (const fs::path& path : paths) kept = write_note(path, note) && kept;
-  if (!beside_.empty() && std::ranges::count(paths, beside_) == 0) write_note(beside_, note);
+  for (const fs::path& path : paths) raise_note(path, floors, vouch_ == Vouch::yes);
+  if (std::ranges::count(paths, beside_) == 0) {
+    const std::optional<Found> other = read_note(beside_);
+    if (other && other->note.table_id != table_id) outdate(other->note.table_id);
+    begin(table_id, floors);
+  }
   link();
   if (const fs::path own = own_note(table_id); !own.empty()) {
     std::error_code optional;
     fs::create_directories(own.parent_path(), optional);
-    write_note(own, note);
+    write_note(own, {table_id, floors}, /*original=*/false);
   }
-  return kept;
 }
 
-void NoteFiles::begin(std::uint64_t table_id, const Floors& floors,
-                      std::optional<std::uint64_t> replaced) const {
-  if (!beside_.empty()) {
-    write_note(beside_, {table_id, floors});
-  } else if (replaced) {
-    // Through a server, it is not known which of several copies was formatted.
-    if (const auto paths = originals(*replaced); paths.size() == 1) write_note(paths[0], {table_id, floors});
+void NoteFiles::outdate(std::uint64_t table_id) const {
+  const std::optional<Found> beside = read_note(beside_);
+  for (const std::uint64_t id : {table_id, beside ? beside->note.table_id : table_id}) {
+    for (const fs::path& path : originals(id)) raise_note(path, {}, /*original=*/false);
   }
+}
+
+void NoteFiles::begin(std::uint64_t table_id, const Floors& floors) const {
+  if (!beside_.empty()) write_note(beside_, {table_id, floors}, vouch_ == Vouch::yes);
 }
 
 void NoteFiles::link() const {

@@ -1,8 +1,11 @@
 // Remembers how high restores have raised a table, in a small file beside the region's. It is made with the
 // region, so a restore that finds none knows that earlier ones may have been forgotten.
 //
-// A note names its own inode, so one that came back with a backup is known for a copy. A restore of a copy,
-// or through a server, finds the original's note in the same folder or by a link in the user's state folder.
+// A note names its own inode, so one that came back with a backup is known for a copy. A restore of a copy
+// finds the original's note in the same folder or by a link in the user's state folder.
+//
+// Only an original note is trusted to be complete. So before an epoch is granted, whoever raises the epochs
+// must raise each such note too, or outdate it, which leaves it a lower bound.
 #pragma once
 
 #include <filesystem>
@@ -14,19 +17,24 @@ namespace fablock::detail {
 // $XDG_STATE_HOME/fablock, or ~/.local/state/fablock. Empty if neither variable is set.
 std::filesystem::path state_folder();
 
-class NoteFiles final : public RestoreNotes {
+class NoteFiles {
  public:
-  // `region` is a path or a URL.
-  explicit NoteFiles(const std::string& region);
-  ~NoteFiles() override;
+  // Whether the notes that it finds and writes may count as complete. For a URL they never do.
+  enum class Vouch : std::uint8_t { no, yes };
 
-  Recalled recall(std::uint64_t table_id) override;
-  bool keep(std::uint64_t table_id, const Floors& floors) override;
+  // `region` is a path or a URL.
+  explicit NoteFiles(const std::string& region, Vouch vouch = Vouch::yes);
+
+  Recalled recall(std::uint64_t table_id) const;
+  // This and the next fail if a note that a later restore would trust cannot be written.
+  void keep(std::uint64_t table_id, const Floors& floors) const;
+  // For that table, and for the one that the note beside the file names.
+  void outdate(std::uint64_t table_id) const;
+  // For a new table, once outdate() has been called for the old.
+  void begin(std::uint64_t table_id, const Floors& floors) const;
 
   // What the note beside the file says, of whichever table.
   std::optional<Floors> left_beside() const;
-  // For a new table, which takes over the notes of the one that it replaces.
-  void begin(std::uint64_t table_id, const Floors& floors, std::optional<std::uint64_t> replaced) const;
   // Lets this user's restores find the note from elsewhere, if there is a state folder.
   void link() const;
 
@@ -36,6 +44,7 @@ class NoteFiles final : public RestoreNotes {
 
   std::filesystem::path file_;    // Empty for a URL or a device.
   std::filesystem::path beside_;  // The same.
+  Vouch vouch_;
 };
 
 }  // namespace fablock::detail

@@ -23,14 +23,13 @@ Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& fou
   const Recalled noted = notes.recall(layout.salt());
   const Floors known = found.raised_to(noted.floors);
   const Floors floors = past_lost_writes(known, above);
-  const auto require_above = [&](std::string_view why) {
-    if (above) return;
-    fail(Errc::invalid_argument, why, ", so give the highest epoch that was granted as --above; that is ",
+  if (!noted.complete && !above) {
+    fail(Errc::invalid_argument,
+         "no note can say how high earlier restores raised the epochs, so give the highest epoch that was "
+         "granted as --above; that is ",
          known.epoch, " or more, unless a restore printed a higher one");
-  };
-  if (!noted.complete) require_above("no note is left to say how high earlier restores raised the epochs");
-  if ((!rehearsal || !above) && !notes.keep(layout.salt(), rehearsal ? noted.floors : floors))
-    require_above("this user may not write the note of how high restores have raised the epochs");
+  }
+  if (!rehearsal || noted.complete) notes.keep(layout.salt(), rehearsal ? noted.floors : floors);
   return floors;
 }
 

@@ -43,8 +43,8 @@ class RestoreNotes {
   virtual ~RestoreNotes() = default;
 
   virtual Recalled recall(std::uint64_t table_id) = 0;
-  // False if a note that a later restore would trust cannot be written.
-  virtual bool keep(std::uint64_t table_id, const Floors& floors) = 0;
+  // Fails if a note that a later restore would trust cannot be written.
+  virtual void keep(std::uint64_t table_id, const Floors& floors) = 0;
 };
 
 // Fails if a restore would. For a region that is still in service, which a failed restore would shut.

@@ -74,9 +74,9 @@ class Server::Parts {
     };
     consensus_ = options_.make_consensus ? options_.make_consensus(loop_, sockets_, file_->disk(), store)
                                          : make_lone(store);
-    front_end_.emplace(
-        loop_, sockets_, *consensus_,
-        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections});
+    front_end_.emplace(loop_, sockets_, *consensus_,
+                       server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections,
+                                               options_.note_keeper});
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.

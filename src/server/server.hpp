@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,8 @@ struct ServerOptions {
   // Hears what an operator should know. Any thread may call it.
   std::function<void(const std::string&)> report = [](const std::string&) {};
   MakeConsensus make_consensus{};  // Empty for a lone server.
+  // Answers clients' requests about the restores' notes, which mean nothing to the server.
+  std::function<std::vector<std::byte>(std::span<const std::byte>)> note_keeper{};
 };
 
 // Serves one stripe from threads of its own.

@@ -68,7 +68,7 @@ def test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again(tmp_pat
     in_cluster(tmp_path / "pool", f"""
         for name in a b; do echo row $name | fablock append $FABLOCK_REGION $name; done
         fablock backup $FABLOCK_REGION {backup}""")
-    fablock("restore", backup)
+    fablock("restore", "--above", 100, backup)
     output = in_cluster(backup, "for name in a b; do fablock cat $FABLOCK_REGION $name; done")
     assert b"row a\nrow b\n" in output
 

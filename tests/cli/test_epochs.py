@@ -1,12 +1,15 @@
 """No restore or format grants an epoch or a position again. Where it cannot tell, it asks."""
+import contextlib
 import json
 import os
 import pathlib
+import re
 import shutil
+import subprocess
 
 import pytest
 
-from harness import EX_USAGE, fablock
+from harness import EX_USAGE, FABLOCK, fablock
 
 SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
 REGION_AT = 2 << 20
@@ -103,13 +106,82 @@ def test_a_format_over_a_file_that_is_cut_short_asks(pool, size):
     assert_asks("init", "--force", pool, *SHAPE)
 
 
-def test_a_served_region_asks_too_and_its_file_is_formatted_above_its_epochs(regions, tmp_path):
+def test_a_served_region_asks_too_and_its_file_is_formatted_above_its_epochs(regions):
     region = regions(True)
     fablock("restore", region)
     highest = append(region)
-    shutil.rmtree(tmp_path / "state")
+    note(region.path).unlink()
     assert_asks("restore", region)
     assert_higher(append(region), highest)
     region.close()
     fablock("init", "--force", region.path, *SHAPE)
     assert_higher(append(region.path), highest)
+
+
+@contextlib.contextmanager
+def serving(*arguments):
+    """Gives the URL that a server or a cluster prints."""
+    with subprocess.Popen([FABLOCK, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield next(found[0] for line in server.stdout if (found := re.search(r"tcp://[\d.:+,]+\d", line)))
+        finally:
+            server.terminate()
+
+
+@contextlib.contextmanager
+def on_another_machine(tmp_path):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path / "another state"))
+        yield
+
+
+@pytest.fixture
+def file(tmp_path):
+    """A region for servers, with a backup beside its folder."""
+    path = tmp_path / "live" / "pool"
+    path.parent.mkdir()
+    (tmp_path / "backup").mkdir()
+    fablock("init", path, *SHAPE)
+    append(path)
+    fablock("backup", path, tmp_path / "backup/pool")
+    return path
+
+
+def test_a_lone_servers_note_hears_of_restores_from_another_machine(file, tmp_path):
+    with serving("serve", file, "--listen", "127.0.0.1:0") as url, on_another_machine(tmp_path):
+        fablock("restore", "--above", 2**44, url)
+        fablock("restore", url)
+        highest = append(url)
+    put_back(file)
+    fablock("restore", file)
+    assert_higher(append(file), highest)
+
+
+@pytest.mark.parametrize("mirrors, command", [
+    (1, ["init", "--force", *SHAPE]), (3, ["init", "--force", *SHAPE]), (3, ["restore"])])
+def test_a_note_that_another_machine_has_outdated_is_not_trusted(file, mirrors, command, tmp_path):
+    with serving("cluster", file, "--mirrors", mirrors, "--peers", 0) as url, on_another_machine(tmp_path):
+        fablock(*command, "--above", 2**44, url)
+        highest = append(url)
+    put_back(file)
+    assert_asks("restore", file)
+    assert_asks("init", "--force", file, *SHAPE)
+    fablock("restore", "--above", highest[0], file)
+    assert_higher(append(file), highest)
+
+
+def test_a_note_that_no_server_keeps_does_not_speak_for_a_url(file, tmp_path):
+    (tmp_path / "server").mkdir()
+    moved = shutil.copy(file, tmp_path / "server")
+    with contextlib.ExitStack() as stack:
+        with on_another_machine(tmp_path):
+            url = stack.enter_context(serving("serve", moved, "--moved", "--listen", "127.0.0.1:0"))
+        assert_asks("restore", url)
+
+
+def test_a_format_outdates_the_notes_of_copies(pool, tmp_path):
+    copy = shutil.copy(tmp_path / "backup/pool", tmp_path / "copy")
+    fablock("restore", copy)
+    fablock("init", "--force", "--above", 2**44, pool, *SHAPE)
+    put_back(pool)
+    assert_asks("restore", pool)

@@ -47,15 +47,16 @@ TEST(FormattingAgain, RepeatsNoEpochOrPositionAndAsksIfItCannotReadThem) {
   EXPECT_GT(rig.column("x").append(bytes("newer")).epoch, next.epoch);
 }
 
-TEST(Restoring, WithNowhereToKeepItsNoteNeedsTheHighestEpoch) {
+TEST(Restoring, IsRefusedEarlyIfItWouldLeaveItsNoteBehind) {
   Rig rig;
   rig.notes.works = false;
-  const auto refusal = detail::attempt([&] {
-    require_restorable(detail::system_platform(), *detail::open_pool(rig.path(), {}), rig.notes, {});
-  });
-  EXPECT_THAT(refusal.error().what(), HasSubstr("--above"));
-  rig.restore(std::uint64_t{1} << 45);
-  EXPECT_GT(rig.column("x").append(bytes("row")).epoch, std::uint64_t{1} << 45);
+  for (const auto above : {std::optional<std::uint64_t>(), std::optional(std::uint64_t{1} << 45)}) {
+    const auto refusal = detail::attempt([&] {
+      require_restorable(detail::system_platform(), *detail::open_pool(rig.path(), {}), rig.notes, {above});
+    });
+    EXPECT_THAT(refusal.error().what(), HasSubstr("cannot write the note"));
+  }
+  EXPECT_EQ(rig.column("x").append(bytes("row")).epoch, 1);
 }
 
 TEST(Restoring, WorksAThousandTimes) {

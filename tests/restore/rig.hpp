@@ -33,9 +33,9 @@ Texts texts_of(const Reader& column, Range range = {}) {
 class NotesInMemory final : public detail::RestoreNotes {
  public:
   detail::Recalled recall(std::uint64_t table_id) override { return {floors[table_id], true}; }
-  bool keep(std::uint64_t table_id, const detail::Floors& kept) override {
-    if (works) floors[table_id] = kept;
-    return works;
+  void keep(std::uint64_t table_id, const detail::Floors& kept) override {
+    if (!works) detail::fail(Errc::system, "cannot write the note");
+    floors[table_id] = kept;
   }
 
   bool works = true;

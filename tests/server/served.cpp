@@ -1,7 +1,7 @@
 #include "tests/server/served.hpp"
 
 #include <fcntl.h>
-#include "restore/notes.hpp"
+#include "restore/region_notes.hpp"
 
 namespace fablock::test {
 namespace {
@@ -29,7 +29,6 @@ Served::Served(const FormatOptions& format, ServerOptions options)
     : region_(format), options_(std::move(options)), servers_(format.stripes) {
   options_.threads = 2;
   options_.log_bytes = 4 << 20;
-  detail::NoteFiles(path()).link();  // As `fablock serve` does.
   for (std::uint32_t stripe = 0; stripe < format.stripes; ++stripe) {
     addresses_.push_back(private_address());
     start(stripe);
@@ -49,6 +48,7 @@ void Served::start(std::uint32_t stripe, const std::string& file) {
   options.stripe = stripe;
   options.moved = true;  // As with a snapshot of the whole disk, the file alone shows nothing.
   options.listen = addresses_[stripe];
+  options.note_keeper = detail::lone_note_keeper(options.region);
   servers_[stripe] = std::make_unique<Server>(options);
 }
 

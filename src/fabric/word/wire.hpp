@@ -39,8 +39,9 @@ enum class Verb : std::uint8_t {
   // These need no attach. The mirrors define their fields.
   status,
   mirror,  // The connection is another mirror's from here on.
-  // This needs an attach.
+  // These need an attach.
   disk_use,  // -> DiskUse
+  note,      // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest.

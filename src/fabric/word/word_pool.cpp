@@ -94,6 +94,19 @@ std::vector<DiskUse> WordPool::disk_use() {
   return disks;
 }
 
+// One after another, since stripes may share a note.
+std::vector<Bytes> WordPool::ask_note_keepers(View request) {
+  Bytes wrapped = message(Verb::note);
+  put_bytes(wrapped, request);
+  std::vector<Bytes> answers;
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
+    const Ticket ticket = ask(stripe, wrapped);
+    const View answer = ticket->answer();
+    answers.emplace_back(answer.begin(), answer.end());
+  }
+  return answers;
+}
+
 void WordPool::revoke(Seat seat, Revocation revocation) {
   if (!start_revoking(seat, revocation)) return;
   // A short wait saves most callers a second call. But a heartbeat that waited for a stalled stripe would

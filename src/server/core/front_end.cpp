@@ -282,6 +282,8 @@ void FrontEnd::make_reply(const Client& client) {
   answer(*client.attach, first.request, store,
          first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
          reply_);
+  if (first.request.verb == Verb::note && options_.note_keeper)
+    word::put_bytes(reply_, options_.note_keeper(first.request.note));
 }
 
 void FrontEnd::pace(Client& client) {

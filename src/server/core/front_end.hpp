@@ -19,6 +19,7 @@ struct FrontEndOptions {
   PoolSpec spec;
   std::uint32_t stripe = 0;
   std::size_t max_connections = 4096;
+  std::function<Bytes(View)> note_keeper{};
 };
 
 class FrontEnd : private Network::Handler, private Consensus::Listener {

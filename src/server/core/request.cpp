@@ -27,7 +27,7 @@ class Parser {
     }
     const word::Attach& who = client ? *client : request_.attach;
     const bool writes = who.role == Role::peer || who.role == Role::administrator || who.restoring != 0;
-    if (who.read_only != 0 && (writes || request_.control))
+    if (who.read_only != 0 && (writes || request_.control || verb == Verb::note))
       fail(Errc::refused, "this user may read its file, but may not read and write it");
     return std::move(request_);
   }
@@ -93,6 +93,8 @@ class Parser {
       require_inside(request_.range.begin, request_.range.end - request_.range.begin);
     } else if (request_.verb == Verb::disk_use) {
       reader_.take_last();
+    } else if (request_.verb == Verb::note) {
+      word::put_bytes(request_.note, reader_.rest());
     } else if (request_.verb == Verb::begin_restore && restoring) {
       request_.control = std::get<0>(reader_.take_last<BeginRestoreCommand>());
     } else if (request_.verb == Verb::end_restore && restoring) {

@@ -23,10 +23,11 @@ struct Request {
   std::size_t read_bytes = 0;
   std::optional<Command> control{};  // For a revocation, or a restore's beginning or end.
   AddressRange range{};              // Of addresses or of seats.
+  Bytes note{};
 
   // Roughly what it and its reply take up in memory.
   std::size_t weight() const {
-    return sizeof(Request) + recorded.size() + reads.size() * sizeof(Read) + read_bytes;
+    return sizeof(Request) + recorded.size() + note.size() + reads.size() * sizeof(Read) + read_bytes;
   }
 };
 
