@@ -35,6 +35,7 @@ class Rig : public detail::SystemPlatform {
   std::function<void(std::string_view branch)> on_mark = [](std::string_view) {};
   std::function<void()> before_load = [] {};
   std::function<void()> before_store = [] {};
+  std::function<void(detail::Address)> before_store_at = [](detail::Address) {};
   bool sweeps = true;
 
   // The rig must outlive the table.
@@ -63,6 +64,7 @@ class Rig : public detail::SystemPlatform {
     }
     void store(Address address, Bytes bytes) override {
       rig_.before_store();
+      rig_.before_store_at(address);
       inner_->store(address, bytes);
     }
     void flush(Address address, std::size_t size) override { inner_->flush(address, size); }
