@@ -9,7 +9,7 @@ using Stage = ColumnQueue::Stage;
 
 Submitter& Submitter::of(Peer& peer) {
   return peer.attachment.get([&] {
-    const std::shared_ptr<Submitter> made = Maker(peer.platform()).own(new Submitter(peer));
+    std::shared_ptr<Submitter> made = Maker(peer.platform()).own(new Submitter(peer));
     peer.on_close = [submitter = made.get()] { submitter->close(); };
     return made;
   });
