@@ -60,5 +60,6 @@ a kill as a lost host, and the table of worst cases above leaves out the one in 
 ## A stopped peer that had "exited"
 
 A test once found a stopped peer revoked as `exited`. We repeated it 5,163 times and saw that twice, within the same 55 ms in two
-unrelated runs. Both processes had really ended, one of them by a SIGHUP that no part of the test sends. We did not find the sender.
-The test now says so if its victim has died.
+unrelated runs. Both processes had really ended, one of them by a SIGHUP that no part of the test sends. The test now says so if its victim has died.
+It came once more, just as the shell that had put the tests in the background ended. A stopped `sleep`, left behind in the same way,
+died of SIGHUP too. So the signal comes from outside the library, and the tests should run in the foreground.
