@@ -45,7 +45,7 @@ struct Tries {
   Epoch grants_missed = 0;
   std::uint32_t withdrawals = 0;  // From the lock's queue, in order to offer.
   bool was_away = false;          // Since its last look, this peer has missed one that was due.
-  bool others_due = false;        // Other columns wait for the thread that makes this try.
+  bool others_due = false;        // Other columns wait for this thread, so a first try is one look.
   bool watched = false;           // The last was longer than one look.
   bool stalled = false;           // The last was turned away.
   bool in_task = false;           // It waits for something that a brief try cannot outlast.

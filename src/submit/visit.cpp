@@ -71,7 +71,7 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
   if (brief) {
     // Most stalls are a holder that has lost its core, so one look will do. A longer one repairs if need be.
     if (now - tries.due > pacing::kLate) tries.was_away = true;
-    const bool at_leisure = !tries.stalled && !std::exchange(tries.others_due, false);
+    const bool at_leisure = !tries.stalled && (earlier != 0 || !tries.others_due);
     tries.watched = at_leisure || earlier % pacing::kWatchEvery == pacing::kWatchEvery - 1;
     return Call{Manner::look,
                 tries.watched ? now + (first->blocking ? pacing::kWatchIfBlocking : pacing::kWatch) : now};
@@ -141,9 +141,8 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
     if (column.waiting.empty() || !Server::takes(*column.waiting.front(), holding)) return false;
     Exchange& exchange = exchange_of(column);
     if (exchange.is_resident(lock)) return false;
-    // Those who are blocked behind it would soon stand in the lock's queue, and lose their cores there.
-    const bool overtaken =
-        column.waiting.front()->blocking && column.tries.grants_missed + visit.passed != 0 && crowded;
+    // Those who were overtaken with it would soon stand in the lock's queue, and lose their cores there.
+    const bool overtaken = crowded && column.tries.grants_missed + visit.passed != 0;
     const bool queued = column.tries.need_a_place(now) || column.tries.must_wait;
     if (!over_network_ && !queued && !overtaken && !(is_hot(column) && exchange.has_spare_core(lock, now)))
       return false;
