@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fablock/column.hpp"
+#include "platform/fork.hpp"
 #include "platform/interruption.hpp"
 #include "table/tie.hpp"
 
@@ -18,6 +19,11 @@ class TiedCall {
   ~TiedCall();
 
   Tie* tie() const { return tie_; }
+  // Runs a part of the call that may throw a timeout. Outside, nothing tells that the unlock caused it.
+  template <class Body>
+  auto wait(Body&& body) const {
+    return attempt_call(body).value();
+  }
   // For a call that has locked the columns by itself. Fails with Errc::revoked in another life (T1).
   void writes_under(std::span<const Guard> taken) const;
 

@@ -56,7 +56,7 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
 
 Submission queue_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
                      const TiedCall& tied) {
-  Submission submission = submitter.submit(job, options);
+  Submission submission = tied.wait([&] { return submitter.submit(job, options); });
   hand_to_guard(tied, submitter, job);
   return submission;
 }
@@ -72,7 +72,7 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     const std::shared_ptr<Job> job = job_for(submitter, column, tied);
     fill(*job);
     const Time until = submitter.resolve(deadline);
-    Receipt ended = submitter.append(job, until);
+    Receipt ended = tied.wait([&] { return submitter.append(job, until); });
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
     if (!ended.is(Errc::timeout)) return ended;
     const Error& error = ended.error.value();

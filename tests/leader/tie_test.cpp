@@ -102,6 +102,27 @@ TEST_F(Ties, TheUnlockCancelsOtherThreadsCalls) {
   EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
 }
 
+TEST_F(Ties, TheUnlockCancelsAnAppendThatWaitsForThePeersNextLife) {
+  scene.revoke(ann);
+  while (!both[1].append(bytes("untied"), 0s).is(Errc::timeout)) continue;
+  auto waiting = ann.process.async([&] { return tied.append(bytes("a"), 10s); });
+  scene.world.run_for(1us);
+  EXPECT_TRUE(leading.unlock().is(Errc::revoked));
+  const Receipt receipt = waiting.get();
+  EXPECT_THAT(receipt.error.value().what(), HasSubstr("was joining"));
+  EXPECT_TRUE(receipt.is(Errc::cancelled));
+}
+
+TEST_F(Ties, TheUnlockCancelsASubmitThatWaitsForRoom) {
+  const Guard blocker = block("x");
+  const std::string row(1000, 'a');
+  while (tied.submit(bytes(row), {.room = 0s})) continue;
+  auto waiting = ann.process.async([&] { return tied.submit(bytes(row)); });
+  scene.world.run_for(1ms);
+  leading.unlock().value();
+  EXPECT_TRUE(waiting.get().is(Errc::cancelled));
+}
+
 TEST_F(Ties, AGuardThatCannotFenceTheColumnIsRefused) {
   EXPECT_TRUE(bob.column("x").under(leading).append(bytes("a")).is(Errc::invalid_argument));
   EXPECT_TRUE(ann.column("leader").under(leading).submit(bytes("a")).is(Errc::invalid_argument));
