@@ -118,6 +118,8 @@ NoteFiles::NoteFiles(const std::string& region, Vouch vouch) : vouch_(vouch) {
   if (!file_.empty()) beside_ = fs::path(file_) += kSuffix;
 }
 
+NoteFiles::~NoteFiles() = default;
+
 std::vector<fs::path> NoteFiles::search() const {
   std::set<fs::path> notes{beside_};
   for (const fs::path& file : files_in(file_.parent_path())) {

@@ -24,6 +24,7 @@ class NoteFiles {
 
   // `region` is a path or a URL.
   explicit NoteFiles(const std::string& region, Vouch vouch = Vouch::yes);
+  ~NoteFiles();  // Not inline, so that no other file of the upper layers calls std::filesystem.
 
   Recalled recall(std::uint64_t table_id) const;
   // This and the next fail if a note that a later restore would trust cannot be written.
