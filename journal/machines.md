@@ -39,6 +39,19 @@ trips of 6 ms, the first 0.8 s went from a p99 of 132 ms to 84, and the peers th
 **A stall ended every hold.** A holder left after a time with no rows, and a sender gave up on a parcel after a time, so after a server's stall all peers visited all columns at once.
 Both now count passes as well.
 
+## What is left
+
+**The round trip on the hottest stripe.** It is 7 to 8 ms where the others have 5, since that leader also takes every heartbeat. Its machine spends a core on tunnels and a
+core on the server, mostly for packets. With 3, 4 and 6 stripes, on 10 servers and 16 hosts, runs of 10 s had a p99 of 100, 78 (warm servers) and 99 ms, of which the first half second is most.
+A blocking `append` takes 4.5 round trips too, so 2,048 threads cannot make much more than 80,000 a second.
+
+**A storm of repairs.** In a run of 60 s, 32 of the 64 peers were killed at the same moment and restarted, and the leader of stripe 0 was destroyed 7 s later. The waits had come back to 0.3 s, then rose to 7 s, and
+were normal again 15 s after the failover. The marks show 1,223 fences of repairers, 566 repair lives given up, and 40 revocations of peers, so eight of healthy ones. Their
+parcels then ended 4,496 holds. Our reading is that a loaded repair outlasts the patience of those who wait for it, and that each fence starts another sweep. That is not yet shown, or mended.
+A run of blocking appends with no faults also fenced 75 repairers.
+
+**A failover with many columns to a holder.** With 12 peers, one stripe and 75,000 rows a second, cutting the leader off gave a longest wait of 1,015 ms. That was before looks were scaled by the round trip.
+
 ## Options not taken
 
 | Option | Why not |

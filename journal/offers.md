@@ -104,3 +104,14 @@ committing several rows a grant.
 | The same, every 20 ms | 1.84, 2.21, 2.44 | 2,299, 1,112, 929 |
 
 We had guessed that the yields were waste. Without them peers lose their cores with locks held.
+
+A second try waited behind every first one, so in a backlog the hottest columns waited longest. Letting second tries take turns with first ones, and serving once overtaken, gave these p99s in ms (runs of 2 s):
+
+| Design | Offered 2.6 M/s | Beside 32 busy programs |
+|---|---|---|
+| One queue, and every try watches | 530, 301, 221 | 8.1, 7.3, 8.5 |
+| One queue, and one look if others are due | 262, 264, 185 | 9.8, 11.3, 10.6 |
+| Turns, and only a first try is one look | 155, 179, 200 | 10.7, 10.5, 9.8 |
+| The same, and serve once overtaken | 219, 223, 177 | 7.2, 7.0, 7.0 |
+
+We kept the third, and the fourth on crowded cores. `bench/alternatives/submit-tries.patch` has the switches. None holds 2.8 M/s without a backlog.
