@@ -41,6 +41,7 @@ class Machine:
     def load(
         self, roles: list[str], wanted: list[str], seconds: float, tuning: list[str], busy: bool
     ) -> None:
+        await_condition(self._is_prepared, "`prepare` to create the domains")
         members = [Member(self.host, role, self.region) for role in roles]
         dead_after_ms = self._dead_after_ms()
         members[0].lease_ms = LONGER_LEASE * dead_after_ms
@@ -65,6 +66,9 @@ class Machine:
     def chore(self, role: str, *options: str) -> None:
         with self._conducting([], []) as (_, fleet):
             fleet.chore(role, self.region, self.host, *options)
+
+    def _is_prepared(self) -> bool:
+        return any(domain["name"] == "sprint" for domain in status(self.region, "--all")["domains"])
 
     def _dead_after_ms(self) -> int:
         report = {}
