@@ -255,3 +255,25 @@ six clients each. `dead_after` was 500 ms. These runs came before the last two f
 
 On one machine with a load average of 60 to 130, reclaim took 370 ms once on a mapped region, 328 ms once through proxies, and 223 ms
 once on a direct one. The cause was not found. 192 further timings on those three, under the same load, were all within 51 ms.
+
+### The final code
+
+Commit `df8a5ce`, on two groups of three servers and four hosts, side by side. A pulse took 54 ms at the median in the first.
+
+| Run | Calls | Faults | Result |
+|---|---|---|---|
+| No peer struck | 118,722 | 19 of one mirror, with a file of zeros and a destroyed leader; 35 elections | 41,641 rows, none lost. No life ended, and nothing was dirty |
+| Two hosts busy | 104,806 | 252 of peers and 20 backups. Eight partitions of a leader, and hosts paused and cut off each way. Power lost on all mirrors twice, and on a host. An old and an empty disk while another mirror was away. 2% loss at the leader | 30,754 rows, none lost. Reclaim took up to 150 ms, and a sweep 213 ms |
+
+`errors` failed in both, 15 and 35 times. Each was a client that began before `prepare` had ended, and was rightly told that its domain
+did not exist. `load` now waits for the domains; the runs were not repeated. Every other check held.
+
+| The leader | Longest pulse in each fault, ms |
+|---|---|
+| Is restarted, also old, empty or zeroed, or has a slow disk | Up to 234 |
+| Loses power | 829, 271 |
+| Is cut off from all | 792, 833, 658 |
+| Is cut off from the other mirrors | 313, 718, 446 |
+| Is cut off from the peers: both ways, or only its replies | 617, **1,080** |
+| Is paused | 305 |
+| Is destroyed | 678 |
