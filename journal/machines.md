@@ -47,7 +47,7 @@ A blocking `append` takes 4.5 round trips too, so 2,048 threads cannot make much
 
 **A storm of repairs.** In a run of 60 s, 32 of the 64 peers were killed at the same moment and restarted, and the leader of stripe 0 was destroyed 7 s later. The waits had come back to 0.3 s, then rose to 7 s, and
 were normal again 15 s after the failover. The marks show 1,223 fences of repairers, 566 repair lives given up, and 40 revocations of peers, so eight of healthy ones. Their
-parcels then ended 4,496 holds. Our reading is that a loaded repair outlasts the patience of those who wait for it, and that each fence starts another sweep. That is not yet shown, or mended.
+parcels then ended 4,496 holds. The fences came from watchers: while any death is unswept, a heartbeat that is 50 ms late costs its peer a repair life, and that starts another sweep, which we think makes more heartbeats late. That is not yet shown, or mended.
 A run of blocking appends with no faults also fenced 75 repairers.
 
 **A failover with many columns to a holder.** With 12 peers, one stripe and 75,000 rows a second, cutting the leader off gave a longest wait of 1,015 ms. That was before looks were scaled by the round trip.
