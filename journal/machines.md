@@ -47,8 +47,17 @@ A blocking `append` takes 4.5 round trips too, so 2,048 threads cannot make much
 
 **A storm of repairs.** In a run of 60 s, 32 of the 64 peers were killed at the same moment and restarted, and the leader of stripe 0 was destroyed 7 s later. The waits had come back to 0.3 s, then rose to 7 s, and
 were normal again 15 s after the failover. The marks show 1,223 fences of repairers, 566 repair lives given up, and 40 revocations of peers, so eight of healthy ones. Their
-parcels then ended 4,496 holds. The fences came from watchers: while any death is unswept, a heartbeat that is 50 ms late costs its peer a repair life, and that starts another sweep, which we think makes more heartbeats late. That is not yet shown, or mended.
-A run of blocking appends with no faults also fenced 75 repairers.
+parcels then ended 4,496 holds. The fences came from watchers: while any death is unswept, a heartbeat that is 50 ms late costs its peer a repair life, and that starts another sweep, which we think makes more heartbeats late. A run of blocking appends with no faults also fenced 75 repairers.
+
+We tried a patience of ten round trips in place of 50 ms (`bench/alternatives/patient-watchers.patch`). Each row is one run of 28 s on 3 stripes and 9 servers, with the same kills and a leader cut off.
+
+| | Fences | Longest wait on one host before the failover | Longest wait | Sweep, p50 / longest | Peers revoked, for 31 or 32 kills |
+|---|---|---|---|---|---|
+| 50 ms | 1,444 | 5.0 s | 10.6 s | 3.8 / 11 s | 41 |
+| Ten round trips | 92 | 1.9 s | 14.6 s | 12 / 14 s | 42 |
+
+So the fences feed the storm, but something else holds the sweeps up, and we did not keep the change. A sweep's time here ends when the seat is marked as swept, which also waits for the holders' farewells.
+How soon the dead peers' own columns were free was not measured apart.
 
 **A failover with many columns to a holder.** With 12 peers, one stripe and 75,000 rows a second, cutting the leader off gave a longest wait of 1,015 ms. That was before looks were scaled by the round trip.
 
