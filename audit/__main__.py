@@ -24,7 +24,9 @@ from audit.scenarios import IDLE_SCENARIOS, SCENARIOS, Scenario, run_idle_scenar
 
 PARTS = [scenario.name for scenario in SCENARIOS + IDLE_SCENARIOS] + ["drills"]
 FAULTS = sorted({fault.__name__ for scenario in SCENARIOS for fault in scenario.faults()})
-SIDE_BY_SIDE = 3  # Scenarios at one time. Most of their time goes on waiting.
+# Scenarios at one time. Most of their time goes on waiting, but on a small machine a busy one takes every
+# core, and so would strike the peers of a calm one.
+SIDE_BY_SIDE = 3 if len(os.sched_getaffinity(0)) > 4 else 1
 LOAD_CLIENTS = ["c++", "c", "python", "command", "pulse"]
 
 
