@@ -1,4 +1,4 @@
-// The benchmark's job on etcd's own lock recipe, for comparison. docs/word-server.md says how to run it.
+// The benchmark's job on etcd's own lock recipe, for comparison. journal/word-server-0.1.md says how to run it.
 //
 // As etcd's documentation advises, a peer has one client, a worker keeps one session for the whole run, and
 // the append is a transaction that checks that the lock is still held. A row's key has its lock's
