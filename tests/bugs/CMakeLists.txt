@@ -1,0 +1,27 @@
+# The sanitizers' trees leave these out: they watch other processes, many of which are killed or starved on purpose.
+if(FABLOCK_SANITIZE OR NOT FABLOCK_PYTHON)
+  return()
+endif()
+
+add_custom_target(bug_programs)
+file(GLOB programs CONFIGURE_DEPENDS programs/*.cpp programs/*.c)
+foreach(source IN LISTS programs)
+  cmake_path(GET source STEM name)
+  if(source MATCHES "\\.cpp$")
+    add_executable(bug_${name} ${source})
+    target_link_libraries(bug_${name} PRIVATE fablock_internal)
+  else()
+    add_library(bug_${name} MODULE ${source})
+  endif()
+  set_target_properties(bug_${name} PROPERTIES OUTPUT_NAME ${name} PREFIX "" SUFFIX ""
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/programs
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/programs)
+  add_dependencies(bug_programs bug_${name})
+endforeach()
+
+file(GLOB modules CONFIGURE_DEPENDS test_*.py)
+foreach(module IN LISTS modules)
+  cmake_path(GET module STEM name)
+  add_test(NAME bugs.${name} COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider ${module})
+  set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
+endforeach()
