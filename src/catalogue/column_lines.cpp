@@ -1,7 +1,7 @@
 #include "catalogue/column_lines.hpp"
 
+#include "catalogue/lines.hpp"
 #include "platform/hash.hpp"
-#include "region/checked_word.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -132,11 +132,26 @@ std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const Doma
   return ((lines & kFromStart) != 0 ? lines - kFromStart : lines_of(entry) - lines) * kLineBytes;
 }
 
+// It is the extent's part of a name line that has no name.
+void put_extent_copy(const Layout& layout, const DomainEntry& entry, Line& line) {
+  DomainEntry nameless = entry;
+  nameless.name.clear();
+  stage_extent(layout, nameless, line);
+}
+
+void clear_extent_copy(Line& line) { line = with_staged_extent({}, line); }
+
+std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex index,
+                                              std::uint64_t generation, const Line& line) {
+  return decode_name(layout, index, generation, with_staged_extent(line, {}));
+}
+
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
   post_line(fabric, head_line(layout, entry.index), encode_head_line(layout, entry, {.head = entry.origin}));
   Line line{};
   put_deliveries(layout, entry, {}, line);
   put_blank_start(layout, entry, 0, line);
+  put_extent_copy(layout, entry, line);
   post_line(fabric, delivery_line(layout, entry.index), line);
 }
 

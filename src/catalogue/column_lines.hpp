@@ -56,6 +56,14 @@ std::optional<std::uint64_t> decode_blank_start(const Layout& layout, const Doma
 void put_fingerprint(const Layout& layout, const DomainEntry& entry, Line& line);
 bool has_fingerprint(const Layout& layout, const DomainEntry& entry, const Line& line);
 
+// The line's last two words are a copy of the entry's extent, on the domain's own stripe, for a restore that
+// finds the two of different ages. A growth takes it out until it has been committed. It is empty if it is
+// absent, torn or another generation's. It has no name and no origin.
+void put_extent_copy(const Layout& layout, const DomainEntry& entry, Line& line);
+void clear_extent_copy(Line& line);
+std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex index,
+                                              std::uint64_t generation, const Line& line);
+
 // Starts the writes of both lines for a domain that has nothing in it.
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 

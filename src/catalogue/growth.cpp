@@ -1,5 +1,6 @@
 #include "catalogue/growth.hpp"
 
+#include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/plan.hpp"
 
@@ -24,6 +25,15 @@ void stage(Change& change, const DomainEntry& entry) {
   write_state_line(change, entry.index, [&](Line& line) { stage_extent(change.layout(), entry, line); });
 }
 
+// Whoever finishes another's growth does not own the domain, and so must leave this line alone.
+template <class Edit>
+void write_delivery_line(const Member& member, DomainIndex index, Edit&& edit) {
+  const Address address = delivery_line(member.layout, index);
+  Line line = read_line(member.fabric, address);
+  edit(line);
+  write_line(member.fabric, address, line);
+}
+
 }  // namespace
 
 void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry& entry,
@@ -44,9 +54,12 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
     stage(plan.change, grown);
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
     growth.copy(grown);
+    write_delivery_line(member, entry.index, clear_extent_copy);
     member.fabric.complete();
     member.platform.mark("catalogue.grows", entry.index);
     write_state(plan.change, entry, /*moved=*/true, /*erasing=*/true);
+    write_delivery_line(member, entry.index,
+                        [&](Line& line) { put_extent_copy(member.layout, grown, line); });
     finish_growth(member.pool, plan.change, entry.index);
     plan.change.write();
   });

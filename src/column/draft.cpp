@@ -36,7 +36,7 @@ Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position li
 
 void write_alone(Guard& guard, Bytes row) {
   Owner owner(holding_of(guard));
-  owner.repair();
+  owner.prepare_for_rows();
   owner.require_room(owner.tail(), row.size());
   owner.ring.publish(owner.tail(), store_row(owner, row));
 }
@@ -47,7 +47,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const std::uint64_t list_lines = frame_lines((guards.size() - 1) * sizeof(Promise));
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
-    owner.repair();
+    owner.prepare_for_rows();
     const std::size_t size = row_for(i).size();
     const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
     owner.require_room(owner.tail(), size, link_lines + (i == lead ? list_lines : 0));

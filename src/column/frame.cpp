@@ -92,6 +92,19 @@ void overlay(std::span<std::byte> window, std::size_t window_offset, Bytes piece
   if (from < to) std::memcpy(&window[from - window_offset], &piece[from - offset], to - from);
 }
 
+// `frame` is as long as its header says.
+std::optional<FrameBody> checked_body(const FrameHeader& header, Bytes frame) {
+  FrameBody body{frame.subspan(kHeaderBytes, header.size)};
+  if (header.partner != 0) {
+    if (header.size < kLinkBytes) return {};
+    body.link = copy_from<Position>(body.contents.last(kLinkBytes));
+    body.contents = body.contents.first(header.size - kLinkBytes);
+  }
+  const Trailer expected =
+      trailer_for(header, copy_from<HeaderWords>(frame), body.contents, body.link.value_or(0));
+  return copy_from<Trailer>(frame.last(kTrailerBytes)) == expected ? std::optional(body) : std::nullopt;
+}
+
 }  // namespace
 
 Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link) {
@@ -132,14 +145,7 @@ std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes fr
 std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame) {
   const auto header = decode_header(ring, at, frame);
   if (!header || frame_lines(header->size) * kLineBytes != frame.size()) return {};
-  FrameBody body{frame.subspan(kHeaderBytes, header->size)};
-  if (header->partner != 0) {
-    body.link = copy_from<Position>(body.contents.last(kLinkBytes));
-    body.contents = body.contents.first(header->size - kLinkBytes);
-  }
-  const Trailer expected =
-      trailer_for(*header, copy_from<HeaderWords>(frame), body.contents, body.link.value_or(0));
-  return copy_from<Trailer>(frame.last(kTrailerBytes)) == expected ? std::optional(body) : std::nullopt;
+  return checked_body(*header, frame);
 }
 
 std::optional<FrameHeader> read_header(const Ring& ring, Position at) {
@@ -147,6 +153,22 @@ std::optional<FrameHeader> read_header(const Ring& ring, Position at) {
   std::array<std::byte, kLineBytes> line;
   ring.read(at, line);
   return decode_header(ring, at, line);
+}
+
+bool is_whole_frame(Bytes frame) {
+  return claimed_lines(frame) * kLineBytes == frame.size() &&
+         checked_body(decode(copy_from<HeaderWords>(frame)), frame);
+}
+
+std::uint64_t claimed_lines(Bytes line) { return frame_lines(decode(copy_from<HeaderWords>(line)).size); }
+
+void withdraw(std::span<std::byte> frame) {
+  const auto words = copy_from<HeaderWords>(frame);
+  const FrameHeader header = decode(words);
+  const std::span body = frame.subspan(kHeaderBytes, header.size);
+  std::ranges::fill(body.last(kLinkBytes), std::byte{0});
+  const Trailer trailer = trailer_for(header, words, body.first(header.size - kLinkBytes), 0);
+  std::memcpy(frame.last(kTrailerBytes).data(), &trailer, sizeof trailer);
 }
 
 FrameEnd decode_trailer(Bytes lines) {

@@ -45,6 +45,13 @@ std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes fr
 std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame);
 std::optional<FrameHeader> read_header(const Ring& ring, Position at);
 
+// Whether the frame's trailer matches the rest, wherever and in whichever column it belongs.
+bool is_whole_frame(Bytes frame);
+// How many lines the frame that starts with this line has, if it is one. It is not verified.
+std::uint64_t claimed_lines(Bytes line);
+// Makes the link of a frame that has one 0, and changes its trailer to match.
+void withdraw(std::span<std::byte> frame);
+
 // What the frame that ends where `lines` does says of itself. It is not verified.
 struct FrameEnd {
   std::uint32_t size = 0;

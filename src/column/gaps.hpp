@@ -9,6 +9,8 @@
 namespace fablock::detail {
 
 inline constexpr Position kGapGrid = Position{1} << 39;  // More than any ring has lines.
+// Every restore raises the epochs at least this high, so a column with a lower one is owed no gap.
+inline constexpr Epoch kLeastRestoredEpoch = Epoch{1} << 40;
 
 inline bool may_have_gaps(Position from, Position to) { return from / kGapGrid != to / kGapGrid; }
 

@@ -1,5 +1,6 @@
 #include "column/owner.hpp"
 
+#include "catalogue/lines.hpp"
 #include "column/cuts.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
@@ -42,6 +43,20 @@ void Owner::repair(Time deadline) {
   holding_.repaired_in = grant().epoch;
 }
 
+void Owner::prepare_for_rows(Time deadline) {
+  repair(deadline);
+  if (tail() != ring.entry.origin || ring.entry.dataset || ring.capacity() == 0) return;
+  const Position first = first_position();
+  if (first != tail() && !holding_.blank().was_written(grant().epoch))
+    holding_.hold().commit(cargo_with(first));
+}
+
+Position Owner::first_position() const {
+  if (grant().epoch < kLeastRestoredEpoch) return ring.entry.origin;
+  const Position floor = read_root(ring.fabric, ring.layout).position_floor;
+  return same_place_from(ring, ring.entry.origin, floor / kGapGrid * kGapGrid);
+}
+
 // Damage here is reported by whatever needs these lines, and does not stop an append.
 void Owner::note_cut() {
   const Result<> noted = attempt([&] {
@@ -81,7 +96,8 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
     return store_frame(ring, at, header, contents, link);
   } catch (const Error&) {
     // Such as a full disk. Lines left in the cache could land later, on another owner's rows.
-    ring.publish(tail(), at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
+    const Position first = at - (at - tail()) % ring.capacity();  // The tail, or its place past a gap.
+    ring.publish(first, at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
     throw;
   }
 }

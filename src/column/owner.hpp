@@ -42,6 +42,10 @@ class Owner {
 
   // Finishes what a crashed writer left. After a clean grant it touches nothing.
   void repair(Time deadline = kNever);
+  // The same, before rows are stored. A column that has had none crosses to first_position().
+  void prepare_for_rows(Time deadline = kNever);
+  // Where a domain's first row goes: at its origin, or past the gap if a restore has found it with no rows.
+  Position first_position() const;
   // The part of a repair that other columns depend on.
   void keep_promises(Time deadline);
   // Fails if Guard::write() has used the domain.

@@ -165,7 +165,8 @@ Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, cons
   for (std::size_t room = range.max_bytes; rows.next < to;) {
     from = rows.next;
     // Writers may lap a reader between its looks at the head and the tail.
-    const Position end = std::min(to, from + std::max<std::uint64_t>(ring.capacity(), 1));
+    const std::uint64_t lines = std::min(lines_used(ring, {from, bounds.tail}), ring.capacity());
+    const Position end = std::min(to, from + std::max<std::uint64_t>(lines, 1));
     const Position limit = rows.rows.empty() ? std::min(bounds.tail, from + ring.capacity()) : from;
     add_rows(rows, unframe(ring, from, read_window(ring, from, end, limit, room), visit));
     room -= std::min(room, (rows.next - from) * kLineBytes);

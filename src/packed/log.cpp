@@ -7,6 +7,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr RowCount kManifestMark = 0xFFFF;
+constexpr RowCount kPatchMark = 0xFFFE;
 constexpr std::size_t kUsualFrameBytes = 96;
 
 using ValueSize = std::uint32_t;
@@ -99,6 +100,13 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
   return frame;
 }
 
+std::vector<std::byte> encode_patch(std::uint64_t lines, RowNumber next_row) {
+  std::vector<std::byte> frame(lines * kLineBytes - kHeaderBytes - kTrailerBytes);
+  std::memcpy(frame.data(), &kPatchMark, sizeof kPatchMark);
+  std::memcpy(&frame[sizeof kPatchMark], &next_row, sizeof next_row);
+  return frame;
+}
+
 RowNumber lowest_row_at(const DomainEntry& entry, Position at) {
   return may_have_gaps(entry.origin, at) ? at / kGapGrid * kGapGrid : 0;
 }
@@ -111,6 +119,8 @@ void Log::note(const DomainEntry& entry, std::size_t index) {
     manifest_at = frames.rows[index].position;
     end = manifest.next_row;
     loose.clear();
+  } else if (count == kPatchMark) {
+    end = std::max(end, take<RowNumber>(rest));
   } else if (count != 0) {
     const RowNumber first = std::max(end, lowest_row_at(entry, frames.rows[index].position));
     end = loose.emplace_back(LooseFrame{first, count, index}).end_row();

@@ -3,7 +3,7 @@
 // A frame starts with its count of rows (16 bits), which is all ones for a manifest. One row is a bit for
 // each column that is null, and then the other columns' values; one that varies follows its size (32 bits).
 // Any other count has each column as Arrow does: its count of nulls (16 bits), and its validity, offsets and
-// values.
+// values. A restore covers damage with a patch, whose count is one less than a manifest's.
 #pragma once
 
 #include "column/frame.hpp"
@@ -33,9 +33,11 @@ class RowWriter {
   std::size_t column_ = 0;
 };
 
-// Fewer than 2^16 - 1 of them.
+// Fewer than 2^16 - 2 of them.
 std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> columns);
 std::vector<std::byte> encode_manifest(const Manifest& manifest);
+// A frame of that many lines, after which no row has a number below `next_row`.
+std::vector<std::byte> encode_patch(std::uint64_t lines, RowNumber next_row);
 
 // Adds a frame's rows to an array for each column, or passes over a column whose array is null.
 void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into);

@@ -42,14 +42,19 @@ void move_log_head(Owner& owner, Position head) {
   owner.memory.known_head = owner.tail() - lines_used(owner.ring, {head, owner.tail()});
 }
 
+void commit_manifest_at(Holding& holding, Position at, const Manifest& manifest) {
+  Owner owner(holding);
+  const Position end = owner.store(at, {}, encode_manifest(manifest));
+  owner.ring.publish(at, end);
+  holding.hold().commit(owner.cargo_with(end));
+}
+
 // Returns where it lies.
 Position commit_manifest(Holding& holding, const Manifest& manifest) {
   Owner owner(holding);
   const Position at = owner.tail();
   owner.require_room(at, 0, kManifestLines - frame_lines(0));
-  const Position end = owner.store(at, {}, encode_manifest(manifest));
-  owner.ring.publish(at, end);
-  holding.hold().commit(owner.cargo_with(end));
+  commit_manifest_at(holding, at, manifest);
   return at;
 }
 
@@ -161,7 +166,7 @@ void Packer::create(Holding& holding) {
   const Store store = store_of(owner);
   store.write_shape();
   store.write_heads({});
-  commit_manifest(holding, {});
+  commit_manifest_at(holding, owner.first_position(), {});
 }
 
 std::uint64_t Packer::make_room(Holding& holding) {

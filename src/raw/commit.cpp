@@ -95,7 +95,7 @@ class Commit {
       party.redo.writes = std::move(party.share->writes);
     } else if (share.head || !share.rows.empty()) {
       require_no_dataset(party.entry());
-      owner.repair();
+      share.rows.empty() ? owner.repair() : owner.prepare_for_rows();
       party.has_redo = share.head && owner.has_rows_before(*share.head);
       if (party.has_redo) party.redo.bounds.head = *share.head;
     }

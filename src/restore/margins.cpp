@@ -8,6 +8,7 @@ namespace {
 // Nothing says how many grants were lost, so each restore leaves room for 2^40 at first: a month of the
 // fastest traffic on one domain. It takes that share of what is left, so the epochs last for over a thousand.
 constexpr Epoch kShareOfEpochsLeft = 256;
+static_assert(low_bits(kEpochBits) / kShareOfEpochsLeft + 1 >= kLeastRestoredEpoch);
 constexpr std::uint64_t kLeastMargin = std::uint64_t{1} << 32;
 
 Epoch margin_after(Epoch epoch) {

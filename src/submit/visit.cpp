@@ -32,7 +32,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
     platform_.mark("submit.granted", column.entry().index);
     std::optional<CommitRoom> room;
     const Result<bool> serves = attempt([&] {
-      Owner(*holding).repair(until);
+      Owner(*holding).prepare_for_rows(until);
       room.emplace(column, *holding);
       return worth_serving(column, *holding, visit);
     });
