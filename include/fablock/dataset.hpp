@@ -34,8 +34,9 @@ struct RowRange {
 
 struct Selection {
   std::optional<std::vector<std::string>> columns{};  // In this order. By default all.
-  // By default the first row that is kept. One that was dropped or lost in a restore fails with
-  // Errc::truncated, and one past the end with Errc::out_of_range.
+  // By default the first row that is kept. One that was dropped, lost in a restore or in an earlier dataset
+  // of that name fails with Errc::truncated, and one past the end with Errc::out_of_range. Here and in
+  // wait(), 0 stands for the first row that the dataset ever had.
   std::optional<RowNumber> from{};
   std::optional<RowNumber> to{};  // Rows from here on are left out.
 };
@@ -58,7 +59,8 @@ class Scan {
 class Snapshot {
  public:
   const Schema& schema() const noexcept;
-  // A later snapshot from `range().end` goes on where this one stops.
+  // A later snapshot from `range().end` goes on where this one stops. If `to` lay in a gap, that is its far
+  // side.
   RowRange range() const noexcept;
   // How many rows it has. That is the length of its range, unless a restore left a gap there.
   Result<std::uint64_t> count(Deadline deadline = Deadline::never()) const;

@@ -21,8 +21,8 @@ inline constexpr std::uint64_t kMinDatasetBytes = 8 << 10;
 //   int8 to int64, uint8 to uint64                 An integer that fits
 //   float16, float32, float64                      double, or an integer
 //   timestamp[s], [ms], [us], [ns], [us, tz=UTC]   An integer: so many of that unit since 1970
-//   date32, date64                                 An integer: days, or milliseconds, since 1970
-//   decimal128(10, 2), and 32, 64 and 256          "12.34", an integer, or the Bytes that Arrow stores
+//   date32, date64                                 An integer: days since 1970, or those in milliseconds
+//   decimal128(10, 2), and 32, 64 and 256          "12.34", "1E-2", an integer, or Arrow's Bytes
 //   string, large_string                           UTF-8 text
 //   binary, large_binary, fixed_size_binary[16]    Bytes
 //   null                                           No other
@@ -38,7 +38,8 @@ using Schema = std::vector<Field>;
 using Value =
     std::variant<std::monostate, bool, std::int64_t, std::uint64_t, double, std::string_view, Bytes>;
 
-// Numbers a dataset's rows, from 0. A number never names a second row, so a restore leaves a gap in them.
+// Numbers a dataset's rows. A number never names a second row, so a restore leaves a gap in them, and a new
+// dataset starts past whatever the region has removed or lost. In a new region that is at 0.
 using RowNumber = std::uint64_t;
 
 // `schema` describes a record batch. A type that no dataset can hold is refused by name. Metadata is left

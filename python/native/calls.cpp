@@ -26,18 +26,29 @@ bool describes_pointers(std::string_view format) {
   return false;
 }
 
-py::bytes frozen(py::handle object) {
-  if (PyBytes_CheckExact(object.ptr())) return py::reinterpret_borrow<py::bytes>(object);
-  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
-  if (PyObject_CheckBuffer(object.ptr()) == 0) {
-    throw py::type_error(detail::text("a bytes-like object is required, not ", type));
+// NumPy's class, whose subclasses stand for one masked element and for one row of a masked table.
+bool is_masked(PyObject* object) {
+  for (const py::handle base : py::handle(Py_TYPE(object)->tp_mro)) {
+    if (reinterpret_cast<PyTypeObject*>(base.ptr())->tp_name == std::string_view("MaskedArray")) return true;
   }
-  if (type == "MaskedArray")
-    throw py::type_error("a masked array's bytes leave out its mask: store filled()");
+  return false;
+}
+
+py::bytes frozen(py::handle object, std::string_view column) {
+  if (PyBytes_CheckExact(object.ptr())) return py::reinterpret_borrow<py::bytes>(object);
+  const auto refusal = [&](const auto&... words) {
+    return py::type_error(
+        detail::text(column.empty() ? "" : detail::text("in column '", column, "', "), words...));
+  };
+  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
+  if (PyObject_CheckBuffer(object.ptr()) == 0) throw refusal("a bytes-like object is required, not ", type);
   const py::object view = checked(PyMemoryView_FromObject(object.ptr()));
-  if (const char* format = PyMemoryView_GET_BUFFER(view.ptr())->format; describes_pointers(format)) {
-    throw py::type_error(detail::text("this ", type, " holds pointers (its format is '", format,
-                                      "'), which mean nothing to a reader: store the values"));
+  const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
+  if (buffer.obj != nullptr && is_masked(buffer.obj))
+    throw refusal("a masked array's bytes leave out its mask: store filled()");
+  if (describes_pointers(buffer.format)) {
+    throw refusal("this ", type, " holds pointers (its format is '", buffer.format,
+                  "'), which mean nothing to a reader: store the values");
   }
   return checked(PyBytes_FromObject(view.ptr()));
 }
@@ -75,8 +86,8 @@ bool is_quick(const Guard& guard, std::size_t bytes) {
          !detail::Access::holding(guard)->peer().pool().costs().network;
 }
 
-Buffer::Buffer(py::handle object)
-    : owner_(frozen(object)), bytes_(std::as_bytes(std::span(std::string_view(owner_)))) {}
+Buffer::Buffer(py::handle object, std::string_view column)
+    : owner_(frozen(object, column)), bytes_(std::as_bytes(std::span(std::string_view(owner_)))) {}
 
 Buffers::Buffers(const std::vector<py::object>& objects) : owners_(objects.begin(), objects.end()) {
   for (const Buffer& buffer : owners_) {

@@ -34,7 +34,8 @@ using HandleClass = py::class_<Handle, std::unique_ptr<Handle, DeleteUnlocked>>;
 // It refuses an object whose bytes are not its values, such as an array of pointers.
 class Buffer {
  public:
-  explicit Buffer(py::handle object);
+  // A refusal names the `column`, if it is a value of one.
+  explicit Buffer(py::handle object, std::string_view column = {});
 
   Bytes bytes() const { return bytes_; }
 

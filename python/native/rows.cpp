@@ -26,13 +26,11 @@ py::capsule new_capsule(const char* name) {
   });
 }
 
-// Text and bytes point into the object.
+// Text points into the object.
 std::optional<Value> plain_value(PyObject* object) {
   if (object == Py_None) return Value();
   if (PyBool_Check(object)) return object == Py_True;
   if (PyFloat_Check(object)) return PyFloat_AS_DOUBLE(object);
-  if (PyBytes_Check(object))
-    return std::as_bytes(std::span(PyBytes_AS_STRING(object), PyBytes_GET_SIZE(object)));
   if (PyUnicode_Check(object)) {
     Py_ssize_t size = 0;
     const char* const text = PyUnicode_AsUTF8AndSize(object, &size);
@@ -47,6 +45,10 @@ std::optional<Value> plain_value(PyObject* object) {
     return number;
   PyErr_Clear();
   return {};
+}
+
+bool is_bytes(PyObject* object) {
+  return PyBytes_Check(object) || PyByteArray_Check(object) || PyMemoryView_Check(object);
 }
 
 // A column that it leaves out is null.
@@ -67,13 +69,16 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
   const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
   std::vector<Value> values(row.size());
   std::vector<py::object> converted;
+  std::vector<Buffer> buffers;
   for (std::size_t column = 0; column < std::min(row.size(), shape.size()); ++column) {
     const py::handle object = PyTuple_GET_ITEM(row.ptr(), column);
+    const detail::Type& type = shape.types[column];
+    const std::string& name = shape.schema[column].name;
     std::optional<Value> value = plain_value(object.ptr());
-    if (!value) {
-      const detail::Type& type = shape.types[column];
-      value = plain_value(
-          converted.emplace_back(converter(object, shape.schema[column].name, type.name, type.scale)).ptr());
+    if (!value && type.kind == detail::Type::binary && is_bytes(object.ptr())) {
+      value = buffers.emplace_back(object, name).bytes();
+    } else if (!value) {
+      value = plain_value(converted.emplace_back(converter(object, name, type.name, type.scale)).ptr());
     }
     values[column] = value.value();
   }

@@ -9,8 +9,10 @@ namespace {
 
 constexpr std::size_t kPrintEveryBytes = 1 << 16;
 
+// Readers take a line that is blank for no row.
 std::string csv_field(const std::string& text) {
-  if (!text.empty() && text.find_first_of(",\"\r\n") == std::string::npos) return text;
+  const bool blank = text.find_first_not_of(" \t") == std::string::npos;
+  if (!blank && text.find_first_of(",\"\r\n") == std::string::npos) return text;
   std::string quoted = "\"";
   for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
   return quoted += '"';
@@ -45,9 +47,10 @@ void print_csv(const Snapshot& snapshot) {
   for (const Field& field : snapshot.schema())
     header.append(prefixes.emplace_back(prefixes.empty() ? "" : ",")).append(csv_field(field.name));
   print(header += '\n');
-  print_rows(snapshot, prefixes, "\n", [](const Batch& batch, std::size_t column, std::size_t row) {
+  const std::string null = prefixes.size() == 1 ? csv_field({}) : "";
+  print_rows(snapshot, prefixes, "\n", [&](const Batch& batch, std::size_t column, std::size_t row) {
     return std::holds_alternative<std::monostate>(batch.value(column, row))
-               ? ""
+               ? null
                : csv_field(batch.text(column, row));
   });
 }

@@ -92,7 +92,10 @@ std::string hexadecimal(Bytes bytes) {
 std::string integer_text(const Type& type, std::int64_t number) {
   if (type.kind == Type::timestamp) return timestamp_text(type, number);
   if (type.kind != Type::date) return shortest(number);
-  return date_text(type.width == sizeof(std::int32_t) ? number : take_whole(number, 1000 * kSecondsPerDay));
+  if (type.width == sizeof(std::int32_t)) return date_text(number);
+  // Arrow allows only whole days, but not every library keeps to that, and a batch is stored as it is given.
+  if (number % kMillisecondsPerDay != 0) return timestamp_text(Type::named({}, "timestamp[ms]"), number);
+  return date_text(number / kMillisecondsPerDay);
 }
 
 }  // namespace

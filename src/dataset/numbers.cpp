@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 namespace fablock::detail {
 namespace {
@@ -41,6 +43,35 @@ char take_last_digit(Limbs& number) {
   return static_cast<char>('0' + rest);
 }
 
+// True if it was a minus.
+bool take_sign(std::string_view& text) {
+  const bool negative = text.starts_with('-');
+  if (negative || text.starts_with('+')) text.remove_prefix(1);
+  return negative;
+}
+
+// Takes "e-8" off the end. It is 0 if there is none, and empty if it is malformed.
+std::optional<std::int64_t> take_exponent(std::string_view& text) {
+  const std::size_t mark = text.find_first_of("eE");
+  if (mark == std::string_view::npos) return 0;
+  std::string_view digits = std::exchange(text, text.substr(0, mark)).substr(mark + 1);
+  const bool negative = take_sign(digits);
+  std::uint32_t size = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), size);
+  if (error != std::errc() || end != digits.end()) return {};
+  return negative ? -std::int64_t{size} : std::int64_t{size};
+}
+
+bool is_negative(Bytes value) { return value.back() >= std::byte{0x80}; }
+
+Limbs magnitude_of(Bytes value) {
+  Limbs number;
+  number.fill(is_negative(value) ? ~0U : 0);
+  std::memcpy(number.data(), value.data(), value.size());
+  if (is_negative(value)) negate(number);
+  return number;
+}
+
 }  // namespace
 
 std::uint16_t to_half(double value) {
@@ -64,19 +95,21 @@ double from_half(std::uint16_t half) {
 }
 
 bool parse_decimal(const Type& type, std::string_view text, std::span<std::byte> into) {
-  const bool negative = text.starts_with('-');
-  if (negative || text.starts_with('+')) text.remove_prefix(1);
+  const bool negative = take_sign(text);
+  const std::optional<std::int64_t> exponent = take_exponent(text);
+  if (!exponent) return false;
   std::string digits(text);
-  std::ptrdiff_t zeros = type.scale;  // To add, or if it is negative to take off.
+  std::ptrdiff_t zeros = type.scale + *exponent;  // To add, or if it is negative to take off.
   if (const std::size_t point = digits.find('.'); point != std::string::npos)
     zeros -= static_cast<std::ptrdiff_t>(digits.erase(point, 1).size() - point);
   if (digits.empty() || digits.find_first_not_of("0123456789") != std::string::npos) return false;
   for (; zeros < 0 && !digits.empty(); ++zeros, digits.pop_back()) {
     if (digits.back() != '0') return false;
   }
-  digits.append(std::max<std::ptrdiff_t>(zeros, 0), '0');
   digits.erase(0, digits.find_first_not_of('0'));
-  if (std::ssize(digits) > type.precision) return false;
+  if (digits.empty()) zeros = 0;
+  if (std::ssize(digits) + zeros > type.precision) return false;
+  digits.append(zeros, '0');
   Limbs number{};
   for (const char digit : digits) multiply_add(number, 10, digit - '0');
   if (negative) negate(number);
@@ -84,18 +117,20 @@ bool parse_decimal(const Type& type, std::string_view text, std::span<std::byte>
   return true;
 }
 
+bool fits_precision(const Type& type, Bytes value) {
+  Limbs number = magnitude_of(value);
+  for (int digit = 0; digit < type.precision && number != Limbs{}; ++digit) take_last_digit(number);
+  return number == Limbs{};
+}
+
 std::string decimal_text(const Type& type, Bytes value) {
-  const bool negative = value.back() >= std::byte{0x80};
-  Limbs number;
-  number.fill(negative ? ~0U : 0);
-  std::memcpy(number.data(), value.data(), value.size());
-  if (negative) negate(number);
+  Limbs number = magnitude_of(value);
   std::string backwards(number == Limbs{} ? 0 : std::max(-type.scale, 0), '0');
   for (int place = 0; number != Limbs{} || place <= std::max(type.scale, 0); ++place) {
     if (place == type.scale && place != 0) backwards += '.';
     backwards += take_last_digit(number);
   }
-  if (negative) backwards += '-';
+  if (is_negative(value)) backwards += '-';
   return {backwards.rbegin(), backwards.rend()};
 }
 

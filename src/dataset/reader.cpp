@@ -60,12 +60,28 @@ void choose_columns(SnapshotData& snapshot, const Selection& selection) {
   for (const Field& field : shape.schema) choose(field.name);
 }
 
+// As position 0 does for a column, row 0 stands for wherever the dataset began.
+RowNumber meant_by(const Store& store, RowNumber row) { return row == 0 ? store.first_number() : row; }
+
+// The row itself if it is stored, or ends a run of stored rows. Otherwise it lies in a gap that a restore
+// left, and this is where the rows go on. `place` is what seek() gives for it.
+RowNumber out_of_gap(const Store& store, const Log& log, const Place& place, RowNumber row) {
+  const auto reaches = [&](const LooseFrame& frame) {
+    return frame.first_row <= row && row <= frame.end_row();
+  };
+  if (place.known || std::ranges::any_of(log.loose, reaches)) return row;
+  if (place.block < log.manifest.tail) return read_block(store, place.block).first_row;
+  const auto later = std::ranges::upper_bound(log.loose, row, {}, &LooseFrame::first_row);
+  return later != log.loose.end() ? later->first_row : log.end;
+}
+
 void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads, const Bounds& bounds,
                  const Selection& selection) {
-  const RowNumber from = selection.from.value_or(heads.first_row);
+  const RowNumber from = selection.from ? meant_by(store, *selection.from) : heads.first_row;
   if (from < heads.first_row) {
     fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
-         "' was dropped; its rows now start at ", heads.first_row);
+         from < store.first_number() ? "' is from before it was made" : "' was dropped",
+         "; its rows now start at ", heads.first_row);
   }
   LogCursor known = snapshot.source->last_snapshot.get();
   if (from < known.end) known = {};
@@ -74,21 +90,20 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
     fail(Errc::out_of_range, "row ", from, " is past the end of the dataset '", store.name(), "', ", log.end);
 
   const Place place = seek(store, log.manifest, heads, from);
-  const auto reaches = [&](const LooseFrame& frame) {
-    return frame.first_row <= from && from <= frame.end_row();
-  };
-  if (!place.known && from != heads.first_row && from != known.end && from != log.end &&
-      std::ranges::none_of(log.loose, reaches)) {
-    const auto later = std::ranges::upper_bound(log.loose, from, {}, &LooseFrame::first_row);
-    const RowNumber next = place.block < log.manifest.tail ? read_block(store, place.block).first_row
-                           : later != log.loose.end()      ? later->first_row
-                                                           : log.end;
-    fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
-         "' was lost in a restore; its rows go on at ", next);
+  // Each restore moves the end to a multiple of the grid, where a snapshot may stop though no row ever
+  // follows.
+  if (from != heads.first_row && from != known.end && from % kGapGrid != 0) {
+    if (const RowNumber next = out_of_gap(store, log, place, from); next != from) {
+      fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
+           "' was lost in a restore; its rows go on at ", next);
+    }
   }
-  snapshot.range = {from, std::clamp(selection.to.value_or(log.end), from, log.end)};
   snapshot.may_have_gaps = from < lowest_row_at(store.log.entry, bounds.tail);
-  const RowNumber to = snapshot.range.end;
+  RowNumber to = std::clamp(selection.to.value_or(log.end), from, log.end);
+  // A later snapshot could not tell a start inside a gap from a lost row.
+  if (snapshot.may_have_gaps && from < to && to < log.end)
+    to = out_of_gap(store, log, seek(store, log.manifest, heads, to), to);
+  snapshot.range = {from, to};
   const Place last =
       seek(store, log.manifest, heads, to > from && to < log.manifest.next_row ? to - 1 : log.end);
   snapshot.blocks = {place.block, to > from ? last.after : 0, last.links};
@@ -134,6 +149,7 @@ Result<RowRange> DatasetReader::wait(RowNumber row, Deadline deadline) const {
     for (;;) {
       const std::optional<RowRange> found =
           source_->read(until, [&](const Store& store) -> std::optional<RowRange> {
+            row = meant_by(store, row);
             const LogCursor known = source_->last_bounds.get();
             if (known.end <= row && known.next == tail_of(store.log.read_cargo())) return {};
             return read_bounds(*source_, store, until);

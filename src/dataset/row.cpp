@@ -33,6 +33,8 @@ class Encoder {
     const std::uint64_t most = ~std::uint64_t{0} >> (64 - 8 * type_.width + (is_signed ? 1 : 0));
     const std::int64_t least = is_signed ? static_cast<std::int64_t>(~most) : 0;
     if (std::cmp_less(number, least) || std::cmp_greater(number, most)) refuse(std::to_string(number));
+    if (type_.kind == Type::date && type_.width == sizeof number && number % kMillisecondsPerDay != 0)
+      refuse(text(number, ", which is no whole day"));
     return keep(number).first(type_.width);
   }
 
@@ -58,6 +60,7 @@ class Encoder {
   std::optional<Bytes> operator()(Bytes bytes) const {
     if (type_.kind != Type::binary && type_.kind != Type::decimal) refuse("bytes");
     if (!type_.varies() && bytes.size() != type_.width) refuse(text(bytes.size(), " bytes"));
+    if (type_.kind == Type::decimal && !fits_precision(type_, bytes)) refuse(decimal_text(type_, bytes));
     return bytes;
   }
 
@@ -88,8 +91,10 @@ std::vector<std::byte> encode_row(const Shape& shape, std::span<const Value> row
   for (std::size_t column = 0; column < row.size(); ++column) {
     Encoder encoder(shape.schema[column], shape.types[column]);
     const std::optional<Bytes> bytes = std::visit(encoder, row[column]);
-    size += bytes ? bytes->size() : 0;
-    if (size > kMaxRowBytes) fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes");
+    size += bytes ? bytes->size() : shape.types[column].width;
+    if (size > kMaxRowBytes)
+      fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes,
+           " bytes, with its nulls at full width");
     writer.add(bytes);
   }
   return std::move(writer).finish();

@@ -73,7 +73,7 @@ std::optional<Batch> batch_of_loose_rows(const SnapshotData& snapshot, std::size
   const std::vector<LooseFrame>& loose = snapshot.log.loose;
   while (at < loose.size() && loose[at].end_row() <= snapshot.range.first) ++at;
   if (at == loose.size() || loose[at].first_row >= snapshot.range.end) return {};
-  const std::size_t count = snapshot.log.run_from(at);
+  const std::size_t count = snapshot.log.run_from(snapshot.source->stored->shape, at);
   std::shared_ptr<BatchData> batch = empty_batch(snapshot);
   std::vector<Array*> into(batch->stored->shape.size());
   for (std::size_t i = 0; i < snapshot.columns.size(); ++i) into[snapshot.columns[i]] = &batch->columns[i];

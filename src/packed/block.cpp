@@ -43,6 +43,12 @@ std::uint32_t chunk_checksum(const Store& store, const BlockHeader& block, const
   return static_cast<std::uint32_t>(hash(std::span(sums), store.seed()));
 }
 
+std::uint32_t narrow(const Store& store, std::uint64_t size) {
+  if (!std::in_range<std::uint32_t>(size))
+    fail(Errc::exhausted, "rows of the dataset '", store.name(), "' are too large for a block");
+  return static_cast<std::uint32_t>(size);
+}
+
 // Turns pieces of any size into whole lines, so that no store fetches.
 class LineWriter {
  public:
@@ -153,13 +159,13 @@ std::uint64_t lines_for(std::span<const Array> columns) {
 
 BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<const Array> columns) {
   Block block{header, {}};
-  block.lines = lines_for(columns);
+  block.lines = narrow(store, lines_for(columns));
   block.rows = columns.front().rows;
   LineWriter writer(store, block.position + header_bytes(columns.size()) / kLineBytes);
   for (const Array& column : columns) {
     const Parts parts = parts_of(column);
-    block.chunks.push_back({static_cast<std::uint32_t>(column.values.size()),
-                            static_cast<std::uint32_t>(column.nulls), chunk_checksum(store, block, parts)});
+    block.chunks.push_back({narrow(store, column.values.size()), narrow(store, column.nulls),
+                            chunk_checksum(store, block, parts)});
     for (const Bytes part : parts) {
       writer.add(part);
       writer.pad_to(sizeof(std::uint64_t));

@@ -9,6 +9,8 @@ namespace {
 constexpr RowCount kManifestMark = 0xFFFF;
 constexpr RowCount kPatchMark = 0xFFFE;
 constexpr std::size_t kUsualFrameBytes = 96;
+// No log is larger, so only nulls or a gap split one.
+constexpr std::uint64_t kMostRunBytes = 1 << 20;
 
 using ValueSize = std::uint32_t;
 
@@ -127,9 +129,13 @@ void Log::note(const DomainEntry& entry, std::size_t index) {
   }
 }
 
-std::size_t Log::run_from(std::size_t first) const {
+std::size_t Log::run_from(const Shape& shape, std::size_t first) const {
+  const auto belongs = [&](std::size_t next) {
+    return loose[next].first_row == loose[next - 1].end_row() &&
+           (loose[next].end_row() - loose[first].first_row) * shape.least_row_bytes <= kMostRunBytes;
+  };
   std::size_t last = first;
-  while (last + 1 < loose.size() && loose[last].end_row() == loose[last + 1].first_row) ++last;
+  while (last + 1 < loose.size() && belongs(last + 1)) ++last;
   return last + 1 - first;
 }
 

@@ -61,8 +61,9 @@ struct LooseFrame {
 struct Log : LogCursor {
   // Takes in `frames[index]`.
   void note(const DomainEntry& entry, std::size_t index);
-  // How many of `loose`, from that one on, have no gap in their numbers.
-  std::size_t run_from(std::size_t first) const;
+  // How many of `loose`, from that one on, to unpack together. They have no gap in their numbers, and their
+  // nulls, which take no room here, do not swell them to more than a block should hold.
+  std::size_t run_from(const Shape& shape, std::size_t first) const;
   // unpack_frame() for so many of `loose`.
   void unpack(const Shape& shape, std::size_t first, std::size_t count, std::span<Array* const> into) const;
 

@@ -69,7 +69,12 @@ Heads pass_dropped_blocks(const Store& store, Heads heads, const Manifest& manif
 
 Heads erase_up_to(Holding& holding, const Store& store, Heads heads, Position end) {
   if (end == heads.erased) return heads;
-  store.erase(holding.tenure().member->pool, heads.erased, end);
+  // From the start of a page, unless the next lap has come that far, or many small drops would never free
+  // one.
+  const Address address = store.ranges(heads.erased, end).front().begin;
+  const std::uint64_t free = store.capacity() - std::min(store.capacity(), heads.written - heads.erased);
+  const std::uint64_t in_page = std::min({address % Layout::kPageBytes / kLineBytes, free, heads.erased});
+  store.erase(holding.tenure().member->pool, heads.erased - in_page, end);
   heads.erased = end;
   store.write_heads(heads);
   return heads;
@@ -112,12 +117,19 @@ void BlockWriter::add(const Log& log) {
   std::vector<Array> columns = arrays_for(store_.shape.types);
   std::size_t first = 0;
   while (first < log.loose.size() && log.loose[first].end_row() <= heads_.first_row) ++first;
-  while (first < log.loose.size()) {
-    const std::size_t count = log.run_from(first);
+  std::uint64_t rows = 0;
+  for (const LooseFrame& frame : std::span(log.loose).subspan(first)) rows += frame.rows;
+  require_room(rows * store_.shape.least_row_bytes / kLineBytes);
+  for (bool continues = false; first < log.loose.size();) {
+    const std::size_t count = log.run_from(store_.shape, first);
     for (Array& column : columns) column.clear();
     log.unpack(store_.shape, first, count, pointers_to(columns));
-    add(columns, log.loose[first].first_row, false, false);
+    const RowNumber first_row = log.loose[first].first_row;
     first += count;
+    // As one append, so that a restore never takes the first blocks of a packing that failed for all of it.
+    const bool continued =
+        first < log.loose.size() && log.loose[first].first_row == log.loose[first - 1].end_row();
+    add(columns, first_row, std::exchange(continues, continued), continued);
   }
   manifest_.next_row = log.end;
 }
@@ -165,8 +177,8 @@ void Packer::create(Holding& holding) {
   if (owner.tail() != owner.ring.entry.origin) return;
   const Store store = store_of(owner);
   store.write_shape();
-  store.write_heads({});
-  commit_manifest_at(holding, owner.first_position(), {});
+  store.write_heads({.first_row = store.first_number()});
+  commit_manifest_at(holding, owner.first_position(), {.next_row = store.first_number()});
 }
 
 std::uint64_t Packer::make_room(Holding& holding) {
@@ -245,14 +257,21 @@ void Packer::drop_before(Holding& holding, RowNumber row) {
       holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
     }
     pass_dropped_blocks(store, heads, log.manifest);
+    const auto erase_blocks = [&] {
+      holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
+      holding.work_until_wanted();
+    };
+    move_log_head(owner, *log.manifest_at);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
-      pack(holding, store, log);
-    } else {
-      move_log_head(owner, *log.manifest_at);
+      erase_blocks();  // On a full disk, the packing needs their pages.
+      // It only clears the log of dropped rows. If the others do not fit yet, a later drop or append does
+      // that.
+      const Result<> packed = attempt_as_owner(owner, [&] { pack(holding, store, log); });
+      if (!packed.is(Errc::column_full) && !packed.is(Errc::no_space) && !packed.is(Errc::exhausted))
+        packed.value();
     }
     owner.drop_and_erase(owner.ring.read_head());
-    holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
-    holding.work_until_wanted();
+    erase_blocks();
   }).value();
 }
 

@@ -14,7 +14,8 @@ constexpr std::array kHeadFields{&Heads::first_row, &Heads::first_block, &Heads:
 // zeros.
 struct SchemaHeader {
   std::uint64_t checksum;
-  std::uint64_t size;
+  std::uint32_t size;
+  std::uint32_t from_origin;
 };
 
 Address heads_line(const DomainEntry& entry) { return entry.extent.address + entry.ring_bytes(); }
@@ -70,7 +71,8 @@ Heads load_heads(const Ring& log) {
   return heads;
 }
 
-StoredShape::StoredShape(Shape shape) : shape(std::move(shape)), encoded(sizeof(SchemaHeader)) {
+StoredShape::StoredShape(Shape shape, bool from_origin)
+    : shape(std::move(shape)), from_origin(from_origin), encoded(sizeof(SchemaHeader)) {
   for (const Field& field : this->shape.schema) {
     for (const std::string& word : {field.name, field.type, std::string(field.nullable ? "1" : "0")}) {
       const Bytes bytes = std::as_bytes(std::span(word.c_str(), word.size() + 1));
@@ -78,7 +80,7 @@ StoredShape::StoredShape(Shape shape) : shape(std::move(shape)), encoded(sizeof(
     }
   }
   encoded.resize((encoded.size() + kLineBytes - 1) / kLineBytes * kLineBytes);
-  const SchemaHeader header{0, encoded.size()};
+  const SchemaHeader header{0, static_cast<std::uint32_t>(encoded.size()), from_origin ? 1U : 0U};
   std::memcpy(encoded.data(), &header, sizeof header);
 }
 
@@ -91,7 +93,7 @@ std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
     if (header.size < kLineBytes || header.size > room) continue;
     const std::vector<std::byte> bytes = read_copy(log, copy, header.size / kLineBytes);
     if (schema_checksum(log, bytes) == header.checksum)
-      return std::make_shared<StoredShape>(Shape(decode_schema(bytes)));
+      return std::make_shared<StoredShape>(Shape(decode_schema(bytes)), header.from_origin != 0);
   }
   fail(Errc::corrupt, "the schema of the dataset '", log.entry.name, "' is damaged");
 }

@@ -36,7 +36,7 @@ Heads load_heads(const Ring& log);
 struct StoredShape {
   // Fails with Errc::corrupt if both of its copies are damaged.
   static std::shared_ptr<const StoredShape> read(const Ring& log);
-  explicit StoredShape(Shape shape);
+  explicit StoredShape(Shape shape, bool from_origin = true);
 
   // Fails with Errc::invalid_argument if a dataset of that size would have little room for rows.
   void require_room(std::string_view name, std::uint64_t bytes) const;
@@ -44,6 +44,7 @@ struct StoredShape {
   std::uint64_t lines() const { return 1 + 2 * encoded.size() / kLineBytes; }
 
   Shape shape;
+  bool from_origin;  // Its rows are numbered from the log's origin. Format 2 numbered them from 0.
   std::vector<std::byte> encoded;
 };
 
@@ -55,6 +56,9 @@ class Store {
   const std::string& name() const { return log.entry.name; }
   // Seeds a checksum, so that no other dataset's bytes pass.
   std::uint64_t seed() const;
+
+  // Where its rows began, whatever has been dropped since.
+  RowNumber first_number() const { return stored_.from_origin ? log.entry.origin : 0; }
 
   // Fails with Errc::corrupt if they are damaged.
   Heads read_heads() const;

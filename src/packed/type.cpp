@@ -194,6 +194,7 @@ Shape::Shape(Schema fields) : schema(std::move(fields)) {
       fail(Errc::invalid_argument, "two columns are named '", field.name, "'");
     field.type = types.emplace_back(Type::named(field.name, field.type)).name;
     if (types.back().kind == Type::null) field.nullable = true;
+    least_row_bytes += types.back().varies() ? sizeof(std::int32_t) : types.back().width;
   }
 }
 

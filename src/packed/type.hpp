@@ -48,6 +48,8 @@ struct Shape {
 
   Schema schema;
   std::vector<Type> types;
+  // What a row takes in a block even if it is all null, leaving out single bits.
+  std::uint64_t least_row_bytes = 0;
 };
 
 [[noreturn]] void refuse_type(std::string_view column, std::string_view type);

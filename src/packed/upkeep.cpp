@@ -21,6 +21,10 @@ Log read_live_log(const Ring& log) {
   }
 }
 
+RowNumber end_of_numbers(const Ring& log, const Bounds& bounds) {
+  return bounds.tail == log.entry.origin ? 0 : read_log(log, bounds).end;
+}
+
 void verify_block(const Store& store, const Block& block) {
   std::vector<std::size_t> all(store.shape.size());
   std::iota(all.begin(), all.end(), 0);

@@ -15,6 +15,9 @@ struct DatasetTotals {
 DatasetTotals verify_dataset(const Ring& log);
 // Its whole log, with no lock.
 Log read_live_log(const Ring& log);
+// For its owner. No row has had that number, or a higher one. It fails with Errc::corrupt if the log is
+// damaged.
+RowNumber end_of_numbers(const Ring& log, const Bounds& bounds);
 // Fails with Errc::corrupt unless each of its chunks is intact.
 void verify_block(const Store& store, const Block& block);
 

@@ -72,6 +72,28 @@ TEST_P(Datasets, ARowIsFoundAmongMoreThanAThousandBlocks) {
   }
 }
 
+// With a thousand times as many bytes, one block's sizes would not fit in their 32 bits.
+TEST_P(Datasets, NullRowsOverflowBlock) {
+  constexpr std::size_t kWidth = 256 << 10;
+  constexpr std::int64_t kRows = 40;
+  const Schema schema{{"n", "int64"}, {"image", "fixed_size_binary[" + std::to_string(kWidth) + "]"}};
+  const Dataset dataset = Dataset::open(table, "scans", schema, 12 << 20).value();
+  const auto expect_small_batches = [&](std::int64_t next) {
+    for (Scan scan = dataset.snapshot()->scan(); const auto batch = scan.next().value();) {
+      EXPECT_LE(batch->size() * kWidth, 2U << 20);
+      for (std::size_t row = 0; row < batch->size(); ++row) {
+        EXPECT_EQ(std::get<std::int64_t>(batch->value(0, row)), next++);
+        EXPECT_TRUE(std::holds_alternative<std::monostate>(batch->value(1, row)));
+      }
+    }
+    EXPECT_EQ(next, kRows);
+  };
+  for (std::int64_t n = 0; n < kRows; ++n) dataset.append({n, {}}).value();
+  expect_small_batches(0);
+  dataset.drop_before(1).value();  // Which packs the rest.
+  expect_small_batches(1);
+}
+
 TEST_P(Datasets, RowsAppendedSinglyTakeAtMostAQuarterMoreThanInArrow) {
   constexpr std::uint64_t kSize = 256 << 10;
   const Dataset dataset = Dataset::open(table, "numbers", {{"n", "int64"}}, kSize).value();

@@ -1,11 +1,14 @@
-// Deleting a domain belongs to this layer, since its column may hold the only word on other columns' rows.
+// Deleting a domain belongs to this layer: its column may hold the only word on other columns' rows, and only
+// a dataset's log knows how far its rows were numbered.
 #include <algorithm>
 
 #include "catalogue/erase.hpp"
 #include "catalogue/redo_space.hpp"
 #include "catalogue/side_by_side.hpp"
+#include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "column/promise.hpp"
+#include "packed/upkeep.hpp"
 
 namespace fablock {
 
@@ -28,6 +31,17 @@ template <class Read>
 auto unless_damaged(Read&& read, std::invoke_result_t<Read> otherwise) {
   const auto found = attempt(read);
   return found.is(Errc::corrupt) ? otherwise : *found;
+}
+
+// Later domains start from there, so that no position and no row's number is used twice.
+Position end_of_use(Owner& owner) {
+  const Ring& ring = owner.ring;
+  const Position tail =
+      unless_damaged([&] { return committed_tail(ring, owner.tail()); }, owner.tail() + ring.capacity());
+  if (!ring.entry.dataset) return tail;
+  const RowNumber rows =
+      unless_damaged([&] { return end_of_numbers(ring, owner.bounds()); }, tail + kGapGrid / 2);
+  return std::max(tail, rows);
 }
 
 // It has a copy of the last transaction's writes.
@@ -69,8 +83,7 @@ class Doomed {
     retire_plain_data(*holding_);
     return {.entry = owner.ring.entry,
             .epoch = owner.grant().epoch,
-            .tail = unless_damaged([&] { return committed_tail(owner.ring, owner.tail()); },
-                                   owner.tail() + owner.ring.capacity()),
+            .tail = end_of_use(owner),
             .used_bytes =
                 unless_damaged([&] { return bytes_ever_written(*holding_); }, owner.ring.entry.extent.size),
             .has_redo = phase_of(owner.grant().cargo) == Phase::redo};

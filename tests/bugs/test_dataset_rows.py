@@ -1,0 +1,137 @@
+"""A dataset's row numbers, and its space."""
+import os
+
+import fablock
+import pytest
+from fablock.errors import ColumnFull, InvalidArgument, Truncated
+
+from known import promised
+
+NUMBERS = {"n": "int64"}
+
+
+def ingest(region, values):
+    with fablock.Table(region) as table:
+        events = table.dataset("events", NUMBERS)
+        for value in values:
+            events.append((value,))
+        return events.bounds()[1]
+
+
+def page(region, start, stop=None):
+    """Its count of rows and its stop, or None if the reader is told that it has missed some."""
+    try:
+        snapshot = fablock.DatasetReader(region, "events").snapshot(start=start, stop=stop)
+    except Truncated:
+        return None
+    return len(snapshot), snapshot.stop
+
+
+@pytest.mark.parametrize("batches", [0, 8], ids=["fewer-rows-than-lines", "more-rows-than-lines"])
+def test_remade_dataset_skips_rows(scene, batches):
+    region = scene.region()
+    ingest(region, range(20))
+    with fablock.Table(region) as table:
+        events = table.dataset("events")
+        for _ in range(batches):
+            events.append(events.snapshot())
+        cursor = events.snapshot().stop
+        table.remove("events")
+    ingest(region, range(30))
+    with fablock.Table(region) as table:
+        events = table.dataset("events")
+        first = events.bounds()[0]
+    promised(first >= cursor, f"rows are numbered from {first} again, below {cursor}")
+    assert page(region, cursor - 1) is None
+    assert page(region, 0) == (30, first + 30)
+
+
+def test_row_zero_stands_for_the_first_until_that_is_dropped(scene):
+    region = scene.region()
+    ingest(region, range(3))
+    with fablock.Table(region) as table:
+        table.remove("events")
+        events = table.dataset("events", NUMBERS)
+        with pytest.raises(fablock.Timeout):
+            events.wait(0, timeout=0.01)
+        events.append((1,))
+        events.wait(0)
+        events.drop_before(events.snapshot(start=0).stop)
+    assert page(region, 0) is None
+
+
+def test_remade_dataset_reuses_row_numbers(scene):
+    region, backup = scene.region(), scene.folder / "backup"
+    scene.fablock("append", region, "other", stdin="a row\n")
+    scene.fablock("backup", region, backup)
+    cursor = ingest(region, range(10))
+    scene.fablock("restore", backup)
+    os.rename(backup, region)
+    ingest(region, range(15))
+    promised(page(region, cursor) is None, "a lost row's number names a new row")
+    assert page(region, 0)[0] == 15
+
+
+@pytest.mark.parametrize("packed", [False, True], ids=["loose", "packed"])
+def test_next_snapshot_claims_lost_rows(scene, packed):
+    region = scene.region()
+    ingest(region, range(15))
+    scene.fablock("restore", region)
+    end = ingest(region, range(15))
+    if packed:
+        with fablock.Table(region) as table:
+            table.dataset("events").drop_before(1)
+    at, seen = 1, 0
+    while at < end:
+        found = page(region, at, at + 10)
+        promised(found, f"the page from {at} is called lost")
+        seen, at = seen + found[0], found[1]
+    assert seen == 29
+    assert page(region, 16) is None
+
+
+def test_idle_dataset_cursor_called_lost(scene):
+    region = scene.region()
+    cursor = ingest(region, range(3))
+    scene.fablock("restore", region)
+    _, cursor = page(region, cursor)
+    scene.fablock("restore", region)
+    end = ingest(region, range(5))
+    promised(page(region, cursor) == (5, end), "an idle reader's cursor is called lost")
+
+
+def test_failed_drop_drops_rows(scene):
+    with fablock.Table(scene.region()) as table:
+        events = table.dataset("events", {"n": "int64", "vector": "fixed_size_binary[3072]"}, 256 << 10)
+        with pytest.raises(ColumnFull):
+            for number in range(10_000):
+                events.append((number, None))
+        try:
+            events.drop_before(10)
+        except ColumnFull:
+            promised(False, "the drop failed, though it dropped the rows")
+        assert len(events.snapshot()) == number - 10
+        events.drop_before(number - 10)
+        events.append((number, None))
+        assert len(events.snapshot()) == 11
+
+
+def test_a_rows_nulls_count_towards_its_size(scene):
+    with fablock.Table(scene.region()) as table:
+        wide = table.dataset("wide", dict.fromkeys("ab", f"fixed_size_binary[{1 << 30}]"))
+        with pytest.raises(InvalidArgument, match="a row has at most"):
+            wide.append({})
+
+
+def test_dataset_drops_keep_pages(scene):
+    region = scene.region("--profile", "free")
+    with fablock.Table(region) as table:
+        events = table.dataset("events", {"body": "binary"}, 16 << 20)
+        before = os.stat(region).st_blocks
+        for row in range(0, 2000, 2):
+            events.append((bytes(1000),))
+            events.append((bytes(1000),))
+            events.drop_before(row + 1)
+        events.drop_before(2000)
+    kept = (os.stat(region).st_blocks - before) * 512
+    promised(kept < 700 << 10, f"an empty dataset keeps {kept} bytes")
