@@ -347,7 +347,8 @@ int fablock_submit_all(fablock_column* const* columns, const fablock_bytes* rows
 int fablock_submission_wait(const fablock_submission* submission, int64_t timeout, fablock_receipt* receipt);
 // It cancels nothing.
 void fablock_submission_close(fablock_submission* submission);
-// Waits for all of the table's earlier submissions. It fails if any since the last flush was not committed.
+// Waits for all of the table's earlier submissions. It fails if any since this thread's last flush was not
+// committed.
 int fablock_flush(const fablock_table* table, int64_t timeout);
 
 int fablock_receipts_open(const fablock_table* table, fablock_receipts** receipts);

@@ -1,6 +1,8 @@
 // What Column::submit gives back: the outcome of rows that are on their way. docs/submit.md is the manual.
 //
-// Order. One peer's rows for a column are committed in the order of its submits and appends.
+// Order. One peer's rows for a column are committed in the order in which its submits and appends were
+// called, even if a submit must wait for room. Only append_all() from a thread that holds a Guard passes
+// another thread's submit_all(), and the rows behind that, since it may be waiting for the Guard.
 //
 // Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
 // not committed only for a lasting cause, such as a full or deleted column. Rows from a thread that holds a
@@ -8,7 +10,8 @@
 // A row that a revocation left in doubt ends as unknown if it is truncated before it can be settled.
 //
 // Closing. The last handle of a Table waits up to kCloseTimeout for its submissions. Those left end with
-// Errc::timeout, and if no receipt can say so, a line on standard error does.
+// Errc::timeout, and if no receipt can say so, a line on standard error does. exit() waits likewise for the
+// tables that are still open.
 //
 // Threads. These are cheap handles that any number of threads may copy and use. They do not keep a Table
 // open.
@@ -30,7 +33,7 @@ class Submitter;
 }  // namespace detail
 
 // What a peer queues before submit() waits for room. Each submission counts as its rows and 512 bytes more.
-// A larger one is taken once nothing else is queued.
+// A larger one is taken once nothing else is queued, or else when its turn comes to be committed.
 inline constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 inline constexpr std::size_t kMaxQueuedBytesPerColumn = std::size_t{4} << 20;
 inline constexpr std::chrono::seconds kCloseTimeout{10};
@@ -90,8 +93,9 @@ struct SubmitOptions {
 Result<Submission> submit_all(std::span<const Column> columns, std::span<const Bytes> rows,
                               const SubmitOptions& options = {});
 
-// Waits until every earlier submission of this peer has its receipt. If any since the last flush was not
-// committed, it fails with the first one's error, and says how many there were.
+// Waits until every earlier submission of this peer has its receipt. If any since this thread's last flush
+// was not committed, it fails with the first one's error, and says how many there were. So each thread hears
+// of each loss once. One that has yet to submit or flush is spared those that a flush has reported already.
 Result<> flush(const Table& table, Deadline deadline = Deadline::never());
 
 // What Column::submit and Column::append have done in this peer.

@@ -74,7 +74,7 @@ void Client::flush() {
 void Client::await_submissions() {
   if (!session_) return;
   detail::Backlog& backlog = detail::Submitter::of(detail::Access::peer(session_->table)).backlog;
-  while (!backlog.empty(detail::Lock(backlog))) process_.sleep_for(std::chrono::microseconds(200));
+  while (backlog.pending(detail::Lock(backlog)) != 0) process_.sleep_for(std::chrono::microseconds(200));
 }
 
 // So that the peers who meet it serve each other afterwards.

@@ -1,4 +1,5 @@
 // The calls that take their own locks, or none.
+#include "column/append_locked.hpp"
 #include "column/owner.hpp"
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
@@ -44,7 +45,7 @@ std::vector<Rows> read_wholes(std::span<const Column> columns, std::span<const B
 }
 
 template <class RowOrRows>
-Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadline deadline) try {
+Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time until) try {
   const TiedCall tied(columns);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
@@ -52,7 +53,6 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
   if (domains.empty()) return Draft(std::span<Guard>(), rows).commit();
   Peer& peer = Access::open(domains.front())->peer();
   const Time began = peer.platform().now();
-  const Time until = deadline.from(began);
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return {.error = guards.error()};
   if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
@@ -67,7 +67,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Deadlin
   }
   Draft draft(*guards, rows);
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    if (columns[i].on_dirty() == OnDirty::mark_clean) (*guards)[i].mark_clean();
+    if (columns[i].on_dirty() == OnDirty::mark_clean && !draft.error()) (*guards)[i].mark_clean();
   }
   Receipt receipt = draft.commit_and_unlock();
   if (receipt) peer.tally.count_commit(peer.platform().now() - began);
@@ -116,11 +116,11 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
   }
 }
 
-Receipt append_all(std::span<const Column> columns, std::span<const Bytes> rows, Deadline deadline) {
+Receipt detail::append_locked(std::span<const Column> columns, std::span<const Bytes> rows, Time deadline) {
   return lock_and_append(columns, rows, deadline);
 }
 
-Receipt append_all(std::span<const Column> columns, Bytes row, Deadline deadline) {
+Receipt detail::append_locked(std::span<const Column> columns, Bytes row, Time deadline) {
   return lock_and_append(columns, row, deadline);
 }
 

@@ -8,8 +8,15 @@ constexpr std::size_t kChargeForEachJob = 512;
 // A caller that waits brings its own bound.
 std::size_t charge_for(const Job& job) { return job.blocking ? 0 : job.bytes() + kChargeForEachJob; }
 
-void count(Backlog::Losses& losses, const Error& error) {
-  if (losses.count++ == 0) losses.first = error;
+// The last job of the column that the caller must follow. Only those behind a joint job are left out, and
+// those are all still waiting.
+std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, CallerId caller) {
+  std::optional<std::uint64_t> last;
+  for (const auto& job : column.waiting) {
+    if (!last && job->joint()) last = job->serial - 1;
+    if (last && job->caller == caller) last = job->serial;
+  }
+  return last;
 }
 
 }  // namespace
@@ -32,14 +39,26 @@ bool Backlog::has_room(const Lock& /*lock*/, const Job& job) const {
   return fits(charged_, kMaxQueuedBytes) && fits(job.part.column->charged, kMaxQueuedBytesPerColumn);
 }
 
-void Backlog::add(Lock& /*lock*/, const std::shared_ptr<Job>& job) {
+void Backlog::add(Lock& lock, const std::shared_ptr<Job>& job) {
   job->serial = ++serial_;
-  job->charge = charge_for(*job);
+  admit(lock, *job);
   if (!job->blocking) ++pending_;
-  charged_ += job->charge;
-  job->part.column->charged += job->charge;
-  job->part.column->waiting.push_back(job);
-  for (const Job::Part& part : job->other_parts) part.column->waiting.push_back(job);
+  job->for_each_part([&](const Job::Part& part) {
+    part.column->waiting.push_back(job);
+    if (!job->blocking) ++part.column->pending;
+  });
+}
+
+bool Backlog::admit(const Lock& lock, Job& job) {
+  if (!job.admitted && !job.withdrawn && has_room(lock, job)) charge(lock, job);
+  return job.admitted || job.withdrawn;
+}
+
+void Backlog::charge(const Lock& /*lock*/, Job& job) {
+  job.charge = charge_for(job);
+  charged_ += job.charge;
+  job.part.column->charged += job.charge;
+  job.admitted = true;
 }
 
 void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
@@ -83,13 +102,13 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
   for (const auto& job : jobs) {
     charged_ -= job->charge;
     job->part.column->charged -= job->charge;
-    job->part.column->tries = {};
+    if (!job->withdrawn) job->part.column->tries = {};
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();
     if (!job->blocking) account_for(job);
-    if (job->receipts) job->receipts->add(job->tag, job->receipt);
-    for (const auto& [queue, tag] : job->later_receipts) queue->add(tag, job->receipt);
+    report(*job);
+    job->admitted = !job->withdrawn;
     job->state = Job::kDone;
     if (job->sleeping != 0) lock.wake(job->state);
     lock.progressed_ = true;
@@ -99,19 +118,31 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {
   --pending_;
-  for (Flush* flush : flushes_) flush->remaining -= job->serial <= flush->last_serial ? 1 : 0;
-  if (!job->receipt.error) return;
-  count(losses_, *job->receipt.error);
-  if (!job->receipts && job.use_count() == 1) count(unseen_, *job->receipt.error);
+  job->for_each_part([](const Job::Part& part) { --part.column->pending; });
+  for (Flush* flush : flushes_) {
+    if (job->serial <= flush->last_serial && (flush->column == nullptr || job->goes_to(*flush->column)))
+      --flush->remaining;
+  }
+  if (job->receipt.error && !job->withdrawn)
+    losses_.add(*job->receipt.error, /*unseen=*/!job->receipts && job.use_count() == 1);
 }
 
-std::string Backlog::Losses::describe() const {
-  return text(count, count == 1 ? " submission was" : " submissions were",
-              " not known to be committed: ", first->what());
+// It lets go of the queues, so that a Submission which is kept keeps no descriptor open.
+void Backlog::report(Job& job) {
+  const std::shared_ptr<ReceiptQueue> own = std::move(job.receipts);
+  if (own && !job.withdrawn) own->add(job.tag, job.receipt);
+  for (const auto& [queue, tag] : std::exchange(job.later_receipts, {})) queue->add(tag, job.receipt);
 }
 
 void Backlog::begin(const Lock& /*lock*/, Flush& flush) {
-  flush = {serial_, pending_};
+  flush.last_serial = serial_;
+  flush.remaining = flush.column != nullptr ? flush.column->pending.load() : pending_;
+  if (flush.column != nullptr && flush.overtaker != 0) {
+    flush.last_serial = last_to_follow(*flush.column, flush.overtaker).value_or(serial_);
+    flush.remaining -= std::ranges::count_if(flush.column->waiting, [&](const auto& job) {
+      return !job->blocking && job->serial > flush.last_serial;
+    });
+  }
   flushes_.push_back(&flush);
 }
 

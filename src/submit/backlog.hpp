@@ -47,22 +47,23 @@ class Backlog {
 
   // The submissions that were queued when it began.
   struct Flush {
+    const ColumnQueue* column = nullptr;  // If only one's count.
+    // If that caller is not to wait for another's joint job there, or for what stands behind one.
+    CallerId overtaker = 0;
     std::uint64_t last_serial = 0;
     std::uint64_t remaining = 0;
   };
 
-  struct Losses {
-    std::uint64_t count = 0;
-    std::optional<Error> first{};
-
-    std::string describe() const;
-  };
-
   Backlog(Platform& platform, Tally& tally) : platform_(platform), tally_(tally) {}
 
-  bool empty(const Lock& /*lock*/) const { return pending_ == 0; }
+  std::uint64_t pending(const Lock& /*lock*/) const { return pending_; }
   bool has_room(const Lock& lock, const Job& job) const;
+  // The job takes its place whether or not there is room.
   void add(Lock& lock, const std::shared_ptr<Job>& job);
+  // Counts the job in the queue's limits, if there is room. False while its caller must wait.
+  bool admit(const Lock& lock, Job& job);
+  // The same, even if there is none.
+  void charge(const Lock& lock, Job& job);
   // The first jobs of the column that `accept` takes, up to `max_bytes`. A first that is larger is written
   // alone, and never offered.
   template <class Accept>
@@ -80,10 +81,7 @@ class Backlog {
 
   void begin(const Lock& lock, Flush& flush);
   void end(const Lock& /*lock*/, Flush& flush) { std::erase(flushes_, &flush); }
-  // Submissions that were not committed since the last such call: all, or those whose receipts nobody can
-  // see.
-  Losses take_losses(const Lock& /*lock*/) { return unseen_ = {}, std::exchange(losses_, {}); }
-  const Losses& unseen_losses(const Lock& /*lock*/) const { return unseen_; }
+  LossLog& losses(const Lock& /*lock*/) { return losses_; }
 
   // Changes whenever a job ends, while `sleepers` is not 0.
   std::atomic<std::uint32_t> progress{0};
@@ -93,6 +91,7 @@ class Backlog {
  private:
   void finish(Lock& lock, Jobs& jobs);
   void account_for(const std::shared_ptr<Job>& job);
+  static void report(Job& job);
 
   Platform& platform_;
   Tally& tally_;
@@ -101,8 +100,7 @@ class Backlog {
   std::uint64_t pending_ = 0;  // Submissions. A blocking job's caller answers for it.
   std::size_t charged_ = 0;
   std::vector<Flush*> flushes_;
-  Losses losses_;
-  Losses unseen_;
+  LossLog losses_;
 };
 
 using Lock = Backlog::Lock;

@@ -54,11 +54,34 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
   for (const Bytes row : rows) job.add_row(row);
 }
 
+enum class Room : bool { await, leave_to_caller };
+
 Submission queue_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
-                     const TiedCall& tied) {
-  Submission submission = tied.wait([&] { return submitter.submit(job, options); });
+                     const TiedCall& tied, Room room) {
+  Submission submission = tied.wait([&] {
+    Submission placed = submitter.submit(job, options);
+    if (room == Room::await) Submitter::wait_for_room(placed, options.room);
+    return placed;
+  });
   hand_to_guard(tied, submitter, job);
   return submission;
+}
+
+Result<Submission> queue_for(const Column& column, const SubmitOptions& options, const FillJob& fill,
+                             Room room) {
+  return peer_of(column).call([&] {
+    Submitter& submitter = Submitter::of(peer_of(column));
+    const TiedCall tied({&column, 1});
+    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
+    fill(*job);
+    return queue_job(submitter, job, options, tied, room);
+  });
+}
+
+void fill_with(Job& job, const Column& column, std::span<const Bytes> rows) {
+  require_column(column);
+  if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
+  add_rows(job, rows);
 }
 
 }  // namespace
@@ -85,13 +108,25 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
 
 Result<Submission> detail::submit_job(const Column& column, const SubmitOptions& options,
                                       const FillJob& fill) {
-  return peer_of(column).call([&] {
-    Submitter& submitter = Submitter::of(peer_of(column));
-    const TiedCall tied({&column, 1});
-    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
-    fill(*job);
-    return queue_job(submitter, job, options, tied);
-  });
+  return queue_for(column, options, fill, Room::await);
+}
+
+Result<Submission> detail::place_job(const Column& column, const SubmitOptions& options,
+                                     const FillJob& fill) {
+  return queue_for(column, options, fill, Room::leave_to_caller);
+}
+
+Result<Submission> detail::place_rows(const Column& column, std::span<const Bytes> rows,
+                                      const SubmitOptions& options) {
+  return place_job(column, options, [&](Job& job) { fill_with(job, column, rows); });
+}
+
+bool detail::has_room(const Submission& submission) {
+  return !Submitter::maker_of(submission).forked() && Submitter::has_room(submission);
+}
+
+Result<> detail::wait_for_room(const Submission& submission, Deadline deadline) {
+  return Submitter::maker_of(submission).call([&] { Submitter::wait_for_room(submission, deadline); });
 }
 
 Receipt Column::append(Bytes row, Deadline deadline) const {
@@ -112,11 +147,7 @@ Result<Submission> Column::submit(Bytes row, const SubmitOptions& options) const
 Result<Submission> Column::submit(std::span<const Bytes> rows) const { return submit(rows, {}); }
 
 Result<Submission> Column::submit(std::span<const Bytes> rows, const SubmitOptions& options) const {
-  return submit_job(*this, options, [&](Job& job) {
-    require_column(*this);
-    if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
-    add_rows(job, rows);
-  });
+  return submit_job(*this, options, [&](Job& job) { fill_with(job, *this, rows); });
 }
 
 Result<Submission> submit_all(std::span<const Column> columns, std::span<const Bytes> rows,
@@ -145,7 +176,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     }
     if (job->joint()) job->may_offer = false;
     add_rows(*job, rows);
-    return queue_job(submitter, job, options, tied);
+    return queue_job(submitter, job, options, tied, Room::await);
   });
 }
 
@@ -195,14 +226,6 @@ Result<int> Receipts::descriptor() const {
     if (!queue_->beacon) queue_->beacon = std::make_unique<Beacon>();
     if (!queue_->ready.empty()) queue_->beacon->light();
     return queue_->beacon->descriptor();
-  });
-}
-
-Result<> flush(const Table& table, Deadline deadline) {
-  Peer& peer = Access::peer(table);
-  return peer.call([&] {
-    Submitter& submitter = Submitter::of(peer);
-    submitter.flush(submitter.resolve(deadline));
   });
 }
 

@@ -13,10 +13,14 @@ constexpr std::chrono::microseconds kWaitForAHelper{100};
 }  // namespace
 
 // It waits only by joining, as a destructor must.
+std::uint64_t Submitter::await_last_rows() {
+  if (backlog.pending(Lock(backlog)) == 0) return 0;
+  std::ignore = attempt([&] { platform_.start_task([this] { wait_for({}, begin_closing()); }); });
+  return backlog.pending(Lock(backlog));
+}
+
 void Submitter::close() {
-  if (!backlog.empty(Lock(backlog))) {
-    std::ignore = attempt([&] { platform_.start_task([this] { wait_for_all(resolve(kCloseTimeout)); }); });
-  }
+  await_last_rows();
   stopping_ = true;
   for (Exchange& exchange : exchanges_) exchange.stop();
   wind_down();
@@ -24,7 +28,7 @@ void Submitter::close() {
   wind_down();
 
   decltype(columns_) columns;
-  Backlog::Losses unseen;
+  Losses unseen;
   {
     Lock lock(backlog);
     for (const auto& [index, column] : columns_) {
@@ -34,7 +38,7 @@ void Submitter::close() {
     }
     for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, closed_error());
     columns.swap(columns_);
-    unseen = backlog.unseen_losses(lock);
+    unseen = backlog.losses(lock).take_unseen();
   }
   if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
 }

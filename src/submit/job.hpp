@@ -9,6 +9,7 @@
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
+#include "submit/losses.hpp"
 #include "submit/tries.hpp"
 
 namespace fablock::detail {
@@ -42,6 +43,14 @@ struct Job {
   // Only a release can do that, so such a job is left for a visit.
   bool clears_notice(bool dirty) const { return dirty && part.on_dirty == OnDirty::mark_clean; }
   bool joint() const { return !other_parts.empty(); }
+  template <class Visit>
+  void for_each_part(Visit&& visit) const {
+    visit(part);
+    std::ranges::for_each(other_parts, visit);
+  }
+  bool goes_to(const ColumnQueue& column) const {
+    return part.column == &column || std::ranges::count(other_parts, &column, &Part::column) != 0;
+  }
 
   // These are fixed once it is queued.
   boost::container::small_vector<std::byte, 72> rows;  // Packed. A joint job has one for each column.
@@ -59,18 +68,21 @@ struct Job {
   std::shared_ptr<Submitter> submitter;
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;
+  CallerId caller = 0;  // Of a submission.
 
   // The backlog's lock guards these.
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
   std::uint64_t serial = 0;
   std::size_t charge = 0;  // What it counts for in the queue's limits.
+  bool withdrawn = false;  // Its submit() has failed for want of room, so nobody hears of it.
   Place place = Place::queued;
   Token offer_token{};
   bool abandoned = false;      // Its caller has left with that token, so it is never tried again.
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
   Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.
-  std::atomic<bool> stored{false};  // `receipt` has the token of a commit of this peer's own.
+  std::atomic<bool> admitted{false};  // It has had room in the queue, or has ended with no need of any.
+  std::atomic<bool> stored{false};    // `receipt` has the token of a commit of this peer's own.
   std::atomic<std::uint32_t> state{kWaiting};
 };
 
@@ -107,6 +119,7 @@ struct ColumnQueue {
   Stage stage = Stage::idle;
   Jobs waiting;
   std::size_t charged = 0;
+  std::atomic<std::uint64_t> pending{0};  // Submissions that have no receipt.
 
   Tries tries;
   Sight last_sight;  // When this peer unlocked it after a visit, or read its record to find a route.

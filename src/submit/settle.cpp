@@ -9,12 +9,6 @@ namespace {
 
 using Stage = ColumnQueue::Stage;
 
-template <class Visit>
-void for_each_part(const Job& job, Visit&& visit) {
-  visit(job.part);
-  std::ranges::for_each(job.other_parts, visit);
-}
-
 }  // namespace
 
 template <class Body>
@@ -108,12 +102,12 @@ void Submitter::park(Lock& lock, ColumnQueue& column) {
   column.stage = Stage::parked;
   const std::shared_ptr<Job> job = column.waiting.front();
   bool first_everywhere = true;
-  for_each_part(*job, [&](const Job::Part& part) {
+  job->for_each_part([&](const Job::Part& part) {
     if (part.column->stage != Stage::parked || part.column->waiting.front() != job) first_everywhere = false;
   });
   if (!first_everywhere) return;
   job->place = Job::Place::written;
-  for_each_part(*job, [](const Job::Part& part) { part.column->stage = Stage::claimed; });
+  job->for_each_part([](const Job::Part& part) { part.column->stage = Stage::claimed; });
   start_task(
       lock, [this, job] { commit_joint(job); },
       [this, job](Lock& lock, const Error& error) { end_joint(lock, job, {.error = error}, {}); });
@@ -122,7 +116,7 @@ void Submitter::park(Lock& lock, ColumnQueue& column) {
 void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
   std::vector<Domain> domains;
   std::vector<Bytes> rows;
-  for_each_part(*job, [&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
+  job->for_each_part([&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
   job->for_each_row([&](Bytes row) { rows.push_back(row); });
 
   Receipt receipt{.error = closed_error()};
@@ -147,7 +141,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
     }
     Draft draft(guards, rows);
     auto guard = guards.begin();
-    for_each_part(*job, [&](const Job::Part& part) {
+    job->for_each_part([&](const Job::Part& part) {
       if (part.on_dirty == OnDirty::mark_clean && !draft.error()) guard->mark_clean();
       ++guard;
     });
@@ -165,9 +159,9 @@ void Submitter::end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt r
   if (receipt) backlog.counts.grants += job->row_count;
   job->receipt = std::move(receipt);
   Jobs jobs{job};
-  for_each_part(*job, [](const Job::Part& part) { part.column->waiting.pop_front(); });
+  job->for_each_part([](const Job::Part& part) { part.column->waiting.pop_front(); });
   backlog.commit(lock, jobs);
-  for_each_part(*job, [&](const Job::Part& part) { dispatch(lock, *part.column, now); });
+  job->for_each_part([&](const Job::Part& part) { dispatch(lock, *part.column, now); });
 }
 
 }  // namespace fablock::detail

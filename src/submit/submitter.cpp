@@ -11,6 +11,7 @@ Submitter& Submitter::of(Peer& peer) {
   return peer.attachment.get([&] {
     std::shared_ptr<Submitter> made = Maker(peer.platform()).own(new Submitter(peer));
     peer.on_close = [submitter = made.get()] { submitter->close(); };
+    made->enlist();
     return made;
   });
 }
@@ -173,39 +174,11 @@ void Submitter::fail_work(Lock& lock, ColumnQueue& column, const Error& error) {
 void Submitter::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
   job->queued_at = now;
   backlog.add(lock, job);
-  const auto tell = [&](ColumnQueue& column) {
+  job->for_each_part([&](const Job::Part& part) {
+    ColumnQueue& column = *part.column;
     if (column.stage == Stage::idle) return dispatch(lock, column, now);
     if (column.stage == Stage::offering) exchange_of(column).offer(lock, column);
-  };
-  tell(*job->part.column);
-  for (const Job::Part& part : job->other_parts) tell(*part.column);
-}
-
-Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& options) {
-  job->submitter = shared_from_this();
-  if (options.receipts != nullptr) {
-    job->receipts = options.receipts->queue_;
-    job->tag = options.tag;
-    if (job->receipts->submitter.get() != this)
-      fail(Errc::invalid_argument, "the Receipts belong to another Table::open call");
-  }
-  const Time now = platform_.now();
-  const bool queued = wait_until(options.room.from(now), nullptr, [&](Lock& lock) {
-    if (!backlog.has_room(lock, *job)) return false;
-    enqueue(lock, job, now);
-    return true;
   });
-  if (!queued) {
-    fail(Errc::timeout, "the queue of rows for the column '", job->part.column->entry().name,
-         "' is full: a peer queues ", kMaxQueuedBytesPerColumn >> 20, " MiB for each column, and ",
-         kMaxQueuedBytes >> 20, " MiB in all");
-  }
-  if (over_network_) return Submission(std::move(job));
-  // The first visit may be another column's, which was due.
-  if (!burst_.begin(now) && drive() <= now) drive();
-  leave_work_to_tasks();
-  burst_.end(platform_.now());
-  return Submission(std::move(job));
 }
 
 bool Submitter::wait(Job& job, Time deadline) {
@@ -225,29 +198,6 @@ std::size_t Submitter::take(ReceiptQueue& queue, std::vector<TaggedReceipt>& int
     return true;
   });
   return into.size() - before;
-}
-
-std::uint64_t Submitter::wait_for_all(Time deadline) {
-  Backlog::Flush flush;
-  backlog.begin(Lock(backlog), flush);
-  struct End {
-    Backlog& backlog;
-    Backlog::Flush& flush;
-    ~End() { backlog.end(Lock(backlog), flush); }
-  };
-  const End end{backlog, flush};
-  std::uint64_t remaining = 0;
-  wait_until(deadline, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
-  return remaining;
-}
-
-void Submitter::flush(Time deadline) {
-  if (const std::uint64_t remaining = wait_for_all(deadline)) {
-    fail(Errc::timeout, remaining, remaining == 1 ? " submission is" : " submissions are",
-         " still on the way");
-  }
-  const Backlog::Losses losses = backlog.take_losses(Lock(backlog));
-  if (losses.first) fail(losses.first->code(), losses.describe());
 }
 
 }  // namespace fablock::detail

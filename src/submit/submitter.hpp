@@ -24,12 +24,27 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   static Submitter& of(Peer& peer);
   explicit Submitter(Peer& peer);
 
-  // For the public calls. Each but the first two outlives the peer.
+  // exit.cpp. Those that are open.
+  static std::vector<std::shared_ptr<Submitter>> of_this_process();
+
+  // room.cpp. The job takes its place at once, unless there is no room and `options` has no time to wait for
+  // any. Its caller must then call wait_for_room(), which takes it back at the deadline, and fails.
   Submission submit(std::shared_ptr<Job> job, const SubmitOptions& options);
+  static bool has_room(const Submission& submission);
+  static void wait_for_room(const Submission& submission, Deadline deadline);
+  static const Maker& maker_of(const Submission& submission) { return submission.job_->submitter->maker; }
+
+  // For the other public calls. Each but the first outlives the peer.
   Receipt append(const std::shared_ptr<Job>& job, Time deadline);
   bool wait(Job& job, Time deadline);
   std::size_t take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
-  void flush(Time deadline);
+  // flush.cpp. It gives the number of those submissions that are left at the deadline.
+  std::uint64_t wait_for(Backlog::Flush flush, Time deadline);
+  // Gives the time until which the rows that are queued are waited for, by all the calls that close.
+  Time begin_closing();
+  void flush_to_close();
+  // exit.cpp. Waits for the rows, and says on standard error what nobody else will.
+  void see_out();
   // tied.cpp. Ends a submission with that error, unless it is being committed or settled.
   void cancel(const std::shared_ptr<Job>& job, const Error& error);
   // On memory: does the work that is due, and leaves the rest to a task.
@@ -79,7 +94,10 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
     std::uint32_t tasks = 0;
   };
 
+  void enlist();
   void close();
+  // It gives the number that are left.
+  std::uint64_t await_last_rows();
   void wind_down();
   Exchange& exchange_of(const ColumnQueue& column) {
     return exchanges_[layout_.stripe_of(column.entry().index)];
@@ -88,14 +106,18 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now);
   Time drive();
   void leave_work_to_tasks();
-  // For the submissions so far. It gives the number that are left at the deadline.
-  std::uint64_t wait_for_all(Time deadline);
   // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
   template <class Ready>
   bool wait_until(Time deadline, Job* job, Ready&& ready);
   void start_work(Lock& lock, ColumnQueue& column, std::function<void()> body);
   void queue_first_visit(Lock& lock, ColumnQueue& column);
   void fail_work(Lock& lock, ColumnQueue& column, const Error& error);
+
+  // room.cpp
+  bool take_place(const std::shared_ptr<Job>& job, Time now, Time deadline);
+  void stop_waiting_for_room(const std::shared_ptr<Job>& job);
+  // tied.cpp. Ends a job that is queued.
+  void take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error& error, Time now);
 
   // append.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
   bool lead_or_wait(Job& job, Member& member, Time deadline);
@@ -135,7 +157,8 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   Burst burst_;
   std::atomic<Time> rested_{};
   std::atomic<Time> offers_paused_until_{Time::min()};
-  // The backlog's lock guards these two.
+  // The backlog's lock guards these three.
+  Time close_by_ = kNever;
   std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;
   std::vector<FirstVisits> first_visits_;
   std::deque<Exchange> exchanges_;

@@ -42,13 +42,17 @@ void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared
   if (call.tie() != nullptr) call.tie()->add(std::make_unique<TiedJob>(submitter, job));
 }
 
-// Whoever has claimed one of its columns finds the job gone, as after a caller's deadline.
 void Submitter::cancel(const std::shared_ptr<Job>& job, const Error& error) {
   const Time now = platform_.now();
-  Lock lock(backlog);
-  if (job->state == Job::kDone || job->place != Job::Place::queued) return;
-  std::vector<ColumnQueue*> columns{job->part.column};
-  for (const Job::Part& part : job->other_parts) columns.push_back(part.column);
+  if (Lock lock(backlog); job->state != Job::kDone && job->place == Job::Place::queued)
+    take_out(lock, job, error, now);
+  leave_work_to_tasks();
+}
+
+// Whoever has claimed one of its columns finds the job gone, as after a caller's deadline.
+void Submitter::take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error& error, Time now) {
+  std::vector<ColumnQueue*> columns;
+  job->for_each_part([&](const Job::Part& part) { columns.push_back(part.column); });
   for (ColumnQueue* column : columns) column->waiting.erase(std::ranges::find(column->waiting, job));
   Jobs jobs{job};
   backlog.refuse(lock, jobs, error);

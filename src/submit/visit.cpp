@@ -165,7 +165,9 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
   const Result<> committed = attempt([&] {
     const Position end = store_jobs(holding, owner.tail(), jobs);
     owner.ring.publish(owner.tail(), end);
-    const bool cleans = !jobs.empty() && jobs.front()->clears_notice(owner.grant().dirty);
+    const bool cleans = std::ranges::any_of(jobs, [&](const auto& job) {
+      return !job->receipt.error && job->clears_notice(owner.grant().dirty);
+    });
     token = owner.token();
     column.last_sight.tail = end;
     // Past this, the release is still on its way, and the rows are in doubt.

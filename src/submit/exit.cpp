@@ -1,0 +1,63 @@
+// A process may exit with tables open. Their rows get the wait that a close would give them.
+#include <iostream>
+
+#include "platform/system.hpp"
+#include "submit/submitter.hpp"
+
+namespace fablock::detail {
+namespace {
+
+struct Register {
+  ProcessId process = system_platform().process();
+  std::mutex mutex{};
+  std::vector<std::weak_ptr<Submitter>> submitters{};
+};
+
+// A forked child starts its own, since it answers for none of its parent's rows and may find the mutex taken.
+Register& this_register() {
+  static constinit std::atomic<Register*> latest{nullptr};
+  Register* known = latest;
+  if (known != nullptr && known->process == system_platform().process()) return *known;
+  auto fresh = std::make_unique<Register>();
+  return latest.compare_exchange_strong(known, fresh.get()) ? *fresh.release() : *known;
+}
+
+void see_all_out() {
+  const std::vector<std::shared_ptr<Submitter>> submitters = Submitter::of_this_process();
+  for (const auto& submitter : submitters) submitter->begin_closing();
+  for (const auto& submitter : submitters) submitter->see_out();
+}
+
+}  // namespace
+
+void Submitter::enlist() {
+  if (&platform_ != &system_platform()) return;
+  static constinit std::atomic<bool> hooked{false};
+  if (!hooked.exchange(true)) std::ignore = std::atexit(see_all_out);
+  Register& all = this_register();
+  const std::lock_guard lock(all.mutex);
+  std::erase_if(all.submitters, [](const auto& submitter) { return submitter.expired(); });
+  all.submitters.push_back(weak_from_this());
+}
+
+std::vector<std::shared_ptr<Submitter>> Submitter::of_this_process() {
+  std::vector<std::shared_ptr<Submitter>> open;
+  Register& all = this_register();
+  const std::lock_guard lock(all.mutex);
+  for (const auto& known : all.submitters) {
+    std::shared_ptr<Submitter> submitter = known.lock();
+    if (submitter && !submitter->stopping()) open.push_back(std::move(submitter));
+  }
+  return open;
+}
+
+void Submitter::see_out() {
+  const bool told = begin_closing() <= platform_.now();  // By the flush that used up the time.
+  const std::uint64_t left = await_last_rows();
+  if (left != 0 && !told)
+    std::cerr << "fablock: the process is exiting with " << left << " of its submissions still on the way\n";
+  const Losses unseen = backlog.losses(Lock(backlog)).take_unseen();
+  if (unseen.first) std::cerr << "fablock: the process is exiting, and " << unseen.describe() << '\n';
+}
+
+}  // namespace fablock::detail

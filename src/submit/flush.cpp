@@ -1,0 +1,92 @@
+#include "submit/flush.hpp"
+
+#include "submit/submitter.hpp"
+
+namespace fablock {
+namespace detail {
+namespace {
+
+Error still_on_the_way(std::uint64_t left) {
+  return {Errc::timeout, text(left, left == 1 ? " submission is" : " submissions are", " still on the way")};
+}
+
+void require_none(const Losses& losses) {
+  if (losses.first) fail(losses.first->code(), losses.describe());
+}
+
+template <class Body>
+Result<> with_submitter(const Table& table, Body&& body) {
+  Peer& peer = Access::peer(table);
+  return peer.call([&] { body(Submitter::of(peer)); });
+}
+
+}  // namespace
+
+std::uint64_t Submitter::wait_for(Backlog::Flush flush, Time deadline) {
+  backlog.begin(Lock(backlog), flush);
+  struct End {
+    Backlog& backlog;
+    Backlog::Flush& flush;
+    ~End() { backlog.end(Lock(backlog), flush); }
+  };
+  const End end{backlog, flush};
+  std::uint64_t remaining = 0;
+  wait_until(deadline, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
+  return remaining;
+}
+
+Time Submitter::begin_closing() {
+  const Time until = resolve(kCloseTimeout);
+  const Lock lock(backlog);
+  return close_by_ = std::min(close_by_, until);
+}
+
+void Submitter::flush_to_close() {
+  const Time until = begin_closing();
+  const std::uint64_t left = wait_for({}, until);
+  if (left != 0 && platform_.now() < until) throw still_on_the_way(left);  // It was interrupted.
+  const Losses losses = backlog.losses(Lock(backlog)).take_unheard();
+  if (left == 0) return require_none(losses);
+  fail(Errc::timeout, still_on_the_way(left).what(), losses.first ? ", and " + losses.describe() : "");
+}
+
+Result<> wait_for_submissions(const Table& table, Deadline deadline) {
+  return with_submitter(table, [&](Submitter& submitter) {
+    LossLog::Cursors& caller = LossLog::Cursors::mine(submitter.platform());
+    submitter.backlog.losses(Lock(submitter.backlog)).meet(caller);
+    if (const std::uint64_t left = submitter.wait_for({}, submitter.resolve(deadline)))
+      throw still_on_the_way(left);
+  });
+}
+
+Result<> report_losses(const Table& table) {
+  return with_submitter(table, [&](Submitter& submitter) {
+    LossLog::Cursors& caller = LossLog::Cursors::mine(submitter.platform());
+    const Losses losses = submitter.backlog.losses(Lock(submitter.backlog)).take(caller);
+    require_none(losses);
+  });
+}
+
+Result<> flush_to_close(const Table& table) {
+  return with_submitter(table, std::mem_fn(&Submitter::flush_to_close));
+}
+
+std::vector<Error> flush_every_table() {
+  const std::vector<std::shared_ptr<Submitter>> submitters = Submitter::of_this_process();
+  for (const auto& submitter : submitters) submitter->begin_closing();
+  std::vector<Error> errors;
+  for (const auto& submitter : submitters) {
+    if (const Result<> flushed = attempt([&] { submitter->flush_to_close(); }); !flushed)
+      errors.push_back(flushed.error());
+  }
+  return errors;
+}
+
+}  // namespace detail
+
+Result<> flush(const Table& table, Deadline deadline) {
+  const Result<> waited = detail::wait_for_submissions(table, deadline);
+  return waited ? detail::report_losses(table) : waited;
+}
+
+}  // namespace fablock

@@ -1,0 +1,100 @@
+// Who hears of a row that was not committed.
+#include "submit/flush.hpp"
+
+#include "tests/submit/serving.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Flushes : public testing::Test {
+ protected:
+  Flushes() { column.append(bytes(half)).value(); }
+
+  Result<> flush_in_a_new_thread() {
+    return ann.process.async([&] { return flush(ann.table); }).get();
+  }
+
+  Scene scene{1, table_with_offers()};
+  Peer& ann = scene.join();
+  Peer& bob = scene.join();
+  Column column = ann.column("x");
+  const std::string half = pattern(kPage / 2);  // A second does not fit.
+};
+
+TEST_F(Flushes, FlushConfirmsLostRows) {
+  Guard blocker = bob.column("x").domain().lock().value();
+  std::vector<sim::Task<Result<>>> threads;
+  threads.reserve(4);
+  while (threads.size() < 4) {
+    threads.push_back(ann.process.async([&] {
+      column.submit(bytes(half)).value();
+      return flush(ann.table);
+    }));
+  }
+  scene.world.run_for(1ms);
+  blocker.unlock().value();
+  for (auto& thread : threads) EXPECT_TRUE(thread.get().is(Errc::column_full));
+}
+
+TEST_F(Flushes, OtherThreadsFlushHidesLostRow) {
+  EXPECT_TRUE(column.submit(bytes(half))->wait()->is(Errc::column_full));
+  EXPECT_TRUE(flush_in_a_new_thread().is(Errc::column_full));
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_TRUE(flush(ann.table));
+}
+
+TEST_F(Flushes, ANewThreadIsSparedWhatHasBeenReported) {
+  column.submit(bytes(half)).value();
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_TRUE(flush_in_a_new_thread());
+}
+
+TEST_F(Flushes, EachThreadIsToldItsOwnFirstErrorAndCount) {
+  const Column gone = ann.column("gone");
+  bob.table.remove("gone").value();
+  column.submit(bytes(half)).value();
+  auto later = ann.process.async([&] {
+    std::ignore = flush(ann.table);
+    gone.submit(bytes("row")).value();
+    return flush(ann.table);
+  });
+  EXPECT_TRUE(later.get().is(Errc::deleted));
+  const Result<> flushed = flush(ann.table);
+  ASSERT_TRUE(flushed.is(Errc::column_full));
+  EXPECT_THAT(flushed.error().what(), HasSubstr("2 submissions were"));
+}
+
+TEST_F(Flushes, AWaitWhoseResultIsDroppedUsesUpNoLoss) {
+  column.submit(bytes(half)).value();
+  EXPECT_TRUE(detail::wait_for_submissions(ann.table, 1s));
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+}
+
+TEST_F(Flushes, TheLastOneReportsOnlyWhatNobodyHasHeard) {
+  column.submit(bytes(half)).value();
+  EXPECT_FALSE(flush_in_a_new_thread());
+  EXPECT_TRUE(detail::flush_to_close(ann.table));
+  column.submit(bytes(half)).value();
+  EXPECT_TRUE(detail::flush_to_close(ann.table).is(Errc::column_full));
+}
+
+TEST_F(Flushes, ThoseThatCloseShareOneDeadlineUntilTheNextSubmission) {
+  const Guard blocker = bob.column("x").domain().lock().value();
+  const auto time_to_give_up = [&] {
+    const auto began = scene.world.now();
+    auto closing = ann.process.async([&] { return detail::flush_to_close(ann.table); });
+    EXPECT_TRUE(scene.world.run_until([&] { return closing.done(); }, 2 * kCloseTimeout));
+    EXPECT_TRUE(closing.get().is(Errc::timeout));
+    return scene.world.now() - began;
+  };
+  column.submit(bytes("a")).value();
+  EXPECT_GE(time_to_give_up(), kCloseTimeout);
+  EXPECT_LT(time_to_give_up(), 1ms);
+  column.submit(bytes("b")).value();
+  EXPECT_GE(time_to_give_up(), kCloseTimeout);
+}
+
+}  // namespace
+}  // namespace fablock::test

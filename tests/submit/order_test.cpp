@@ -1,0 +1,126 @@
+// A call takes its place when it is made.
+#include "submit/calls.hpp"
+#include "tests/submit/serving.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Order : public testing::Test {
+ protected:
+  // Leaves room in the queue for small rows only.
+  Column crowd() {
+    Column wide = ann.column("wide", 6 << 20);
+    blocker.emplace(bob.column("wide").domain().lock().value());
+    wide.submit(bytes(large)).value();
+    return wide;
+  }
+  void block(std::string_view name) { blocker.emplace(bob.column(name).domain().lock().value()); }
+  void unblock() {
+    scene.world.run_for(1ms);
+    blocker.reset();
+  }
+  static std::vector<std::size_t> sizes(const Column& column) {
+    std::vector<std::size_t> all;
+    for (const std::string& row : rows_unlocked(column)) all.push_back(row.size());
+    return all;
+  }
+
+  Scene scene{1, {.peers = 4, .domains = 8, .size = 16 << 20, .dead_after = 20ms}};
+  Peer& ann = scene.join();
+  Peer& bob = scene.join();
+  std::optional<Guard> blocker;
+  const std::string large = pattern(kMaxQueuedBytesPerColumn / 2);
+};
+
+TEST_F(Order, AppendAllOvertakesSubmit) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  block("x");
+  both[0].submit(bytes("submitted")).value();
+  auto appended = ann.process.async([&] { return append_all(both, bytes("appended")); });
+  unblock();
+  EXPECT_TRUE(appended.get());
+  EXPECT_THAT(rows_unlocked(both[0]), ElementsAre("submitted", "appended"));
+}
+
+TEST_F(Order, AppendAllKeepsItsDeadlineBehindASubmission) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  block("x");
+  both[0].submit(bytes("submitted")).value();
+  const Receipt late = append_all(both, bytes("appended"), 1ms);
+  EXPECT_TRUE(late.is(Errc::timeout));
+  EXPECT_EQ(late.outcome, Outcome::not_committed);
+  unblock();
+  flush(ann.table).value();
+  EXPECT_THAT(rows_unlocked(both[1]), IsEmpty());
+}
+
+TEST_F(Order, AppendAllUnderAGuardPassesOnlyOtherThreadsRowsForSeveralColumns) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const std::array others{bytes("other's"), bytes("other's")};
+  Guard held = both[0].domain().lock().value();
+  ann.process.async([&] { submit_all(both, others).value(); }).get();
+  EXPECT_TRUE(append_all(std::span(both).last(1), bytes("first"), 1s));
+
+  both[1].submit(bytes("own")).value();
+  EXPECT_TRUE(append_all(std::span(both).last(1), bytes("early"), 1ms).is(Errc::timeout));
+  held.unlock().value();
+  flush(ann.table).value();
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("first", "other's", "own"));
+}
+
+TEST_F(Order, LargeSubmitStarves) {
+  const Column wide = crowd();
+  auto waiting = ann.process.async([&] { return wide.submit(bytes(large)); });
+  scene.world.run_for(1ms);
+  wide.submit(bytes("later")).value();
+  EXPECT_FALSE(waiting.done());
+  unblock();
+  EXPECT_TRUE(waiting.get());
+  flush(ann.table).value();
+  EXPECT_THAT(sizes(wide), ElementsAre(large.size(), large.size(), 5));
+}
+
+TEST_F(Order, ASubmitThatFindsNoRoomLeavesNoTrace) {
+  const Column wide = crowd();
+  const Receipts receipts(ann.table);
+  EXPECT_TRUE(wide.submit(bytes(large), {.room = 1ms, .receipts = &receipts}).is(Errc::timeout));
+  unblock();
+  EXPECT_TRUE(flush(ann.table));
+  std::vector<TaggedReceipt> taken;
+  EXPECT_EQ(receipts.take(taken).value(), 0U);
+  EXPECT_THAT(sizes(wide), ElementsAre(large.size()));
+}
+
+TEST_F(Order, ASubmitInTwoStepsHasItsPlaceAfterTheFirst) {
+  const Column wide = crowd();
+  const std::array row{bytes(large)};
+  const Submission kept = detail::place_rows(wide, row).value();
+  const Submission dropped = detail::place_rows(wide, row).value();
+  wide.submit(bytes("later")).value();
+  EXPECT_FALSE(detail::has_room(kept));
+  EXPECT_TRUE(detail::wait_for_room(dropped, 0s).is(Errc::timeout));
+  unblock();
+  EXPECT_TRUE(detail::wait_for_room(kept, 1s));
+  EXPECT_TRUE(flush(ann.table));
+  EXPECT_THAT(sizes(wide), ElementsAre(large.size(), large.size(), 5));
+}
+
+TEST_F(Order, CancelledRowStrandsTheNext) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const std::array rows{bytes("tied"), bytes("tied")};
+  block("x");
+  both[0].submit(bytes("first")).value();
+  scene.world.run_for(1s);  // By now it waits in the lock's queue, and no task looks for other work.
+  Guard leader = ann.table.domain("leader")->lock().value();
+  submit_all(std::array{both[0].under(leader), both[1]}, rows).value();
+  both[1].submit(bytes("next")).value();
+  leader.unlock().value();
+  scene.world.run_for(100ms);
+  EXPECT_THAT(rows_unlocked(bob.column("y")), ElementsAre("next"));
+}
+
+}  // namespace
+}  // namespace fablock::test
