@@ -20,7 +20,7 @@ class Member {
          Life life, std::chrono::milliseconds lease = {});
 
   void require_alive() const {
-    if (over) fail(Errc::revoked, "life ", life, " of seat ", seat, " has ended");
+    if (over) fail(Errc::revoked, "life ", life, " of seat ", seat, " is revoked");
   }
 
   // Runs `body`, which writes lock lines. If it fails in any way but those that it is built to survive, the

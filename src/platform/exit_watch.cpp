@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -11,6 +10,7 @@
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
 #include "platform/lifeline.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -20,9 +20,8 @@ constexpr Duration kShortestSlice = std::chrono::microseconds(100);
 
 // Asks for the shortest time slice, which Linux 6.12 and later answer by running the thread sooner after it
 // wakes. Otherwise it may queue behind the very thread that unmaps the dead process.
-// A filter of system calls may answer it with SIGSYS, as systemd's do.
 void ask_to_wake_promptly() {
-  if (prctl(PR_GET_SECCOMP) != 0) return;
+  if (calls_are_filtered()) return;
   struct {
     std::uint32_t size, policy;
     std::uint64_t flags;

@@ -1,6 +1,7 @@
 #include "platform/system.hpp"
 
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -81,6 +82,8 @@ sigset_t block_signals() {
   return before;
 }
 
+bool calls_are_filtered() { return prctl(PR_GET_SECCOMP) != 0; }
+
 Time SystemPlatform::now() { return std::chrono::steady_clock::now(); }
 
 bool SystemPlatform::expired(Time deadline) {
@@ -104,10 +107,12 @@ void SystemPlatform::yield() {
 // Only for the wait, since a thread's policy passes to those that it starts.
 void SystemPlatform::wait_politely(const std::function<void()>& wait) {
   const sched_param none{};
-  const bool lowered =
-      !in_task() && sched_getscheduler(0) == SCHED_OTHER && sched_setscheduler(0, SCHED_BATCH, &none) == 0;
+  const auto change_policy = [&](int from, int to) {
+    return !calls_are_filtered() && sched_getscheduler(0) == from && sched_setscheduler(0, to, &none) == 0;
+  };
+  const bool lowered = !in_task() && change_policy(SCHED_OTHER, SCHED_BATCH);
   wait();
-  if (lowered) sched_setscheduler(0, SCHED_OTHER, &none);
+  if (lowered) change_policy(SCHED_BATCH, SCHED_OTHER);
 }
 
 void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {

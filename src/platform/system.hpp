@@ -44,4 +44,8 @@ std::uint64_t this_boot();
 // Blocks this thread's signals, but for those of a fault, and gives the mask that was in force.
 sigset_t block_signals();
 
+// Whether this thread has a filter of system calls. It may answer a change of scheduling or of limits with
+// SIGSYS, as systemd's `~@resources` does, and nothing says whether it will.
+bool calls_are_filtered();
+
 }  // namespace fablock::detail

@@ -6,6 +6,7 @@
 
 #include "fablock/table.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
+#include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 
 namespace fablock::test {
@@ -47,6 +48,23 @@ TEST_F(FilteredRevoker, ThatMayNotMoveSurvivesAndLeavesTheVisitToAnother) {
 }
 
 TEST_F(FilteredRevoker, ThatMayMoveStillDoes) { EXPECT_EQ(revoke_without(SYS_sched_setattr), 1); }
+
+// The heartbeat waits in this way once its core is crowded.
+TEST(FilteredPeer, FilterKillsPeerOnBusyCore) {
+  const auto filter = [] { return forbid({SYS_sched_setscheduler}); };
+  Child filtered_before([&] {
+    bool waited = false;
+    if (filter()) system_platform().wait_politely([&] { waited = true; });
+    return waited ? 0 : 1;
+  });
+  Child filtered_meanwhile([&] {
+    bool filtered = false;
+    system_platform().wait_politely([&] { filtered = filter(); });
+    return filtered ? 0 : 1;
+  });
+  EXPECT_EQ(filtered_before.wait(), 0);
+  EXPECT_EQ(filtered_meanwhile.wait(), 0);
+}
 
 TEST(FilteredPeer, TakesOverFromANeighbourThatIsKilled) {
   const TemporaryRegion region;

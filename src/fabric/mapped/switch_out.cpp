@@ -1,7 +1,6 @@
 #include "fabric/mapped/switch_out.hpp"
 
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
 #include <sys/wait.h>
@@ -23,11 +22,10 @@ bool is_absent(unsigned processor) {
              .starts_with('0');
 }
 
-// A filter of system calls may answer a move with SIGSYS, as systemd's `~@resources` does, and nothing says
-// whether it will. So where there is a filter, a child tries first.
+// Where there is a filter of system calls, a child tries first.
 bool may_move(const cpu_set_t& present) {
   static constinit std::atomic<bool> forbidden{false};
-  if (prctl(PR_GET_SECCOMP) == 0) return true;
+  if (!calls_are_filtered()) return true;
   if (forbidden) return false;
   constexpr rlimit kNoCoreDump{1, 1};
   volatile bool survived = false;  // The program may take the child's status.
