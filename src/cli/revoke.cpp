@@ -106,7 +106,7 @@ void tell_the_survivors(const Region& region) {
 // Waits until no holder can commit a row that the revoked victim offered. Empty, or else why one still can.
 std::string drain_offers(const Region& region, const Who& victim, Time deadline) {
   const std::unique_ptr<Fabric> fabric = region.pool->observe();
-  if (read_header(*fabric, region.pool->spec()).format != Format::current) return {};  // It has no offers.
+  if (version_of(read_header(*fabric, region.pool->spec()).format) == 1) return {};  // It has no offers.
   for (;; std::this_thread::sleep_for(kPollPause)) {
     const auto holder =
         holder_of_offers(*region.pool, *fabric, region.layout, victim.seat, victim.life - 1, victim.life);

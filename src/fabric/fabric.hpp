@@ -103,6 +103,7 @@ class Fabric {
   // complete() may throw Errc::timeout. What the thread had flushed still lands, in order and before anything
   // that this life does later, or else the life ends.
   virtual void set_deadline(Time /*deadline*/) {}
+  virtual Time deadline() const { return kNever; }
   // From now on the calling thread's accesses do not queue behind those of other threads. For heartbeats.
   virtual void expedite() {}
   // Whether such an access has been sent to a server and not answered yet. It never waits.

@@ -133,7 +133,10 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
     me.life = life;
     write_occupant(member->fabric, applicant.layout, seat, me);
     post_beat(member->fabric, applicant.layout, seat,
-              {life, 0, member->lease, Strain::grace_in_a_crowd(member->lease, applicant.peers_seen)});
+              {.life = life,
+               .lease = member->lease,
+               .grace = Strain::grace_in_a_crowd(member->lease, applicant.peers_seen),
+               .migrator = applicant.migrator});
     member->fabric.fence();
   });
   return member;

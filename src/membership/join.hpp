@@ -13,6 +13,7 @@ struct Applicant {
   Occupant who;                       // But for the life.
   std::chrono::milliseconds lease{};  // None means the region's.
   std::uint32_t peers_seen = 0;
+  bool migrator = false;
 };
 
 // Wins the next life of some seat, trying `first` first, and rings for it. It waits for no other peer. Fails

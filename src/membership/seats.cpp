@@ -47,6 +47,9 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 // The pulse needs no check, since a watcher asks only whether it has changed.
 enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait, kWaitedFor };
 
+// It shares a word with the number of queued threads.
+constexpr std::uint32_t kMigrator = 1U << 24;
+
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
   const Line line = load_line(fabric, address);
@@ -56,11 +59,17 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const auto grace = get(line, layout, address, kGrace);
   const auto interval = get(line, layout, address, kInterval);
   if (!life || !lease || !grace || !interval) return {.count = count, .damaged = true};
-  const ThreadQueue queue{get(line, layout, address, kQueuedThreads).value_or(0),
+  const std::uint32_t threads = get(line, layout, address, kQueuedThreads).value_or(0);
+  const ThreadQueue queue{threads % kMigrator,
                           milliseconds(get(line, layout, address, kLongestWait).value_or(0)),
                           get(line, layout, address, kWaitedFor).value_or(0)};
-  return {*life, count, milliseconds(*lease), milliseconds(*grace), std::chrono::microseconds(*interval),
-          queue};
+  return {*life,
+          count,
+          milliseconds(*lease),
+          milliseconds(*grace),
+          std::chrono::microseconds(*interval),
+          queue,
+          (threads & kMigrator) != 0};
 }
 
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
@@ -122,7 +131,7 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
   put(line, layout, address, kInterval, beat.interval.count());
-  put(line, layout, address, kQueuedThreads, beat.queue.threads);
+  put(line, layout, address, kQueuedThreads, beat.migrator ? kMigrator : beat.queue.threads % kMigrator);
   put(line, layout, address, kLongestWait,
       std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));
   put(line, layout, address, kWaitedFor, beat.queue.domain);

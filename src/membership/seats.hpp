@@ -30,6 +30,7 @@ struct Beat {
   std::chrono::milliseconds grace{};     // The same, for a stall that the life sees coming.
   std::chrono::microseconds interval{};  // Until its next beat.
   ThreadQueue queue{};                   // For people.
+  bool migrator = false;                 // The life is no peer's: it brings the region into this format.
   bool damaged = false;                  // Then only the count means anything.
 
   bool operator==(const Beat&) const = default;

@@ -2,7 +2,7 @@
 //
 //   1. Choose a seat's next life, and then see that no seat is taken.
 //   2. Win that life, which takes the seat.
-//   3. Write the header that version 1 refuses.
+//   3. Write a header that older programs refuse.
 //   4. Revoke the next life of every other seat.
 //   5. Run the steps, and write the current header.
 //
@@ -41,7 +41,7 @@ class Pulse {
       std::ignore = attempt([&] {  // The other thread meets the same failure.
         const ScopedDeadline bounded(member_.fabric, next);
         post_beat(member_.fabric, member_.layout, member_.seat,
-                  {member_.life, ++member_.beats, member_.lease});
+                  {.life = member_.life, .count = ++member_.beats, .lease = member_.lease, .migrator = true});
         member_.fabric.complete();
       });
       wake_.wait(ticket, next);
@@ -61,6 +61,10 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
   pool.persist();
 }
 
+void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from) {
+  run_steps(fabric, layout, from, [&](Format next) { change_header(pool, fabric, layout, next); });
+}
+
 class Migration {
  public:
   Migration(Platform& platform, Pool& pool, const Occupant& me, Time deadline)
@@ -69,7 +73,7 @@ class Migration {
         deadline_(deadline),
         observer_(pool.observe()),
         layout_(read_header(*observer_, pool.spec()).layout),
-        applicant_{platform, pool, layout_, me},
+        applicant_{.platform = platform, .pool = pool, .layout = layout_, .who = me, .migrator = true},
         evictor_(platform, pool, layout_, *observer_, me) {}
 
   void run() {
@@ -93,14 +97,14 @@ class Migration {
   }
 
   void wait_for(std::span<const SeatedLife> others) {
-    for (const auto& [who, beat] : evictor_.look(others)) refuse_if_old(*observer_, layout_, who.seat, beat);
+    for (const auto& [who, beat] : evictor_.look(others)) refuse_if_old(*observer_, pool_, who.seat, beat);
     pause(others.front().seat, evictor_.interval());
   }
 
   void pause(Seat awaited, Duration length) {
     if (platform_.expired(deadline_)) {
       const std::string obstacle = pool_.revocation_obstacle(awaited);
-      fail(Errc::timeout, "the region has format version 1, and its migration is waiting for seat ", awaited,
+      fail(Errc::timeout, "the region has an older format, and its migration is waiting for seat ", awaited,
            obstacle.empty() ? "" : ": ", obstacle);
     }
     platform_.sleep_until(platform_.now() + length);
@@ -149,7 +153,8 @@ class Migration {
   }
 
   void lead(Member& member) {
-    change_header(pool_, member.fabric, layout_, Format::migrating);
+    const Format format = read_header(member.fabric, pool_.spec()).format;
+    change_header(pool_, member.fabric, layout_, leaving(format));
     const std::vector<Revocation> revocations = read_seats_in_use(member.fabric, pool_, layout_).revocations;
     std::vector<SeatedLife> others;
     for (Seat seat = 0; seat < layout_.seats(); ++seat) {
@@ -158,8 +163,7 @@ class Migration {
     }
     member.fabric.complete();  // Had this life been fenced before that reading, those could be peers' lives.
     revoke(others);
-    run_steps(member.fabric, layout_);
-    change_header(pool_, member.fabric, layout_, Format::current);
+    convert(pool_, member.fabric, layout_, format);
   }
 
   // Returns once every revocation is complete.
@@ -193,9 +197,8 @@ void migrate_alone(Pool& pool) {
   const std::unique_ptr<Fabric> fabric = pool.administer();
   const Header header = read_header(*fabric, pool.spec());
   if (header.format == Format::current) return;
-  change_header(pool, *fabric, header.layout, Format::migrating);
-  run_steps(*fabric, header.layout);
-  change_header(pool, *fabric, header.layout, Format::current);
+  change_header(pool, *fabric, header.layout, leaving(header.format));
+  convert(pool, *fabric, header.layout, header.format);
 }
 
 }  // namespace fablock::detail

@@ -1,4 +1,4 @@
-// Brings a version 1 region into the current format, where it lies. docs/region-format.md has the argument.
+// Brings an older region into the current format, where it lies. docs/region-format.md has the argument.
 #pragma once
 
 #include "membership/seats.hpp"

@@ -16,10 +16,10 @@ namespace {
 // until the region itself has been migrated.
 class Preview final : public Fabric {
  public:
-  Preview(std::unique_ptr<Fabric> region, const PoolSpec& spec, const Layout& layout)
+  Preview(std::unique_ptr<Fabric> region, const PoolSpec& spec, const Header& header)
       : region_(std::move(region)), spec_(spec), bell_(read_word(*region_, Layout::roster_bell())) {
-    run_steps(*this, layout);
-    write_header(*this, layout.geometry());
+    run_steps(*this, header.layout, header.format,
+              [&](Format next) { write_header(*this, header.layout.geometry(), next); });
     ready_ = true;
   }
 
@@ -49,15 +49,17 @@ class Preview final : public Fabric {
   void invalidate(Address address, std::size_t size) override { region_->invalidate(address, size); }
   void complete() override { fence(); }
   void set_deadline(Time deadline) override { region_->set_deadline(deadline); }
+  Time deadline() const override { return region_->deadline(); }
 
   void fence() override {
     if (!ready_ || outdated_) return region_->fence();
     const bool rung = read_word(*region_, Layout::roster_bell()) != bell_;
-    if (read_header(*region_, spec_).format == Format::current) {
+    const Format format = read_header(*region_, spec_).format;
+    if (format == Format::current) {
       outdated_ = true;
     } else if (rung) {
-      fail(Errc::bad_region,
-           "the region has format version 1, and its peers changed while it was being read");
+      fail(Errc::bad_region, "the region has format version ", version_of(format),
+           ", and its peers changed while it was being read");
     }
   }
 
@@ -80,7 +82,7 @@ bool is_being_migrated(Platform& platform, Pool& pool, Fabric& observer, const L
   const std::vector<Beat> after = read_beats(observer, layout, seats);
   if (read_header(observer, pool.spec()).format == Format::current) return false;
   for (std::size_t i = 0; i < seats.size(); ++i) {
-    if (after[i] != before[i]) refuse_if_old(observer, layout, seats[i], after[i]);
+    if (after[i] != before[i]) refuse_if_old(observer, pool, seats[i], after[i]);
   }
   return after != before;
 }
@@ -91,9 +93,11 @@ std::unique_ptr<Fabric> observe_as_current(Platform& platform, Pool& pool) {
   std::unique_ptr<Fabric> observer = pool.observe();
   const Header header = read_header(*observer, pool.spec());
   if (header.format == Format::current) return observer;
-  if (is_being_migrated(platform, pool, *observer, header.layout))
-    fail(Errc::unavailable, "the region is being migrated from format version 1; try again shortly");
-  return std::make_unique<Preview>(std::move(observer), pool.spec(), header.layout);
+  if (is_being_migrated(platform, pool, *observer, header.layout)) {
+    fail(Errc::unavailable, "the region is being migrated from format version ", version_of(header.format),
+         "; try again shortly");
+  }
+  return std::make_unique<Preview>(std::move(observer), pool.spec(), header);
 }
 
 }  // namespace fablock::detail

@@ -4,11 +4,19 @@
 
 namespace fablock::detail {
 
-void run_steps(Fabric& fabric, const Layout& layout) {
-  for (const Step step : {migrate_seats, post_new_baton, migrate_catalogue}) {
-    step(fabric, layout);
-    fabric.complete();
-  }
+Format leaving(Format format) { return version_of(format) == 1 ? Format::leaving_1 : Format::leaving_2; }
+
+void run_steps(Fabric& fabric, const Layout& layout, Format from,
+               const std::function<void(Format)>& reached) {
+  const auto run = [&](std::initializer_list<Step> steps, Format next) {
+    for (const Step step : steps) {
+      step(fabric, layout);
+      fabric.complete();
+    }
+    reached(next);
+  };
+  if (version_of(from) <= 1) run({migrate_seats, post_new_baton, migrate_catalogue}, Format::leaving_2);
+  if (version_of(from) <= 2) run({}, Format::current);
 }
 
 }  // namespace fablock::detail

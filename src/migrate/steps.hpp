@@ -1,7 +1,9 @@
-// What turns a version 1 region's lines into this format's. Nothing outside this folder knows version 1.
+// What turns an older region's lines into this format's. Nothing outside this folder knows the older forms.
 #pragma once
 
-#include "region/layout.hpp"
+#include <functional>
+
+#include "region/header.hpp"
 
 namespace fablock::detail {
 
@@ -10,10 +12,15 @@ namespace fablock::detail {
 // region, on a fabric that keeps its stores to itself. Its writes have landed before the next step begins.
 using Step = void (*)(Fabric&, const Layout&);
 
+// From version 1.
 void migrate_seats(Fabric& fabric, const Layout& layout);
 void migrate_catalogue(Fabric& fabric, const Layout& layout);
 
-// All of them, in order.
-void run_steps(Fabric& fabric, const Layout& layout);
+// The header under which an older region's migration begins, or goes on.
+Format leaving(Format format);
+
+// Runs the steps of each version from `from`, and calls `reached` for the header that follows each version's.
+// A region never has a plain version in between, which that version's programs would open.
+void run_steps(Fabric& fabric, const Layout& layout, Format from, const std::function<void(Format)>& reached);
 
 }  // namespace fablock::detail

@@ -1,6 +1,7 @@
 #include "migrate/users.hpp"
 
 #include "membership/join.hpp"
+#include "region/header.hpp"
 
 namespace fablock::detail {
 
@@ -17,14 +18,19 @@ SeatsInUse read_seats_in_use(Fabric& observer, Pool& pool, const Layout& layout)
   return seats;
 }
 
-// An old peer's beat fails this format's checks. So may a migrator's first, which is not counted, and any
-// that was read while it replaced an old one.
-void refuse_if_old(Fabric& observer, const Layout& layout, Seat seat, const Beat& beat) {
-  const auto is_old = [](const Beat& seen) { return seen.damaged && seen.count != 0; };
-  if (!is_old(beat) || !is_old(read_beats(observer, layout, std::span(&seat, 1)).front())) return;
+// A migrator's beats say so, and version 1's fail their checks. A migrator's may fail them too: its first,
+// which is not counted, and any that was read while it replaced an old one.
+void refuse_if_old(Fabric& observer, const Pool& pool, Seat seat, const Beat& beat) {
+  const auto is_a_peers = [](const Beat& seen) { return !seen.migrator && seen.count != 0; };
+  if (!is_a_peers(beat)) return;
+  const Layout layout = read_header(observer, pool.spec()).layout;
+  if (!is_a_peers(read_beats(observer, layout, std::span(&seat, 1)).front())) return;
   const Occupant who = read_occupants(observer, layout, std::span(&seat, 1)).front().value_or(Occupant{});
-  fail(Errc::bad_region, "the region has format version 1, and an older fablock is using it: process ",
-       who.process.number, " on host ", who.host, ". Stop every such program first");
+  const Format format = read_header(observer, pool.spec()).format;
+  if (format == Format::current) return;  // The peer may have joined since the migration.
+  fail(Errc::bad_region, "the region has format version ", version_of(format),
+       ", and an older fablock is using it: process ", who.process.number, " on host ", who.host,
+       ". Stop every such program first");
 }
 
 }  // namespace fablock::detail

@@ -1,4 +1,4 @@
-// Who is using a region that has not been migrated yet: peers of version 1, and migrators.
+// Who is using a region that has not been migrated yet: peers of an older version, and migrators.
 #pragma once
 
 #include "membership/evictor.hpp"
@@ -12,7 +12,7 @@ struct SeatsInUse {
 
 SeatsInUse read_seats_in_use(Fabric& observer, Pool& pool, const Layout& layout);
 
-// Fails with Errc::bad_region if the peer that has just made this beat is a version 1 program.
-void refuse_if_old(Fabric& observer, const Layout& layout, Seat seat, const Beat& beat);
+// Fails with Errc::bad_region if the peer that has just made this beat is an older program.
+void refuse_if_old(Fabric& observer, const Pool& pool, Seat seat, const Beat& beat);
 
 }  // namespace fablock::detail

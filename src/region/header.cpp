@@ -24,11 +24,15 @@ std::uint32_t fingerprint() {
   return low(hash(std::span(shape)));
 }
 
+// Those of the released versions.
+constexpr std::uint32_t kFingerprint1 = 0xfc81a02e;
+constexpr std::uint32_t kFingerprint2 = 0x1c2adfa5;
+
 // No two are a few flipped bits apart.
 std::uint64_t version_word(Format format) {
-  constexpr std::uint32_t kFirstFingerprint = 0xfc81a02e;
-  if (format == Format::version_1) return pair(1, kFirstFingerprint);
-  return pair(kFormatVersion, format == Format::migrating ? ~fingerprint() : fingerprint());
+  const auto words = std::to_array({pair(1, kFingerprint1), pair(3, ~kFingerprint1), pair(2, kFingerprint2),
+                                    pair(3, ~kFingerprint2), pair(kFormatVersion, fingerprint())});
+  return words.at(static_cast<std::size_t>(format));
 }
 
 // The version word is its own check, so that it can change alone.
@@ -47,9 +51,11 @@ Format format_of(const Line& line) {
   }
   if (line[kChecksum] != checksum(line))
     fail(Errc::bad_region, "the region's header is damaged or half written");
-  for (const Format format : {Format::version_1, Format::migrating, Format::current}) {
+  using enum Format;
+  for (const Format format : {version_1, leaving_1, version_2, leaving_2, current}) {
     if (line[kVersion] == version_word(format)) return format;
   }
+  if (line[kVersion] == pair(2, ~kFingerprint2)) return leaving_1;  // As a migrator of version 2 left it.
   fail(Errc::bad_region, "the region's header is damaged, or its layout fingerprint is not this build's");
 }
 
@@ -64,6 +70,8 @@ Geometry decode(const Line& line) {
 }
 
 }  // namespace
+
+std::uint32_t version_of(Format format) { return static_cast<std::uint32_t>(format) / 2 + 1; }
 
 Header read_header(Fabric& fabric, const PoolSpec& spec) {
   const Line line = read_line(fabric, Layout::header());
@@ -80,8 +88,10 @@ Header read_header(Fabric& fabric, const PoolSpec& spec) {
 
 Layout read_layout(Fabric& fabric, const PoolSpec& spec) {
   const Header header = read_header(fabric, spec);
-  if (header.format != Format::current)
-    fail(Errc::bad_region, "the region has format version 1, and must be migrated: open it as a peer first");
+  if (header.format != Format::current) {
+    fail(Errc::bad_region, "the region has format version ", version_of(header.format),
+         ", and must be migrated: open it as a peer first");
+  }
   return header.layout;
 }
 

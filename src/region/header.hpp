@@ -5,14 +5,14 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
 
-// These headers differ in one word, so a region passes from one to the next all at once.
-enum class Format {
-  version_1,
-  migrating,  // Version 1 programs refuse it, and any of its lines may be in either form.
-  current
-};
+// A region passes through these in order. Their headers differ in one word, so each step is made all at once.
+// Older programs refuse a region that is leaving a version, and any of its lines may be in either form.
+enum class Format { version_1, leaving_1, version_2, leaving_2, current };
+
+// The oldest version whose lines such a region may have.
+std::uint32_t version_of(Format format);
 
 struct Header {
   Format format;

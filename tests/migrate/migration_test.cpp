@@ -1,4 +1,5 @@
-// Regions that version 1 wrote, copied into the simulator. tests/cli/regions/make says what is in them.
+// Regions that versions 1 and 2 wrote, copied into the simulator. tests/cli/regions/make says what is in
+// them.
 #include <gmock/gmock.h>
 
 #include "catalogue/catalogue.hpp"
@@ -28,6 +29,7 @@ constexpr std::uint64_t kStride = 1;
 struct Image {
   explicit Image(const std::string& name)
       : pool(open_pool(text(OLD_REGIONS, '/', name, "/region"), {})),
+        format(read_header(*pool->observe(), pool->spec()).format),
         layout(read_header(*pool->observe(), pool->spec()).layout),
         bytes(pool->spec().size()),
         revocations(layout.seats()) {
@@ -36,6 +38,7 @@ struct Image {
   }
 
   std::shared_ptr<Pool> pool;
+  Format format;
   Layout layout;
   std::vector<std::byte> bytes;
   std::vector<Revocation> revocations;
@@ -90,16 +93,19 @@ class OldWorld : public sim::World {
     EXPECT_THAT(check_catalogue(memory(), old), testing::IsEmpty());
   }
 
-  // A version 1 peer in a free seat. It has read the header, and writes as that version did.
+  // An old peer in a free seat. It has read the header, and writes as its version did.
   std::function<Result<>()> attach_old_peer(sim::Process& process, Seat seat) {
     const Life life = revoked_through(seat) + 1;
     const std::shared_ptr<Pool> pool = process.pool();
     const std::shared_ptr<Fabric> fabric = pool->attach(seat, life);
-    return [this, pool, fabric, seat, life, count = 0U]() mutable {
+    const bool first = stored_format() == Format::version_1;
+    return [this, pool, fabric, seat, life, first, count = 0U]() mutable {
       return attempt([&] {
-        write_word(*fabric, Layout::seat(seat).door(), life);
+        first ? post_word(*fabric, Layout::seat(seat).door(), life) : post_door(*fabric, old, seat, life);
+        fabric->fence();
         write_occupant(*fabric, old, seat, {.life = life, .process = {.number = 77}, .host = "elder"});
-        write_word(*fabric, Layout::seat(seat).beat(), std::uint64_t{life} << 32 | ++count);
+        first ? post_word(*fabric, Layout::seat(seat).beat(), std::uint64_t{life} << 32 | ++count)
+              : post_beat(*fabric, old, seat, {life, ++count});
         fabric->complete();
       });
     };
@@ -165,6 +171,29 @@ TEST_P(Migration, IsUnharmedByAMigratorThatStalledAtAnyStep) {
   at_every_step_of_the_first([](OldWorld&, sim::Process& first) { first.pause(); });
 }
 
+TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
+  OldWorld world(image, 1);
+  std::vector<Format> formats{image.format};
+  world.on_landing([&](const sim::Landing&) {
+    if (world.stored_format() != formats.back()) formats.push_back(world.stored_format());
+  });
+  world.start_process().open().value();
+  using enum Format;
+  const std::vector from_1{version_1, leaving_1, leaving_2, current};
+  const std::vector from_2{version_2, leaving_2, current};
+  EXPECT_EQ(formats, image.format == version_1 ? from_1 : from_2);
+}
+
+TEST(ChainedMigration, GoesOnWhereTheMigratorOfVersion2Stopped) {
+  const Image image("v1");
+  constexpr std::uint64_t kLeftByVersion2 = 0xe3d5205a'00000002;
+  OldWorld world(image, 1);
+  Line header = read_line(world.memory(), Layout::header());
+  header[1] = kLeftByVersion2;
+  write_line(world.memory(), Layout::header(), header);
+  world.expect_whole(world.start_process().open().value());
+}
+
 TEST_P(Migration, LetsInEveryJoinerThatRacesForIt) {
   for (std::uint64_t seed = 1; seed <= 100; seed += kStride) {
     SCOPED_TRACE(text("seed ", seed));
@@ -196,7 +225,7 @@ TEST_P(Migration, IsRefusedByNameWhileAnOldPeerIsAlive) {
   const auto pool = joiner.pool();
   EXPECT_THAT(attempt([&] { observe_as_current(joiner.platform(), *pool); }).error().what(),
               HasSubstr("elder"));
-  EXPECT_EQ(world.stored_format(), Format::version_1);
+  EXPECT_EQ(world.stored_format(), image.format);
 
   elder.kill();
   world.expect_whole(joiner.open().value());
@@ -227,7 +256,7 @@ TEST_P(Migration, IsNotBegunByALookWhichLastsThroughIt) {
   EXPECT_TRUE(find_domain(*looking, layout, "later"));
 }
 
-INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped"));
+INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped", "v2", "v2-striped"));
 
 }  // namespace
 }  // namespace fablock::test
