@@ -167,6 +167,7 @@ class SimulatedFabric final : public detail::Fabric {
     lane().check_access();
   }
   void set_deadline(Time deadline) override { core_.scheduler.current().pool_deadline = deadline; }
+  Time deadline() const override { return core_.scheduler.current().pool_deadline; }
 
  private:
   static constexpr std::size_t kUnseatedCacheLines = 64;

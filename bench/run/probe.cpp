@@ -43,6 +43,7 @@ class ProbedFabric final : public detail::Fabric {
     return fabric_->read_later(line);
   }
   void set_deadline(Time deadline) override { fabric_->set_deadline(deadline); }
+  Time deadline() const override { return fabric_->deadline(); }
   void secure(Address line) override { fabric_->secure(line); }
   void discard(Address address, std::uint64_t size) override {
     count(1);

@@ -103,6 +103,7 @@ class SteppedFabric final : public Fabric {
     core_.scheduler.current().pool_deadline = deadline;
     fabric_->set_deadline(deadline);
   }
+  Time deadline() const override { return fabric_->deadline(); }
   bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
   void expedite() override { fabric_->expedite(); }
   void shut() override { fabric_->shut(); }

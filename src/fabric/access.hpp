@@ -41,15 +41,27 @@ inline void write_word(Fabric& fabric, Address address, std::uint64_t word) {
 inline std::uint64_t load_word(Fabric& fabric, Address address) { return load_line(fabric, address)[0]; }
 inline std::uint64_t read_word(Fabric& fabric, Address address) { return read_line(fabric, address)[0]; }
 
-// Bounds the calling thread's waits on `fabric` while it lives.
-class ScopedDeadline {
+// While it lives, the calling thread's waits on `fabric` have this deadline, whatever its caller's is. It is
+// for work that must be seen through, such as a commit or a release, and for a job with a patience of its
+// own.
+class OwnDeadline {
  public:
-  ScopedDeadline(Fabric& fabric, Time deadline) : fabric_(fabric) { fabric.set_deadline(deadline); }
-  ScopedDeadline(const ScopedDeadline&) = delete;
-  ~ScopedDeadline() { fabric_.set_deadline(kNever); }
+  explicit OwnDeadline(Fabric& fabric, Time deadline = kNever) : fabric_(fabric), outer_(fabric.deadline()) {
+    fabric.set_deadline(deadline);
+  }
+  OwnDeadline(const OwnDeadline&) = delete;
+  ~OwnDeadline() { fabric_.set_deadline(outer_); }
 
  private:
   Fabric& fabric_;
+  const Time outer_;
+};
+
+// While it lives, those waits end at this deadline, or at the caller's if that is sooner.
+class ScopedDeadline : OwnDeadline {
+ public:
+  ScopedDeadline(Fabric& fabric, Time deadline)
+      : OwnDeadline(fabric, std::min(deadline, fabric.deadline())) {}
 };
 
 }  // namespace fablock::detail

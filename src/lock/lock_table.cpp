@@ -183,7 +183,7 @@ void LockTable::try_release(const Owed& owed, Time deadline) {
     read_line(member_.fabric, member_.layout.domain(owed.first->index).record());
   });
   if (answered.is(Errc::timeout)) return owe(owed);
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
+  const OwnDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
   const Result<> released = attempt([&] { Hold(*owed.first, owed.second).release(owed.second); });
   if (!released.is(Errc::timeout) || member_.over) released.value();
 }

@@ -22,7 +22,7 @@ void patiently(Holding& holding, Body&& body) {
       return interruption->poll(holding.peer().platform().now()) && !holding.fabric().trouble().empty();
     });
   }
-  const ScopedDeadline bounded(holding.fabric(), holding.peer().platform().now() + kGuardsPatience);
+  const OwnDeadline bounded(holding.fabric(), holding.peer().platform().now() + kGuardsPatience);
   const Result<> done = attempt(body);
   if (done.is(Errc::timeout)) fail(Errc::unavailable, done.error().what());
   done.value();

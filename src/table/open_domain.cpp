@@ -133,6 +133,7 @@ void Holding::finish_chore(Cargo cargo) {
 // slow queue cannot keep it for long.
 void Holding::work_in_turns(Chore rest) {
   Platform& platform = peer_->platform();
+  const OwnDeadline seen_through(fabric());
   const Result<> done = attempt([&] {
     for (Time asked = platform.now(); rest && acquire(asked + kChoresPatience); asked = platform.now()) {
       platform.mark("chore.turn", entry_.index);

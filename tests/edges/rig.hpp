@@ -79,6 +79,7 @@ class Rig : public detail::SystemPlatform {
       };
     }
     void set_deadline(detail::Time deadline) override { inner_->set_deadline(deadline); }
+    detail::Time deadline() const override { return inner_->deadline(); }
     bool heartbeat_unanswered() const override { return inner_->heartbeat_unanswered(); }
     void expedite() override { inner_->expedite(); }
 

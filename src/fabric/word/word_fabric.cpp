@@ -181,6 +181,8 @@ void WordFabric::read_in_order(std::span<const Copies> groups) {
 
 void WordFabric::set_deadline(Time deadline) { this_caller(platform_).deadline = deadline; }
 
+Time WordFabric::deadline() const { return this_caller(platform_).deadline; }
+
 void WordFabric::expedite() {
   Accesses& mine = accesses();
   // Accesses on the new links must not overtake those on the old.

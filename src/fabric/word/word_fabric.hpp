@@ -28,6 +28,7 @@ class WordFabric final : public Fabric {
   LateLine read_later(Address line) override;
   void read_in_order(std::span<const Copies> groups) override;
   void set_deadline(Time deadline) override;
+  Time deadline() const override;
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
   void expedite() override;
