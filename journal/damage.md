@@ -82,7 +82,7 @@ repairer sat in seat 0, which is the seat that a blank door names. A repairer no
 
 ## What is left
 
-If the write that damage turns back had committed a row, the row is dropped, and the next owner is told dirty. The bytes
+One flipped bit [has since been told from a tear](bugs/flipped-bit-drops-committed-row.md). If the write that other damage turns back had committed a row, the row is dropped, and the next owner is told dirty. The bytes
 are those of a writer that died just before its commit, in which case the row must not be assumed: it may have been an
 abandoned draft. Keeping it needs every commit written twice, which is one more access on each append, or a
 checksum in every word, and the record uses all 184 bits of its cell.

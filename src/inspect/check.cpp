@@ -109,6 +109,7 @@ class Checker {
     for (const std::string& damage : census.damage) add("lock", title(entry), damage);
     for (const Seat seat : census.stray_tags)
       add("lock", title(entry), "the slot of seat ", seat, " has a damaged tag");
+    if (census.flipped_tag) add("lock", title(entry), "its record has a damaged tag");
     if (census.torn && census.damage.empty()) {
       const Result<Record> record =
           attempt([&] { return read_undamaged_record(fabric_, layout_, entry.index); });

@@ -59,6 +59,7 @@ void Survey::load_record_and_sign(Census& census) {
     Cell cell(lines.record(), layout_.salt());
     census.record = unpack<Record>(cell.load(fabric_));
     census.torn = cell.torn();
+    census.flipped_tag = !cell.torn() && cell.has_a_stray_tag();
   });
   census.sign = Sign(load_word(fabric_, census.record.owned ? lines.claim() : lines.door()));
 }

@@ -19,7 +19,8 @@ struct SeatedSlot {
 struct Census {
   DomainIndex index = 0;
   Record record{};
-  bool torn = false;  // A write of the record has not finished.
+  bool torn = false;         // A write of the record has not finished.
+  bool flipped_tag = false;  // The record is damaged, and can still be read.
   // The door of a free record, or the claim of an owned one. A repairer signs both.
   Sign sign = Sign::blank();
   std::vector<std::string> damage{};  // Names each damaged line. What it held is missing from the rest.

@@ -16,7 +16,7 @@ class DomainView {
         index_(index),
         lines_(member.layout.domain(index)),
         record_(lines_.record(), member.layout.salt()),
-        my_slot_(lines_.slot(member.seat), member.layout.salt()) {}
+        my_slot_(lines_.slot(member.seat), member.layout.salt(), Cell::Kind::slot) {}
 
   Member& member() const { return member_; }
   DomainIndex index() const { return index_; }

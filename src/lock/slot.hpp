@@ -99,7 +99,7 @@ inline void request_slots(Fabric& fabric, const DomainLines& lines, std::span<co
 
 // The seat's lives up to `swept` are known to hold nothing.
 inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat, Life swept) {
-  Cell cell(layout.domain(index).slot(seat), layout.salt());
+  Cell cell(layout.domain(index).slot(seat), layout.salt(), Cell::Kind::slot);
   auto slot = unpack<Slot>(cell.load(fabric));
   if (cell.torn()) {
     slot.torn = !cell.torn_by_an_odd_write();  // See DomainView::rehearse_slot().

@@ -1,6 +1,7 @@
 #include "region/cell.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
@@ -24,17 +25,40 @@ constexpr int kMaxSpread = 32;
 Tag tag_of(std::uint64_t word) { return static_cast<Tag>(word >> kBodyBits); }
 int lead(Tag tag, Tag over) { return static_cast<std::int8_t>((tag & ~1) - (over & ~1)) / 2; }
 
+int distance(Tag one, Tag other) { return std::popcount(static_cast<Tag>(one ^ other)); }
+
+std::ptrdiff_t words_with(const Line& line, Tag tag) { return std::ranges::count(line, tag, tag_of); }
+
+// The tag of all words but one, if there is one.
+std::optional<Tag> tag_of_all_but_one(const Line& line) {
+  for (const Tag tag : {tag_of(line[0]), tag_of(line[1])}) {
+    if (words_with(line, tag) == std::ssize(line) - 1) return tag;
+  }
+  return std::nullopt;
+}
+
+bool has_a_neighbour(const Line& line, Tag tag) {
+  return std::ranges::any_of(line, [&](std::uint64_t word) { return distance(tag_of(word), tag) == 1; });
+}
+
 struct Tags {
   Tag newest;
   bool agree = true;
   bool in_order = true;
+  bool flipped = false;  // They agree but for one bit.
 
-  explicit Tags(const Line& line) : newest(tag_of(line[0])) {
+  Tags(const Line& line, Cell::Kind kind) : newest(tag_of(line[0])) {
     for (const std::uint64_t word : line) {
       agree = agree && tag_of(word) == newest;
       if (lead(tag_of(word), newest) > 0) newest = tag_of(word);
     }
     if (agree) return;
+    const std::optional<Tag> common = tag_of_all_but_one(line);
+    if (kind == Cell::Kind::record && common && has_a_neighbour(line, *common)) {
+      newest = *common;
+      agree = flipped = true;
+      return;
+    }
     in_order = std::ranges::all_of(line, [&](std::uint64_t word) {
       const int behind = lead(newest, tag_of(word));
       return tag_of(word) == newest || (behind > 0 && behind < kMaxSpread);
@@ -46,7 +70,20 @@ struct Tags {
 
 bool is_odd(Tag tag) { return (tag & 2U) != 0; }
 
-std::ptrdiff_t words_with(const Line& line, Tag tag) { return std::ranges::count(line, tag, tag_of); }
+// For a record whose tags are mixed: the first from `next` on that is not in the line, nor one bit from any
+// that is. Tags at an even distance from each other never crowd out the rest. Past the greatest spread it
+// goes back to those that have been overwritten, so any number of writes in a row can be cut short.
+Tag distant_tag(const Line& line, const Tags& tags, Tag next) {
+  int spread = 0;
+  for (const std::uint64_t word : line)
+    spread = std::max(spread, tags.agree ? 0 : lead(tags.newest, tag_of(word)));
+  for (int step = 0; step < kMaxSpread - 1; ++step) {
+    const auto tag = static_cast<Tag>(next + 2 * ((spread + step) % (kMaxSpread - 1) - spread));
+    const bool even = tags.agree || distance(tag, tags.newest) % 2 == 0;
+    if (even && words_with(line, tag) == 0 && !has_a_neighbour(line, tag)) return tag;
+  }
+  return next;
+}
 
 // Whether the words that lack the newest tag are all of a finished write, at most `steps` numbers before it.
 bool torn_once(const Line& line, Tag newest, int steps) {
@@ -89,8 +126,8 @@ std::optional<Cell::Payload> decode(const Line& line, const Tags& tags, std::uin
 std::optional<Cell::Payload> Cell::look_at(const Line& line) {
   const bool repeated = line == image_;
   image_ = line;
-  const Tags tags(line);
-  if (!tags.agree && !repeated) return std::nullopt;
+  const Tags tags(line, kind_);
+  if ((!tags.agree || tags.flipped) && !repeated) return std::nullopt;
   auto payload = decode(line, tags, salt_ + address_);
   if (!payload && repeated)
     fail(Errc::corrupt, "the lock line at byte ", address_, " of the region is damaged");
@@ -111,27 +148,26 @@ Cell::Payload Cell::read(Fabric& fabric) {
   return load(fabric);
 }
 
-bool Cell::torn() const { return !Tags(image_).agree; }
+bool Cell::torn() const { return !Tags(image_, kind_).agree; }
 
-bool Cell::torn_repeatedly() const { return torn() && !torn_once(image_, Tags(image_).newest, 1); }
+bool Cell::torn_repeatedly() const { return torn() && !torn_once(image_, Tags(image_, kind_).newest, 1); }
 
 bool Cell::torn_by_an_odd_write() const {
-  const Tag newest = Tags(image_).newest;
+  const Tag newest = Tags(image_, kind_).newest;
   return is_odd(newest) && torn_once(image_, newest, 2);
 }
 
 bool Cell::has_a_stray_tag() const {
-  const std::ptrdiff_t most =
-      std::max(words_with(image_, tag_of(image_[0])), words_with(image_, tag_of(image_[1])));
-  return most == std::ssize(image_) - 1 && !torn_once(image_, Tags(image_).newest, 2);
+  return tag_of_all_but_one(image_) && !torn_once(image_, Tags(image_, kind_).newest, 2);
 }
 
 void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
-  const Tags tags(image_);
+  const Tags tags(image_, kind_);
   const unsigned kept = tags.current_half();
   const unsigned filled = kept ^ 1U;
   auto tag = static_cast<Tag>((tags.newest & ~1U) + 2 + filled);
   if (parity != Parity::any && is_odd(tag) != (parity == Parity::odd)) tag += 2;
+  if (kind_ == Kind::record && (!tags.agree || tags.flipped)) tag = distant_tag(image_, tags, tag);
   const Half old_half = bodies(image_, kept);
   const Half new_half = encode(payload, salt_ + address_, old_half, tag);
   for (std::size_t i = 0; i < new_half.size(); ++i) {

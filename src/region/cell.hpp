@@ -5,7 +5,9 @@
 //   - equal tags mean that every word has landed, and the half that they name is current;
 //   - mixed tags mean that a write is under way or was cut short, and the half that the newest tag does not
 //     name is current. A stalled reader can see the same mix by accident, so it must see it twice running.
-// One thread writes at a time, and it must have read or written the line since anyone else last wrote it.
+// No two tags that a record's writes leave together are one bit apart. So there a lone tag that is one bit
+// from the other seven has been damaged, and the write is whole. One thread writes at a time, and it must
+// have read or written the line since anyone else last wrote it.
 #pragma once
 
 #include <optional>
@@ -22,9 +24,12 @@ class Cell {
   // Every word of a write shows the parity of its sequence number. So a writer can tell a reader one bit
   // about a write that has not finished.
   enum class Parity : std::uint8_t { any, even, odd };
+  // Only a slot's writes choose their parity, which leaves too few tags to keep them apart.
+  enum class Kind : std::uint8_t { record, slot };
 
   // `salt` and the address go into the checksums, so that zeros or a line from elsewhere read as damage.
-  Cell(Address address, std::uint64_t salt) : address_(address), salt_(salt) {}
+  Cell(Address address, std::uint64_t salt, Kind kind = Kind::record)
+      : address_(address), salt_(salt), kind_(kind) {}
 
   // Starts a read, which load() or try_load() finishes after a fence.
   void request(Fabric& fabric) const { request_line(fabric, address_); }
@@ -42,7 +47,7 @@ class Cell {
   // Whether it found a finished write under a part of one with an odd number.
   bool torn_by_an_odd_write() const;
   // Whether one word's tag stands alone in a way that no write leaves, unless the one before was cut short
-  // too.
+  // too. That need not make it torn().
   bool has_a_stray_tag() const;
 
   // Starts a write, which a fence finishes.
@@ -53,6 +58,7 @@ class Cell {
  private:
   Address address_;
   std::uint64_t salt_;
+  Kind kind_;
   Line image_{};  // What memory held at the last look or write.
 };
 

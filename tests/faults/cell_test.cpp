@@ -106,21 +106,56 @@ TEST_F(CellTest, NeverTakesAStalledReaderBackInTime) {
   }
 }
 
-TEST_F(CellTest, ReportsAFlippedBitAsDamageOrAsATornWrite) {
+TEST_F(CellTest, FlippedBitDropsCommittedRow) {
+  for (std::uint64_t number = 1; number < 140; ++number) {
+    write(number);
+    const Line whole = line();
+    for (unsigned bit = 0; bit < 512; ++bit) {
+      Line damaged = whole;
+      damaged[bit / 64] ^= 1ULL << bit % 64;
+      set_line(damaged);
+      Cell cell(kAddress, kSalt);
+      const auto result = detail::attempt([&] { return cell.read(memory()); });
+      if (bit % 64 < 56) {
+        ASSERT_THAT(result, FailsWith(Errc::corrupt)) << bit;
+      } else {
+        ASSERT_TRUE(result.value() == payload(number) && !cell.torn() && cell.has_a_stray_tag()) << bit;
+      }
+    }
+    set_line(whole);
+  }
+}
+
+// Each write lands in one word or in all but one, which is what a flipped bit could be mistaken for.
+TEST_F(CellTest, NeverTakesWritesThatAreCutShortForAFlippedBitHoweverMany) {
+  sim::Chance chance(1);
+  for (std::uint64_t number = 1; number < 200; ++number) {
+    write(number);
+    const unsigned spared = 1U << chance.below(8);
+    for (int crash = 0; crash < 200; ++crash) {
+      const unsigned one = 1U << chance.below(8);
+      write(0, chance.below(2) == 0 ? one & ~spared : 0xFF & ~(number % 2 == 0 ? spared : one));
+      Cell cell(kAddress, kSalt);
+      ASSERT_EQ(cell.read(memory()), payload(number));
+    }
+  }
+}
+
+TEST_F(CellTest, ReportsAFlippedBitOfASlotAsDamageOrAsATornWrite) {
   write(1);
   const Line whole = line();
   for (unsigned bit = 0; bit < 512; ++bit) {
     Line damaged = whole;
     damaged[bit / 64] ^= 1ULL << bit % 64;
     set_line(damaged);
-    Cell cell(kAddress, kSalt);
+    Cell cell(kAddress, kSalt, Cell::Kind::slot);
     const auto result = detail::attempt([&] { return cell.read(memory()); });
     EXPECT_TRUE(result.is(Errc::corrupt) || (bit % 64 >= 56 && cell.torn())) << bit;
   }
 }
 
 TEST_F(CellTest, ShowsAnOddWriteByAnyOfItsWordsAndNeverByDamageThatHidesAnEvenOne) {
-  Cell writer(kAddress, kSalt), reader(kAddress, kSalt);
+  Cell writer(kAddress, kSalt, Cell::Kind::slot), reader(kAddress, kSalt, Cell::Kind::slot);
   writer.read(memory());
   for (std::uint64_t number = 1; number < 80; ++number) {
     writer.post(memory(), payload(number), Cell::Parity::even);
