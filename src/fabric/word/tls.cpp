@@ -74,10 +74,16 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*size*/, 
   return session_with_key(ssl, session);
 }
 
-// Never freed, and nor is OpenSSL: a peer's threads may still run while the process exits.
+// A table in a static is closed, and a peer's threads still run, while the process exits. So OpenSSL must not
+// be freed then, which only its first caller can ask. If a library was sooner still, it is freed after the
+// statics that are made from here on.
+[[gnu::constructor(101)]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+// Never freed either.
 SSL_CTX* shared_context() {
   static SSL_CTX* const shared = [] {
-    require(OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
     SSL_CTX* const context = SSL_CTX_new(TLS_method());
     require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, kSuite) == 1 &&
