@@ -1,8 +1,11 @@
 // A descriptor that an event loop finds readable while the beacon is lit.
 #pragma once
 
+#include "platform/fork.hpp"
+
 namespace fablock::detail {
 
+// A forked child leaves the descriptor alone: it may have closed it, and given its number to another file.
 class Beacon {
  public:
   Beacon();
@@ -16,6 +19,7 @@ class Beacon {
   void put_out() const;
 
  private:
+  Maker maker_;
   int descriptor_;
 };
 
