@@ -132,7 +132,8 @@ class Column {
   // The same column, tied to a guard of another domain: no append, submit or truncation through it lands once
   // another owner has that domain. They fail with Errc::revoked after the guard's life, and Errc::not_held
   // after its unlock, which first sees through those that are committing and ends the rest as
-  // Errc::cancelled. The guard may move meanwhile. docs/leaders.md is the manual.
+  // Errc::cancelled. The guard may move meanwhile. Calls through a column that is tied to a second guard
+  // fail with Errc::invalid_argument. docs/leaders.md is the manual.
   Column under(const Guard& guard) const;
 
   // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the

@@ -6,9 +6,10 @@
 // Revocation. A peer that stays silent for the region's `dead_after` is revoked. Calls in progress, or else
 // the next call, fail with Errc::revoked, and its guards fail for ever. The Table rejoins by itself as a new
 // life, and its Domain handles keep working. A life that is revoked while it is still joining goes
-// unreported. A thread that has not let go of every guard that it locked in an ended life cannot append,
-// submit, truncate or remove: those fail with Errc::revoked. So does its next lock(), unless it has been told
-// already.
+// unreported. A thread that has a guard of an ended life cannot append, submit, truncate or remove, even
+// under a new guard: those fail with Errc::revoked. So does its next lock(), unless it has been told already.
+// Until it is let go, a guard is had by the thread that last locked, moved or pinned it, and by every thread
+// that has made a call through it.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once
@@ -80,10 +81,10 @@ struct Read {
 
 // Ownership of one domain for one epoch.
 //
-//   | How it ends                         | The next owner is told     |
-//   | unlock(), or the destructor         | dirty() as it stands now   |
-//   | the destructor, during an exception | dirty                      |
-//   | a crash or revocation               | dirty                      |
+//   | How it ends                                                    | The next owner is told   |
+//   | unlock(), or the destructor                                    | dirty() as it stands now |
+//   | the destructor, in an exception, pthread_cancel, pthread_exit   | dirty                    |
+//   | a crash or revocation                                          | dirty                    |
 class Guard {
  public:
   Guard() = default;
@@ -129,11 +130,12 @@ class Guard {
 
   // These tell a holder that makes no call when check() would begin to fail: with Errc::revoked once the lock
   // is lost, or with Errc::unavailable once the peer has been cut off for its lease and at least 2 s.
+  // That may pass: once check() succeeds it is withdrawn, and they tell of the next.
 
   // The callback runs once, on a thread of its own, or at once if the lock is lost already. It must not
   // throw. An unlock from another thread waits for its end, and after that it never starts.
   Result<> on_loss(std::function<void(const Error&)> callback);
-  // For an event loop: it is readable from then on. Do not read or close it. The unlock closes it.
+  // For an event loop: it is readable while that holds. Do not read or close it. The unlock closes it.
   Result<int> loss_descriptor();
 
  private:

@@ -107,7 +107,7 @@ class Doomed {
 // They must all be held by one life.
 void delete_held(Peer& peer, std::span<Doomed> doomed, Time deadline) {
   Tenure& tenure = doomed.front().tenure();
-  ThreadGuards::mine(peer.platform()).require_none_revoked(peer, *tenure.member);
+  require_no_revoked_guard(peer, *tenure.member);
   peer.during(tenure, [&] {
     std::vector<Deletion> deletions(doomed.size());
     side_by_side(*tenure.member, doomed.size(), [&](std::size_t i) { deletions[i] = doomed[i].prepare(); });
@@ -125,7 +125,7 @@ void remove_one(const Table& table, std::string_view name, Time deadline) {
   for (;;) {
     const Domain domain = table.find(name, deadline).value();
     OpenDomain& open = *Access::open(domain);
-    ThreadGuards::mine(open.peer().platform()).require_not_pinned(open.peer(), open.entry());
+    require_not_pinned(open.peer(), open.entry());
     const auto holding = attempt([&] { return open.acquire(deadline); });
     if (holding.is(Errc::deleted)) continue;  // Somebody else was first, and the name may have a new domain.
     if (!*holding) fail(Errc::timeout, open.not_granted());

@@ -22,7 +22,11 @@ Holding& common_holding(std::span<Guard> guards) {
 // Runs `body` as a public call, and gives the error if there is one.
 template <class Body>
 std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
-  const Result<> result = attempt([&] { common_holding(guards).call(body).value(); });
+  const Result<> result = attempt([&] {
+    Holding& holding = common_holding(guards);
+    require_no_revoked_guard(guards);
+    holding.call(body).value();
+  });
   return result ? std::nullopt : std::optional(result.error());
 }
 

@@ -11,7 +11,7 @@ namespace fablock {
 namespace detail {
 
 Holding& holding_of(const Guard& guard) {
-  Holding* const holding = Access::holding(guard);
+  Holding* const holding = Access::use(guard);
   if (holding == nullptr) fail(Errc::not_held, "the guard holds no lock");
   return *holding;
 }
@@ -111,8 +111,7 @@ void Owner::note_draft(Position end) {
 void require_no_revoked_guard(std::span<const Guard> taken) {
   if (taken.empty()) return;
   const Holding& holding = holding_of(taken.front());
-  ThreadGuards::mine(holding.peer().platform())
-      .require_none_revoked(holding.peer(), *holding.tenure().member);
+  if (!holding.peer().forked()) require_no_revoked_guard(holding.peer(), *holding.tenure().member);
 }
 
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,

@@ -99,8 +99,8 @@ auto as_owner(Guard& guard, Body&& body, Time deadline = kNever)
   });
 }
 
-// For a call that has taken these locks by itself. See ThreadGuards. Its failure is not the present life's,
-// so it must not pass through Holding::call().
+// Comes before rows are committed or dropped under these guards, and outside Holding::call(). See
+// caller_guards.hpp.
 void require_no_revoked_guard(std::span<const Guard> taken);
 
 // Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.

@@ -5,9 +5,19 @@
 namespace fablock {
 
 Column Column::under(const Guard& guard) const {
-  Column tied = *this;
+  const auto refusing = [](Errc code, const char* why) {
+    return std::make_shared<detail::Tie>(Error(code, why));
+  };
   detail::Holding* const holding = detail::Access::holding(guard);
-  tied.tie_ = holding != nullptr ? holding->tie() : std::make_shared<detail::Tie>();
+  Column tied = *this;
+  if (holding == nullptr) {
+    tied.tie_ = refusing(Errc::not_held, "the column is tied to a guard that holds no lock");
+  } else if (tie_ && tie_ != holding->tie()) {
+    tied.tie_ =
+        refusing(Errc::invalid_argument, "the column is tied to another guard already: tie the plain column");
+  } else {
+    tied.tie_ = holding->tie();
+  }
   return tied;
 }
 

@@ -104,15 +104,17 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
   for (std::size_t i = 0; i < affected.size(); ++i) Owner(*affected[i]).drop_and_erase(heads[i]);
 }
 
+// With no position it drops every row.
+Result<> truncate_held(Guard& guard, std::optional<Position> position) {
+  if (Result<> allowed = attempt([&] { require_no_revoked_guard({&guard, 1}); }); !allowed) return allowed;
+  return as_owner(guard, [&](Owner& owner) { owner.truncate(position.value_or(owner.tail())); });
+}
+
 }  // namespace
 
-Result<> truncate(Guard& guard, Position position) {
-  return as_owner(guard, [&](Owner& owner) { owner.truncate(position); });
-}
+Result<> truncate(Guard& guard, Position position) { return truncate_held(guard, position); }
 
-Result<> truncate(Guard& guard) {
-  return as_owner(guard, [](Owner& owner) { owner.truncate(owner.tail()); });
-}
+Result<> truncate(Guard& guard) { return truncate_held(guard, std::nullopt); }
 
 Result<> truncate_all(std::span<const Column> columns, std::span<const Position> positions,
                       Deadline deadline) {

@@ -5,6 +5,11 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+bool is_final(const std::optional<Error>& cause) { return cause && cause->code() == Errc::revoked; }
+
+}  // namespace
 
 Notice::Notice() = default;
 Notice::~Notice() = default;
@@ -15,11 +20,13 @@ void Notice::listen(Callback callback) {
     lock.unlock();
     return callback(*cause);
   }
+  if (!audience_) audience_ = std::make_shared<Audience>();
   // The callback may unlock the guard, which destroys the listener that it runs in.
-  listeners_.emplace_back(lost_.get_token(), [this, kept = std::make_shared<Callback>(std::move(callback))] {
-    const Error cause = cause_.value();
-    (*std::shared_ptr(kept))(cause);
-  });
+  listeners_.emplace_back(
+      audience_->call.get_token(),
+      [audience = audience_.get(), kept = std::make_shared<Callback>(std::move(callback))] {
+        (*std::shared_ptr(kept))(audience->cause.value());
+      });
 }
 
 int Notice::descriptor() {
@@ -33,19 +40,29 @@ void Notice::withdraw() {
   decltype(listeners_) leaving;
   const std::lock_guard lock(mutex_);
   leaving.swap(listeners_);
+  audience_.reset();
   beacon_.reset();
 }
 
 void Notice::give(const Error& cause) {
   std::unique_lock lock(mutex_);
-  if (cause_) return;
+  if (is_final(cause_)) return;
   cause_ = cause;
   if (beacon_) beacon_->light();
-  const bool heard = !listeners_.empty();
+  const std::shared_ptr<Audience> audience = std::exchange(audience_, nullptr);
   lock.unlock();
+  if (!audience) return;
+  audience->cause = cause;
   // A callback may block, or close the table, so no thread of the peer's will do, unless there is no other.
-  auto tell = [lost = lost_]() mutable { lost.request_stop(); };
-  if (!heard || !attempt([&] { std::thread(tell).detach(); })) tell();
+  const auto tell = [audience] { audience->call.request_stop(); };
+  if (!attempt([&] { std::thread(tell).detach(); })) tell();
+}
+
+void Notice::retract() {
+  const std::lock_guard lock(mutex_);
+  if (is_final(cause_)) return;
+  cause_.reset();
+  if (beacon_) beacon_->put_out();
 }
 
 std::shared_ptr<Notice> Notices::add() {
@@ -59,13 +76,23 @@ std::shared_ptr<Notice> Notices::add() {
 }
 
 void Notices::give(const Error& cause) {
-  std::unique_lock lock(mutex_);
-  if (cause.code() == Errc::revoked) end_ = cause;
-  const std::vector<std::weak_ptr<Notice>> all = std::exchange(notices_, {});
-  lock.unlock();
-  for (const auto& each : all) {
-    if (const auto notice = each.lock()) notice->give(cause);
+  if (const std::lock_guard lock(mutex_); cause.code() == Errc::revoked) end_ = cause;
+  for (const auto& notice : all()) notice->give(cause);
+  given_ = true;
+}
+
+void Notices::retract() {
+  if (!given_.exchange(false)) return;
+  for (const auto& notice : all()) notice->retract();
+}
+
+std::vector<std::shared_ptr<Notice>> Notices::all() {
+  std::vector<std::shared_ptr<Notice>> alive;
+  const std::lock_guard lock(mutex_);
+  for (const auto& each : notices_) {
+    if (auto notice = each.lock()) alive.push_back(std::move(notice));
   }
+  return alive;
 }
 
 }  // namespace fablock::detail

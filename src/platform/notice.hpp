@@ -13,7 +13,7 @@
 
 namespace fablock::detail {
 
-// One guard's. It is given at most once.
+// One guard's. A callback hears one cause. Errc::revoked stands for good, and any other until retract().
 class Notice {
  public:
   using Callback = std::function<void(const Error&)>;
@@ -28,10 +28,17 @@ class Notice {
 
   // It never waits for a callback.
   void give(const Error& cause);
+  void retract();
 
  private:
-  std::stop_source lost_;
+  // The callbacks that will hear the next cause.
+  struct Audience {
+    std::stop_source call;
+    std::optional<Error> cause;
+  };
+
   std::mutex mutex_;  // Guards the rest.
+  std::shared_ptr<Audience> audience_;
   std::optional<Error> cause_;
   std::optional<Beacon> beacon_;
   std::list<std::stop_callback<std::function<void()>>> listeners_;
@@ -43,8 +50,13 @@ class Notices {
   std::shared_ptr<Notice> add();
   // To the guards of the moment. After Errc::revoked, to later ones too.
   void give(const Error& cause);
+  // The trouble has passed. It is cheap if there was none.
+  void retract();
 
  private:
+  std::vector<std::shared_ptr<Notice>> all();
+
+  std::atomic<bool> given_{false};
   std::mutex mutex_;
   std::vector<std::weak_ptr<Notice>> notices_;
   std::optional<Error> end_;

@@ -39,11 +39,7 @@ class Commit {
     });
     if (done) receipt_.outcome = Outcome::committed;
     if (!receipt_) receipt_.error = done.error();
-    if (!done && in_doubt_ && !done.is(Errc::revoked)) {
-      std::vector<std::reference_wrapper<Guard>> guards;
-      for (const Party& party : parties_) guards.emplace_back(*party.share->guard);
-      abandon_all(guards, guards.back());
-    }
+    if (!done && in_doubt_ && !done.is(Errc::revoked)) abandon();
     return receipt_;
   }
 
@@ -56,6 +52,20 @@ class Commit {
       fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
            shares_.size());
     for (const Share& share : shares_) require_same_life(*shares_.front().guard, *share.guard);
+    if (std::ranges::any_of(shares_, [](const Share& share) { return share.head || !share.rows.empty(); }))
+      require_no_revoked_guard({shares_.front().guard, 1});
+  }
+
+  // The commit may still be on its way. The guards that it changes are given up behind it, and the others'
+  // unlocks wait for it, whichever thread makes them.
+  void abandon() {
+    std::vector<std::reference_wrapper<Guard>> guards;
+    for (Share& share : shares_) {
+      if (std::ranges::count(parties_, &share, &Party::share) == 0)
+        holding_of(*share.guard).tie()->outlast(decider().entry().index, decider().redo.epoch);
+    }
+    for (const Party& party : parties_) guards.emplace_back(*party.share->guard);
+    abandon_all(guards, guards.back());
   }
 
   // Every refusal comes from here, before anything has changed.

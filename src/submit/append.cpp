@@ -7,7 +7,7 @@ namespace fablock::detail {
 Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
   const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
   job->blocking = true;
-  ThreadGuards::mine(platform_).require_none_revoked(peer_, *tenure->member);
+  require_no_revoked_guard(peer_, *tenure->member);
   if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
   job->tied_to = life_id(*tenure->member);
   const Time now = platform_.now();

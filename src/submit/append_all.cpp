@@ -14,14 +14,13 @@ namespace {
 void wait_for_earlier_rows(const Column& column, Time deadline) {
   const OpenDomain& open = *Access::open(column.domain());
   Peer& peer = open.peer();
-  const ThreadGuards& guards = ThreadGuards::mine(peer.platform());
-  guards.require_not_pinned(peer, open.entry());
+  require_not_pinned(peer, open.entry());
   Submitter& submitter = Submitter::of(peer);
   const ColumnQueue& queue = submitter.queue_of(column.domain());
   if (queue.pending == 0) return;
   const Backlog::Flush earlier{
       .column = &queue,
-      .overtaker = guards.earliest(peer) != nullptr ? LossLog::Cursors::mine(peer.platform()).owner() : 0};
+      .overtaker = earliest_guards(peer) ? LossLog::Cursors::mine(peer.platform()).owner() : 0};
   if (submitter.wait_for(earlier, deadline) != 0)
     fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
 }

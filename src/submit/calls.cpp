@@ -36,7 +36,7 @@ std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const T
   auto job = std::make_shared<Job>();
   job->part = part_for(submitter, column);
   // Offered or retried, the row could land after the guard's domain has gone to another owner.
-  if (const GuardCount* guards = ThreadGuards::mine(peer_of(column).platform()).earliest(peer_of(column))) {
+  if (const std::shared_ptr<GuardCount> guards = earliest_guards(peer_of(column))) {
     job->tied_to = life_id(guards->seat, guards->life);
     job->may_offer = false;
   }
@@ -89,8 +89,7 @@ void fill_with(Job& job, const Column& column, std::span<const Bytes> rows) {
 Receipt detail::append_job(const Column& column, Deadline deadline, const FillJob& fill) {
   Result<Receipt> receipt = peer_of(column).call([&] {
     Submitter& submitter = Submitter::of(peer_of(column));
-    ThreadGuards::mine(peer_of(column).platform())
-        .require_not_pinned(peer_of(column), Access::open(column.domain())->entry());
+    require_not_pinned(peer_of(column), Access::open(column.domain())->entry());
     const TiedCall tied({&column, 1});
     const std::shared_ptr<Job> job = job_for(submitter, column, tied);
     fill(*job);

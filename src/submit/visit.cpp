@@ -1,6 +1,6 @@
 // One try at a column's lock. It ends in a commit, a hold for the exchange, a route, or another try.
 #include "submit/submitter.hpp"
-#include "table/thread_guards.hpp"
+#include "table/caller_guards.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -45,7 +45,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
     exchange_of(column).serve(lock, {&column, tenure, holding});
   });
   if (!visited) visit_failed(column, leader, tenure.get(), visited.error());
-  if (committed && ThreadGuards::mine(platform_).earliest(peer_) == nullptr) rest(member, platform_.now());
+  if (committed && !earliest_guards(peer_)) rest(member, platform_.now());
 }
 
 // Empty if the column has been passed on instead.

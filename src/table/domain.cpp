@@ -11,12 +11,11 @@ using detail::Time;
 
 namespace {
 
-// A thread with a dead guard hears of the revocation itself, even if another thread has been told.
+// A caller with a dead guard hears of the revocation itself, even if another has been told.
 std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
   detail::Peer& peer = domain.peer();
-  const auto& guards = detail::ThreadGuards::mine(peer.platform());
-  if (waits) guards.require_not_pinned(peer, domain.entry());
-  detail::GuardCount* const earliest = guards.earliest(peer);
+  if (waits) detail::require_not_pinned(peer, domain.entry());
+  const std::shared_ptr<detail::GuardCount> earliest = detail::earliest_guards(peer);
   if (earliest == nullptr || earliest->told) return domain.acquire(deadline);
   auto holding = detail::attempt([&] { return domain.acquire(deadline); });
   if (holding.is(Errc::revoked)) earliest->told = true;

@@ -1,4 +1,5 @@
 // Guard::read() and the writes are in raw/, since they first finish what a crashed transaction left.
+#include "platform/unwinding.hpp"
 #include "table/guard_call.hpp"
 
 namespace fablock {
@@ -6,12 +7,22 @@ namespace fablock {
 using detail::Holding;
 using detail::not_held;
 
+namespace {
+
+// A forked child counts nothing, since it may find any mutex taken.
+bool is_anothers(const detail::GuardCount& count, const detail::Peer& peer) {
+  return count.caller != detail::Caller::current(peer.platform())->serial && !peer.forked();
+}
+
+}  // namespace
+
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
 std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
   if (guard.holding_->peer().forked()) {
     std::ignore = new std::shared_ptr<Holding>(guard.holding_);
   } else {
     guard.holding_->end_guard();
+    guard.holding_->borrowers.clear();
   }
   --std::exchange(guard.count_, nullptr)->held;
   if (guard.pin_) std::exchange(guard.pin_, nullptr)->held = false;
@@ -22,12 +33,23 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
   Guard guard;
   guard.epoch_ = holding->hold().grant().epoch;
   guard.dirty_ = holding->hold().grant().dirty;
-  guard.exceptions_at_lock_ = std::uncaught_exceptions();
+  guard.exceptions_at_lock_ = unwindings();
   if (guard.exceptions_at_lock_ != 0) holding->locked_by = std::this_thread::get_id();
-  guard.count_ =
-      ThreadGuards::mine(holding->peer().platform()).add(holding->peer(), *holding->tenure().member);
+  guard.count_ = count_guard(holding->peer(), holding->tenure());
   guard.holding_ = std::move(holding);
   return guard;
+}
+
+Holding* detail::Access::use(const Guard& guard) {
+  Holding* const holding = guard.holding_.get();
+  if (holding != nullptr && is_anothers(*guard.count_, holding->peer()))
+    holding->borrowers.add_present_caller(holding->peer(), holding->tenure());
+  return holding;
+}
+
+void detail::Access::hand_over(Guard& guard) {
+  if (!guard.holding_ || !is_anothers(*guard.count_, guard.holding_->peer())) return;
+  --std::exchange(guard.count_, count_guard(guard.holding_->peer(), guard.holding_->tenure()))->held;
 }
 
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
@@ -55,7 +77,15 @@ void detail::Access::give_back(Guard& guard, Time deadline) {
   std::ignore = holding->peer().call([&] { holding->give_back(deadline); });
 }
 
-Guard::Guard(Guard&& other) noexcept = default;
+Guard::Guard(Guard&& other) noexcept
+    : holding_(std::move(other.holding_)),
+      count_(std::move(other.count_)),
+      pin_(std::move(other.pin_)),
+      epoch_(other.epoch_),
+      dirty_(other.dirty_),
+      exceptions_at_lock_(other.exceptions_at_lock_) {
+  detail::Access::hand_over(*this);
+}
 
 Guard& Guard::operator=(Guard&& other) noexcept {
   Guard old(std::move(other));
@@ -72,28 +102,32 @@ Guard::~Guard() {
   if (!holding_) return;
   // Each thread counts its own exceptions.
   const bool comparable = exceptions_at_lock_ != 0 && holding_->locked_by == std::this_thread::get_id();
-  if (std::uncaught_exceptions() > (comparable ? exceptions_at_lock_ : 0)) mark_dirty();
+  if (detail::unwindings() > (comparable ? exceptions_at_lock_ : 0)) mark_dirty();
   detail::Access::release_unheard(*this);
 }
 
 void Guard::pin() {
   if (!holding_ || pin_) return;
-  pin_ = detail::ThreadGuards::mine(holding_->peer().platform()).pin(holding_->peer(), holding_->entry());
+  detail::Access::hand_over(*this);
+  pin_ = detail::add_pin(holding_->peer(), holding_->entry());
 }
 
 Result<> Guard::check() {
-  return detail::as_guard_call(*this, [](Holding& holding) { holding.fabric().complete(); });
+  return detail::as_guard_call(*this, [](Holding& holding) {
+    holding.fabric().complete();
+    holding.tenure().losses.retract();
+  });
 }
 
 Result<> Guard::on_loss(std::function<void(const Error&)> callback) {
-  if (!holding_) return not_held();
+  if (detail::Access::use(*this) == nullptr) return not_held();
   if (!callback) return Error(Errc::invalid_argument, "the callback is empty");
   const std::shared_ptr<Holding> holding = holding_;  // The callback may run at once, and unlock.
   return holding->peer().call([&] { holding->loss_notice().listen(std::move(callback)); });
 }
 
 Result<int> Guard::loss_descriptor() {
-  if (!holding_) return not_held();
+  if (detail::Access::use(*this) == nullptr) return not_held();
   return holding_->peer().call([&] { return holding_->loss_notice().descriptor(); });
 }
 

@@ -39,7 +39,7 @@ Result<> use_holding(Holding& holding, GuardCount& count, Body&& body) {
 // Runs `body(holding)` as a public call.
 template <class Body>
 Result<> as_guard_call(const Guard& guard, Body&& body) {
-  Holding* const holding = Access::holding(guard);
+  Holding* const holding = Access::use(guard);
   if (holding == nullptr) return not_held();
   return use_holding(*holding, Access::count(guard), [&] { body(*holding); });
 }

@@ -51,7 +51,8 @@ Mutex::Mutex(Domain domain, Recover recover)
   if (!recover_) detail::fail(Errc::invalid_argument, "a Mutex needs a function to call when it is dirty");
 }
 
-Mutex::~Mutex() = default;
+// One that is still locked, as a static is at exit(), has had its section cut short.
+Mutex::~Mutex() { guard_.mark_dirty(); }
 
 void Mutex::lock() {
   back_off.before_lock(this, platform_of(domain_));

@@ -6,9 +6,10 @@
 #include "catalogue/latest_entry.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
+#include "table/caller_guards.hpp"
 #include "table/peer.hpp"
+#include "table/pins.hpp"
 #include "table/tenure_copies.hpp"
-#include "table/thread_guards.hpp"
 #include "table/tie.hpp"
 
 namespace fablock::detail {
@@ -68,9 +69,10 @@ class Holding {
   void work_until_wanted(Time not_before = Time::min());
 
   Attachment attachment;
+  Borrowers borrowers;        // Of the present guard.
   Epoch writing_in = 0;       // The last grant whose own record has said that it writes.
   Epoch repaired_in = 0;      // The last grant in which its column was repaired.
-  std::thread::id locked_by;  // Set only if that thread was handling an exception.
+  std::thread::id locked_by;  // Set only if that thread was being unwound.
 
  private:
   bool keep(Hold hold, Time deadline);
@@ -152,6 +154,10 @@ struct Access {
   // The same, as Hold::post_release().
   static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
+  // As holding(), for a call through the guard. From here on the guard fences the present caller too.
+  static Holding* use(const Guard& guard);
+  // Makes the present caller the guard's keeper, in place of the last.
+  static void hand_over(Guard& guard);
   static GuardCount& count(const Guard& guard) { return *guard.count_; }
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);

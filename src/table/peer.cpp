@@ -227,7 +227,8 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
     const Time began = platform_.now();
     const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
-    answered ? scribe.look() : warn_if_cut_off(*tenure);
+    answered ? tenure->losses.retract() : warn_if_cut_off(*tenure);
+    if (answered) scribe.look();
     Time next_beat = began + heartbeat.interval();
     if (answered && !sweeper) {
       if (platform_.now() >= noticed || member.roster.live_count() == 1) {

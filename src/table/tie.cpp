@@ -8,6 +8,7 @@ namespace fablock::detail {
 using namespace std::chrono_literals;
 
 void Tie::enter() {
+  if (refusal_) throw Error(*refusal_);
   const std::lock_guard lock(mutex_);
   if (unlocking_.stop_requested()) fail(Errc::not_held, "the column is tied to a guard that holds no lock");
   ++calls_;

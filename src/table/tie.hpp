@@ -29,8 +29,8 @@ class Tie {
     virtual bool has_ended(Tie& tie) = 0;
   };
 
-  // For a guard that is not held.
-  Tie() { request_stop(unlocking_); }
+  // One through which every call fails with that error.
+  explicit Tie(Error refusal) : refusal_(std::move(refusal)) { request_stop(unlocking_); }
   Tie(const Peer& peer, const Member& member, DomainIndex index)
       : peer(&peer), life{member.seat, member.life}, index(index) {}
 
@@ -43,7 +43,7 @@ class Tie {
   // Counts a call until leave(). Fails with Errc::not_held once the unlock has begun.
   void enter();
   void leave() { --calls_; }
-  // These two are for a call that has entered.
+  // These two are for a call that has entered, or that has the guard itself.
   void add(std::unique_ptr<Pending> work);
   // Makes the unlock wait until that grant has ended, since a write of it may still be on its way.
   void outlast(DomainIndex column, Epoch epoch);
@@ -55,6 +55,7 @@ class Tie {
   bool all_decided(Member& member);
   void forget_ended();
 
+  const std::optional<Error> refusal_;
   std::stop_source unlocking_;
   std::atomic<std::uint32_t> calls_{0};
   std::recursive_mutex mutex_;  // Guards the rest, until the last call has left a closed tie.

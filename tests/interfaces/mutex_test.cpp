@@ -32,6 +32,24 @@ class MutexTest : public RegionTest {
   std::atomic<int> notices = 0;
 };
 
+TEST_P(MutexTest, ExitUnderStaticMutexLeavesClean) {
+  mutex("a").lock();
+  EXPECT_TRUE(is_dirty("a"));
+}
+
+TEST_P(MutexTest, CancelledThreadLeavesClean) {
+  const auto leaves_dirty = [&](std::string_view name, void (*ending)()) {
+    std::thread([&] {
+      const Guard guard = table.domain(name)->lock().value();
+      ending();
+    }).join();
+    return is_dirty(name);
+  };
+  EXPECT_FALSE(leaves_dirty("returns", [] {}));
+  EXPECT_TRUE(leaves_dirty("exits", [] { pthread_exit(nullptr); }));
+  EXPECT_TRUE(leaves_dirty("cancelled", [] { pthread_cancel(pthread_self()), pthread_testcancel(); }));
+}
+
 TEST_P(MutexTest, AUniqueLockKeepsOtherPeersOutUntilItEnds) {
   Mutex a = mutex("a");
   {

@@ -1,6 +1,9 @@
 // A leader whose word servers stop answering, in the simulator.
 #include <poll.h>
 
+#include <future>
+
+#include "fablock/raw.hpp"
 #include "sim/net/servers.hpp"
 #include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
@@ -84,6 +87,35 @@ TEST_F(SilentServer, AHolderIsWarnedOfALongOutageAndNotOfAShortOne) {
   world.run_for(3s);
   EXPECT_TRUE(lost());
   leading.on_loss([](const Error& cause) { EXPECT_EQ(cause.code(), Errc::unavailable); }).value();
+}
+
+TEST_F(SilentServer, LossNoticeSpentByPause) {
+  EXPECT_FALSE(lost());
+  world.servers().server(0).pause_for(4s);
+  world.run_for(3s);
+  ASSERT_TRUE(lost());
+  world.run_for(2s);
+  EXPECT_FALSE(lost());
+  leading.check().value();
+  std::promise<Errc> heard;
+  leading.on_loss([&](const Error& cause) { heard.set_value(cause.code()); }).value();
+  world.revoke(table.identity().seat, table.identity().life);
+  world.run_for(1s);
+  ASSERT_TRUE(lost());
+  EXPECT_EQ(heard.get_future().get(), Errc::revoked);
+  std::ignore = leading.unlock();  // It waits for the callback's end.
+}
+
+TEST_F(SilentServer, FencedTransactionLandsUnderNextLeader) {
+  Guard column = domains.first.lock().value();
+  Transaction().append(column, bytes("in time")).under(leading).commit().value();
+  const Time back = world.now() + 7s;
+  world.servers().server(1).pause_for(7s);
+  ASSERT_EQ(Transaction().append(column, bytes("late")).under(leading).commit().outcome, Outcome::unknown);
+  auto other_thread = process.async([&] { return leading.unlock(); });
+  const Guard next = rival.find(domains.second.name())->lock().value();
+  EXPECT_GT(world.now(), back) << "the row could still land";
+  std::ignore = other_thread.get();
 }
 
 }  // namespace

@@ -49,6 +49,17 @@ TEST_F(Ties, EveryKindOfCallIsRefusedAfterTheUnlockThoughThePeerHasTheLockAgain)
   EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
 }
 
+TEST_F(Ties, SecondTieDropsTheFirst) {
+  const Guard shard = ann.table.domain("shard", kPage)->lock().value();
+  tied.under(leading).append(bytes("in time")).value();
+  const Column twice = tied.under(shard);
+  leading.unlock().value();
+  EXPECT_TRUE(twice.append(bytes("a")).is(Errc::invalid_argument));
+  EXPECT_TRUE(twice.submit(bytes("a")).is(Errc::invalid_argument));
+  EXPECT_TRUE(twice.under(shard).append(bytes("a")).is(Errc::invalid_argument));
+  EXPECT_THAT(rows_in_the_end("x"), ElementsAre("in time"));
+}
+
 TEST_F(Ties, AThreadThatHoldsNothingLandsNothingInALaterLife) {
   ann.column("x").append(bytes("kept")).value();
   scene.revoke(ann);

@@ -1,0 +1,52 @@
+// Whom a call is made for. That is its thread or task, unless a binding names another, such as an asyncio
+// task. Guards, the order of rows and the news of their failures belong to callers.
+#pragma once
+
+#include <mutex>
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail {
+
+// Several threads may act for one caller at once.
+class Caller {
+ public:
+  using Pointer = std::shared_ptr<Caller>;
+
+  explicit Caller(std::vector<Pointer> outer = {}) : outer(std::move(outer)) {}
+
+  // Never null.
+  static const Pointer& current(Platform& platform);
+
+  // Its one T, which is made at the first use. A T must do its own locking.
+  template <class T>
+  T& get() {
+    const std::lock_guard lock(mutex_);
+    return state_.get<T>();
+  }
+
+  const std::uint64_t serial = ++made;  // No other caller of this process has it, ever.
+  // Those inside whose work this one acts, as a task does inside its thread's `with`. Their guards fence its
+  // calls, but not the reverse. Only this list counts, and not their own.
+  const std::vector<Pointer> outer;
+
+ private:
+  static inline constinit std::atomic<std::uint64_t> made{0};
+
+  std::mutex mutex_;
+  Locals state_;
+};
+
+// While it lives, the calling thread or task acts for that caller.
+class ScopedCaller {
+ public:
+  ScopedCaller(Platform& platform, Caller::Pointer caller);
+  ScopedCaller(const ScopedCaller&) = delete;
+  ~ScopedCaller();
+
+ private:
+  Caller::Pointer& current_;
+  Caller::Pointer before_;
+};
+
+}  // namespace fablock::detail

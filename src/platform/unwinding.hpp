@@ -1,0 +1,10 @@
+// Tells a destructor whether its scope is being cut short.
+#pragma once
+
+namespace fablock::detail {
+
+// The calling thread's exceptions that are in flight, and one more once it has been cancelled or has called
+// pthread_exit(). Those unwind its stack too, but std::uncaught_exceptions() leaves them out.
+int unwindings();
+
+}  // namespace fablock::detail

@@ -1,0 +1,72 @@
+#include "table/caller_guards.hpp"
+
+#include <algorithm>
+
+#include "table/peer.hpp"
+
+namespace fablock::detail {
+namespace {
+
+struct CallerGuards {
+  std::mutex mutex;
+  std::vector<std::shared_ptr<GuardCount>> counts;
+};
+
+}  // namespace
+
+std::shared_ptr<GuardCount> count_guard(const Peer& peer, const Tenure& tenure) {
+  Caller& caller = *Caller::current(peer.platform());
+  auto& [mutex, counts] = caller.get<CallerGuards>();
+  const std::lock_guard lock(mutex);
+  auto found = std::ranges::find(counts, tenure.serial, &GuardCount::tenure);
+  if (found == counts.end()) {
+    constexpr std::size_t kIdleCountsKept = 8;
+    if (counts.size() >= kIdleCountsKept)
+      std::erase_if(counts, [](const auto& count) { return count->held == 0; });
+    found = counts.insert(counts.end(), std::make_shared<GuardCount>(caller, peer, tenure));
+  }
+  if ((*found)->held++ == 0) (*found)->told.store(false, std::memory_order_relaxed);
+  return *found;
+}
+
+std::shared_ptr<GuardCount> earliest_guards(const Peer& peer) {
+  std::shared_ptr<GuardCount> earliest;
+  const auto look_at = [&](const Caller::Pointer& caller) {
+    auto& [mutex, counts] = caller->get<CallerGuards>();
+    const std::lock_guard lock(mutex);
+    for (const auto& count : counts) {
+      if (count->peer == &peer && count->held != 0 && (!earliest || count->tenure < earliest->tenure))
+        earliest = count;
+    }
+  };
+  const Caller::Pointer& caller = Caller::current(peer.platform());
+  look_at(caller);
+  std::ranges::for_each(caller->outer, look_at);
+  return earliest;
+}
+
+void require_no_revoked_guard(const Peer& peer, const Member& present) {
+  const std::shared_ptr<GuardCount> count = earliest_guards(peer);
+  if (!count || count->is_of(present)) return;
+  count->told = true;
+  throw Error(Errc::revoked,
+              "this thread still has a guard from before its peer was revoked: let go of it first", false);
+}
+
+void Borrowers::add_present_caller(const Peer& peer, const Tenure& tenure) {
+  const std::uint64_t caller = Caller::current(peer.platform())->serial;
+  const std::lock_guard lock(mutex_);
+  // A guard may outlive any number of the threads that have used it.
+  std::erase_if(counts_, [](const auto& count) { return count.use_count() == 1; });
+  if (std::ranges::count(counts_, caller, &GuardCount::caller) != 0) return;
+  counts_.reserve(counts_.size() + 1);
+  counts_.push_back(count_guard(peer, tenure));
+}
+
+void Borrowers::clear() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& count : counts_) --count->held;
+  counts_.clear();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,53 @@
+// Which guards fence a caller's rows. A guard counts for its keeper, who has locked, moved or pinned it last,
+// and for every other caller that has made a call through it.
+#pragma once
+
+#include "platform/caller.hpp"
+#include "table/tenure.hpp"
+
+namespace fablock::detail {
+
+class Peer;
+
+// One caller's guards of one life. Any thread may let one go.
+struct GuardCount {
+  GuardCount(const Caller& caller, const Peer& peer, const Tenure& tenure)
+      : caller(caller.serial),
+        peer(&peer),
+        tenure(tenure.serial),
+        seat(tenure.member->seat),
+        life(tenure.member->life) {}
+
+  const std::uint64_t caller;
+  const Peer* const peer;
+  const std::uint64_t tenure;
+  const Seat seat;
+  const Life life;
+  std::atomic<std::size_t> held{0};
+  std::atomic<bool> told{false};  // A call of that caller or those guards has said that the life is over.
+
+  bool is_of(const Member& member) const { return seat == member.seat && life == member.life; }
+};
+
+// Counts one more guard for the present caller. It allocates only for a life's first.
+std::shared_ptr<GuardCount> count_guard(const Peer& peer, const Tenure& tenure);
+
+// The earliest life of that peer of which the present caller, or one outside it, has a guard. Null if none.
+std::shared_ptr<GuardCount> earliest_guards(const Peer& peer);
+
+// Fails with Errc::revoked if that is not the present life. The caller may still think that it owns those
+// domains, so none of its rows may land. That is no news of the present life: keep it from Peer::report().
+void require_no_revoked_guard(const Peer& peer, const Member& present);
+
+// The callers other than its keeper that have used one guard.
+class Borrowers {
+ public:
+  void add_present_caller(const Peer& peer, const Tenure& tenure);
+  void clear();
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<GuardCount>> counts_;
+};
+
+}  // namespace fablock::detail

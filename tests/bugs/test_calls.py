@@ -1,0 +1,65 @@
+"""Guards, handles and the end of a process."""
+import os
+import time
+
+from known import promised
+from servers import Server
+
+
+def test_openssl_cleanup_loses_closing_rows(scene, monkeypatch):
+    secret = scene.folder / "secret"
+    secret.touch(mode=0o600)
+    secret.write_text(os.urandom(24).hex())
+    monkeypatch.setenv("FABLOCK_SECRET_FILE", str(secret))
+    server = Server(scene, scene.region()).start()
+    client = scene.start(scene.program("static_table"), server.url, 100)
+    client.expect("open")
+    server.process.end()
+    client.say()
+    client.expect("returning")
+    time.sleep(0.3)  # So that it reconnects from inside its exit.
+    server.start()
+    ending = client.finish()
+    promised(ending == (0, "") and scene.fablock("cat", server.url, "events") == "row\n" * 100, ending)
+
+
+def test_inherited_receipts_close_childs_file(scene):
+    daemon = scene.python("""
+        table = fablock.Table(sys.argv[1])
+        receipts = table.receipts()
+        number = receipts.fileno()
+        if os.fork() == 0:
+            os.dup2(1, number)
+            del receipts
+            os.write(number, b"still open\\n")
+            os._exit(0)
+        os.wait()
+    """, scene.region())
+    promised((ending := daemon.finish()) == (0, "still open\n"), ending)
+
+
+def test_moved_guard_rows_land_late(scene):
+    region = scene.region()
+    leader = scene.python("""
+        from concurrent.futures import ThreadPoolExecutor
+        table = fablock.Table(sys.argv[1])
+        plans = table.column("plans")
+        guard = ThreadPoolExecutor().submit(table.lock, "leader").result()
+        guard.write(0, b"leading")
+        print(table.identity.seat)
+        input()
+        submission = plans.submit(b"old leader")
+        print("submitted")
+        try:
+            submission.wait()
+        except fablock.Revoked:
+            print("refused")
+    """, region)
+    seat = leader.hear()
+    blocker = scene.spawn("run", region, "plans", "--", "sh", "-c", "echo held; read line")
+    blocker.expect("held")
+    leader.say()
+    leader.expect("submitted")
+    scene.fablock("revoke", region, seat)
+    blocker.say()
+    promised(leader.hear() == "refused" and scene.fablock("cat", region, "plans") == "", "the row landed")
