@@ -62,7 +62,7 @@ class Overwritten final : public OldPool {
 
 std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
   if (label.version == 1 && !medium.is_device()) {
-    const OldProgramsLockedOut nobody_has_it(medium);
+    const OldProgramsLockedOut nobody_has_it(medium, label.version);
     return nullptr;
   }
   auto old = attempt([&] {
@@ -73,6 +73,16 @@ std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
   // No peer can work with a control plane that is damaged.
   if (old.is(Errc::bad_region) || old.is(Errc::corrupt)) return nullptr;
   return *std::move(old);
+}
+
+// Fails while anybody else has the file open.
+std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions& options) {
+  Medium medium(path);
+  const Label label = read_ready_label(medium);
+  std::shared_ptr<FilePool> pool = pool_in(std::move(medium), label, options, Use::exclusive);
+  pool->administer();
+  pool->raise_label();
+  return pool;
 }
 
 }  // namespace
@@ -129,14 +139,18 @@ void create_backup_file(const std::string& path, const PoolSpec& spec,
     if (link(draft.c_str(), path.c_str()) != 0) errno == EEXIST ? fail_taken() : fail_errno(path);
   });
   unlink(draft.c_str());
-  unlink((draft + ".fablock-mark").c_str());
+  unlink(Marks::path_for(draft).c_str());
   made.value();
   sync_folder_of(path);
 }
 
 void require_latest_copy(const Pool& pool) {
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);
-  if (mapped != nullptr && mapped->file().visits()) mapped->file().visits()->require_latest();
+  if (mapped == nullptr || !mapped->file().visits()) return;
+  if (has_unsaved_pages(mapped->file().medium())) fail_unsaved(mapped->file().medium());
+  const Result<> latest = attempt([&] { mapped->file().visits()->require_latest(); });
+  // A reader need not be allowed to read the mark.
+  if (!latest.is(Errc::system)) latest.value();
 }
 
 bool has_every_write(const Pool& pool) {
@@ -154,6 +168,23 @@ bool has_had_a_table(const std::string& region) {
   return label ? label->ready || medium.is_device() : has_damaged_label(medium);
 }
 
+bool is_half_formatted(const std::string& region) {
+  if (word::is_remote(region)) return false;
+  const Result<Label> label = attempt([&] { return read_label(Medium(region, Intent::read)); });
+  return label && !label->ready;
+}
+
+RestoresAt restores_at(const std::string& path) {
+  const Result<std::optional<Mark>> found = attempt([&] { return read_mark(Marks::path_for(path)); });
+  const Mark mark = found ? found->value_or(Mark{}) : Mark{};
+  const Result<RestoredTo> file = attempt([&] { return restored_to(Medium(path, Intent::read)); });
+  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged};
+}
+
+void note_restore_in(const std::string& path, const RestoredTo& floors) {
+  stamp_restored_to(Medium(path), floors);
+}
+
 bool opens_by_path(const std::string& path) {
   const Medium medium(path);
   return medium.is_device() || read_ready_label(medium).medium_bytes() == medium.size();
@@ -161,27 +192,41 @@ bool opens_by_path(const std::string& path) {
 
 void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite) {
-  const Medium medium(path);
-  if (medium.is_device()) fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
-  const auto pool = pool_in(Medium(path), read_ready_label(medium), options, Use::exclusive);
-  pool->administer();  // Fails while a program of format 1 has the file open.
+  if (Medium(path).is_device())
+    fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
+  std::shared_ptr<FilePool> pool = open_alone(path, options);
+  Marks(pool->file().medium(), pool->file().label().id).require_writable();
+  if (!pool->file().save()) {
+    pool.reset();  // Its descriptors have yet to report that failure.
+    pool = open_alone(path, options);
+    // Or the restore would rest on pages that only the kernel's cache has.
+    pool->file().medium().rewrite_data();
+  }
+  const Medium& medium = pool->file().medium();
+  const bool copy = is_copy(medium);
   stamp_no_boot(medium);
+  stamp_unsaved_pages(medium, false);
   pool->end_every_life();
   rewrite(*pool);
-  pool->file().visits()->make_latest(0);
+  pool->file().visits()->start_afresh(copy);
   medium.sync();
   stamp_this_boot(medium);
 }
 
 Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
     : pool_(std::make_unique<MappedPool>(Medium(medium.path()), label, Use::exclusive)),
+      old_programs_(medium, label.version),
       revocations_(label.spec.seats) {
-  if (label.version == 1) old_programs_.emplace(medium);
-  if (!moved && may_be_backup(medium))
+  const PoolFile& file = pool_->file();
+  // The server takes what it reads from the file to be on disk.
+  if (!file.save()) fail_unsaved(medium);
+  require_every_write(medium);
+  // Each mirror may be given a copy.
+  if (!moved && !label.mirrored && may_be_backup(medium))
     fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");
-  require_this_boot(medium);
-  pool_->file().visits()->require_latest();
+  file.visits()->require_latest(moved ? Visits::Vouched::yes : Visits::Vouched::no);
   pool_->read_revocations(0, revocations_);
+  file.visits()->hand_over();
 }
 
 }  // namespace fablock::detail

@@ -31,7 +31,7 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 void create_backup_file(const std::string& path, const PoolSpec& spec,
                         const std::function<void(Pool&)>& fill);
 
-// Fails with Errc::bad_region if the pool is a file that is behind its mark, and so lacks writes.
+// Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes.
 void require_latest_copy(const Pool& pool);
 
 // False for a copy, and for a file that was in use when its machine restarted.
@@ -40,6 +40,18 @@ bool has_every_write(const Pool& pool);
 // Whether a format would destroy a table, even one that cannot be read. It fails for a file that is being
 // served.
 bool has_had_a_table(const std::string& region);
+
+// Whether a format of this file or device has begun, and has not ended.
+bool is_half_formatted(const std::string& region);
+
+// What the file at a path and the mark beside it know of restores. Whatever cannot be read is left out.
+struct RestoresAt {
+  RestoredTo floors;    // The highest of that file and of all that have been used there.
+  bool staged = false;  // As in Mark.
+};
+RestoresAt restores_at(const std::string& path);
+// Has the file carry its floors wherever it is moved.
+void note_restore_in(const std::string& path, const RestoredTo& floors);
 
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);
@@ -50,7 +62,7 @@ void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite);
 
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
-// changed nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
+// lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
 class Takeover {
  public:
   Takeover(const Medium& medium, const Label& label, bool moved);
@@ -59,7 +71,7 @@ class Takeover {
 
  private:
   std::unique_ptr<FilePool> pool_;
-  std::optional<OldProgramsLockedOut> old_programs_;
+  OldProgramsLockedOut old_programs_;
   std::vector<Revocation> revocations_;
 };
 

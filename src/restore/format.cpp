@@ -42,6 +42,14 @@ Floors past_old_table(const std::string& region, const FormatOptions& options, N
   return past_lost_writes(known, options.epochs_above);
 }
 
+// The file is gone, or a format was cut short that may have replaced a table.
+Floors past_vanished_table(const std::string& region, const FormatOptions& options, const NoteFiles& notes) {
+  if (!notes.has_place() && is_half_formatted(region)) require_above(region, options, "it is half formatted");
+  const std::optional<Floors> left = notes.left_beside();
+  if (!left || (!options.overwrite && left->epoch == 0)) return past_live_table({}, options.epochs_above);
+  return past_lost_writes(*left, options.epochs_above);
+}
+
 }  // namespace
 
 OldTable read_old_table(const std::string& region) {
@@ -63,15 +71,16 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (old.is(Errc::unavailable)) old.value();
     floors = past_old_table(region, options, notes, old);
     if (old) replaced = old->id;
-  } else if (const std::optional<Floors> left = notes.left_beside(); left && options.overwrite) {
-    floors = past_lost_writes(*left, options.epochs_above);
+  } else if (options.overwrite || is_half_formatted(region)) {
+    floors = past_vanished_table(region, options, notes);
   }
   const auto fill = [&](Pool& pool) {
     if (options.overwrite) RegionNotes(notes, pool).begin(layout.salt(), floors, replaced);
+    // Before the new file takes the old one's name, and the old table is gone.
+    notes.begin(layout.salt(), floors);
     format_table(pool, layout, default_protocol(), floors);
   };
   create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts);
-  notes.begin(layout.salt(), floors);
 }
 
 }  // namespace detail

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "fabric/locate.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/hash.hpp"
 
@@ -41,6 +42,13 @@ std::uint64_t inode_of(const Descriptor& file) {
   return hash(std::span(birth));
 }
 
+fs::path region_of(fs::path note) { return note.replace_extension(); }
+
+Floors floors_beside(const fs::path& note) {
+  const RestoredTo floors = restores_at(region_of(note)).floors;
+  return {floors.epoch, floors.position};
+}
+
 // A damaged note is as good as none.
 std::optional<Found> read_note(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
@@ -57,7 +65,7 @@ bool sync_folder(const fs::path& folder) {
 // It gets the owner and the mode of its region's file, as far as this process may give them.
 void share_like_region(const fs::path& note, const Descriptor& file) {
   struct stat region {};
-  if (stat(fs::path(note).replace_extension().c_str(), &region) != 0) return;
+  if (stat(region_of(note).c_str(), &region) != 0) return;
   if (fchown(file.get(), region.st_uid, region.st_gid) != 0)
     std::ignore = fchown(file.get(), -1, region.st_gid);
   fchmod(file.get(), region.st_mode & DEFFILEMODE);
@@ -104,13 +112,6 @@ fs::path own_note(std::uint64_t table_id) { return in_state_folder(text("restore
 
 }  // namespace
 
-fs::path state_folder() {
-  if (const char* state = secure_getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0')
-    return fs::path(state) / "fablock";
-  const char* home = secure_getenv("HOME");
-  return home != nullptr && *home != '\0' ? fs::path(home) / ".local/state/fablock" : fs::path();
-}
-
 NoteFiles::NoteFiles(const std::string& region, Vouch vouch) : vouch_(vouch) {
   std::error_code unknown;
   if (region.starts_with("tcp://") || fs::is_character_file(region, unknown)) return;
@@ -142,11 +143,11 @@ std::vector<fs::path> NoteFiles::originals(std::uint64_t table_id) const {
 
 std::optional<Floors> NoteFiles::left_beside() const {
   const std::optional<Found> found = read_note(beside_);
-  return found ? std::optional(found->note.floors) : std::nullopt;
+  return found ? std::optional(found->note.floors.raised_to(floors_beside(beside_))) : std::nullopt;
 }
 
 Recalled NoteFiles::recall(std::uint64_t table_id) const {
-  Recalled recalled{.floors = left_beside().value_or(Floors{})};
+  Recalled recalled{.floors = left_beside().value_or(beside_.empty() ? Floors{} : floors_beside(beside_))};
   const fs::path own = own_note(table_id);
   std::vector<fs::path> paths = search();
   paths.push_back(own);
@@ -154,7 +155,11 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
     const std::optional<Found> found = read_note(path);
     if (!found || found->note.table_id != table_id) continue;
     recalled.floors = recalled.floors.raised_to(found->note.floors);
-    if (found->original && path != own && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
+    if (path == own) continue;
+    recalled.floors = recalled.floors.raised_to(floors_beside(path));
+    // Where copies are only restored, nothing tells of the restores that are made where they are used.
+    const bool staged = restores_at(region_of(path)).staged;
+    if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
   }
   return recalled;
 }
@@ -167,6 +172,7 @@ void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
     if (other && other->note.table_id != table_id) outdate(other->note.table_id);
     begin(table_id, floors);
   }
+  if (!file_.empty()) note_restore_in(file_, {floors.epoch, floors.position});
   link();
   if (const fs::path own = own_note(table_id); !own.empty()) {
     std::error_code optional;

@@ -6,16 +6,17 @@
 //
 // Only an original note is trusted to be complete. So before an epoch is granted, whoever raises the epochs
 // must raise each such note too, or outdate it, which leaves it a lower bound.
+//
+// A copy may be restored where the note cannot be found, and then be moved to it. So a file carries its own
+// floors, which pass to the mark beside it when it is used, and a note is read together with both.
 #pragma once
 
 #include <filesystem>
 
+#include "platform/state_folder.hpp"
 #include "restore/restore.hpp"
 
 namespace fablock::detail {
-
-// $XDG_STATE_HOME/fablock, or ~/.local/state/fablock. Empty if neither variable is set.
-std::filesystem::path state_folder();
 
 class NoteFiles {
  public:
@@ -34,6 +35,8 @@ class NoteFiles {
   // For a new table, once outdate() has been called for the old.
   void begin(std::uint64_t table_id, const Floors& floors) const;
 
+  // False for a URL or a device, beside which no note can lie.
+  bool has_place() const { return !beside_.empty(); }
   // What the note beside the file says, of whichever table.
   std::optional<Floors> left_beside() const;
   // Lets this user's restores find the note from elsewhere, if there is a state folder.

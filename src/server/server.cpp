@@ -6,6 +6,7 @@
 #include "fabric/word/url.hpp"
 #include "platform/system.hpp"
 #include "server/core/front_end.hpp"
+#include "server/core/lone.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/server_mark.hpp"
 #include "server/io/sockets.hpp"
@@ -33,14 +34,14 @@ tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret
 }
 
 // Before the first start changes the file.
-void require_fit_for_lone(const ServerOptions& options) {
+void require_fit(const ServerOptions& options) {
   const Medium medium(options.region);
   const Label label = read_ready_label(medium);
-  if (label.mirrored) {
+  if (label.mirrored && !options.make_consensus) {
     fail(Errc::invalid_argument, options.region,
          " was made for mirrors: serve it with --mirror and --cluster");
   }
-  server::ServerMark(medium, label, options.stripe).require_writable();
+  if (!medium.is_device()) Marks(medium, label.id, options.stripe).require_writable();
 }
 
 }  // namespace
@@ -63,12 +64,13 @@ class Server::Parts {
   }
 
   void start() {
-    if (!options_.make_consensus) require_fit_for_lone(options_);
+    require_fit(options_);
     file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
+    store.witness = &mark_.emplace(*file_, options_.stripe);
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -101,9 +103,8 @@ class Server::Parts {
   const std::string& address() const { return address_; }
 
  private:
-  std::unique_ptr<server::Consensus> make_lone(server::StoreOptions store) {
-    server::LoneOptions lone{.seed = system_platform().random(), .report = options_.report};
-    mark_.emplace(file_->medium(), file_->label(), options_.stripe).connect(store, lone);
+  std::unique_ptr<server::Consensus> make_lone(const server::StoreOptions& store) {
+    const server::LoneOptions lone{.seed = system_platform().random(), .report = options_.report};
     return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);
   }
 

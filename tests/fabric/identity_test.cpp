@@ -117,14 +117,69 @@ TEST_P(FileIdentity, ACopyMadeWhileAPeerHasItOpenIsSoonOlderThoughNobodyJoinsOrC
   EXPECT_TRUE(eventually([&] { return attempt([&] { peer->complete(); }).is(Errc::revoked); }));
 }
 
-TEST_P(FileIdentity, ADamagedMarkIsNamedAndAMissingOneIsMadeAgain) {
+TEST_P(FileIdentity, RecentCopyRepeatsEpochs) {
+  const Shared<std::atomic<int>> step;
+  Child killed([&] {
+    const auto pool = open();
+    const auto peer = pool->attach(1, 1);
+    std::ofstream(path_ + ".copy") << contents();
+    write_word(*peer, kSpec.table_bytes, 7);
+    *step = 1;
+    wait_to_be_killed();
+    return 0;
+  });
+  ASSERT_TRUE(eventually([&] { return step->load() == 1; }));
+  killed.kill();
+  write_over(text(std::ifstream(path_ + ".copy").rdbuf()));
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, "older copy"));
+}
+
+TEST_P(FileIdentity, AWriteToACopyThatLacksTheLastOneIsNotConfirmed) {
+  const auto pool = open();
+  const auto peer = pool->attach(1, 1);
+  const std::string old = contents();
+  write_word(*peer, kSpec.table_bytes, 7);
+  write_over(old);
+  EXPECT_THAT(attempt([&] {
+                write_word(*peer, kSpec.table_bytes + kLineBytes, 8);
+                peer->complete();
+              }),
+              FailsWith(Errc::revoked, "replaced"));
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, "older copy"));
+}
+
+TEST_P(FileIdentity, ThePeersOfAFileThatWasReplacedDoNotAccuseTheNewOne) {
+  const auto pool = open();
+  const auto late = pool->attach(0, 1);
+  fs::rename(path_, path_ + ".old");
+  create(spec());
+  for (int count = 0; count < 100; ++count) static_cast<FilePool&>(*pool).file().count_write(0);
+  EXPECT_TRUE(visit());
+  EXPECT_TRUE(visit());
+}
+
+TEST_P(FileIdentity, ADamagedOrMissingMarkIsNamedAndARestoreMakesItAgain) {
   visit().value();
   std::fstream(mark_) << "damage";
-  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, mark_));
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, mark_ + " is damaged"));
   restore();
   fs::remove(mark_);
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, mark_ + " is missing"));
+  restore();
   EXPECT_TRUE(visit());
   EXPECT_TRUE(fs::exists(mark_));
+}
+
+TEST_P(FileIdentity, APeerThatHasWatchedTheFileMakesADeletedMarkAgain) {
+  const auto pool = open();
+  const auto peer = pool->attach(1, 1);
+  fs::remove(mark_);
+  ASSERT_TRUE(eventually([&] { return peer->complete(), fs::exists(mark_); }));
+  const std::string old = contents();
+  write_word(*peer, kSpec.table_bytes, 7);
+  EXPECT_TRUE(attempt([&] { static_cast<FilePool&>(*pool).file().require_sound(); }));
+  write_over(old);
+  EXPECT_THAT(visit(), FailsWith(Errc::bad_region, "older copy"));
 }
 
 TEST_P(FileIdentity, RacingVisitsNeverLookLikeAnOlderCopy) {
@@ -198,6 +253,20 @@ TEST_P(FileIdentity, ALabelOfVersionOneIsRaisedOnlyOnceTheOldProgramsHaveGone) {
   EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "earlier release"));
   EXPECT_EQ(read_label(old_program).version, 1);
   flock(old_program.descriptor(), LOCK_UN);
+  EXPECT_TRUE(visit());
+  EXPECT_EQ(read_label(old_program).version, kLabelVersion);
+}
+
+TEST_P(FileIdentity, SoIsOneOfVersionTwoThoughANewReaderStays) {
+  const Medium old_program(path_);
+  Label label = read_label(old_program);
+  label.version = 2;
+  write_label(old_program, label);
+  const auto reader = open();
+  ASSERT_TRUE(try_lock_byte(old_program.descriptor(), kFormat2UseLockByte, F_RDLCK));
+  EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "earlier release"));
+  EXPECT_EQ(read_label(old_program).version, 2);
+  unlock_byte(old_program.descriptor(), kFormat2UseLockByte);
   EXPECT_TRUE(visit());
   EXPECT_EQ(read_label(old_program).version, kLabelVersion);
 }

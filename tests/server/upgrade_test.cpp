@@ -1,36 +1,11 @@
-// A server's first start on a file: one that version 1 served, and one that was used by path.
+// A server's first start on a file: one that an earlier release served, and one that was used by path.
 #include <sysexits.h>
 
-#include <sys/uio.h>
-
 #include "fablock/column.hpp"
+#include "server/fake/manual_loop.hpp"
 #include "server/io/stripe_file.hpp"
+#include "tests/server/changes.hpp"
 #include "tests/server/served.hpp"
-
-namespace {
-
-// The process dies in place of that many-th change to a file. Negative for never.
-std::atomic<int> changes_left = -1;
-constexpr int kDied = 9;
-
-void count_change() {
-  if (changes_left >= 0 && changes_left-- == 0) _exit(kDied);
-}
-
-}  // namespace
-
-// NOLINTBEGIN(readability-identifier-naming): the linker's --wrap picks these names.
-extern "C" {
-ssize_t __real_pwritev2(int, const iovec*, int, off_t, int);
-int __real_ftruncate(int, off_t);
-int __real_fdatasync(int);
-ssize_t __wrap_pwritev2(int file, const iovec* parts, int count, off_t offset, int flags) {
-  return count_change(), __real_pwritev2(file, parts, count, offset, flags);
-}
-int __wrap_ftruncate(int file, off_t size) { return count_change(), __real_ftruncate(file, size); }
-int __wrap_fdatasync(int file) { return count_change(), __real_fdatasync(file); }
-}
-// NOLINTEND(readability-identifier-naming)
 
 namespace fablock::test {
 namespace {
@@ -42,11 +17,21 @@ std::size_t rows_in(const std::string& url, const std::string& column) {
   return Column(Table::open(url)->find(column).value()).read()->rows.size();
 }
 
-// False if it got through its start first.
-bool dies_starting(const std::string& path, int changes) {
+constexpr int kDied = 9;
+
+void open_both_stripes(const std::string& path) {
+  for (const std::uint32_t stripe : {0, 1}) server::StripeFile(path, stripe, true, 0);
+}
+
+void serve_and_stop(const std::string& path) { LocalServers({.region = path, .moved = true}).stop().value(); }
+
+// The process dies in place of that many-th change to a file. False if it got through its start first.
+bool dies_starting(const std::string& path, int changes,
+                   void (*start)(const std::string&) = open_both_stripes) {
   return Child([&] {
-           changes_left = changes;
-           for (const std::uint32_t stripe : {0, 1}) server::StripeFile(path, stripe, true, 0);
+           std::atomic<int> left = changes;
+           const BeforeEachChange dying([&](int /*file*/) { return left-- == 0 ? (_exit(kDied), 0) : 0; });
+           start(path);
            return 0;
          }).wait() == kDied;
 }
@@ -123,6 +108,70 @@ TEST_F(Version1, WithEitherLedgerDamagedIsRefused) {
     zero(path, copy + 24, 8);
     EXPECT_THAT(opening(path), fails_with(Errc::refused, "damaged"));
   }
+}
+
+class Version2 : public testing::Test {
+ protected:
+  Version2() { unpack(); }
+
+  void unpack() const {
+    for (const auto& file : std::filesystem::directory_iterator(folder.path())) std::filesystem::remove(file);
+    const std::string& into = folder.path();
+    EXPECT_EQ(Child([&] {
+                return execlp("tar", "tar", "-xf", FABLOCK_VERSION2_FILES, "--no-same-owner", "-C",
+                              into.c_str(), nullptr);
+              }).wait(),
+              0);
+  }
+
+  bool was_written(const std::string& name) const {
+    struct Idle : server::Store::Listener {
+      void on_durable(server::Position /*last*/) override {}
+      void on_checkpoint() override {}
+      void on_fault() override {}
+    } listener;
+    server::StripeFile file(folder.file(name), 0, /*moved=*/true, 0);
+    server::ManualLoop loop;
+    return server::Store(loop, file.disk(), file.store_options(), listener).written();
+  }
+
+  TemporaryFolder folder{"/dev/shm"};
+  const std::string lone = folder.file("lone"), mapped = folder.file("mapped");
+};
+
+TEST_F(Version2, AServersFileOpensWholeThoughItsFirstStartIsKilledAtAnyStep) {
+  int changes = 0;
+  for (bool died = true; died && !HasFailure(); ++changes) {
+    SCOPED_TRACE(changes);
+    unpack();
+    died = dies_starting(lone, changes, serve_and_stop);
+    EXPECT_EQ(rows_in(LocalServers({.region = lone, .moved = true}).url(), "a"), 2);
+    EXPECT_EQ(rows_in(LocalServers({.region = lone}).url(), "a"), 2);
+    EXPECT_EQ(read_label(Medium(lone)).version, kLabelVersion);
+  }
+  EXPECT_GT(changes, 8);
+}
+
+TEST_F(Version2, AFileThatWasOpenedByPathOpensWholeWithItsMarkOrWithout) {
+  for (const bool marked : {true, false}) {
+    unpack();
+    if (!marked) std::filesystem::remove(mapped + ".fablock-mark");
+    for (int time = 0; time < 2; ++time) EXPECT_EQ(rows_in(mapped, "a"), 2);
+    EXPECT_EQ(read_label(Medium(mapped)).version, kLabelVersion);
+  }
+}
+
+TEST_F(Version2, ItsMarksStillShowAnOlderCopy) {
+  for (const std::string& path : {lone, mapped}) std::filesystem::rename(path + ".old", path);
+  const LocalServers servers({.region = lone, .moved = true});
+  EXPECT_THAT(failure_of([&] { open_pool(servers.url(), {}); }), fails_with(Errc::refused, "old disk"));
+  EXPECT_THAT(failure_of([&] { Table::open(mapped).value(); }), fails_with(Errc::bad_region, "older copy"));
+}
+
+TEST_F(Version2, ItsLedgerAndLogShowWhetherAClientWrote) {
+  EXPECT_TRUE(was_written("lone"));
+  EXPECT_TRUE(was_written("lone.old"));
+  EXPECT_FALSE(was_written("unused"));
 }
 
 TEST(FirstStart, OnAFileThatWasUsedByPathMayBeKilledAtAnyStep) {

@@ -189,6 +189,40 @@ TEST_F(LoggedRows, AreRefusedByTheMarkWithTheLastBlockGone) {
   EXPECT_EQ(rows_left(), kRows - 1);
 }
 
+// Another client's writes keep coming, one at each step of the loop.
+TEST(OldDisk, RestartForgetsOldDisk) {
+  for (unsigned steps = 0; steps < 8; ++steps) {
+    for (const bool killed : {true, false}) {
+      SCOPED_TRACE(steps);
+      Rig rig;
+      rig.marked = killed;  // With time to write its ledger, it needs no mark.
+      rig.restart();
+      const ConnectionId writer = rig.attach(identity(Role::peer));
+      const Bytes row = filled(64, 1);
+      std::uint64_t runs = 0;
+      const auto step = [&] {
+        rig.network().say(writer, run(++runs, {writing(kData, row)}));
+        rig.loop().run_step();
+      };
+      for (unsigned count = 0; count < steps; ++count) step();
+
+      detail::word::Attach witness = identity(Role::peer, 1);
+      witness.region.format = rig.options.label.id;
+      witness.seen = {.index = 2, .term_name = 0xBAD};
+      const ConnectionId line = rig.network().dial();
+      rig.network().say(line, detail::word::message(Verb::attach, witness));
+      while (!rig.network().line(line).closed) step();
+      if (!killed) rig.loop().run_until_idle();
+
+      rig.restart();
+      EXPECT_THAT(rig.read(kData, 64), Says(Status::refused, "old disk"));
+      ASSERT_THAT(rig.restore(), IsOk());
+      rig.restart();
+      EXPECT_THAT(rig.read(kData, 64), IsOk());
+    }
+  }
+}
+
 TEST_F(LoggedRows, SurviveTheLossOfEitherLedger) {
   rig.marked = false;
   const MemoryDisk whole = rig.disk;

@@ -56,11 +56,9 @@ void FakeNetwork::send(ConnectionId connection, View head, View /*body*/) {
 Rig::Rig(std::uint64_t seed) : disk(seed) { Store::create(disk, options, kMinLogBytes); }
 
 void Rig::restart() {
-  LoneOptions lone{.report = [this](const std::string& news) { reports.push_back(news); }};
-  if (marked) {
-    lone.mark = mark_;
-    options.note_flush = lone.save_mark = [this](Index index) { mark_ = std::max(mark_, index); };
-  }
+  const LoneOptions lone{.report = [this](const std::string& news) { reports.push_back(news); }};
+  witness_.recall();
+  options.witness = marked ? &witness_ : nullptr;
   process_.emplace(disk, options, lone);
   loop().run_until_idle();
 }

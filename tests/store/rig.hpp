@@ -7,6 +7,7 @@
 #include "server/core/lone.hpp"
 #include "server/fake/manual_loop.hpp"
 #include "server/fake/memory_disk.hpp"
+#include "server/fake/memory_witness.hpp"
 
 namespace fablock::test {
 
@@ -110,7 +111,7 @@ class Rig {
 
   Reply administer(const Access& access);
 
-  Index mark_ = 0;
+  MemoryWitness witness_;
   std::uint64_t streams_ = 1000, restores_ = 0;
   std::optional<Process> process_;
 };

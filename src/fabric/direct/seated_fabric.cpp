@@ -49,6 +49,7 @@ void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
         processor_flush({to, part.size()});
         processor_fence();
       });
+  file_.count_write(seat_);
 }
 
 // Each store has flushed itself.

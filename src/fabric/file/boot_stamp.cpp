@@ -1,18 +1,29 @@
 #include "fabric/file/boot_stamp.hpp"
 
 #include "fabric/fabric.hpp"
+#include "platform/hash.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// The words after the label. They are written in this order and read in the reverse, so no lock is needed.
+// The words after the label. The first five are written in this order and read in the reverse, so no lock is
+// needed.
 enum Word : std::uint8_t {
   kBoot,
   kFile,
   kSyncedFile,  // The same once it is on disk. A stamper may die before then.
   kJoined,      // Not 0 once a peer has joined this file, or the one that it was copied from.
   kVolume,      // Written first. It is 0 in a stamp of format 1.
+
+  // These are 0 in a stamp of format 2.
+  kRestore,
+  kMarkPlace,
+  kUnsavedPages,
+  kEpochFloor,
+  kPositionFloor,
+  kFloorsSum,
+  kTakenWrites,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -63,14 +74,25 @@ void fail_copied(const Medium& medium, std::string_view other_remedy) {
        ": run `fablock restore` on the copy", other_remedy);
 }
 
-void require_this_boot(const Medium& medium) {
-  if (medium.is_device() || is_copy(medium)) return;
+void fail_unsaved(const Medium& medium, Errc code) {
+  fail(code, medium.path(), " may have lost writes that its disk refused: run `fablock restore` on it");
+}
+
+void require_every_write(const Medium& medium) {
+  if (medium.is_device()) return;
+  const auto refuse = [&](std::string_view why) {
+    fail(Errc::bad_region, medium.path(), why, ": run `fablock restore` on it");
+  };
+  if (has_unsaved_pages(medium)) fail_unsaved(medium);
+  // Only a backup says that it was joined, and names no file that was.
+  const bool joined = get(medium, kJoined) != 0;
+  const bool stamped = get(medium, kFile) != 0;
+  if (joined && !stamped) refuse(" is a copy that a backup made, and lacks later writes");
+  const bool original = !is_copy(medium);
   const std::uint64_t boot = get(medium, kBoot);
-  if (boot == boot_for(medium)) return;
-  fail(Errc::bad_region, medium.path(),
-       boot == kNoBoot ? " is half restored"
-                       : " was in use before the machine restarted, and may have lost writes",
-       ": run `fablock restore` on it");
+  if (stamped && boot == kNoBoot) refuse(" is half restored");
+  if (original && boot != boot_for(medium))
+    refuse(" was in use before the machine restarted, and may have lost writes");
 }
 
 void stamp_once(const Medium& medium) {
@@ -83,5 +105,32 @@ void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
 void stamp_as_backup(const Medium& medium) { put(medium, kJoined, 1); }
 
 void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
+
+bool has_unsaved_pages(const Medium& medium) { return get(medium, kUnsavedPages) != 0; }
+
+void stamp_unsaved_pages(const Medium& medium, bool unsaved) { put(medium, kUnsavedPages, unsaved ? 1 : 0); }
+
+std::uint64_t restore_number(const Medium& medium) { return get(medium, kRestore); }
+
+void stamp_restore_number(const Medium& medium, std::uint64_t number) { put(medium, kRestore, number); }
+
+std::uint64_t mark_place(const Medium& medium) { return get(medium, kMarkPlace); }
+
+void stamp_mark_place(const Medium& medium, std::uint64_t place) { put(medium, kMarkPlace, place); }
+
+RestoredTo restored_to(const Medium& medium) {
+  const RestoredTo floors{get(medium, kEpochFloor), get(medium, kPositionFloor)};
+  return get(medium, kFloorsSum) == hash(std::span(&floors, 1)) ? floors : RestoredTo{};
+}
+
+void stamp_restored_to(const Medium& medium, const RestoredTo& floors) {
+  const std::array words{floors.epoch, floors.position, hash(std::span(&floors, 1))};
+  if (pwrite(medium.descriptor(), words.data(), sizeof words, offset_of(kEpochFloor)) < 0)
+    fail_errno(medium.path());
+}
+
+bool has_taken_writes(const Medium& medium) { return get(medium, kTakenWrites) != 0; }
+
+std::uint64_t taken_writes_offset() { return offset_of(kTakenWrites); }
 
 }  // namespace fablock::detail

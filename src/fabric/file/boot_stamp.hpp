@@ -3,9 +3,12 @@
 //
 // A copy has another identity, and a snapshot another volume. It is taken as it is only if nobody had joined
 // the original, which may since have granted further epochs. A device, which hosts share, has no stamp.
+//
+// The stamp also has the file's side of the rule in latest.hpp.
 #pragma once
 
-#include "fabric/file/medium.hpp"
+#include "fablock/error.hpp"
+#include "fabric/file/mark.hpp"
 
 namespace fablock::detail {
 
@@ -14,17 +17,37 @@ bool is_copy(const Medium& medium);
 // True for a copy of a file that a peer had joined.
 bool may_be_backup(const Medium& medium);
 [[noreturn]] void fail_copied(const Medium& medium, std::string_view other_remedy = "");
+[[noreturn]] void fail_unsaved(const Medium& medium, Errc code = Errc::bad_region);
 
-// Fails with Errc::bad_region if this very file was written under another boot, or is being restored.
-void require_this_boot(const Medium& medium);
+// Fails with Errc::bad_region if it is a backup, a restore of it was cut short, its disk has refused a write,
+// or this very file was written under another boot. Nothing can vouch for such a file.
+void require_every_write(const Medium& medium);
 // Stamps the file, unless that has been done. Call it before joining.
 void stamp_once(const Medium& medium);
 
 // Declares that the file's contents are sound.
 void stamp_this_boot(const Medium& medium);
-// Has a new file taken for a copy of one that was in use.
+// Has a new file refused until it is restored.
 void stamp_as_backup(const Medium& medium);
 // Has the file refused under every boot, until it is stamped again.
 void stamp_no_boot(const Medium& medium);
+
+// Whether the disk has refused a write since the file was last restored.
+bool has_unsaved_pages(const Medium& medium);
+void stamp_unsaved_pages(const Medium& medium, bool unsaved);
+
+// None of these syncs.
+std::uint64_t restore_number(const Medium& medium);
+void stamp_restore_number(const Medium& medium, std::uint64_t number);
+// As Claim::marked_at.
+std::uint64_t mark_place(const Medium& medium);
+void stamp_mark_place(const Medium& medium, std::uint64_t place);
+// Zeros if the file has never been restored, or they are damaged.
+RestoredTo restored_to(const Medium& medium);
+void stamp_restored_to(const Medium& medium, const RestoredTo& floors);
+// Whether a client has written to any stripe that is served from this file.
+bool has_taken_writes(const Medium& medium);
+// Where a server writes a word that is not 0 to say so.
+std::uint64_t taken_writes_offset();
 
 }  // namespace fablock::detail

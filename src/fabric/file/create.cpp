@@ -4,8 +4,9 @@
 
 #include <algorithm>
 
+#include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/latest.hpp"
 #include "fabric/file/mapping.hpp"
-#include "fabric/file/mark.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -45,6 +46,7 @@ void refuse_mistaken_name(const std::string& path) {
 
 bool is_blank(const Medium& medium) {
   if (const auto label = attempt([&] { return read_label(medium); })) return !label->ready;
+  medium.reveal_writes();
   if (!medium.is_device()) return medium.next_data(0) >= medium.size();
   std::array<std::byte, kControlOffset> start{};
   medium.read_start(start);
@@ -149,8 +151,11 @@ class Format {
   // The mark is made now, while there is room and by the file's owner.
   void finish(const Medium& medium, const Medium& by_name) const {
     if (!medium.is_device()) {
-      MarkFile(by_name, label_.id).write({}, MarkFile::Sync::no);
-      sync_folder_of(by_name.path());
+      const std::uint64_t number = next_restore_number(highest_marked_restore(by_name, label_.spec.stripes));
+      const Marks marks(by_name, label_.id);
+      marks.write({label_.id, {number}}, Marks::Sync::yes, Marks::Reach::beside);
+      stamp_restore_number(medium, number);
+      stamp_mark_place(medium, marks.place());
     }
     Label ready = label_;
     ready.ready = true;

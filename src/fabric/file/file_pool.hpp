@@ -17,6 +17,7 @@ class FilePool : public Pool {
   virtual Life last_attached(Seat seat) { return revoked_through(seat); }
   // For a restore, while no other process has the file open. It mends a damaged control plane too.
   virtual void end_every_life() = 0;
+  void raise_label() { file_.raise_label(); }
 
  protected:
   FilePool(Medium medium, const Label& label, Use use) : file_(std::move(medium), label, use) {}

@@ -12,6 +12,7 @@ constexpr std::uint64_t kLongestStretch = 1 << 20;
 
 // SEEK_HOLE would walk to the end of a stretch, however many gigabytes away.
 AddressRange next_written_in(const Medium& medium, AddressRange within) {
+  medium.reveal_writes();
   const auto next_data = [&](Address from) { return medium.next_data(kRegionOffset + from) - kRegionOffset; };
   const Address begin = std::min(next_data(within.begin), within.end);
   const Address limit = std::min(begin + kLongestStretch, within.end);

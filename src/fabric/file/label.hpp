@@ -1,9 +1,9 @@
 // The first page of a pool's medium, which says what the rest is.
 //
-//   0               the label, and in the next line the boot stamp
+//   0               the label, and in the next two lines the boot stamp
 //   kControlOffset  the control plane, laid out by the back end
 //   kPunchesOffset  counts of the holes that have been punched
-//   kVisitsOffset   the count that the mark follows, and in the next page the self-test's lines
+//   kVisitsOffset   the counts that the mark follows, and in the next page the self-test's lines
 //   kRegionOffset   the region's address 0
 #pragma once
 
@@ -20,8 +20,8 @@ inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 // A word server keeps this much of its own state after the region, for each stripe.
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
-// Version 2 added the checks of the control plane's words, and the mark.
-inline constexpr std::uint32_t kLabelVersion = 2;
+// Version 2 added the checks of the control plane's words, and the mark. Version 3 added the rank.
+inline constexpr std::uint32_t kLabelVersion = 3;
 
 struct Label {
   PoolSpec spec;
@@ -48,8 +48,9 @@ struct Label {
 // The bytes that are locked. A word server locks others, past kRegionOffset.
 inline constexpr std::int64_t kFormatLockByte = 0;
 inline constexpr std::int64_t kFirstSeatLockByte = 1;
-inline constexpr std::int64_t kUseLockByte = kFirstSeatLockByte + kMaxPeers;
-inline constexpr std::int64_t kFirstPunchLockByte = kUseLockByte + 1;
+inline constexpr std::int64_t kFormat2UseLockByte = kFirstSeatLockByte + kMaxPeers;
+inline constexpr std::int64_t kFirstPunchLockByte = kFormat2UseLockByte + 1;
+inline constexpr std::int64_t kUseLockByte = kFirstPunchLockByte + kMaxPeers;
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);

@@ -10,65 +10,59 @@ namespace {
 
 constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
 
-struct StoredMark {
-  std::uint64_t pool_id = 0;
-  Mark mark;
-  std::uint64_t checksum = 0;
+enum Word : std::uint8_t { kPool, kRestore, kCount, kEpoch, kPosition, kStaged, kChecksum = 7, kWords };
+using Record = std::array<std::uint64_t, kWords>;
 
-  std::uint64_t sum() const { return hash(std::span(&mark, 1), pool_id); }
-  bool operator==(const StoredMark&) const = default;
-};
+std::uint64_t checksum_of(const Record& record) { return hash(std::span(record).first<kChecksum>()); }
 
-bool put(const Descriptor& file, StoredMark stored) {
-  stored.checksum = stored.sum();
-  return pwrite(file.get(), &stored, sizeof stored, 0) == sizeof stored;
+std::optional<Mark> decode(const Record& record) {
+  if (record[kChecksum] == checksum_of(record)) {
+    return Mark{record[kPool],
+                {record[kRestore], record[kCount]},
+                {record[kEpoch], record[kPosition]},
+                record[kStaged] != 0};
+  }
+  // Format 2 had the pool's id, a count, a word that it never used, and a checksum.
+  if (record[3] == hash(std::span(record).subspan<1, 2>(), record[kPool]))
+    return Mark{.pool_id = record[kPool], .rank = {.count = record[1]}, .format_2 = true};
+  return std::nullopt;
 }
-
-bool not_allowed() { return errno == EACCES || errno == EPERM || errno == EROFS; }
 
 }  // namespace
 
-MarkFile::MarkFile(const Medium& medium, std::uint64_t pool_id, std::string_view suffix)
-    : medium_(medium),
-      pool_id_(pool_id),
-      path_(text(std::filesystem::weakly_canonical(medium.path()).string(), ".fablock-mark", suffix)) {}
-
-std::optional<Mark> MarkFile::read() const {
-  const Descriptor file(open(path_.c_str(), O_RDONLY | kOpenFlags));
-  if (!file && (errno == ENOENT || not_allowed())) return std::nullopt;
-  if (!file) fail_errno(path_);
+std::optional<Mark> read_mark(const std::string& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | kOpenFlags));
+  if (!file && errno == ENOENT) return std::nullopt;
+  if (!file) fail_errno(path);
   // A read can meet a write half way, so only what stands still is damage.
-  for (std::optional<StoredMark> earlier;;) {
-    StoredMark stored;
-    const ssize_t size = pread(file.get(), &stored, sizeof stored, 0);
-    if (size < 0) fail_errno(path_);
-    if (size == 0) return std::nullopt;
-    if (stored.checksum == stored.sum())
-      return stored.pool_id == pool_id_ ? std::optional(stored.mark) : std::nullopt;
-    if (std::exchange(earlier, stored) == stored) {
-      fail(Errc::bad_region, path_, " is damaged, so ", medium_.path(),
-           " may be an older copy: run `fablock restore` on it");
-    }
+  for (Record earlier{};;) {
+    Record record{};
+    if (pread(file.get(), record.data(), sizeof record, 0) < 0) fail_errno(path);
+    if (record == Record{}) return std::nullopt;
+    if (const std::optional<Mark> mark = decode(record)) return mark;
+    if (std::exchange(earlier, record) == record) fail(Errc::corrupt, path, " is damaged");
   }
 }
 
-bool MarkFile::write(const Mark& mark, Sync sync) const {
-  Descriptor file(open(path_.c_str(), O_WRONLY | kOpenFlags));
-  const bool is_new = !file && errno == ENOENT;
-  if (is_new) file = Descriptor(open(path_.c_str(), O_WRONLY | O_CREAT | kOpenFlags, kNewFileMode));
-  if (!file && not_allowed()) return false;
-  if (!file) fail_errno(path_);
-  copy_access(medium_.status(), file.get());
-  if (!put(file, {pool_id_, mark})) fail_errno(path_);
-  if (sync == Sync::no) return true;
-  if (fdatasync(file.get()) != 0) fail_errno(path_);
-  if (is_new) sync_folder_of(path_);
-  return true;
+Descriptor open_mark(const std::string& path) {
+  // In a sticky folder, the kernel may refuse O_CREAT on another user's file.
+  Descriptor file(open(path.c_str(), O_RDWR | kOpenFlags));
+  if (!file && errno == ENOENT)
+    file = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | kOpenFlags, kNewFileMode));
+  struct stat found {};
+  if (!file || fstat(file.get(), &found) != 0) fail_errno(path);
+  if (std::cmp_greater_equal(found.st_size, kMarkBytes)) return file;
+  errno = posix_fallocate(file.get(), 0, kMarkBytes);
+  // A power loss must not leave a record of this format in a file of the length that format 2 gave it.
+  if (errno != 0 || (found.st_size != 0 && fdatasync(file.get()) != 0)) fail_errno(path);
+  return file;
 }
 
-void MarkFile::rewrite(const Mark& mark) {
-  if (!kept_) kept_ = Descriptor(open(path_.c_str(), O_WRONLY | kOpenFlags));
-  if (!kept_ || !put(kept_, {pool_id_, mark})) fail_errno(path_);
+bool put_mark(const Descriptor& file, const Mark& mark) {
+  Record record{mark.pool_id,      mark.rank.restore,    mark.rank.count,
+                mark.floors.epoch, mark.floors.position, mark.staged ? 1U : 0U};
+  record[kChecksum] = checksum_of(record);
+  return pwrite(file.get(), record.data(), sizeof record, 0) == sizeof record;
 }
 
 }  // namespace fablock::detail

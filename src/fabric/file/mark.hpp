@@ -1,46 +1,49 @@
-// A small file beside a region's, which remembers how far that file has come. A copy that is put in the
-// file's place, even into the same inode, is behind the mark.
-//
-// The region's file keeps a count that only grows. Raise that count first and write the mark second, and
-// read them in the reverse order. Then a count below the mark's means an older copy, and never a race.
+// One mark: a small file that remembers how far a region's file has come. latest.hpp says what marks are for.
 #pragma once
 
+#include <compare>
 #include <optional>
 
 #include "fabric/file/medium.hpp"
 
 namespace fablock::detail {
 
-struct Mark {
+struct Rank {
+  static constexpr std::uint64_t kCondemned = ~std::uint64_t{0};  // A count that no file reaches.
+
+  std::uint64_t restore = 0;  // The restore number. It is 0 in what format 2 left.
   std::uint64_t count = 0;
-  std::uint64_t epoch_floor = 0;  // Where the last restore left the epochs, or 0.
 
-  bool operator==(const Mark&) const = default;
+  auto operator<=>(const Rank&) const = default;
 };
 
-class MarkFile {
- public:
-  enum class Sync : std::uint8_t { no, yes };
+// Where a restore left a table's epochs and positions. At this layer they are only carried.
+struct RestoredTo {
+  std::uint64_t epoch = 0;
+  std::uint64_t position = 0;
 
-  // The file's real path, then ".fablock-mark", then `suffix`: counts that grow apart need a mark each.
-  // The medium must outlive it.
-  MarkFile(const Medium& medium, std::uint64_t pool_id, std::string_view suffix = "");
-
-  const std::string& path() const { return path_; }
-
-  // Empty if there is none, it is another pool's, or this process may not read it. A damaged one fails with
-  // Errc::bad_region.
-  std::optional<Mark> read() const;
-  // Makes the file if need be, with the region's owner and mode. False if this process may not write there.
-  bool write(const Mark& mark, Sync sync) const;
-  // For a count that grows all the time. The file must be there: it is kept open, and is not synced.
-  void rewrite(const Mark& mark);
-
- private:
-  const Medium& medium_;
-  std::uint64_t pool_id_;
-  std::string path_;
-  Descriptor kept_;
+  RestoredTo raised_to(const RestoredTo& other) const {
+    return {std::max(epoch, other.epoch), std::max(position, other.position)};
+  }
 };
+
+struct Mark {
+  std::uint64_t pool_id = 0;
+  Rank rank{};
+  RestoredTo floors{};    // The highest of the files that have been used here.
+  bool staged = false;    // A copy was restored here, and nothing has been used here yet.
+  bool format_2 = false;  // It was read from a mark of that format. It is never written so.
+};
+
+// The first line of the file is the record. The rest of its page is for whoever keeps the mark.
+inline constexpr std::size_t kMarkBytes = 4096;
+
+// Empty if there is none. Fails with Errc::corrupt if it is damaged.
+std::optional<Mark> read_mark(const std::string& path);
+
+// Makes the file if need be, with room for a whole mark.
+Descriptor open_mark(const std::string& path);
+// False, with errno set, if it fails.
+bool put_mark(const Descriptor& file, const Mark& mark);
 
 }  // namespace fablock::detail

@@ -38,6 +38,14 @@ Descriptor open_medium(const std::string& path, Intent intent, int flags) {
   return Descriptor(open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
 }
 
+std::uint64_t identity_at(int folder, const char* name, const std::string& path) {
+  struct statx found {};
+  if (statx(folder, name, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) != 0) fail_errno(path);
+  const auto birth = std::to_array<std::uint64_t>(
+      {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec});
+  return hash(std::span(birth));
+}
+
 }  // namespace
 
 void reserve_standard_streams() {
@@ -81,13 +89,9 @@ bool Medium::in_memory() const {
   return fstatfs(descriptor(), &system) == 0 && system.f_type == TMPFS_MAGIC;
 }
 
-std::uint64_t Medium::identity() const {
-  struct statx found {};
-  if (statx(descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) != 0) fail_errno(path_);
-  const auto birth = std::to_array<std::uint64_t>(
-      {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec});
-  return hash(std::span(birth));
-}
+std::uint64_t Medium::identity() const { return identity_at(descriptor(), "", path_); }
+
+std::uint64_t identity_of(const std::string& path) { return identity_at(AT_FDCWD, path.c_str(), path); }
 
 // A subvolume of btrfs or ZFS has an id of its own. A snapshot of a whole disk has only another device, and
 // the number of a device that is no disk is made up at each mount.
@@ -123,6 +127,25 @@ std::uint64_t Medium::next_data(std::uint64_t offset) const {
   const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) fail_errno(path_);
   return found < 0 ? std::numeric_limits<off_t>::max() : found;
+}
+
+// Others, such as FUSE, may ask a server that has yet to hear of those pages.
+void Medium::reveal_writes() const {
+  constexpr auto kKnown = std::to_array<std::uint32_t>(
+      {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  struct statfs system {};
+  if (fstatfs(descriptor(), &system) != 0) fail_errno(path_);
+  if (std::ranges::count(kKnown, static_cast<std::uint32_t>(system.f_type)) == 0) sync();
+}
+
+void Medium::rewrite_data() const {
+  std::array<std::byte, 4096> page{};
+  for (std::uint64_t at = next_data(0), end = size(); at < end; at = next_data(at + page.size())) {
+    const ssize_t length = pread(descriptor(), page.data(), page.size(), static_cast<off_t>(at));
+    if (length < 0 || pwrite(descriptor(), page.data(), length, static_cast<off_t>(at)) != length)
+      fail_errno(text("cannot write to ", path_));
+  }
+  sync();
 }
 
 // A DAX device has no read() or write().

@@ -56,8 +56,13 @@ class Medium {
   // A mapping's length must be a multiple of this.
   std::uint64_t alignment() const { return dax_.alignment; }
 
-  // The first offset from there on that is not in a hole. Past the file's end if there is none.
+  // The first offset from there on that is not in a hole. Past the file's end if there is none. It may miss
+  // what has been written since reveal_writes().
   std::uint64_t next_data(std::uint64_t offset) const;
+  // Syncs, unless the file system is one that is known to tell of pages that are still in the kernel's cache.
+  void reveal_writes() const;
+  // Writes every stored page again as it reads now, and syncs. Nobody else may be writing the file.
+  void rewrite_data() const;
 
   // The first bytes, which are zero past the end of a short file.
   void read_start(std::span<std::byte> into) const;
@@ -70,6 +75,9 @@ class Medium {
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};
 };
+
+// As Medium::identity(), of any file or folder.
+std::uint64_t identity_of(const std::string& path);
 
 // Gives a file the owner and mode of another, as far as this process may.
 void copy_access(const struct stat& from, int descriptor);

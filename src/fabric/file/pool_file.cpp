@@ -1,5 +1,6 @@
 #include "fabric/file/pool_file.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 
 #include "fabric/file/boot_stamp.hpp"
@@ -25,7 +26,8 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
       label_(label),
       use_(medium_, use),
       mapping_(medium_, label.medium_bytes()),
-      checked_(label.version > 1) {
+      checked_(label.version > 1),
+      current_(label.version == kLabelVersion) {
   if (medium_.is_device()) return;
   const std::uint64_t size = medium_.size();
   if (size >= label.medium_bytes() + kServerAreaBytes) {
@@ -37,30 +39,38 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
   }
   mapping_.keep_sparse();
   mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
-  visits_.emplace(medium_, mapping_, label.id);
+  visits_.emplace(medium_, mapping_, label);
+  if (medium_.intent() == Intent::write && !medium_.in_memory()) write_backs_ = medium_.reopen();
 }
 
 PoolFile::~PoolFile() {
-  if (!joined_ || fork_check_.forked()) return;
+  if (fork_check_.forked()) return;
   std::ignore = attempt([&] {
-    if (look_for_file()) visits_->add();
+    if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::both);
   });
 }
 
 void PoolFile::upgrade(const std::function<void()>& add_checks) {
   if (medium_.intent() == Intent::read)
     fail(Errc::invalid_argument, medium_.path(), " is open only to be read");
-  if (checked_) return;
+  if (!checked_) raise_label(add_checks);
+}
+
+void PoolFile::raise_label() {
+  if (!current_) raise_label([] {});
+}
+
+void PoolFile::raise_label(const std::function<void()>& add_checks) {
   const std::scoped_lock one_thread(upgrading_);
   const ByteLock one_process(medium_, kFormatLockByte);
-  if (Label stored = read_label(medium_); stored.version == 1) {
-    const OldProgramsLockedOut alone(medium_);
-    add_checks();
+  if (Label stored = read_label(medium_); stored.version < kLabelVersion) {
+    const OldProgramsLockedOut alone(medium_, stored.version);
+    if (stored.version == 1) add_checks();
     medium_.sync();
     stored.version = kLabelVersion;
     write_label(medium_, stored);
   }
-  checked_ = true;
+  checked_ = current_ = true;
 }
 
 Revocation PoolFile::advance(RevocationWord& word, const Revocation& revocation) const {
@@ -77,42 +87,79 @@ void PoolFile::fail_damaged() const {
 
 void PoolFile::require_sound() const {
   if (!visits_) return;
+  if (!written_back()) fail_unsaved(medium_);
+  require_every_write(medium_);
   if (may_be_backup(medium_)) fail_copied(medium_);
-  require_this_boot(medium_);
   visits_->require_latest();
+  visits_->require_never_served();
 }
 
 void PoolFile::admit(Life life, Life revoked) {
   if (revoked == kRetiredLife) fail(Errc::bad_region, medium_.path(), " was formatted anew: open it again");
   if (life == 0) fail(Errc::invalid_argument, "a seat's first life is 1");
-  if (!visits_) return;
+  if (!visits_) return raise_label();
   next_look_ = Duration();
   require_present(Errc::bad_region);
+  // Whoever has watched the file since it joined knows more than the marks do.
+  if (joined_) return visits_->add(Visits::Vouched::yes, Marks::Reach::beside);
   require_sound();
+  raise_label();
   stamp_once(medium_);
-  visits_->add();
+  visits_->add(Visits::Vouched::no, Marks::Reach::both);
   joined_ = true;
+}
+
+void PoolFile::count_write(Seat seat) const {
+  if (!visits_ || visits_->count_write(seat) || fate_.exchange(Fate::replaced) != Fate::present) return;
+  // Or the writes that are under way could bring the counts of what is there now up to the mark's.
+  std::ignore = attempt([&] {
+    if (medium_.still_named()) visits_->condemn();
+  });
 }
 
 void PoolFile::require_present(Errc code) const {
   const Duration now = coarse_now();
-  if (now < next_look_.load(std::memory_order_relaxed)) [[likely]] {
+  if (now < next_look_.load(std::memory_order_relaxed) && fate_ == Fate::present) [[likely]] {
     return;
   }
-  if (gone_ || !look_for_file()) {
-    gone_ = true;
-    next_look_ = Duration();
-    fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
+  if (fate_ == Fate::present) {
+    if (const Fate found = look_for_file(); found != Fate::present) fate_ = found;
   }
+  if (fate_ == Fate::replaced)
+    fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
+  if (fate_ == Fate::unsaved) fail_unsaved(medium_, code);
   next_look_ = now + kLookPeriod;
   if (joined_) keep_visits_rising(now);
 }
 
-// Or a copy that was made while the same peers stayed could be put back unnoticed, under them or after their
-// crash. One peer's visit spares the others theirs.
+bool PoolFile::save() const {
+  return !write_backs_ || (note_write_back(fdatasync(write_backs_.get())) && !has_unsaved_pages(medium_));
+}
+
+// It asks about a range that has no pages, and so never waits.
+bool PoolFile::written_back() const {
+  constexpr off_t kPastTheEnd = off_t{1} << 62;
+  return !write_backs_ ||
+         note_write_back(sync_file_range(write_backs_.get(), kPastTheEnd, 1, SYNC_FILE_RANGE_WAIT_BEFORE));
+}
+
+// The kernel takes a page that the disk refused for clean, and may drop it. No later sync says so again.
+bool PoolFile::note_write_back(int outcome) const {
+  // The last two are a filter of system calls.
+  if (outcome == 0 || errno == EINTR || errno == ENOSYS || errno == EPERM) return true;
+  // The failing disk may refuse either.
+  std::ignore = attempt([&] { stamp_unsaved_pages(medium_, true); });
+  std::ignore = attempt([&] { visits_->condemn(); });
+  return false;
+}
+
+// Or a snapshot that was made while the same peers stayed could be put back unnoticed. One peer's visit
+// spares the others theirs. The heartbeats of a file in memory must not wait for the disk of the state
+// folder.
 void PoolFile::keep_visits_rising(Duration now) const {
   if (now < visits_rose_at_.load() + kVisitPeriod) return;
-  std::ignore = attempt([&] { visits_->add(); });
+  const auto reach = medium_.in_memory() ? Marks::Reach::beside : Marks::Reach::both;
+  std::ignore = attempt([&] { visits_->add(Visits::Vouched::yes, reach); });
   note_visits(now);
 }
 
@@ -134,13 +181,14 @@ Revocation PoolFile::decode(std::uint64_t word) const {
 }
 
 // A device is formatted in place, which its control plane shows.
-bool PoolFile::look_for_file() const {
-  if (!visits_) return true;
-  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return false;
+PoolFile::Fate PoolFile::look_for_file() const {
+  if (!visits_) return Fate::present;
+  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
   // A label that cannot be read may be one that is being raised.
   const Result<Label> stored = attempt([&] { return read_label(medium_); });
-  if (stored && stored->id != label_.id) return false;
-  return note_visits(coarse_now());
+  if ((stored && stored->id != label_.id) || !note_visits(coarse_now())) return Fate::replaced;
+  // Whoever only looks at the file may go on.
+  return written_back() || !joined_ ? Fate::present : Fate::unsaved;
 }
 
 std::atomic<std::uint32_t> ForkCheck::forks{0};

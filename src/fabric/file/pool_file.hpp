@@ -63,25 +63,37 @@ class PoolFile {
   // Whether the control plane's words carry checks, as they do from the label's version 2 on.
   bool checked() const { return checked_; }
   // Brings a label of version 1 up to date, once `add_checks` has done so for the control plane. It fails
-  // while a program of that version has the file open.
+  // while a program of an earlier release has the file open.
   void upgrade(const std::function<void()>& add_checks);
+  // The same for a label of version 2, whose control plane needs nothing.
+  void raise_label();
   // These fail with Errc::corrupt if the word is damaged.
   Revocation read(const RevocationWord& word) const { return decode(word.load()); }
   // Raises the word, and gives what it holds afterwards. The first revocation of a life stands.
   Revocation advance(RevocationWord& word, const Revocation& revocation) const;
   [[noreturn]] void fail_damaged() const;
 
-  // Fails unless the file is the original, at its latest, and has lost nothing in a restart.
+  // Fails unless the file is the original, at its latest, and has lost nothing in a restart or to its disk.
   void require_sound() const;
   // The same, and unless `life` can be attached to a seat which is revoked through `revoked`. Counts a visit.
   void admit(Life life, Life revoked);
 
-  // Fails with `code` once the file has been deleted, moved or overwritten. It looks a few times a second.
+  // A life calls it once a write has landed, and before that is confirmed.
+  void count_write(Seat seat) const;
+  // Fails with `code` once the file has been deleted, moved or overwritten, or its disk has refused a write.
+  // It looks a few times a second.
   void require_present(Errc code) const;
+  // Syncs the file. False if its disk has refused a write, now or earlier, after which it needs a restore.
+  bool save() const;
 
  private:
+  enum class Fate : std::uint8_t { present, replaced, unsaved };
+
+  void raise_label(const std::function<void()>& add_checks);
   Revocation decode(std::uint64_t word) const;
-  bool look_for_file() const;
+  Fate look_for_file() const;
+  bool note_write_back(int outcome) const;
+  bool written_back() const;
   void keep_visits_rising(Duration now) const;
   bool note_visits(Duration now) const;
 
@@ -90,15 +102,18 @@ class PoolFile {
   const UseLock use_;
   Mapping mapping_;
   std::optional<Visits> visits_;
+  // The kernel tells each open file of a failed write-back once. Nothing else syncs through this one.
+  Descriptor write_backs_;
   const ForkCheck fork_check_;
   std::atomic<bool> joined_ = false;
   std::atomic<bool> checked_;
+  std::atomic<bool> current_;  // The label's version is.
   std::mutex upgrading_;
 
   mutable std::atomic<Duration> next_look_{};  // By the coarse clock. It stays due once the file has gone.
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
   mutable std::atomic<Duration> visits_rose_at_{};
-  mutable std::atomic<bool> gone_ = false;
+  mutable std::atomic<Fate> fate_ = Fate::present;
 };
 
 }  // namespace fablock::detail

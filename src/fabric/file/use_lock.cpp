@@ -68,18 +68,24 @@ UseLock::~UseLock() {
   if (descriptor_) unlock_byte(descriptor_.get(), kUseLockByte);
 }
 
-OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium) : descriptor_(medium.descriptor()) {
-  if (flock_is_a_byte_lock(medium)) {
-    descriptor_ = -1;
+OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version)
+    : descriptor_(medium.descriptor()) {
+  if (label_version == kLabelVersion) return;
+  // Where flock(2) covers every byte, one byte keeps both formats out.
+  const bool needs_flock = label_version == 1 && !flock_is_a_byte_lock(medium);
+  if (try_for(kPatience, [&] {
+        return try_lock_byte(descriptor_, kFormat2UseLockByte, F_WRLCK) &&
+               (!needs_flock || (flocked_ = flock(descriptor_, LOCK_EX | LOCK_NB) == 0));
+      })) {
     return;
   }
-  if (!try_for(kPatience, [&] { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; })) {
-    fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
-  }
+  unlock_byte(descriptor_, kFormat2UseLockByte);
+  fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
 }
 
 OldProgramsLockedOut::~OldProgramsLockedOut() {
-  if (descriptor_ >= 0) flock(descriptor_, LOCK_UN);
+  if (flocked_) flock(descriptor_, LOCK_UN);
+  unlock_byte(descriptor_, kFormat2UseLockByte);
 }
 
 }  // namespace fablock::detail

@@ -21,17 +21,18 @@ class UseLock {
   Descriptor descriptor_;  // Its own, because a mapping keeps the locks of the one that it was made from.
 };
 
-// Keeps out the programs of format 1, which show their use by flock(2). Fails with Errc::already_exists if
-// one has the file open. Only for a file whose label has version 1. The caller has one byte locked for
-// writing, which is enough where flock(2) covers every byte.
+// Keeps out the programs that can open a label of that version, if it is an earlier one. Those of format 2
+// show their use by another byte, and those of format 1 by flock(2). Fails with Errc::already_exists if one
+// has the file open.
 class OldProgramsLockedOut {
  public:
-  explicit OldProgramsLockedOut(const Medium& medium);
+  OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version);
   OldProgramsLockedOut(const OldProgramsLockedOut&) = delete;
   ~OldProgramsLockedOut();
 
  private:
   int descriptor_;
+  bool flocked_ = false;
 };
 
 }  // namespace fablock::detail

@@ -1,36 +1,70 @@
-// The mark of a file that is opened by path. Its count is of visits: each join and each close adds one,
-// and so does a peer that stays, once a second or more often. Neither is synced, since such a file is refused
-// after a restart in any case.
+// The rank and the marks of a file that is opened by path. latest.hpp has the rule.
+//
+// Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
+// more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
+// the mark, which is mapped. None of this is synced, since such a file is refused after a restart in any
+// case.
 #pragma once
 
+#include <mutex>
+
 #include "fabric/file/label.hpp"
+#include "fabric/file/latest.hpp"
 #include "fabric/file/mapping.hpp"
-#include "fabric/file/mark.hpp"
 
 namespace fablock::detail {
 
 class Visits {
  public:
-  // Not for a device. Both must outlive it.
-  Visits(const Medium& medium, const Mapping& mapping, std::uint64_t pool_id);
+  // Whether something else says that the file is the latest, so that its mark may be missing.
+  enum class Vouched : std::uint8_t { no, yes };
 
-  std::uint64_t count() const { return count_.load(); }
-  // Fails with Errc::bad_region if the file is behind its mark. Gives the mark, or an empty one.
-  Mark require_latest() const;
-  // The same, and then counts a visit.
-  void add() const;
+  // Not for a device. The medium and the mapping must outlive it.
+  Visits(const Medium& medium, const Mapping& mapping, const Label& label);
+  Visits(const Visits&) = delete;
+  ~Visits();
 
-  // As Mark::epoch_floor. 0 if the mark is missing or damaged.
-  std::uint64_t epoch_floor() const;
-  // Declares this file the latest, whatever the mark says. Nobody else may have it open.
-  void make_latest(std::uint64_t epoch_floor) const;
+  std::uint64_t count() const { return counts_[0].count.load(); }
+
+  // These fail with Errc::bad_region unless the file is the latest.
+  void require_latest(Vouched vouched = Vouched::no) const;
+  // The same by the marks of servers, which the file has not heard of if it is a copy from before them.
+  void require_never_served() const;
+  // Counts a visit.
+  void add(Vouched vouched, Marks::Reach reach) const;
+  // Tells the mark of the file without counting a visit, for a server that takes it over.
+  void hand_over() const;
+
+  // After add(), for a write that has landed and is not confirmed yet. False if the file has gone back.
+  bool count_write(Seat seat) const;
+
+  // Has the marks refuse the file until it is restored.
+  void condemn() const;
+  // Gives the file a new restore number, and so makes it the latest. Nobody else may have it open. `copy`
+  // says that it had not been in use where it is.
+  void start_afresh(bool copy) const;
 
  private:
-  Mark sound_mark() const;
+  struct alignas(kLineBytes) CountLine {
+    std::atomic<std::uint64_t> count;
+  };
+  static constexpr std::size_t kLines = kMarkBytes / kLineBytes;
+
+  Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
+  bool lacks_writes(const Mark& mark) const;
+  Mark mark_after(const Testimony& said) const;
+  void follow(const Descriptor& mark, std::uint64_t restore) const;
+  [[noreturn]] void refuse(const Doubt& doubt) const;
 
   const Medium& medium_;
-  const MarkFile mark_;
-  std::atomic<std::uint64_t>& count_;
+  const Label label_;
+  const Marks marks_;
+  const std::span<CountLine, kLines> counts_;
+
+  mutable std::mutex following_;
+  mutable std::atomic<CountLine*> marked_ = nullptr;  // The mark's page.
+  mutable ino_t marked_inode_ = 0;
+  mutable std::atomic<std::uint64_t> tag_ = 0;
 };
 
 }  // namespace fablock::detail

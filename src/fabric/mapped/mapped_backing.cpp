@@ -76,7 +76,10 @@ void MappedBacking::charge(Address /*line*/, Duration cost) {
 }
 
 void MappedBacking::settle() {
-  if (std::exchange(in_gate_, false)) access_.gate->leave();
+  if (std::exchange(in_gate_, false)) {
+    access_.gate->leave();
+    access_.file.count_write(access_.seat);
+  }
   readable_page_ = kNoPage;
   publish_counts();
   if (owed_ != Duration::zero()) stopwatch_.spin_until(std::exchange(owed_, Duration::zero()));

@@ -30,6 +30,8 @@ struct Entry {
   std::uint8_t kind = kCommands;
   // One whole group commit, as commands.hpp encodes it. Never null, and it may be empty.
   std::shared_ptr<const Bytes> payload;
+
+  bool has_commands() const { return kind == kCommands && !payload->empty(); }
 };
 
 }  // namespace fablock::detail::server

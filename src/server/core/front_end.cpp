@@ -276,7 +276,9 @@ void FrontEnd::make_reply(const Client& client) {
   const Store& store = *store_for(client);
   if (first.verdict.refusal) throw Error(*first.verdict.refusal);
   if (first.request.verb == Verb::attach && store_ != nullptr && has_seen_more(*client.attach, store)) {
-    if (client.attach->read_only == 0) consensus_.disk_is_old(client.attach->seen.index);
+    // A restore that has begun knows already.
+    if (client.attach->read_only == 0 && !store.machine().state().access.restoring)
+      consensus_.disk_is_old(client.attach->seen.index);
     fail(Errc::refused, "it has an old disk: this client has seen later state");
   }
   answer(*client.attach, first.request, store,

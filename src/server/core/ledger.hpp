@@ -7,7 +7,7 @@
 namespace fablock::detail::server {
 
 struct Ledger {
-  static constexpr std::uint32_t kVersion = 2;
+  static constexpr std::uint32_t kVersion = 3;
 
   std::uint32_t version = kVersion;
   std::uint32_t starts = 0;
@@ -29,6 +29,11 @@ struct Ledger {
   BlockNumber log_first = 0;
   std::uint64_t log_blocks = kMinLogBytes / kBlockBytes;
   BlockNumber erase_below = 0;  // Lower blocks may still hold bytes that were discarded.
+
+  // Version 2 ended here.
+  std::uint64_t restore = 0;    // The area's Rank::restore. The state's is what clients know.
+  std::uint64_t marked_at = 0;  // As in Claim.
+  std::uint64_t used = 0;       // A client had written by the ledger's position.
 };
 
 }  // namespace fablock::detail::server

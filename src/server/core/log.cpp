@@ -147,7 +147,9 @@ void Log::work(const Job& job) {
   if (job.erase_first < job.erase_end) ring_.erase(job.erase_first, job.erase_end);
   if (job.flush.entries.empty()) return;
   ring_.write(job.flush, job.through);
-  if (options_.note_flush) options_.note_flush(job.flush.entries.back().position.index);
+  if (options_.witness != nullptr)
+    options_.witness->note_flush(job.flush.end(),
+                                 std::ranges::any_of(job.flush.entries, &Entry::has_commands));
 }
 
 void Log::finish(const std::shared_ptr<Job>& job) {

@@ -13,18 +13,13 @@ Lone::Lone(EventLoop& loop, Disk& disk, const StoreOptions& store, LoneOptions o
   }
   for (const Entry& entry : store_.take_unapplied()) store_.apply(entry);
   last_ = store_.applied();
-  fault_ = store_.fault() ? store_.fault() : options_.fault;
-  if (options_.mark > last_.index && (!fault_ || fault_->kind == Kind::copied)) {
-    fault_ = {Kind::old_disk,
-              text("its file ends at entry ", last_.index, ", and the mark beside it says ", options_.mark)};
-  }
+  fault_ = store_.fault();
 }
 
 void Lone::start(Consensus::Listener& listener) {
   listener_ = &listener;
   if (fault_) return options_.report(explanation());
   store_.start();
-  options_.save_mark(last_.index);
   open_term();
 }
 
@@ -38,9 +33,7 @@ void Lone::stop(std::function<void(Result<>)> done) {
   stopped_ = true;
   if (std::exchange(leading_, false)) listener_->on_deposed();
   if (fault_ && fault_->kind != Kind::disk_failed) return done({});
-  store_.close([this, done = std::move(done)](const Result<>& closed) {
-    done(closed ? attempt([this] { options_.save_mark(store_.applied().index); }) : closed);
-  });
+  store_.close(std::move(done));
 }
 
 Index Lone::append(std::uint8_t kind, Bytes payload) {
@@ -84,20 +77,15 @@ void Lone::refuse(const Fault& fault) {
   listener_->on_deposed();
 }
 
-void Lone::disk_is_old(Index seen) {
-  options_.mark = std::max(seen, last_.index + 1);
-  loop_.post([this] { refuse({Kind::old_disk, "a client has seen later state"}); });
-  // Before the client is told, or a restart could forget it. It blocks, but nobody will be served again.
-  std::ignore = attempt([this] { options_.save_mark(options_.mark); });
-}
-
 std::string Lone::explanation() const {
   if (fault_->kind == Kind::disk_failed)
     return fault_->cause() + ", so it serves nobody until it is restarted";
-  return fault_->cause() + ", so it serves nobody until `fablock restore` has run" +
-         (fault_->kind == Kind::copied
-              ? "; if the copy was made after the server last stopped, serve it with --moved"
-              : "");
+  const std::string refusal = fault_->cause() + ", so it serves nobody until `fablock restore` has run";
+  if (fault_->kind == Kind::copied)
+    return refusal + "; if the copy was made after the server last stopped, serve it with --moved";
+  if (fault_->kind == Kind::unmarked)
+    return refusal + "; if only the mark was deleted, serve it with --moved";
+  return refusal;
 }
 
 Bytes Lone::turn_away() const {
@@ -115,14 +103,13 @@ void Lone::prepare_restore(Step ready) {
   awaiting_salvage_.push_back(std::move(ready));
   if (std::exchange(salvaging_, true)) return;
   const Result<> begun = attempt([this] {
-    store_.salvage(std::max(options_.mark, last_.index), [this](const std::vector<std::string>& losses) {
+    store_.salvage(last_.index, [this](const std::vector<std::string>& losses) {
       for (const std::string& loss : losses) options_.report("restoring although " + loss);
       fault_.reset();
       salvaging_ = false;
       last_ = store_.applied();
       open_term();
     });
-    options_.save_mark(options_.mark);
   });
   if (!begun) loop_.post([this, begun] { refuse({Kind::disk_failed, begun.error().what()}); });
 }

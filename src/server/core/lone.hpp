@@ -1,7 +1,6 @@
 // A stripe with one server: an entry is committed once it is on that server's disk.
 //
-// Nobody else can say whether the disk is old. So a mark, kept outside the file, follows the log's last
-// index, and a file that is behind it is refused.
+// No other server can say whether the disk is old. Only the store's Witness can, or a client.
 #pragma once
 
 #include <deque>
@@ -12,10 +11,7 @@
 namespace fablock::detail::server {
 
 struct LoneOptions {
-  Index mark = 0;                // As it was found. StoreOptions::note_flush moves it on.
-  std::uint64_t seed = 0;        // Different at each start.
-  std::optional<Fault> fault{};  // One that was found outside the store.
-  std::function<void(Index)> save_mark = [](Index) {};  // Durably. It may block and throw.
+  std::uint64_t seed = 0;  // Different at each start.
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };
 
@@ -32,7 +28,7 @@ class Lone : public Consensus, private Store::Listener {
   void confirm(Step confirmed) override { confirmed(); }
   Bytes turn_away() const override;
 
-  void disk_is_old(Index seen) override;
+  void disk_is_old(Index /*seen*/) override { store_.condemn("a client has seen later state"); }
   const Store* restorable() const override;
   void prepare_restore(Step ready) override;
 

@@ -1,6 +1,7 @@
 #include "server/core/recovery.hpp"
 
 #include "server/core/checkpoint.hpp"
+#include "server/core/witness.hpp"
 
 namespace fablock::detail::server {
 namespace {
@@ -12,18 +13,24 @@ void note(Recovery& found, const Fault& fault) {
   found.losses.push_back(fault.cause());
 }
 
+// These leave the file as good as it was, if the operator says that it is the latest.
+bool moving_explains(Kind fault) { return fault == Kind::copied || fault == Kind::unmarked; }
+
 void read_ledger(Recovery& found, TwinRecord& record, const StoreOptions& options) {
-  const std::optional<Bytes> stored = record.load();
+  std::optional<Bytes> stored = record.load();
   if (!stored) return note(found, {Kind::damaged, "both copies of its ledger are lost"});
+  stored->resize(sizeof(Ledger));
   const auto ledger = found.ledger = word::Reader(*stored).take<Ledger>();
-  if (ledger.version != Ledger::kVersion) {
+  if (ledger.version != 2 && ledger.version != Ledger::kVersion) {
     fail(Errc::bad_region, "the server's area has version ", ledger.version,
          ", which this build cannot read");
   }
   const auto earlier = static_cast<Kind>(ledger.fault);
-  if (ledger.fault != 0 && earlier != Kind::copied) note(found, {earlier});
+  if (ledger.fault != 0 && !moving_explains(earlier)) note(found, {earlier});
   if (ledger.unsynced_on != 0 && ledger.unsynced_on != options.boot) note(found, {Kind::lost_power});
-  if ((earlier == Kind::copied || ledger.home != options.home) && !options.moved) note(found, {Kind::copied});
+  if (options.moved) return;
+  if (earlier == Kind::copied || ledger.home != options.home) note(found, {Kind::copied});
+  if (earlier == Kind::unmarked) note(found, {earlier});
 }
 
 void sort_entries(Recovery& found, const LogContents& log) {
@@ -44,6 +51,39 @@ void sort_entries(Recovery& found, const LogContents& log) {
   }
 }
 
+// For a ledger of version 2, which did not say. Every client that writes leaves a stream or a revocation, and
+// the revocations may also be those of peers that had the file mapped.
+bool was_used(const Recovery& found) {
+  const auto is_revoked = [](const word::Ended& ended) { return ended.life != 0; };
+  return found.ledger.position != kFirstPosition &&
+         (!found.state.streams.empty() || std::ranges::any_of(found.state.access.ended, is_revoked));
+}
+
+std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions& options) {
+  const Ledger& ledger = found.ledger;
+  // No client writes before every stripe has a server, so this one's was started on another file.
+  if (ledger.starts == 0 && ledger.used == 0 && options.witness->file_had_writes())
+    return Fault{Kind::old_disk,
+                 "other stripes have been written in its file, and this one never was served"};
+
+  const Claim claim{{ledger.restore, found.flushes.empty() ? ledger.log_first : found.flushes.back().end()},
+                    options.moved ? 0 : ledger.marked_at,
+                    (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index};
+  const std::optional<Doubt> doubt = options.witness->testimony().doubt(claim);
+  if (!doubt) return std::nullopt;
+  switch (doubt->kind) {
+    case Doubt::Kind::outranked:
+      return Fault{Kind::old_disk, text("the mark ", doubt->mark, " remembers later state")};
+    case Doubt::Kind::condemned:
+      return Fault{Kind::old_disk,
+                   text("the mark ", doubt->mark, " says that a client has seen later state")};
+    case Doubt::Kind::damaged:
+      return Fault{Kind::damaged, text("so is the mark ", doubt->mark, ", which would show an old disk")};
+    default:
+      return Fault{Kind::unmarked, doubt->mark};
+  }
+}
+
 }  // namespace
 
 State blank_state(const Label& label) { return {.access = {std::vector<word::Ended>(label.spec.seats)}}; }
@@ -60,6 +100,17 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   sort_entries(found, log);
   found.flushes = std::move(log.flushes);
   found.unused_block = log.unused;
+
+  if (std::exchange(found.ledger.version, Ledger::kVersion) == 2) found.ledger.used = was_used(found) ? 1 : 0;
+  found.written = found.ledger.used != 0 || std::ranges::any_of(found.unapplied, &Entry::has_commands) ||
+                  std::ranges::any_of(found.stranded, &Entry::has_commands);
+
+  if (options.witness == nullptr || (found.fault && !moving_explains(found.fault->kind))) return found;
+  if (const std::optional<Fault> fault = fault_by_witness(found, options)) {
+    // What --moved cannot help comes first.
+    if (!moving_explains(fault->kind)) found.fault.reset();
+    note(found, *fault);
+  }
   return found;
 }
 

@@ -12,6 +12,7 @@ struct Recovery {
   State state;
   std::vector<Flush> flushes;
   BlockNumber unused_block = 0;
+  bool written = false;  // As Store::written().
 
   std::vector<Entry> unwritten;  // Up to the ledger's position. The state has them, and the pages may not.
   std::vector<Entry> unapplied;  // The rest of the log.

@@ -40,6 +40,8 @@ std::string Fault::cause() const {
       return "its file is a copy, and so may be an old disk" + more;
     case Kind::old_disk:
       return "it has an old disk" + more;
+    case Kind::unmarked:
+      return "its mark is missing, so it may have an old disk" + more;
     default:
       return "its disk has failed" + more;
   }
@@ -63,6 +65,7 @@ class Store::Parts : public Log::Listener {
   }
 
   void start();
+  void make_mark();
   void keep_watching();
   void raise(Fault found_now);
   void tidy();
@@ -130,6 +133,7 @@ class Store::Parts : public Log::Listener {
   bool checkpoint_wanted = false;
   std::optional<Time> discarded;  // First, since the last checkpoint began.
   bool unsummed = ledger.unsummed != 0;
+  bool written = found.written;
   bool filling = false;  // A copy is coming in.
   bool salvaging = false;
   bool stopping = false;
@@ -151,10 +155,11 @@ void Store::Parts::start() {
   // A log that is about to be dropped gets no more than a place.
   if (fault) found.flushes.clear();
   log.emplace(loop, disk, area, hard_state_record,
-              Log::Options{ledger.log_blocks, ledger.starts, options.memory, options.note_flush}, *this,
+              Log::Options{ledger.log_blocks, ledger.starts, options.memory, options.witness}, *this,
               ledger.log_first, ledger.written, std::exchange(found.flushes, {}));
   if (options.watch) keep_watching();
   if (fault) return;
+  make_mark();
   log->erase_below(ledger.erase_below);
   loop.post([this] { consider_checkpoint(); });
   if (!unsummed) return;
@@ -163,6 +168,14 @@ void Store::Parts::start() {
     checkpoint_wanted = true;
     consider_checkpoint();
   });
+}
+
+// The log must be on disk, and no checkpoint under way. The ledger speaks of the mark only once it is there.
+void Store::Parts::make_mark() {
+  if (options.witness == nullptr) return;
+  options.witness->save({ledger.restore, log->head()});
+  const std::uint64_t place = options.witness->testimony().place;
+  if (std::exchange(ledger.marked_at, place) != place) ledger_record.save(word::message(ledger));
 }
 
 void Store::Parts::keep_watching() {
@@ -248,6 +261,7 @@ void Store::Parts::begin_checkpoint(Step done) {
   Ledger midway = ledger;
   midway.position = applied;
   midway.unsummed = unsummed ? 1 : 0;
+  midway.used = written ? 1 : 0;
   midway.state_place ^= 1;
   if (std::exchange(discarded, std::nullopt)) midway.erase_below = log->head();
   Ledger after = midway;
@@ -309,8 +323,12 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
   const BlockNumber first = std::max(log->head(), found.unused_block) + log->blocks();
   begin_checkpoint([this, first, done = std::move(done)] {
     log->restart(first, applied.index);
-    done();
+    const Result<> marked = attempt([this] { make_mark(); });
+    marked ? done() : raise({Kind::disk_failed, marked.error().what()});
   });
+  // From now on it outranks whatever has been in this place.
+  if (options.witness != nullptr)
+    under_way->checkpoint.after.restore = options.witness->next_restore(ledger.restore);
   under_way->checkpoint.midway.fault = stored(fault_midway);
   under_way->checkpoint.after.fault = stored(fault_after);
   under_way->checkpoint.after.log_first = first;
@@ -332,7 +350,7 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
 }
 
 void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
-                   std::optional<Fault::Kind> fault) {
+                   std::optional<Fault::Kind> fault, Index entries) {
   if (log_bytes < kMinLogBytes || log_bytes > kMaxLogBytes) {
     fail(Errc::invalid_argument, "the log must have 4 to 256 MiB, not ", log_bytes, " bytes");
   }
@@ -340,9 +358,11 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
   disk.discard(area.ledger_at(), area.end() - area.ledger_at());
   const Ledger first{.home = options.home,
                      .fault = stored(fault),
-                     .position = kFirstPosition,
-                     .written = kFirstPosition.index,
-                     .log_blocks = log_bytes / kBlockBytes};
+                     .position = {kFirstPosition.index + entries, kFirstPosition.term},
+                     .written = kFirstPosition.index + entries,
+                     .log_blocks = log_bytes / kBlockBytes,
+                     .restore = state.access.restore,
+                     .used = entries != 0 ? 1U : 0U};
   TwinRecord record(disk, area.ledger_at(), area.seed());
   Checkpoint({.root = kUnsummed, .holes = {}, .items = {}}, state.save(), first, first)
       .write_all(disk, area, record);
@@ -357,6 +377,21 @@ const StoreOptions& Store::options() const { return parts_->options; }
 
 const std::optional<Fault>& Store::fault() const { return parts_->fault; }
 
+bool Store::written() const { return parts_->written; }
+
+// The marks hear first, since the ledger has to wait for its turn.
+void Store::condemn(std::string why) {
+  Parts& parts = *parts_;
+  if (parts.fault) return;
+  parts.raise({Kind::old_disk, std::move(why)});
+  if (Witness* const witness = options().witness)
+    std::ignore = attempt([&] { witness->save({parts.ledger.restore, Rank::kCondemned}); });
+  parts.when_quiet([&parts] {
+    parts.ledger.fault = stored(Kind::old_disk);
+    std::ignore = attempt([&] { parts.ledger_record.save(word::message(parts.ledger)); });
+  });
+}
+
 std::vector<Entry> Store::take_unapplied() { return std::exchange(parts_->found.unapplied, {}); }
 
 void Store::start() { parts_->start(); }
@@ -370,7 +405,7 @@ void Store::close(std::function<void(Result<>)> done) {
   parts.when_quiet([&parts] {
     parts.begin_checkpoint([&parts] {
       parts.when_quiet([&parts] {
-        if (parts.closed) std::exchange(parts.closed, {})({});
+        if (parts.closed) std::exchange(parts.closed, {})(attempt([&parts] { parts.make_mark(); }));
       });
     });
     parts.under_way->checkpoint.after.unsynced_on = 0;
@@ -378,7 +413,10 @@ void Store::close(std::function<void(Result<>)> done) {
   });
 }
 
-void Store::append(Entry entry) { parts_->log->append(std::move(entry)); }
+void Store::append(Entry entry) {
+  parts_->written |= entry.has_commands();
+  parts_->log->append(std::move(entry));
+}
 
 bool Store::congested() const {
   return parts_->log->used_blocks() + kSpareLogBlocks / 2 > parts_->log->blocks() ||
@@ -407,6 +445,7 @@ bool Store::may_apply(Index index) const {
 
 void Store::apply(const Entry& entry) {
   if (options().note_apply) options().note_apply(entry);
+  parts_->written |= entry.has_commands();
   parts_->applied = entry.position;
   parts_->machine.apply(entry);
   parts_->after_use();
@@ -454,7 +493,7 @@ void Store::wipe(Step done) {
     parts.pages->discard({0, parts.area.pages()});
     parts.machine.replace(blank_state(parts.options.label));
     parts.applied = kFirstPosition;
-    parts.unsummed = false;
+    parts.unsummed = parts.written = false;
     parts.rebase(Kind::empty, Kind::empty, [&parts, done] {
       parts.filling = true;
       parts.loop.post(done);

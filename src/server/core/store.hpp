@@ -17,6 +17,7 @@
 namespace fablock::detail::server {
 
 class StateMachine;
+class Witness;
 struct State;
 
 // Why a store cannot be served as it is.
@@ -28,6 +29,7 @@ struct Fault {
     copied,      // The file is not the one that was last served.
     old_disk,
     disk_failed,  // A read, a write or a sync failed for another reason than space. Restarting may help.
+    unmarked,     // Its mark is gone.
   };
 
   Kind kind;
@@ -43,14 +45,14 @@ struct StoreOptions {
   bool memory = false;     // An entry counts as durable once it is written, unless it revokes or restores.
   std::uint64_t boot = 1;  // Not 0, and different after each power loss.
   std::uint64_t home = 0;  // Tells the file from its copies.
-  bool moved = true;       // A copy is no fault.
+  bool moved = true;       // A copy is no fault, and neither is a missing mark.
   std::size_t cache_bytes = std::size_t{256}
                             << 20;  // Of pages as they are on disk, and as many of changed ones.
   // Checkpoints begin this much sooner, so that mirrors' disks are not all busy at once.
   unsigned haste_percent = 0;
   std::pmr::memory_resource* page_memory = std::pmr::new_delete_resource();
-  // Hears on any thread how far the log is on disk, before the listener does. It may block and throw.
-  std::function<void(Index)> note_flush{};
+  // It must outlive the store. Without one, an old disk passes.
+  Witness* witness = nullptr;
   // Hears of each entry before it is applied. For checkers.
   std::function<void(const Entry&)> note_apply{};
   // Is called twice a second, and throws if the disk may no longer be used.
@@ -80,9 +82,10 @@ class Store {
 
   // Gives a disk that has only the region's pages a stripe at kFirstPosition, with nobody revoked. It blocks.
   static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes);
-  // The same for a region with a past, which may have left a fault.
+  // The same for a region with a past, which may have left a fault. It goes on after the `entries` that a
+  // server of version 1 logged.
   static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
-                     std::optional<Fault::Kind> fault);
+                     std::optional<Fault::Kind> fault, Index entries = 0);
 
   // Reads the last checkpoint and the log. What is wrong with them shows in fault().
   Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener);
@@ -92,6 +95,10 @@ class Store {
   // Look after each apply() and read_stored(), which may find damage. While there is one, nothing is
   // checkpointed.
   const std::optional<Fault>& fault() const;
+  // Whether a client's write to this stripe has been logged or applied here, since the last wipe().
+  bool written() const;
+  // Gives it the fault `old_disk`, which a restart does not clear. It blocks.
+  void condemn(std::string why);
   // The entries after applied() that the log had on opening. They may not be committed.
   std::vector<Entry> take_unapplied();
   // Records a start, and makes sure that what was read is on disk. It blocks, and may throw. Until then the

@@ -5,7 +5,10 @@
 
 namespace fablock::detail::server {
 
-FileDisk::FileDisk(const Medium& medium) : medium_(medium), synced_(medium.reopen()) {}
+FileDisk::FileDisk(const Medium& medium)
+    : medium_(medium), synced_(medium.reopen()), through_{{{medium.reopen()}, {medium.reopen()}}} {
+  medium.reveal_writes();
+}
 
 void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
   while (!into.empty()) {
@@ -17,12 +20,17 @@ void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
   }
 }
 
-void FileDisk::write_through(std::uint64_t offset, View bytes) { write(offset, bytes, RWF_DSYNC); }
+void FileDisk::write_through(std::uint64_t offset, View bytes) {
+  std::unique_lock first(through_[0].in_use, std::try_to_lock);
+  Syncer& mine = through_[first ? 0 : 1];
+  const std::unique_lock lock = first ? std::move(first) : std::unique_lock(mine.in_use);
+  write(mine.descriptor.get(), offset, bytes, RWF_DSYNC);
+}
 
-void FileDisk::write(std::uint64_t offset, View bytes, int flags) const {
+void FileDisk::write(int descriptor, std::uint64_t offset, View bytes, int flags) const {
   while (!bytes.empty()) {
     const iovec rest{const_cast<std::byte*>(bytes.data()), bytes.size()};
-    const ssize_t size = pwritev2(medium_.descriptor(), &rest, 1, static_cast<off_t>(offset), flags);
+    const ssize_t size = pwritev2(descriptor, &rest, 1, static_cast<off_t>(offset), flags);
     if (size < 0) fail_errno(text("cannot write to ", medium_.path()));
     offset += size;
     bytes = bytes.subspan(size);

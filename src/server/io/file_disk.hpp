@@ -1,6 +1,8 @@
 // The real Disk. It never maps the file, so a full or failing disk gives an error and not a signal.
 #pragma once
 
+#include <mutex>
+
 #include "fabric/file/medium.hpp"
 #include "server/core/environment.hpp"
 
@@ -12,7 +14,7 @@ class FileDisk : public Disk {
   explicit FileDisk(const Medium& medium);
 
   void read(std::uint64_t offset, std::span<std::byte> into) override;
-  void write(std::uint64_t offset, View bytes) override { write(offset, bytes, 0); }
+  void write(std::uint64_t offset, View bytes) override { write(medium_.descriptor(), offset, bytes, 0); }
   void write_through(std::uint64_t offset, View bytes) override;
   void discard(std::uint64_t offset, std::uint64_t size) override;
   void sync() override;
@@ -23,12 +25,18 @@ class FileDisk : public Disk {
   void resize(std::uint64_t size) const;
 
  private:
-  void write(std::uint64_t offset, View bytes, int flags) const;
+  struct Syncer {
+    const Descriptor descriptor;
+    std::mutex in_use{};
+  };
+
+  void write(int descriptor, std::uint64_t offset, View bytes, int flags) const;
 
   const Medium& medium_;
-  // The kernel reports a failed write-back once to each open file, so write_through() must not share this
-  // one.
+  // The kernel reports a failed write-back once to each open file. So each write_through() has one to itself
+  // while it lasts, and none shares that of sync(), which must hear of every write since the last.
   const Descriptor synced_;
+  std::array<Syncer, 2> through_;  // One for each worker.
 };
 
 }  // namespace fablock::detail::server

@@ -1,36 +1,35 @@
 #include "server/io/server_mark.hpp"
 
+#include "fabric/file/boot_stamp.hpp"
+
 namespace fablock::detail::server {
 
-void ServerMark::require_writable() const {
-  const std::filesystem::path path = file_.path();
-  if (euidaccess(path.c_str(), W_OK) == 0) return;
-  if (errno != ENOENT || euidaccess(path.parent_path().c_str(), W_OK) != 0) fail_unwritable();
+ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe)
+    : disk_(file.disk()),
+      marks_(file.medium(), file.label().id, stripe),
+      testimony_(marks_.read()),
+      file_had_writes_(has_taken_writes(file.medium())),
+      mark_{file.label().id} {}
+
+std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
+  return next_restore_number(std::max(highest, testimony_.highest.restore));
 }
 
-void ServerMark::fail_unwritable() const {
-  fail(Errc::system, "this user may not write ", file_.path(),
-       ", by which the server knows an old copy of its file");
-}
-
-void ServerMark::connect(StoreOptions& store, LoneOptions& lone) {
-  const Result<std::optional<Mark>> found = attempt([this] { return file_.read(); });
-  if (found.is(Errc::bad_region)) {
-    lone.fault = {Fault::Kind::damaged,
-                  text("so is the mark ", file_.path(), ", which would show an old disk")};
-  } else {
-    lone.mark = index_ = found->value_or(Mark{}).count;
-  }
-  // A mark that the power takes back is only behind the file, which is allowed.
-  store.note_flush = [this](Index index) { raise(index, MarkFile::Sync::no); };
-  lone.save_mark = [this](Index index) { raise(index, MarkFile::Sync::yes); };
-}
-
-void ServerMark::raise(Index index, MarkFile::Sync sync) {
+void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
-  index_ = std::max(index_, index);
-  if (sync == MarkFile::Sync::yes && !file_.write({.count = index_}, sync)) fail_unwritable();
-  file_.rewrite({.count = index_});
+  mark_.rank = std::max(mark_.rank, rank);
+  open_ = marks_.write(mark_, Marks::Sync::yes);
+}
+
+// A mark that the power takes back is only behind the file, which is allowed.
+void ServerMark::note_flush(std::uint64_t end, bool writes) {
+  const std::lock_guard lock(mutex_);
+  if (writes && !writes_stamped_) {
+    disk_.write_through(taken_writes_offset(), word::message(std::uint64_t{1}));
+    writes_stamped_ = true;
+  }
+  mark_.rank.count = std::max(mark_.rank.count, end);
+  if (!open_.put(mark_)) fail_errno(marks_.path());
 }
 
 }  // namespace fablock::detail::server

@@ -1,29 +1,34 @@
-// A lone server's mark: a small file beside the region's, with the last index of one stripe's log.
+// The real Witness: the marks of one stripe of a file, for a lone server or a mirror.
 #pragma once
 
 #include <mutex>
 
-#include "fabric/file/mark.hpp"
-#include "server/core/lone.hpp"
+#include "server/core/witness.hpp"
+#include "server/io/stripe_file.hpp"
 
 namespace fablock::detail::server {
 
-class ServerMark {
+class ServerMark final : public Witness {
  public:
-  ServerMark(const Medium& medium, const Label& label, std::uint32_t stripe)
-      : file_(medium, label.id, text(".stripe", stripe)) {}
+  // The file must outlive it.
+  ServerMark(StripeFile& file, std::uint32_t stripe);
 
-  void require_writable() const;
-  // Reads the mark, and has the server keep it up. It must outlive the server.
-  void connect(StoreOptions& store, LoneOptions& lone);
+  const Testimony& testimony() const override { return testimony_; }
+  bool file_had_writes() const override { return file_had_writes_; }
+  std::uint64_t next_restore(std::uint64_t highest) override;
+  void save(Rank rank) override;
+  void note_flush(std::uint64_t end, bool writes) override;
 
  private:
-  [[noreturn]] void fail_unwritable() const;
-  void raise(Index index, MarkFile::Sync sync);
+  Disk& disk_;
+  const Marks marks_;
+  const Testimony testimony_;
+  const bool file_had_writes_;
 
-  MarkFile file_;
   std::mutex mutex_;
-  Index index_ = 0;
+  Mark mark_;
+  OpenMarks open_;
+  bool writes_stamped_ = false;
 };
 
 }  // namespace fablock::detail::server

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
 #include "server/core/recovery.hpp"
@@ -69,9 +70,10 @@ StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
 // Being longer keeps mapped peers out from then on.
 void StripeFile::adopt() {
   disk_.resize(label_.medium_bytes());
-  const Takeover alone(medium_, label_, moved_ || label_.mirrored);
+  const Takeover alone(medium_, label_, moved_);
   Origin origin{blank_state(label_)};
   std::ranges::transform(alone.revocations(), origin.state.access.ended.begin(), word::Ended::from);
+  origin.state.access.restore = restore_number(medium_);
   origin.state.first_served = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
   create_areas([&](std::uint32_t /*stripe*/) { return origin; });
   disk_.resize(full_length(label_));
@@ -104,7 +106,8 @@ void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin
     for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
       StoreOptions options = store_options(stripe);
       options.home = origins[stripe].home != 0 ? origins[stripe].home : usual_home;
-      Store::create(disk_, options, log_bytes, origins[stripe].state, origins[stripe].fault);
+      Store::create(disk_, options, log_bytes, origins[stripe].state, origins[stripe].fault,
+                    origins[stripe].entries);
     }
     if (disk_.free_bytes() < log_bytes)
       fail(Errc::no_space, "the disk of ", medium_.path(), " has no room for a log");
@@ -113,7 +116,7 @@ void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin
   created.value();
 }
 
-// From here on, programs of version 1 refuse the file.
+// From here on, programs of earlier releases refuse the file.
 void StripeFile::raise_label() {
   if (std::exchange(label_.version, kLabelVersion) == kLabelVersion) return;
   write_label(medium_, label_);

@@ -76,8 +76,13 @@ void replay(Disk& disk, const Label& label, View writes) {
   }
 }
 
-// False if the log has a gap. Then only what the words never had is replayed, so that none goes back.
-bool replay_log(Disk& disk, const Label& label, std::uint64_t area, bool was_used) {
+struct Replayed {
+  std::uint64_t last;  // The position of the last record.
+  bool whole;
+};
+
+// If the log has a gap, only what the words never had is replayed, so that none goes back.
+Replayed replay_log(Disk& disk, const Label& label, std::uint64_t area, bool was_used) {
   const auto position = read_at<std::uint64_t>(disk, area + kPositionAt);
   const auto checkpoint = read_at<std::uint64_t>(disk, area + kCheckpointAt);
   const auto records = read_records(disk, label, area, std::min(position, checkpoint));
@@ -87,7 +92,7 @@ bool replay_log(Disk& disk, const Label& label, std::uint64_t area, bool was_use
   for (const auto& [number, writes] : records) {
     if (whole || number > position) replay(disk, label, writes);
   }
-  return whole;
+  return {std::max(last, position), whole};
 }
 
 }  // namespace
@@ -95,13 +100,14 @@ bool replay_log(Disk& disk, const Label& label, std::uint64_t area, bool was_use
 Origin recover_version1(Disk& disk, const Label& label, std::uint32_t stripe, std::uint64_t boot) {
   const std::uint64_t area = version1_area(label, stripe);
   const OldLedger ledger = read_ledger(disk, area);
-  const bool whole = replay_log(disk, label, area, ledger.unsynced_on == 0);
+  const auto [last, whole] = replay_log(disk, label, area, ledger.unsynced_on == 0);
 
   Origin origin{{{{ledger.ended.begin(), ledger.ended.begin() + label.spec.seats},
                   ledger.restore,
                   ledger.condition == Condition::restoring},
                  ledger.first_served},
                 ledger.home};
+  origin.entries = last;
   if (ledger.condition == Condition::copied) origin.fault = Kind::copied;
   if (ledger.condition == Condition::old_disk) origin.fault = Kind::old_disk;
   if (ledger.condition == Condition::damaged || !whole) origin.fault = Kind::damaged;

@@ -12,6 +12,7 @@ struct Origin {
   State state;
   std::uint64_t home = 0;  // Of the file from which it was last served, or 0.
   std::optional<Fault::Kind> fault{};
+  Index entries = 0;  // How many its old log had been through.
 };
 
 inline std::uint64_t version1_area(const Label& label, std::uint32_t stripe) {

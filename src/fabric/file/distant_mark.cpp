@@ -1,0 +1,73 @@
+#include "fabric/file/distant_mark.hpp"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "fabric/fabric.hpp"
+#include "platform/fail.hpp"
+#include "platform/hash.hpp"
+#include "platform/state_folder.hpp"
+
+namespace fablock::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+// After its record a distant mark has, as text, the device and the path of the mark beside the file.
+constexpr off_t kSubjectAt = kLineBytes;
+
+// The device of the path, or of the nearest folder above it that exists. 0 if that cannot be told.
+dev_t device_at(fs::path path) {
+  struct stat found {};
+  while (stat(path.c_str(), &found) != 0) {
+    if (errno != ENOENT || !path.has_relative_path()) return 0;
+    path = path.parent_path();
+  }
+  return found.st_dev;
+}
+
+// A region whose disk is not mounted here and now may come back, and that is when its mark is needed.
+bool region_is_deleted(const fs::path& mark) {
+  std::ifstream file(mark);
+  dev_t device = 0;
+  std::string beside;
+  if (!(file.seekg(kSubjectAt) >> device >> std::ws) || !std::getline(file, beside, '\0')) return false;
+  return access(beside.c_str(), F_OK) != 0 && errno == ENOENT && device_at(beside) == device &&
+         access(beside.substr(0, beside.rfind(".fablock-mark")).c_str(), F_OK) != 0;
+}
+
+}  // namespace
+
+DistantMark::DistantMark(std::string beside, std::uint64_t place) : beside_(std::move(beside)) {
+  if (const fs::path folder = state_folder(); !folder.empty())
+    path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), place));
+}
+
+std::optional<Mark> DistantMark::read() const {
+  const Result<std::optional<Mark>> mark = attempt([&] { return read_mark(path_); });
+  return mark ? *mark : std::nullopt;
+}
+
+Descriptor DistantMark::write(const Mark& mark) const {
+  if (path_.empty()) return Descriptor();
+  Result<Descriptor> file =
+      attempt([&] { return access(path_.c_str(), F_OK) == 0 ? open_mark(path_) : create(); });
+  return file && put_mark(*file, mark) ? *std::move(file) : Descriptor();
+}
+
+Descriptor DistantMark::create() const {
+  const fs::path folder = fs::path(path_).parent_path();
+  fs::create_directories(folder);
+  std::error_code another_was_first;
+  for (const fs::directory_entry& mark : fs::directory_iterator(folder)) {
+    if (mark.is_regular_file(another_was_first) && region_is_deleted(mark))
+      fs::remove(mark, another_was_first);
+  }
+  Descriptor file = open_mark(path_);
+  const std::string subject = std::to_string(device_at(beside_)) + ' ' + beside_;
+  if (pwrite(file.get(), subject.data(), subject.size(), kSubjectAt) < 0) fail_errno(path_);
+  return file;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,31 @@
+// The second mark, in the user's state folder. No call fails: a user may have no such folder, or may be
+// unable to write it.
+#pragma once
+
+#include "fabric/file/mark.hpp"
+
+namespace fablock::detail {
+
+// It is named after the path of the mark beside the file and its Marks::place(). So the files of machines and
+// containers that share a home never share a mark, and a snapshot that takes a file's place meets that
+// file's.
+class DistantMark {
+ public:
+  DistantMark(std::string beside, std::uint64_t place);
+
+  // Empty if there is no state folder.
+  const std::string& path() const { return path_; }
+
+  // Empty if it is missing or damaged.
+  std::optional<Mark> read() const;
+  // Gives the file, or nothing if it could not be written. Making one deletes those of deleted regions.
+  Descriptor write(const Mark& mark) const;
+
+ private:
+  Descriptor create() const;
+
+  std::string beside_;
+  std::string path_;
+};
+
+}  // namespace fablock::detail

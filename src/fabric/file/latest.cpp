@@ -1,0 +1,125 @@
+#include "fabric/file/latest.hpp"
+
+#include "fabric/fabric.hpp"
+#include "fabric/file/distant_mark.hpp"
+#include "platform/fail.hpp"
+#include "platform/hash.hpp"
+
+namespace fablock::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
+  const std::array identities{medium.identity(), identity_of(mark.parent_path())};
+  const std::string name = mark.filename();
+  return hash(std::span(name), hash(std::span(identities))) | 1;
+}
+
+// What is counted in the rest of the mark's page says nothing of another file.
+void clear_if_another_files(const std::string& path, const Descriptor& file, const Mark& next) {
+  const Result<std::optional<Mark>> last = attempt([&] { return read_mark(path); });
+  if (last && *last && (*last)->pool_id == next.pool_id && (*last)->rank.restore == next.rank.restore) return;
+  constexpr std::array<std::byte, kMarkBytes - kLineBytes> kZeros{};
+  if (pwrite(file.get(), kZeros.data(), kZeros.size(), kLineBytes) < 0) fail_errno(path);
+}
+
+}  // namespace
+
+std::optional<Doubt> Testimony::doubt(const Claim& file) const {
+  using enum Doubt::Kind;
+  if (file.rank < highest) {
+    const bool lacks_writes = highest == Rank{file.rank.restore, Rank::kCondemned};
+    return Doubt{lacks_writes ? condemned : outranked, highest_mark};
+  }
+  if (file.rank.restore == 0 && file.entry < entry) return Doubt{outranked, path};
+  if (this->damaged) return Doubt{Doubt::Kind::damaged, path};
+  if (!beside && file.marked_at != 0 && file.marked_at == place) return Doubt{unmarked, path};
+  return std::nullopt;
+}
+
+bool OpenMarks::put(const Mark& mark) const {
+  if (distant) put_mark(distant, mark);
+  return put_mark(beside, mark);
+}
+
+Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe)
+    : medium_(medium),
+      pool_id_(pool_id),
+      of_server_(stripe.has_value()),
+      path_(path_for(medium.path(), stripe)),
+      place_(place_of(medium, path_)) {}
+
+std::string Marks::path_for(const std::string& file, std::optional<std::uint32_t> stripe) {
+  return text(fs::weakly_canonical(file).string(), ".fablock-mark", stripe ? text(".stripe", *stripe) : "");
+}
+
+void Marks::require_writable() const {
+  if (euidaccess(path_.c_str(), R_OK | W_OK) == 0) return;
+  if (errno == ENOENT && euidaccess(fs::path(path_).parent_path().c_str(), W_OK) == 0) return;
+  fail_unusable(attempt([&] { fail_errno(path_); }).error());
+}
+
+void Marks::fail_unusable(const Error& why) const {
+  if (why.code() != Errc::system || why.transient()) throw Error(why);
+  fail(Errc::system, why.what(), ". That mark shows whether ", medium_.path(),
+       " is an old copy, so this user must be able to write it, or its folder if it is missing");
+}
+
+Testimony Marks::read(Reach reach) const {
+  Testimony said{.path = path_, .place = place_};
+  const auto hear = [&](const Mark& mark, const std::string& path) {
+    Rank rank = mark.rank;
+    // Another pool's count says nothing of this one.
+    if (mark.pool_id != pool_id_) rank.count = 0;
+    if (mark.format_2 && of_server_) said.entry = std::exchange(rank.count, 0);
+    if (rank <= said.highest) return;
+    said.highest = rank;
+    said.highest_mark = path;
+  };
+  const Result<std::optional<Mark>> beside = attempt([&] { return read_mark(path_); });
+  said.damaged = beside.is(Errc::corrupt);
+  if (!beside && !said.damaged) fail_unusable(beside.error());
+  if (beside) said.beside = *beside;
+  if (said.beside) hear(*said.beside, path_);
+  if (reach == Reach::both) {
+    const DistantMark distant(path_, place_);
+    if (const std::optional<Mark> mark = distant.read()) hear(*mark, distant.path());
+  }
+  return said;
+}
+
+OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
+  // First, since it is the one that can be written when the file's disk has gone.
+  OpenMarks open{.beside = Descriptor(),
+                 .distant = reach == Reach::both ? DistantMark(path_, place_).write(mark) : Descriptor()};
+  Result<Descriptor> beside = attempt([&] { return open_mark(path_); });
+  if (!beside) fail_unusable(beside.error());
+  open.beside = *std::move(beside);
+  copy_access(medium_.status(), open.beside.get());
+  clear_if_another_files(path_, open.beside, mark);
+  if (!put_mark(open.beside, mark)) fail_errno(path_);
+  if (sync == Sync::no) return open;
+  if (fdatasync(open.beside.get()) != 0) fail_errno(path_);
+  sync_folder_of(path_);
+  return open;
+}
+
+std::uint64_t next_restore_number(std::uint64_t highest) {
+  constexpr std::uint64_t kLeastStep = 1'000'000;  // Mirrors count their eras in milliseconds of it.
+  const auto date = std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+  return std::max(static_cast<std::uint64_t>(date), highest + kLeastStep);
+}
+
+std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes) {
+  std::uint64_t highest = 0;
+  const auto hear = [&](std::optional<std::uint32_t> stripe) {
+    if (const Result<Testimony> said = attempt([&] { return Marks(medium, 0, stripe).read(); }))
+      highest = std::max(highest, said->highest.restore);
+  };
+  hear(std::nullopt);
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) hear(stripe);
+  return highest;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,103 @@
+// Which copy of a region is the latest. One rule says so for a file that is opened by path, for a lone server
+// and for a mirror:
+//
+//   A file has a rank: its restore number, and then a count of its use. Marks outside the file remember the
+//   highest rank that has been in use under its name, of whichever pool. The file is the latest if no mark
+//   outranks it, and the mark that it says it has is there to be read.
+//
+// Invariants:
+//   1. The file's rank is raised first and a mark's second, and they are read in the reverse order. So a file
+//      that is outranked is an older copy, and has not lost a race.
+//   2. Nothing is confirmed before the mark beside the file has a rank that every earlier copy is below.
+//   3. Whatever starts afresh takes a restore number above the file's and every mark's: a format, a restore
+//      and a mirror's refill. The date only makes it likely to be above those of other folders too.
+//   4. A file that is known to lack writes is condemned: its marks get a count that no file reaches.
+//
+// The mark beside the file is required. A second one in the user's state folder does not go back with the
+// file's disk. It can only accuse, so where it cannot be kept, work goes on without it.
+//
+// What counts as use is in visits.hpp, and for a server it is each block of its log. Whether the file is the
+// one that was in use at all, and not a copy of it, is for boot_stamp.hpp and the server's ledger.
+#pragma once
+
+#include "fablock/error.hpp"
+#include "fabric/file/mark.hpp"
+
+namespace fablock::detail {
+
+// What a file says of itself.
+struct Claim {
+  Rank rank{};
+  std::uint64_t marked_at = 0;  // The Marks::place() where it last made its mark, or 0.
+  std::uint64_t entry = 0;      // A server's last, which is what its marks counted in format 2.
+};
+
+// Why a file is not taken for the latest.
+struct Doubt {
+  enum class Kind : std::uint8_t { outranked, condemned, damaged, unmarked };
+
+  Kind kind;
+  std::string mark;
+};
+
+// What the marks said at one moment.
+struct Testimony {
+  Rank highest{};
+  std::string highest_mark{};
+  std::uint64_t entry = 0;  // As in Claim.
+
+  // Of the mark beside the file.
+  std::string path{};
+  std::uint64_t place = 0;
+  std::optional<Mark> beside{};
+  bool damaged = false;
+
+  std::optional<Doubt> doubt(const Claim& file) const;
+};
+
+// Both marks, open for a count that grows all the time.
+struct OpenMarks {
+  Descriptor beside;
+  Descriptor distant;
+
+  // It is not synced. False, with errno set, if the one beside the file cannot be written.
+  bool put(const Mark& mark) const;
+};
+
+class Marks {
+ public:
+  enum class Reach : std::uint8_t { beside, both };
+  enum class Sync : std::uint8_t { no, yes };
+
+  // Those of peers, or of one stripe's server: counts that grow apart need marks of their own. The medium
+  // must outlive it, and may not be a device.
+  Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe = {});
+
+  // The path of the one beside a file.
+  static std::string path_for(const std::string& file, std::optional<std::uint32_t> stripe = {});
+  const std::string& path() const { return path_; }
+  // Stands for this very file under this name in this folder, wherever the folder is. Never 0.
+  std::uint64_t place() const { return place_; }
+
+  // These fail, and say how to get the right, if this user may not use the mark beside the file.
+  void require_writable() const;
+  Testimony read(Reach reach = Reach::both) const;
+  // The one beside the file gets the file's owner and mode.
+  OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::both) const;
+
+ private:
+  [[noreturn]] void fail_unusable(const Error& why) const;
+
+  const Medium& medium_;
+  const std::uint64_t pool_id_;
+  const bool of_server_;
+  const std::string path_;
+  const std::uint64_t place_;
+};
+
+// A restore number that is above `highest`: nanoseconds since 1970, unless the clock is behind.
+std::uint64_t next_restore_number(std::uint64_t highest);
+// The highest that any mark of the file's name has, those of servers too.
+std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes);
+
+}  // namespace fablock::detail

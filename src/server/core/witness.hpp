@@ -1,0 +1,27 @@
+// What remembers a stripe from outside its area, so that an old or a wrong disk shows. fabric/file/latest.hpp
+// has the rule.
+#pragma once
+
+#include "fabric/file/latest.hpp"
+
+namespace fablock::detail::server {
+
+// Every call blocks, and may throw. Any thread may make one.
+class Witness {
+ public:
+  virtual ~Witness() = default;
+
+  // As it was before the area was opened.
+  virtual const Testimony& testimony() const = 0;
+  // Whether a client had written to any stripe of this file by then.
+  virtual bool file_had_writes() const = 0;
+  // One that is above `highest` and the marks'.
+  virtual std::uint64_t next_restore(std::uint64_t highest) = 0;
+
+  // Raises the marks durably, and makes them if need be.
+  virtual void save(Rank rank) = 0;
+  // After save(): the log is on disk up to that block. `writes` says that a client's are among the new ones.
+  virtual void note_flush(std::uint64_t end, bool writes) = 0;
+};
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,146 @@
+"""A disk that refuses writes, or drops out, never costs a confirmed write without a word."""
+import os
+import signal
+
+import pytest
+
+from known import promised
+from servers import Server
+from volumes import Volume, needs_volumes
+
+SMALL = dict(name="volume/region", peers=4, domains=8, size="16M")
+ROW = "confirmed " * 2000
+
+HOLDER = """
+    table = fablock.Table(sys.argv[1])
+    print(max(table.column("events").append(b"row").epoch for _ in range(5)))
+    sys.stdin.readline()
+"""
+
+
+def lose_the_last_writes(scene, volume, region):
+    """Gives the highest epoch that was granted."""
+    scene.fablock("append", region, "events", stdin="first")
+    volume.write_back()
+    holder = scene.python(HOLDER, region)
+    highest = int(holder.hear())
+    holder.end()
+    volume.drop_out()
+    return highest
+
+
+def assert_needs_a_restore(scene, region, highest):
+    status, said = scene.attempt("run", "-w", 5, region, "events", "--", "true")
+    promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
+    scene.fablock("restore", region)
+    epoch, dirty = scene.grant(region, "events")
+    assert epoch > highest and dirty
+
+
+@needs_volumes
+def test_remounted_disk_repeats_epochs(scene):
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    highest = lose_the_last_writes(scene, volume, region)
+    volume.remount()
+    assert_needs_a_restore(scene, region, highest)
+
+
+@needs_volumes
+def test_memory_server_forgets_lost_disk(scene):
+    volume = Volume(scene)
+    server = Server(scene, scene.region(**SMALL), "--memory").start()
+    highest = lose_the_last_writes(scene, volume, server.url)
+    server.process.end()
+    volume.remount()
+    assert_needs_a_restore(scene, server.start().url, highest)
+
+
+@needs_volumes
+def test_a_disk_that_is_mounted_again_with_all_its_writes_needs_no_restore(scene):
+    volume = Volume(scene)
+    server = Server(scene, scene.region(**SMALL), "--memory").start()
+    epoch = scene.grant(server.url, "events")[0]
+    server.process.end()
+    volume.remount()
+    assert scene.grant(server.start().url, "events") == (epoch + 1, False)
+
+
+def region_on_a_failing_disk(scene):
+    """The disk has taken all that the region held before ROW, and will refuse that."""
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    scene.fablock("append", region, "events", stdin="first")
+    volume.refuse_new_pages(region)
+    scene.fablock("append", region, "events", stdin=ROW)
+    return volume, region
+
+
+@needs_volumes
+@pytest.mark.parametrize("watched", [False, True], ids=["between peers", "under a peer"])
+def test_failed_write_back_loses_writes(scene, watched):
+    volume, region = region_on_a_failing_disk(scene)
+    if watched:
+        holder = scene.python("""
+            guard = fablock.Table(sys.argv[1]).lock("other")
+            print("holding")
+            sys.stdin.readline()
+            try:
+                for _ in range(3000):
+                    guard.read(0, 1)
+                    time.sleep(0.01)
+            except fablock.Error:
+                print("stopped")
+        """, region)
+        holder.expect("holding")
+    volume.write_back()
+    volume.mend()
+    if watched:
+        holder.say()
+        promised(holder.hear() == "stopped", "a peer goes on")
+        holder.end()
+    assert_needs_a_restore(scene, region, 0)
+    volume.remount()
+    assert scene.fablock("cat", region, "events") == "first" + ROW
+
+
+@needs_volumes
+def test_second_serve_forgets_failed_sync(scene):
+    volume, region = region_on_a_failing_disk(scene)
+    server = Server(scene, region)
+    assert not server.try_start()
+    volume.mend()
+    if not server.try_start():
+        assert "fablock restore" in server.said()
+        scene.fablock("restore", region)
+        server.start()
+    server.process.end(signal.SIGTERM)
+    volume.remount()
+    promised(scene.attempt("cat", server.start().url, "events") == (0, "first" + ROW), "the row is gone")
+
+
+def test_fuse_grow_loses_data(scene):
+    region = scene.region(size="64M")
+    peer = scene.python("""
+        table, data = fablock.Table(sys.argv[1]), b"confirmed " * 10_000
+
+        def written(name):
+            domain = table.domain(name, 1 << 20)
+            with domain.lock() as guard:
+                guard.write(0, data)
+            return domain
+
+        grown = written("grown")
+        table.domain("neighbour", 1 << 20)
+        grown.grow(2 << 20)
+        with grown.lock() as guard:
+            print(guard.read(0, len(data)) == data)
+        written("deleted")
+        table.remove("deleted")
+        with table.domain("new", 1 << 20).lock() as guard:
+            guard.write(len(data), b"!")
+            print(not any(guard.read(0, len(data))))
+    """, region, env=os.environ | {"LD_PRELOAD": str(scene.program("late_holes"))})
+    status, said = peer.finish()
+    assert status == 0, said
+    promised(said.split() == ["True", "True"], "bytes were dropped, or a deleted domain's were kept")

@@ -1,0 +1,75 @@
+"""A real file system on a disk that a test can fail."""
+import ctypes
+import fcntl
+import os
+import re
+import struct
+import subprocess
+
+import pytest
+
+from known import works
+from scene import eventually
+
+BLOCK = 4096
+CLONE_NEWNS = 0x20000
+EXT4_IOC_SHUTDOWN, NOLOGFLUSH = 0x8004587D, 2
+
+needs_volumes = pytest.mark.skipif(
+    not (works("unshare", "--mount", "true") and works("losetup", "--find") and works("mkfs.ext4", "-V")),
+    reason="needs mkfs.ext4, and the right to mount a loop device")
+
+
+def run(*command):
+    return subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True).stdout.strip()
+
+
+class Volume:
+    """A thin volume with ext4. Only this process and its children see it, so it cannot outlive them."""
+
+    def __init__(self, scene):
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+        run("mount", "--make-rprivate", "/")
+        self.store, self.folder = scene.folder / "store", scene.folder / "volume"
+        for folder in self.store, self.folder:
+            folder.mkdir()
+            scene.callback(subprocess.run, ["umount", "--lazy", folder], capture_output=True)
+        run("mount", "-t", "tmpfs", "-o", "size=80M", "store", self.store)
+        self.image = self.store / "image"
+        run("mkfs.ext4", "-q", "-b", BLOCK, "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image, "64M")
+        run("fallocate", "--length", "64M", self.image)
+        self.device = run("losetup", "--find", "--show", self.image)
+        scene.enter_context(open(self.device, "rb"))
+        run("losetup", "--detach", self.device)  # It happens at the last close.
+        self.mount()
+
+    def mount(self):
+        run("mount", self.device, self.folder)
+
+    def remount(self):
+        """Empties the kernel's cache of it."""
+        eventually(lambda: subprocess.run(["umount", self.folder], capture_output=True).returncode == 0)
+        self.mount()
+
+    def write_back(self):
+        """As the kernel does by itself, which tells no program of a failure."""
+        subprocess.run(["sync", "--file-system", self.folder], capture_output=True)
+
+    def refuse_new_pages(self, path):
+        """The volume has no room for any page of that file which has not been written yet."""
+        run("fallocate", "--length", os.path.getsize(path), path)
+        self.write_back()
+        for first, last in re.findall(r"(\d+)\.\. *(\d+): +\d+:.*unwritten", run("filefrag", "-v", path)):
+            length = (int(last) + 1 - int(first)) * BLOCK
+            run("fallocate", "--punch-hole", "--offset", int(first) * BLOCK, "--length", length, self.image)
+        with open(self.store / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, os.statvfs(self.store).f_bavail * BLOCK)
+
+    def mend(self):
+        os.unlink(self.store / "filler")
+
+    def drop_out(self):
+        """What has not reached the disk never will."""
+        folder = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", NOLOGFLUSH))
+        os.close(folder)
