@@ -33,4 +33,8 @@ class Chain {
   std::vector<DomainIndex> members_;  // Highest first.
 };
 
+// As find_domain(), but it may miss a domain whose creation is unfinished. It is for a caller that would then
+// create it, and so look again under the catalogue's lock.
+std::optional<DomainEntry> find_in_chain(Fabric& fabric, const Layout& layout, std::string_view name);
+
 }  // namespace fablock::detail

@@ -174,9 +174,12 @@ std::optional<DomainEntry> decode_name(const Layout& layout, DomainIndex index, 
                                        const Line& line) {
   if (line[kPageWord] >> kPageBits != name_checksum(layout, index, generation, line)) return {};
   const std::string_view padded(reinterpret_cast<const char*>(line.data()), kMaxNameLength);
+  const std::string_view name = padded.substr(0, padded.find('\0'));
+  // Whoever can write the region can make a checksum, and tools print names as they are.
+  if (!std::ranges::all_of(name, allowed_in_name)) return {};
   const Extent extent{(line[kPageWord] & low_bits(kPageBits)) * Layout::kPageBytes,
                       line[kSizeWord] & ~kDatasetBit};
-  return DomainEntry{.name = std::string(padded.substr(0, padded.find('\0'))),
+  return DomainEntry{.name = std::string(name),
                      .index = index,
                      .generation = generation,
                      .extent = extent,

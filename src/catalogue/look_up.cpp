@@ -1,4 +1,5 @@
 // Reading the catalogue without its lock.
+#include "catalogue/chain.hpp"
 #include "catalogue/lines.hpp"
 
 namespace fablock::detail {
@@ -111,7 +112,16 @@ void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainI
 
 }  // namespace
 
+// An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
+// if no change was under way when the walk began.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name) {
+  if (auto found = find_in_chain(fabric, layout, name)) return found;
+  const Result<Root> root = attempt([&] { return read_root(fabric, layout); });
+  const bool chained = !root.is(Errc::corrupt) && !root->changing();
+  return chained ? find_in_chain(fabric, layout, name) : search_every_entry(fabric, layout, name);
+}
+
+std::optional<DomainEntry> find_in_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
   check_name(name);
   for (int walks = 0; walks < kMostWalks; ++walks) {
     Result<Walk> walk = attempt([&] { return walk_chain(fabric, layout, name); });

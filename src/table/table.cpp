@@ -1,3 +1,4 @@
+#include "catalogue/chain.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
@@ -42,7 +43,7 @@ std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::str
   std::vector<DomainEntry> entries(names.size());
   side_by_side(member, names.size(), [&](std::size_t i) {
     const ScopedDeadline bounded(member.fabric, deadline);
-    if (auto found = find_domain(member.fabric, member.layout, names[i])) entries[i] = *std::move(found);
+    if (auto found = find_in_chain(member.fabric, member.layout, names[i])) entries[i] = *std::move(found);
   });
   std::vector<Creation> creations;
   for (std::size_t i = 0; i < names.size(); ++i) {

@@ -53,6 +53,37 @@ TEST(CatalogueCrash, ACreatorKilledAtAnyStepLeavesOneEmptyDomainOrNone) {
   }
 }
 
+TEST(CatalogueCrash, KilledCreationListedButNotFound) {
+  at_every_crash([&](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer& victim = scene.join();
+    const Peer& survivor = scene.join();
+    const bool struck = scene.crash(victim, step, fate, [&] {
+      std::ignore = victim.table.domains(Texts{"a", "b"}, kPage);
+    });
+    Texts listed;
+    for (const std::vector<DomainInfo> all = survivor.table.list().value(); const DomainInfo& domain : all) {
+      EXPECT_TRUE(survivor.table.find(domain.name)) << domain.name;
+      listed.push_back(domain.name);
+    }
+    survivor.table.remove_all(listed).value();
+    EXPECT_THAT(survivor.table.list().value(), IsEmpty());
+    return struck;
+  });
+}
+
+TEST(CatalogueDamage, LsPrintsStoredEscapes) {
+  Scene scene;
+  const Peer& peer = scene.join();
+  peer.column("honest");
+  detail::DomainEntry entry = scene.entry("honest");
+  entry.name = "a\x1b[2J\nmade-up";
+  const detail::Layout& layout = scene.world.layout();
+  detail::write_line(scene.world.memory(), name_line(layout, entry.index), encode_name(layout, entry));
+  const auto listed = peer.table.list();
+  ASSERT_TRUE(listed.is(Errc::corrupt));
+  EXPECT_THAT(listed.error().what(), testing::Not(testing::HasSubstr("made-up")));
+}
+
 // Damage to a tag turns the record back by one write, and the creator's death makes that credible.
 void turn_back(Scene& scene, detail::DomainIndex index) {
   const detail::Address address = scene.world.layout().domain(index).record();
