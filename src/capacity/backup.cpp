@@ -24,6 +24,7 @@ constexpr int kMostRounds = 12;
 
 // Why a round found no moment, or empty.
 using Obstacle = std::string;
+constexpr const char* kChangingCatalogue = "the catalogue keeps changing";
 
 class Backup {
  public:
@@ -91,8 +92,8 @@ class Backup {
         return held_by_another(entry);
       long_held_.insert(entry.index);
     }
-    copier_.copy_catalogue();
-    return read_root(*source_, layout_).version == root.version ? obstacle : "the catalogue keeps changing";
+    const bool still = copier_.copy_catalogue() && read_root(*source_, layout_).version == root.version;
+    return still ? obstacle : kChangingCatalogue;
   }
 
  private:
@@ -150,7 +151,8 @@ class Backup {
       std::optional<Epoch>& holder = holders[entry.index];
       const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
       if (holding.is(Errc::deleted)) return holder.reset();
-      if (*holding) {
+      // The lock of a `fablock run` that this process is under is refused, and is a long hold like another.
+      if (!holding.is(Errc::invalid_argument) && *holding) {
         const Grant grant = (*holding)->hold().grant();
         const bool needs_repair = grant.cargo.value != tail_of(grant.cargo);
         if (!needs_repair) grants[entry.index] = grant.epoch;
@@ -181,7 +183,7 @@ class Backup {
     if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64, deadline_))
       return held_by_another(*busy);
     platform_.mark("backup.moment", entries_.size());
-    copier_.copy_catalogue();
+    if (!copier_.copy_catalogue()) return kChangingCatalogue;
     return copy_if_still(those([&](const DomainEntry& entry) { return !locks.has(entry); }));
   }
 

@@ -3,6 +3,7 @@
 #include "capacity/copy.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
+#include "catalogue/redo_space.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "fabric/lines.hpp"
@@ -16,6 +17,15 @@ AddressRange pages_of(const DomainEntry& entry) { return first_pages(entry.exten
 
 bool is_same_extent(const DomainEntry& one, const DomainEntry& other) {
   return one.generation == other.generation && one.extent == other.extent;
+}
+
+std::optional<Redo> committed_redo(const Ring& ring, const Record& record) {
+  std::optional<Redo> redo = phase_of(record.cargo) == Phase::redo ? standing_redo(ring) : std::nullopt;
+  return redo && is_committed(ring, *redo) ? std::move(redo) : std::nullopt;
+}
+
+bool is_same_redo(const std::optional<Redo>& one, const std::optional<Redo>& other) {
+  return one && other ? one->epoch == other->epoch && one->serial == other->serial : !one && !other;
 }
 
 // Where those positions are: one range, or two if they wrap.
@@ -71,12 +81,19 @@ Copier::Lines Copier::read_lines(const DomainEntry& entry) {
   return lines;
 }
 
+Copier::Version Copier::read_version(const DomainEntry& entry) {
+  const Extent area = redo_area(source_, layout_, entry.index);
+  return {read_line(source_, layout_.domain(entry.index).record()),
+          area.size == 0 ? Line{} : read_line(source_, area.address)};
+}
+
 void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
   Progress& progress = progress_.at(index);
   const Ring ring{source_, layout_, progress.entry};
   const Result<> copied = attempt([&] {
     progress.lines = read_lines(ring.entry);
     progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
+    progress.redo = committed_redo(ring, progress.lines.record);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);
     if (ring.entry.dataset) copy_blocks(progress, ring);
@@ -138,6 +155,7 @@ void Copier::copy_plain_bytes(Progress& progress, const Ring& ring, std::optiona
   target_.complete();
   progress.plain_bytes = decode_blank_start(layout_, ring.entry, progress.lines.deliveries)
                              .value_or(LineRange(0, extent.size).end);
+  if (!grant && progress.plain_bytes != 0) progress.version = read_version(ring.entry);
   copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
 }
 
@@ -145,9 +163,10 @@ Copier::Change Copier::change_since_copy(DomainIndex index) {
   const Progress& progress = progress_.at(index);
   const Ring ring{source_, layout_, progress.entry};
   if (!has_same_bytes(pool_, ring, target_, progress.plain_bytes)) return Change::other;
+  if (progress.plain_bytes != 0 && read_version(ring.entry) != progress.version) return Change::other;
   const Lines now = read_lines(ring.entry);
   const Lines& then = progress.lines;
-  if (phase_of(then.record.cargo) == Phase::redo) return Change::other;
+  if (!is_same_redo(committed_redo(ring, now.record), progress.redo)) return Change::other;
   if (now.head != then.head || now.deliveries != then.deliveries || now.dataset_heads != then.dataset_heads)
     return Change::other;
   const Position tail = committed_tail(ring, tail_of(now.record.cargo));
@@ -155,20 +174,38 @@ Copier::Change Copier::change_since_copy(DomainIndex index) {
   return now.record.cargo == then.record.cargo ? Change::none : Change::other;
 }
 
-void Copier::copy_catalogue() {
+// The root's version does not tell, since it stays odd from the start of a change whose maker has died.
+bool Copier::copy_catalogue() {
   highest_ = highest_index(source_, layout_);
   for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
     const Address first = stripe * layout_.stripe_bytes() + Layout::catalogue(0);
     copy_range(source_, {first, first + Layout::kCatalogueLines * kLineBytes}, target_, first);
   }
   copy_range(source_, {layout_.bucket(0), layout_.entry(highest_ + 1)}, target_, layout_.bucket(0));
+  default_protocol().post_new_domain(target_, layout_, kCatalogueIndex, {.cargo = {.value = highest_}});
+  target_.complete();
+  const auto has_the_tracked = [&](Fabric& fabric) {
+    const auto listed = attempt([&] { return list_domains(fabric, layout_); });
+    if (listed.is(Errc::corrupt)) return false;  // A copy can catch an entry halfway.
+    return std::ranges::equal(listed.value(), progress_, [](const DomainEntry& entry, const auto& tracked) {
+      return entry.index == tracked.first && is_same_extent(entry, tracked.second.entry);
+    });
+  };
+  return has_the_tracked(target_) && has_the_tracked(source_);
+}
+
+// The other domains' outcomes are in their own copies, so it needs no decider and promises nothing.
+void Copier::post_committed_redo(Progress& progress) {
+  Redo& redo = progress.redo.value();
+  redo.decider = 0;
+  redo.promises.clear();
+  post_redo({target_, layout_, progress.entry}, redo_area(target_, layout_, progress.entry.index), redo);
 }
 
 void Copier::write_locks() {
   const auto post_lock = [&](DomainIndex index, const Record& record) {
     default_protocol().post_new_domain(target_, layout_, index, record);
   };
-  post_lock(kCatalogueIndex, {.cargo = {.value = highest_}});
   for (DomainIndex index = 1; index <= highest_; ++index) {
     const auto found = progress_.find(index);
     if (found == progress_.end()) {
@@ -177,14 +214,15 @@ void Copier::write_locks() {
                 {.cargo = {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()}});
       continue;
     }
-    const Progress& progress = found->second;
+    Progress& progress = found->second;
     const Record& record = progress.lines.record;
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
-    post_lock(index,
-              {.epoch = record.holder_epoch(),
-               .dirty = record.dirty,
-               .cargo = {progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()}});
+    if (progress.redo) post_committed_redo(progress);
+    const Cargo cargo{progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()};
+    post_lock(index, {.epoch = record.holder_epoch(),
+                      .dirty = record.dirty,
+                      .cargo = with_phase(cargo, progress.redo ? Phase::redo : Phase::none)});
   }
   target_.complete();
 }

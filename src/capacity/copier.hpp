@@ -2,11 +2,15 @@
 //
 // Committed rows never change, so a column is copied a part at a time while its writers run, and a later
 // copy adds only what is new. A copy is exact if the domain stood still while it was made.
+//
+// A column's head and tail only grow, so they show whether it did. Plain bytes can change and change back, so
+// they have a Version. A transaction that is committed and not finished goes into the copy as a redo in
+// force.
 #pragma once
 
 #include <map>
 
-#include "column/ring.hpp"
+#include "column/redo.hpp"
 
 namespace fablock::detail {
 
@@ -31,8 +35,9 @@ class Copier {
   // What has happened to the domain since it was copied.
   Change change_since_copy(DomainIndex index);
 
-  // These come last, and the catalogue must stand still for the first.
-  void copy_catalogue();
+  // These come last. The first gives false unless the catalogue, and its copy, have just the tracked domains,
+  // where they were.
+  bool copy_catalogue();
   void write_locks();
 
  private:
@@ -42,6 +47,13 @@ class Copier {
     Line deliveries{};
     Line dataset_heads{};
   };
+  // Every hold that writes changes the record's line, and no two transactions start the redo area alike.
+  struct Version {
+    Line record{};
+    Line redo{};
+
+    bool operator==(const Version&) const = default;
+  };
   struct Progress {
     DomainEntry entry;
     Lines lines{};
@@ -50,14 +62,18 @@ class Copier {
     Bounds blocks{};
     std::uint64_t plain_bytes = 0;
     std::optional<Epoch> plain_in{};  // The grant whose bytes those are.
+    Version version{};                // Just before they were copied, if that was under no grant.
+    std::optional<Redo> redo{};
   };
 
   Lines read_lines(const DomainEntry& entry);
+  Version read_version(const DomainEntry& entry);
   void copy_rows(Progress& progress, const Ring& ring);
   void copy_blocks(Progress& progress, const Ring& ring);
   void copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant);
   template <class Ranges>
   void catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
+  void post_committed_redo(Progress& progress);
   void start_again(Progress& progress);
 
   Pool& pool_;
