@@ -1,5 +1,7 @@
 #include "catalogue/offer_space.hpp"
 
+#include <numeric>
+
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/redo_space.hpp"
@@ -112,10 +114,15 @@ std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
 }
 
 void post_no_offer_space(Fabric& fabric, const Layout& layout) {
+  std::vector<std::uint32_t> stripes(layout.geometry().stripes);
+  std::iota(stripes.begin(), stripes.end(), 0);
+  post_no_offer_space(fabric, layout, stripes);
+}
+
+void post_no_offer_space(Fabric& fabric, const Layout& layout, std::span<const std::uint32_t> stripes) {
   const auto clear = [&](Address line) { post_word(fabric, line, pages_in(layout, line).encode(0)); };
   clear(kShareLine);
-  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
-    clear(offers_line(layout, stripe));
+  for (const std::uint32_t stripe : stripes) clear(offers_line(layout, stripe));
 }
 
 void reserve_offer_space(Fabric& fabric, const Layout& layout) {

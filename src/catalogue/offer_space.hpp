@@ -32,6 +32,8 @@ std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout);
 
 // Starts the writes that say that nothing has been set aside.
 void post_no_offer_space(Fabric& fabric, const Layout& layout);
+// The same for some stripes. reserve_offer_space() then leaves the others' where it is.
+void post_no_offer_space(Fabric& fabric, const Layout& layout, std::span<const std::uint32_t> stripes);
 // Sets the space aside, unless it has been or there is no room. After a crash, another call goes on.
 void reserve_offer_space(Fabric& fabric, const Layout& layout);
 // What that stripe has set aside, even if others have not yet.

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include <fstream>
+#include <set>
+
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "fabric/locate.hpp"
@@ -24,24 +27,57 @@ struct RestoreArguments {
   bool json = false;
 };
 
-// It is added to, since an earlier restore may have saved rows there.
-void save_rows(const std::string& path, std::span<const TakenRow> rows) {
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (file.get() < 0) fail_errno("cannot save rows to " + path + ", so restore again with --save-to");
-  for (const TakenRow& row : rows) {
-    const Json saved{{"domain", row.domain},
-                     {"position", row.position},
-                     {"epoch", row.epoch},
-                     {"base64", base64(row.contents)}};
-    const std::string line = saved.dump() + '\n';
-    for (std::string_view rest = line; !rest.empty();) {
+// It is added to, since an earlier restore may have written there. A line that one left unfinished stays
+// apart.
+void add_durably(const std::string& path, const std::vector<Json>& objects) {
+  const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file.get() < 0) fail_errno("cannot save to " + path + ", so restore again with --save-to");
+  const auto add = [&](std::string_view rest) {
+    while (!rest.empty()) {
       const ssize_t written = write(file.get(), rest.data(), rest.size());
       if (written < 0) fail_errno(path);
       rest.remove_prefix(written);
     }
-  }
+  };
+  char last = 0;
+  if (pread(file.get(), &last, 1, lseek(file.get(), 0, SEEK_END) - 1) == 1 && last != '\n') add("\n");
+  for (const Json& object : objects) add(object.dump() + '\n');
   if (fsync(file.get()) != 0) fail_errno(path);
   sync_folder_of(path);
+}
+
+void save_rows(const std::string& path, std::span<const TakenRow> rows) {
+  std::vector<Json> objects;
+  for (const TakenRow& row : rows) {
+    Json& saved = objects.emplace_back(Json{{"domain", row.domain},
+                                            {"position", row.position},
+                                            {"epoch", row.epoch},
+                                            {"base64", base64(row.contents)}});
+    if (row.block) saved["block"] = true;
+  }
+  add_durably(path, objects);
+}
+
+// Keeps the losses until a restore has printed them.
+std::string losses_file(const std::string& rows_file, std::uint64_t table_id) {
+  return fmt::format("{}.losses-{:x}", rows_file, table_id);
+}
+
+void note_losses(const std::string& path, std::span<const Loss> losses) {
+  std::vector<Json> objects;
+  for (const Loss& loss : losses) objects.push_back(Json::array({loss.domain, loss.what}));
+  add_durably(path, objects);
+}
+
+// Adds those of any restore that was cut short.
+void recall_losses(const std::string& path, std::vector<Loss>& losses) {
+  std::set<Loss> known(losses.begin(), losses.end());
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    const Json noted = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!noted.is_array() || noted.size() != 2 || !noted[0].is_string() || !noted[1].is_string()) continue;
+    if (Loss loss{noted[0], noted[1]}; known.insert(loss).second) losses.push_back(std::move(loss));
+  }
 }
 
 // A region that refuses to be looked at is out of service already.
@@ -102,8 +138,16 @@ int restore(const RestoreArguments& arguments) {
                                    : region + ".taken-rows.jsonl";
   std::optional<std::string> saved_to;
   const auto save = [&](std::span<const TakenRow> rows) { save_rows(saved_to.emplace(path), rows); };
-  const Restored restored = restore_region(arguments.region, {arguments.above, save});
+  const auto note = [&](std::uint64_t table_id, std::span<const Loss> losses) {
+    note_losses(losses_file(path, table_id), losses);
+  };
+  Restored restored = restore_region(arguments.region, {arguments.above, save, note});
+  const std::string noted = losses_file(path, restored.table_id);
+  const std::size_t own = restored.losses.size();
+  recall_losses(noted, restored.losses);
+  if (restored.losses.size() > own && access(path.c_str(), F_OK) == 0) saved_to = path;
   report(arguments, restored, saved_to);
+  unlink(noted.c_str());
   return EX_OK;
 }
 

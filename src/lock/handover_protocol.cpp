@@ -12,17 +12,10 @@ namespace {
 
 class HandoverProtocol final : public Protocol {
  public:
-  // Slots are written too, so that zeros in one are damage and never "idle". The claim may stay garbage,
-  // since the first caller overwrites it unseen.
   void post_new_domain(Fabric& fabric, const Layout& layout, DomainIndex index,
                        const Record& record) const override {
-    const DomainLines lines = layout.domain(index);
-    Cell(lines.record(), layout.salt()).post_first(fabric, pack(record));
-    post_word(fabric, lines.door(), Sign::open_door(record).word());
-    post_line(fabric, lines.bell(), Bell().line());
-    for (Seat seat = 0; seat < layout.seats(); ++seat) {
-      Cell(lines.slot(seat), layout.salt()).post_first(fabric, pack(Slot{}));
-    }
+    Cell(layout.domain(index).record(), layout.salt()).post_first(fabric, pack(record));
+    post_lines_of_free_lock(fabric, layout, index, record);
   }
 
   std::vector<std::unique_ptr<DomainLock>> open(Member& member,
@@ -101,6 +94,17 @@ class HandoverProtocol final : public Protocol {
 };
 
 }  // namespace
+
+// Slots are written too, so that zeros in one are damage and never "idle". The claim may stay garbage, since
+// the first caller overwrites it unseen.
+void post_lines_of_free_lock(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record) {
+  const DomainLines lines = layout.domain(index);
+  post_word(fabric, lines.door(), Sign::open_door(record).word());
+  post_line(fabric, lines.bell(), Bell().line());
+  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+    Cell(lines.slot(seat), layout.salt()).post_first(fabric, pack(Slot{}));
+  }
+}
 
 const Protocol& default_protocol() {
   // Never destroyed: a table may outlive it while the process exits.

@@ -128,5 +128,7 @@ class Protocol {
 
 // The library's own lock.
 const Protocol& default_protocol();
+// What its post_new_domain() writes beside the record.
+void post_lines_of_free_lock(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record);
 
 }  // namespace fablock::detail

@@ -16,6 +16,21 @@ std::uint64_t header_checksum(const Store& store, Bytes lines) {
   return hash(lines.subspan(sizeof(BlockHeader::checksum)), store.seed());
 }
 
+std::vector<std::byte> sealed_header(const Store& store, const Block& block) {
+  std::vector<std::byte> lines(header_bytes(block.chunks.size()));
+  std::memcpy(lines.data(), static_cast<const BlockHeader*>(&block), sizeof(BlockHeader));
+  std::memcpy(&lines[sizeof(BlockHeader)], block.chunks.data(), block.chunks.size() * sizeof(Chunk));
+  const std::uint64_t checksum = header_checksum(store, lines);
+  std::memcpy(lines.data(), &checksum, sizeof checksum);
+  return lines;
+}
+
+Block decode_block(const Store& store, Bytes lines) {
+  Block block{load_as<BlockHeader>(lines.data()), std::vector<Chunk>(store.shape.size())};
+  std::memcpy(block.chunks.data(), &lines[sizeof(BlockHeader)], block.chunks.size() * sizeof(Chunk));
+  return block;
+}
+
 using Parts = std::array<Bytes, 3>;
 
 Parts parts_of(const Array& array) {
@@ -119,9 +134,8 @@ void request_header(const Store& store, Position at) {
 std::optional<Block> load_header(const Store& store, Position at) {
   std::vector<std::byte> lines(header_bytes(store.shape.size()));
   store.load(at * kLineBytes, lines);
-  Block block{load_as<BlockHeader>(lines.data()), std::vector<Chunk>(store.shape.size())};
+  Block block = decode_block(store, lines);
   if (block.position != at || block.checksum != header_checksum(store, lines)) return {};
-  std::memcpy(block.chunks.data(), &lines[sizeof(BlockHeader)], block.chunks.size() * sizeof(Chunk));
   return block;
 }
 
@@ -131,12 +145,19 @@ Block read_block(const Store& store, Position at) {
 }
 
 void post_header(const Store& store, const Block& block) {
-  std::vector<std::byte> lines(header_bytes(block.chunks.size()));
-  std::memcpy(lines.data(), static_cast<const BlockHeader*>(&block), sizeof(BlockHeader));
-  std::memcpy(&lines[sizeof(BlockHeader)], block.chunks.data(), block.chunks.size() * sizeof(Chunk));
-  const std::uint64_t checksum = header_checksum(store, lines);
-  std::memcpy(lines.data(), &checksum, sizeof checksum);
-  store.post(block.position, lines);
+  store.post(block.position, sealed_header(store, block));
+}
+
+Block read_unverified(const Store& store, Position at) {
+  std::vector<std::byte> lines(header_bytes(store.shape.size()));
+  request_header(store, at);
+  store.log.fabric.fence();
+  store.load(at * kLineBytes, lines);
+  return decode_block(store, lines);
+}
+
+std::uint64_t seal_of(const Store& store, const Block& block) {
+  return load_as<BlockHeader>(sealed_header(store, block).data()).checksum;
 }
 
 void extend(Manifest& manifest, const BlockHeader& block) {

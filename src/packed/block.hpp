@@ -55,6 +55,9 @@ std::optional<Block> load_header(const Store& store, Position at);
 Block read_block(const Store& store, Position at);
 // Starts the write of the header and the directory, and seals them.
 void post_header(const Store& store, const Block& block);
+// What lies there, which may be anything, and the checksum that post_header() would give a block.
+Block read_unverified(const Store& store, Position at);
+std::uint64_t seal_of(const Store& store, const Block& block);
 // Takes in a block that starts at the manifest's tail.
 void extend(Manifest& manifest, const BlockHeader& block);
 

@@ -1,56 +1,133 @@
 #include "restore/bounds.hpp"
 
-#include "column/damage.hpp"
 #include "column/gaps.hpp"
+#include "restore/survey.hpp"
 
 namespace fablock::detail {
 namespace {
 
-using LineBytes = std::array<std::byte, kLineBytes>;
+using Frames = std::vector<FoundFrame>;
 
-}  // namespace
+bool has_first_row(const Ring& ring, Position origin, const Testimony& said) {
+  if (!said.head.mended || said.head.mended < origin || ring.capacity() == 0) return false;
+  DomainEntry entry = ring.entry;
+  entry.origin = origin;
+  const Ring placed{ring.fabric, ring.layout, entry};
+  std::array<std::byte, kLineBytes> line;
+  placed.read(*said.head.mended, line);
+  return identify(placed, *said.head.mended, said.tail.value_or(kMaxPosition), line).has_value();
+}
 
-Position find_tail(const Ring& ring, Position head) {
-  constexpr std::uint64_t kLongestDamage = 4096;
-  Position tail = head;
-  for (std::uint64_t used = 0; used < ring.capacity();) {
-    LineBytes line;
-    ring.read(tail, line);
-    const Position limit = tail + std::min(kLongestDamage, ring.capacity() - used);
-    const std::optional<Position> after_gap = identify(ring, tail, kMaxPosition, line);
-    const Position start = after_gap ? *after_gap : next_header(ring, {head, limit}, tail);
-    const auto header = read_header(ring, start);
-    if (!header || header->promises) break;
-    used += (start - tail) % ring.capacity() + frame_lines(header->size);
-    tail = start + frame_lines(header->size);
+// The highest origin that puts the first row or the last where it lies.
+std::optional<Position> origin_by_rows(Pool& pool, const Ring& ring, const Testimony& said) {
+  if (ring.capacity() == 0) return {};
+  const Position head = said.head.mended.value_or(said.origin.mended.value_or(0));
+  const Position tail = said.tail.value_or(said.floor + kGapGrid);
+  std::optional<Position> origin;
+  for_each_whole_frame(pool, ring, 0, ring.capacity(), [&](std::uint64_t place, Bytes frame) {
+    const auto lies_at = [&](Position at) {
+      if (!decode_header(ring, at, frame)) return false;
+      const Position first = std::min(at, said.head.intact.value_or(at - std::min(at, ring.capacity())));
+      const std::uint64_t lap_start = (at - place) % ring.capacity();
+      origin = first < lap_start ? lap_start : first - (first - lap_start) % ring.capacity();
+      return true;
+    };
+    const Position last = tail - std::min(tail, frame.size() / kLineBytes);
+    if (!origin && !any_across_gaps(ring, head, tail, lies_at))
+      any_across_gaps(ring, distance_without_gaps(ring, 0, last), last, lies_at);
+  });
+  return origin;
+}
+
+// With no record, the rows may be many laps past all that is known, or past the last restore's gap.
+Frames find_rows_anywhere(Pool& pool, const Ring& ring, Position known, Position floor) {
+  const Position lifted = same_place_from(ring, known, floor / kGapGrid * kGapGrid);
+  Frames rows = find_rows(pool, ring, known);
+  if (rows.empty() && lifted != known) rows = find_rows(pool, ring, lifted);
+  // One row's position leads to the others'.
+  return rows.empty() ? rows : find_rows(pool, ring, rows.back().position);
+}
+
+// A crashed writer may have left rows further on, but no committed row follows one of a later epoch. Those
+// that a restore wrote have none.
+Position end_of_last_row(const Frames& rows, Position lowest) {
+  Position tail = lowest;
+  Epoch epoch = 0;
+  for (const FoundFrame& row : rows) {
+    if (row.position < tail || (row.header.epoch != 0 && row.header.epoch < epoch)) continue;
+    epoch = std::max(epoch, row.header.epoch);
+    tail = row.end();
   }
   return tail;
 }
 
-Position find_head(const Ring& ring, Position lowest, Position tail) {
-  if (ring.capacity() == 0) return tail;
-  LineBytes line;
-  ring.read(lowest, line);
-  if (may_have_gaps(lowest, tail) && read_header(ring, lowest)) return lowest;
-  Position head = tail;
-  while (head > lowest) {
-    ring.read(head - 1, line);
-    const std::uint64_t lines = frame_lines(decode_trailer(line).size);
-    if (lines > head - lowest || tail - head + lines > ring.capacity() || !read_header(ring, head - lines))
-      break;
-    head -= lines;
-  }
-  return head;
+// The start of the first row that the ring can hold together with that tail.
+Position first_row(const Ring& ring, const Frames& rows, Position lowest, Position tail) {
+  const auto first = std::ranges::find_if(rows, [&](const FoundFrame& row) {
+    return lowest <= row.position && row.end() <= tail &&
+           distance_without_gaps(ring, row.position, tail) <= ring.capacity();
+  });
+  const Position start = first == rows.end() ? tail : first->position;
+  // A reader may be waiting on the near side of a gap.
+  return distance_without_gaps(ring, lowest, start) == 0 ? lowest : start;
 }
 
-Position find_origin(const Ring& ring, const Bounds& bounds) {
-  if (bounds.head == bounds.tail) return bounds.head;
-  for (std::uint64_t place = 0; place < ring.capacity() && place <= bounds.head; ++place) {
-    LineBytes line;
-    ring.read(ring.entry.origin + place, line);
-    if (decode_header(ring, bounds.head, line)) return bounds.head - place;
+// For a head that is not intact. `rows` has those from `lowest` on.
+Position find_head(Pool& pool, const Ring& ring, const Testimony& said, const Frames& rows,
+                   const Bounds& widest, Losses& losses) {
+  const Position first = first_row(ring, rows, widest.head, widest.tail);
+  const Position mended = std::max(said.head.mended.value_or(kMaxPosition), widest.head);
+  if (mended <= widest.tail) {
+    if (distance_without_gaps(ring, std::min(mended, first), std::max(mended, first)) == 0) return mended;
+    const bool starts_a_row = first_row(ring, rows, mended, widest.tail) == mended;
+    if (said.erasing && starts_a_row) {
+      for_each_row(pool, ring, first, distance_without_gaps(ring, first, mended),
+                   [&](const FoundFrame& row, const FrameBody& body) { losses.take(ring.entry, row, body); });
+      losses.name(ring.entry.name, "its head was damaged, and most likely at position ", mended,
+                  "; the rows before that were saved, though they had probably been dropped");
+      return mended;
+    }
   }
-  return bounds.head;
+  losses.name(ring.entry.name, "its head was damaged, so it now starts at its first intact row, at position ",
+              first);
+  return first;
+}
+
+}  // namespace
+
+// An intact origin may be wrong too: format 2's restores moved it, and it lies on another stripe.
+Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said) {
+  const std::optional<Position> origin = said.origin.mended;
+  if (origin && (origin == said.tail || has_first_row(ring, *origin, said))) return *origin;
+  const std::optional<Position> end = said.tail ? said.tail : said.head.intact;
+  if (said.plain && end) return *end;
+  const bool may_have_rows = !said.tail || said.tail != said.head.intact;
+  const auto by_rows = may_have_rows ? origin_by_rows(pool, ring, said) : std::nullopt;
+  const Position highest = std::min(said.head.intact.value_or(kMaxPosition), end.value_or(kMaxPosition));
+  const auto fits = [&](Position at) {
+    return (std::max(at, *by_rows) - std::min(at, *by_rows)) % ring.capacity() == 0;
+  };
+  if (origin && origin <= highest && (!by_rows || fits(*origin))) return *origin;
+  return by_rows.value_or(end ? highest : 0);
+}
+
+Bounds salvage_bounds(Pool& pool, const Ring& ring, const Testimony& said, Losses& losses) {
+  const Position origin = ring.entry.origin;
+  if (said.plain && said.tail.value_or(origin) == origin) return {origin, origin};
+
+  const Position lowest = std::max({origin, said.deliveries.head, said.head.intact.value_or(0)});
+  // A head that is newer than the record has dropped all that the record knows.
+  Position tail = std::max({lowest, said.tail.value_or(0), said.deliveries.tail});
+  const auto is_lapped = [&] { return distance_without_gaps(ring, lowest, tail) > ring.capacity(); };
+  if (said.tail && said.head.intact && !is_lapped()) return {lowest, tail};
+
+  const Frames rows =
+      said.tail ? find_rows(pool, ring, tail) : find_rows_anywhere(pool, ring, tail, said.floor);
+  if (!said.tail) tail = std::max(tail, end_of_last_row(rows, lowest));
+  if (tail == origin) return {origin, origin};
+  if (!said.head.intact) return {find_head(pool, ring, said, rows, {lowest, tail}, losses), tail};
+  // A head that is older than the record may have been lapped.
+  return {is_lapped() ? first_row(ring, rows, lowest, tail) : lowest, tail};
 }
 
 }  // namespace fablock::detail

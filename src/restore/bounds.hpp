@@ -1,16 +1,29 @@
-// Works out from a column's rows what its damaged lines no longer say. A row's checksum covers its position,
-// and dropped rows have been erased.
+// Works out where a column's rows are, from lines that may be damaged or of different ages. A check of 12
+// bits is too short to say which bit has flipped, so a mended word stands only if the frames bear it out.
 #pragma once
 
 #include "column/ring.hpp"
+#include "restore/losses.hpp"
 
 namespace fablock::detail {
 
-// The end of the last intact row that follows `head`.
-Position find_tail(const Ring& ring, Position head);
-// The start of the rows that lead up to `tail`. No row before `lowest` counts.
-Position find_head(const Ring& ring, Position lowest, Position tail);
-// An origin that puts the rows where they are.
-Position find_origin(const Ring& ring, const Bounds& bounds);
+struct Witness {
+  std::optional<Position> intact{};
+  std::optional<Position> mended{};  // The same, or else what one flipped bit would have made this word from.
+};
+
+struct Testimony {
+  Witness origin{};
+  Witness head{};
+  std::optional<Position> tail{};
+  Deliveries deliveries{};
+  bool plain = false;    // Its count of unwritten bytes shows that some have been written.
+  bool erasing = false;  // Dropped rows may still be in the ring.
+  Position floor = 0;    // The root's.
+};
+
+// These write nothing. The first ignores the origin of the ring's entry, and the second needs it to be right.
+Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said);
+Bounds salvage_bounds(Pool& pool, const Ring& ring, const Testimony& said, Losses& losses);
 
 }  // namespace fablock::detail

@@ -1,75 +1,46 @@
 #include "restore/dataset.hpp"
 
-#include "catalogue/erase.hpp"
 #include "column/scan.hpp"
 #include "packed/packer.hpp"
 #include "packed/upkeep.hpp"
+#include "restore/blocks.hpp"
+#include "restore/mend.hpp"
 
 namespace fablock::detail {
 namespace {
 
-constexpr std::uint64_t kBytesPerRead = 1 << 20;
-
-template <class Read>
-bool is_intact(Read&& read) {
-  const auto result = attempt(read);
-  if (!result.is(Errc::corrupt)) result.value();
-  return bool(result);
+bool is_among(std::span<const Block> sorted, const Block& block) {
+  return std::ranges::binary_search(sorted, block.position, {}, &Block::position);
 }
 
-// Any that has an intact header, whichever lap it is from, in order of position.
-std::vector<Block> find_every_block(Pool& pool, const Store& store) {
-  std::vector<Block> found;
-  const AddressRange ring = store.ranges(0, store.capacity()).front();
-  std::vector<std::byte> lines;
-  for (AddressRange left = ring; left.begin < left.end;) {
-    const AddressRange written = next_written(pool, store.log.fabric, left);
-    const std::uint64_t place = (written.begin - ring.begin) / kLineBytes * kLineBytes;
-    lines.resize(std::min(kBytesPerRead, ring.end - ring.begin - place));
-    store.request(place, lines.size());
-    store.log.fabric.fence();
-    store.load(place, lines);
-    for (std::uint64_t offset = 0; offset < lines.size(); offset += kLineBytes) {
-      const auto header = load_as<BlockHeader>(&lines[offset]);
-      const bool plausible = header.rows != 0 && header.position <= kMaxPosition &&
-                             header.position % store.capacity() == (place + offset) / kLineBytes;
-      if (auto block = plausible ? find_block(store, header.position) : std::nullopt)
-        found.push_back(*std::move(block));
-    }
-    left.begin = ring.begin + place + lines.size();
-  }
-  std::ranges::sort(found, {}, &Block::position);
-  return found;
-}
-
+// The heads fail their check from its first write until its last, so a second run comes back to it.
 class Mender {
  public:
-  Mender(Pool& pool, const Store& store, const Bounds& bounds, std::vector<std::string>& losses)
-      : pool_(pool), store_(store), bounds_(bounds), losses_(losses) {}
+  Mender(Pool& pool, const Store& store, const Bounds& bounds, Losses& losses, const MoveBounds& move)
+      : pool_(pool), store_(store), bounds_(bounds), losses_(losses), move_(move) {}
 
   void run() {
     is_intact([&] { old_heads_ = store_.read_heads(); });
     read_what_is_left_of_log();
-    const std::vector<Block> found = find_every_block(pool_, store_);
-    keep_whole_appends(committed_among(found));
-    spoil_the_rest(found);
+    const std::vector<Block> rest = choose_blocks();
     renumber_loose_rows();
-
-    Manifest manifest = relink();
-    const Position first = kept_.empty() ? 0 : kept_.front().position;
+    Manifest manifest = relink(store_, kept_);
+    if (kept_.empty()) manifest.tail = first_block();
+    const Position first = kept_.empty() ? manifest.tail : kept_.front().position;
     Heads heads{first_row(), first, first};
     report_gaps(heads.first_row);
+    losses_.keep();
+
+    begin();
+    spoil(rest);
+    for (const Block& block : kept_) {
+      if (block.checksum != seal_of(store_, block)) rewrite_header(store_, block);
+    }
     store_.erase(pool_, manifest.tail, first + store_.capacity());
-    BlockWriter writer(store_, heads, manifest, bounds_.tail);
-    const Result<> packed = attempt([&] { writer.add(log_); });
-    if (packed.is(Errc::column_full))
-      losses_.emplace_back("its latest rows were lost, for want of room to pack them");
-    if (!packed.is(Errc::column_full)) packed.value();
-    manifest = writer.manifest();
-    manifest.next_row = log_.end;
-    heads.written = manifest.tail;
+    const std::optional<Position> packed = pack_loose_rows(heads, manifest);
+    if (!packed) keep_rows_loose(heads, manifest);
+    heads.written = packed.value_or(manifest.tail);
     store_.write_heads(heads);
-    store_.log.publish(bounds_.tail, store_frame(store_.log, bounds_.tail, {}, encode_manifest(manifest)));
   }
 
  private:
@@ -82,13 +53,59 @@ class Mender {
     for (std::size_t index = 0; index < log_.frames.rows.size(); ++index) log_.note(store_.log.entry, index);
     std::erase_if(damage_, [&](const Bounds& stretch) { return stretch.head < log_.manifest_at; });
     if (!log_.manifest_at || !damage_.empty()) {
-      losses_.emplace_back(
-          "part of its log was lost, so its latest rows may be missing or have new numbers, and its last "
-          "batch may never have been confirmed");
+      losses_.name(store_.name(),
+                   "part of its log was lost, so its latest rows may be missing or have new numbers, and its "
+                   "last batch may never have been confirmed");
     }
   }
 
+  // Fills `kept_`, and gives the others. Those that have not been dropped are saved.
+  std::vector<Block> choose_blocks() {
+    auto [sealed, unsealed] = find_blocks(pool_, store_);
+    const auto is_spent = [&](const Block& block) {
+      return block.position < first_block() || !has_intact_chunks(store_, block);
+    };
+    std::vector<Block> intact = sealed;
+    std::erase_if(intact, is_spent);
+    std::erase_if(unsealed, is_spent);
+    for (const Block& block : half_rewritten(intact, unsealed)) {
+      rewrite_header(store_, block);
+      intact.push_back(block);
+    }
+    std::ranges::sort(intact, {}, &Block::position);
+    kept_ = blocks_to_keep(intact);
+
+    const auto is_kept = [&](const Block& block) { return is_among(kept_, block); };
+    for (std::vector<Block>* others : {&intact, &sealed}) {
+      others->insert(others->end(), unsealed.begin(), unsealed.end());
+      std::erase_if(*others, is_kept);
+    }
+    std::erase_if(intact, [&](const Block& block) { return block.end_row() <= first_row(); });
+    take_blocks(store_, intact, losses_);
+    return sealed;
+  }
+
+  // By a restore that was cut short. Its rows are still in the log.
+  bool is_packed_again(const Block& block) const {
+    return !log_.loose.empty() && block.commit <= bounds_.tail &&
+           distance_without_gaps(store_.log, block.commit, bounds_.tail) == 0;
+  }
+
+  // Those of `unsealed` whose checksums are what relinking gives them.
+  std::vector<Block> half_rewritten(std::vector<Block> intact, std::span<const Block> unsealed) const {
+    if (unsealed.empty()) return {};
+    intact.insert(intact.end(), unsealed.begin(), unsealed.end());
+    std::ranges::sort(intact, {}, &Block::position);
+    std::vector<Block> linked = blocks_to_keep(std::move(intact));
+    if (!is_intact([&] { relink(store_, linked); })) return {};
+    std::erase_if(linked, [&](const Block& block) {
+      return !is_among(unsealed, block) || seal_of(store_, block) != block.checksum;
+    });
+    return linked;
+  }
+
   bool may_be_committed(const Block& block) const {
+    if (is_packed_again(block)) return false;
     if (!log_.manifest_at) return true;
     if (block.position < log_.manifest.tail) return block.commit <= *log_.manifest_at;
     return std::ranges::any_of(damage_, [&](const Bounds& stretch) {
@@ -96,93 +113,66 @@ class Mender {
     });
   }
 
-  std::vector<Block> committed_among(std::vector<Block> blocks) const {
-    std::erase_if(blocks, [&](const Block& block) {
-      return (old_heads_ && block.position < old_heads_->first_block) || !may_be_committed(block) ||
-             !is_intact([&] { verify_block(store_, block); });
-    });
+  std::vector<Block> blocks_to_keep(std::vector<Block> blocks) const {
+    std::erase_if(blocks, [&](const Block& block) { return !may_be_committed(block); });
     const Position tail = blocks.empty() ? 0 : blocks.back().end();
     std::erase_if(blocks, [&](const Block& block) { return block.position + store_.capacity() < tail; });
-    return blocks;
+    return whole_appends(std::move(blocks));
   }
 
-  void keep_whole_appends(std::vector<Block> blocks) {
+  std::vector<Block> whole_appends(std::vector<Block> blocks) const {
+    std::vector<Block> kept;
     std::size_t whole = 0;
     for (Block& block : blocks) {
-      const Block* last = kept_.size() > whole ? &kept_.back() : nullptr;
+      const Block* last = kept.size() > whole ? &kept.back() : nullptr;
       const bool follows = last != nullptr && block.continues && block.commit == last->commit &&
                            block.first_row == last->end_row();
       if (!follows) {
-        kept_.resize(whole);
+        kept.resize(whole);
         // Only a drop may have taken the start of an append.
         if (block.continues &&
-            (!kept_.empty() || block.first_row > store_.read_first_row_if_intact().value_or(block.first_row)))
+            (!kept.empty() || block.first_row > store_.read_first_row_if_intact().value_or(block.first_row)))
           continue;
-        if (!kept_.empty() &&
-            (block.commit < kept_.back().commit || block.first_row < kept_.back().end_row()))
+        if (!kept.empty() && (block.commit < kept.back().commit || block.first_row < kept.back().end_row()))
           continue;
       }
-      if (!kept_.emplace_back(std::move(block)).continued) whole = kept_.size();
+      if (!kept.emplace_back(std::move(block)).continued) whole = kept.size();
     }
-    kept_.resize(whole);
-  }
-
-  // If this restore is cut short, the old manifest's links must not lead a reader to them.
-  void spoil_the_rest(std::span<const Block> found) const {
-    for (const Block& block : found) {
-      const bool between =
-          !kept_.empty() && block.position > kept_.front().position && block.position < kept_.back().position;
-      if (between && !std::ranges::binary_search(kept_, block.position, {}, &Block::position))
-        store_.erase(pool_, block.position, block.position + 1);
-    }
+    kept.resize(whole);
+    return kept;
   }
 
   // A row that may have had another number gets one that nobody has seen.
   void renumber_loose_rows() {
-    const auto position_of = [&](const LooseFrame& frame) { return log_.frames.rows[frame.index].position; };
-    std::erase_if(log_.loose, [&](const LooseFrame& frame) {
-      return !kept_.empty() && position_of(frame) < kept_.back().commit;
-    });
+    std::erase_if(log_.loose,
+                  [&](const LooseFrame& frame) { return row_of(frame).position < last_commit(); });
     const Position doubtful_from = !log_.manifest_at ? 0
                                    : damage_.empty() ? bounds_.tail
                                                      : damage_.front().head;
     const RowNumber seen = std::max({log_.end, kept_.empty() ? 0 : kept_.back().end_row(), first_row()});
-    log_.end = std::max(lowest_row_at(store_.log.entry, bounds_.tail), seen + 1);
+    log_.end = unseen_ = std::max(lowest_row_at(store_.log.entry, bounds_.tail), seen + 1);
     for (LooseFrame& frame : log_.loose) {
-      if (position_of(frame) >= doubtful_from)
+      if (row_of(frame).position >= doubtful_from)
         frame.first_row = std::exchange(log_.end, log_.end + frame.rows);
     }
   }
 
-  // Each block's length comes to cover whatever was lost after it.
-  Manifest relink() {
-    Manifest manifest;
-    for (std::size_t i = 0; i < kept_.size(); ++i) {
-      Block& block = kept_[i];
-      const std::uint64_t lines = i + 1 < kept_.size() ? kept_[i + 1].position - block.position : block.lines;
-      if (lines > std::numeric_limits<std::uint32_t>::max())
-        fail(Errc::corrupt, "the dataset '", store_.name(), "' has lost too long a stretch to be mended");
-      if (block.lines != lines || block.links != manifest.links) {
-        block.lines = lines;
-        block.links = manifest.links;
-        post_header(store_, block);
-      }
-      extend(manifest, block);
-    }
-    return manifest;
-  }
-
+  const Row& row_of(const LooseFrame& frame) const { return log_.frames.rows[frame.index]; }
+  Position last_commit() const { return kept_.empty() ? 0 : kept_.back().commit; }
+  Position first_block() const { return old_heads_ ? old_heads_->first_block : 0; }
   RowNumber first_row() const {
-    return store_.read_first_row_if_intact().value_or(kept_.empty() ? 0 : kept_.front().first_row);
+    return store_.read_first_row_if_intact().value_or(kept_.empty() ? store_.first_number()
+                                                                    : kept_.front().first_row);
   }
 
   void report_gaps(RowNumber from) {
     if (!store_.read_first_row_if_intact())
-      losses_.emplace_back("its first row's number was damaged, so some dropped rows may be back");
+      losses_.name(store_.name(), "its first row's number was damaged, so some dropped rows may be back");
     const auto go_on_at = [&](RowNumber next) {
-      if (from < next)
-        losses_.push_back(
-            text("it has no rows from ", from, " up to ", next, ", since no whole append is left there"));
+      if (from < next) {
+        losses_.name(store_.name(), "it has no rows from ", from, " up to ", next,
+                     ", since no whole append is left there");
+      }
     };
     for (const Block& block : kept_) {
       go_on_at(block.first_row);
@@ -191,15 +181,107 @@ class Mender {
     go_on_at(log_.manifest.next_row);
   }
 
+  // It also frees the log's room for another manifest.
+  void begin() {
+    if (old_heads_)
+      store_.write_heads({old_heads_->first_row, old_heads_->first_block, old_heads_->erased, 0});
+    move_({log_.manifest_at.value_or(bounds_.head), bounds_.tail});
+  }
+
+  // If this restore is cut short, neither a reader nor the next restore may take them for links in the chain.
+  void spoil(std::span<const Block> rest) const {
+    for (const Block& block : rest) {
+      if (block.position >= first_block()) store_.erase(pool_, block.position, block.position + 1);
+    }
+    make_durable(pool_, store_.log.fabric);
+  }
+
+  // Gives the blocks' new tail, unless there is no room.
+  std::optional<Position> pack_loose_rows(const Heads& heads, const Manifest& manifest) {
+    BlockWriter writer(store_, heads, manifest, bounds_.tail);
+    const Result<> packed = attempt([&] { writer.add(log_); });
+    if (packed.is(Errc::column_full)) return {};
+    packed.value();
+    commit_at_tail(writer.manifest());
+    return writer.manifest().tail;
+  }
+
+  void commit_at_tail(const Manifest& manifest) {
+    write_frame(bounds_.tail, encode_manifest(manifest));
+    make_durable(pool_, store_.log.fabric);
+    move_({bounds_.tail, bounds_.tail + kManifestLines});
+  }
+
+  // A full dataset's log is full too. So the manifest takes the place of the last one, and each damaged
+  // stretch after it is patched where it lies.
+  void keep_rows_loose(const Heads& heads, Manifest manifest) {
+    store_.erase(pool_, manifest.tail, heads.first_block + store_.capacity());
+    const std::optional<Position> at = place_of_last_manifest();
+    if (!at) return take_loose_rows(manifest);
+    make_durable(pool_, store_.log.fabric);
+    const bool intact = at == log_.manifest_at;
+    manifest.next_row = intact ? log_.manifest.next_row : unseen_;
+    // The token of the append that it committed goes by its epoch.
+    if (!intact || encode_manifest(manifest) != encode_manifest(log_.manifest))
+      write_frame(*at, encode_manifest(manifest), intact ? read_header(store_.log, *at).value().epoch : 0);
+    for (const Bounds& stretch : damage_) {
+      const Position from = std::max(stretch.head, *at + kManifestLines);
+      const std::uint64_t lines =
+          from < stretch.tail ? distance_without_gaps(store_.log, from, stretch.tail) : 0;
+      if (lines != 0) write_frame(from, encode_patch(lines, unseen_));
+    }
+    make_durable(pool_, store_.log.fabric);
+    move_({*at, bounds_.tail});
+  }
+
+  // Empty if it cannot be told, or rows lie before it.
+  std::optional<Position> place_of_last_manifest() const {
+    if (log_.manifest_at >= last_commit()) return log_.manifest_at;
+    for (const Bounds& stretch : damage_) {
+      const Position at = std::max(stretch.head, last_commit());
+      if (at > row_of(log_.loose.front()).position) break;
+      if (at < stretch.tail && distance_without_gaps(store_.log, at, stretch.tail) >= kManifestLines)
+        return at;
+    }
+    return {};
+  }
+
+  void take_loose_rows(Manifest manifest) {
+    for (const LooseFrame& frame : log_.loose) {
+      const Bytes contents = log_.frames[frame.index];
+      losses_.take(
+          {store_.name(), row_of(frame).position, row_of(frame).epoch, {contents.begin(), contents.end()}});
+    }
+    losses_.name(store_.name(), "took out its latest rows, for want of room to pack them");
+    losses_.keep();
+    manifest.next_row = log_.end;
+    commit_at_tail(manifest);
+  }
+
+  void write_frame(Position at, Bytes contents, Epoch epoch = 0) const {
+    store_.log.publish(at, store_frame(store_.log, at, {.epoch = epoch}, contents));
+  }
+
   Pool& pool_;
   const Store& store_;
   const Bounds bounds_;
-  std::vector<std::string>& losses_;
+  Losses& losses_;
+  const MoveBounds& move_;
   std::optional<Heads> old_heads_;
   Log log_;
   std::vector<Bounds> damage_;  // In the log, after its last intact manifest.
   std::vector<Block> kept_;
+  RowNumber unseen_ = 0;  // No row has had this number, or a higher one.
 };
+
+// A later restore must not take them for blocks whose manifest was lost.
+void take_out_blocks_past_tail(Pool& pool, const Store& store, Position tail, Losses& losses) {
+  std::vector<Block> blocks = find_blocks(pool, store).sealed;
+  std::erase_if(blocks, [&](const Block& block) { return block.position < tail; });
+  take_blocks(store, blocks, losses);
+  losses.keep();
+  store.erase(pool, tail, store.read_heads().first_block + store.capacity());
+}
 
 }  // namespace
 
@@ -208,18 +290,14 @@ RowNumber end_of_rows(const Ring& log, const Bounds& bounds) {
   return read ? read->end : 0;
 }
 
-bool mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, std::vector<std::string>& losses) {
+void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& losses, const MoveBounds& move) {
   std::shared_ptr<const StoredShape> stored;
-  if (!is_intact([&] { stored = StoredShape::read(log); })) {
-    losses.emplace_back("both copies of its schema are damaged, so it can only be removed");
-    return false;
-  }
+  if (!is_intact([&] { stored = StoredShape::read(log); }))
+    return losses.name(log.entry.name, "both copies of its schema are damaged, so it can only be removed");
   const Store store(log, *stored);
   if (!store.has_both_copies_of_shape()) store.write_shape();
-  if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses).run(), true;
-  // A later restore must not take what lies past the tail for blocks whose manifest was lost.
-  store.erase(pool, read_log(log, bounds).manifest.tail, store.read_heads().first_block + store.capacity());
-  return false;
+  if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses, move).run();
+  take_out_blocks_past_tail(pool, store, read_log(log, bounds).manifest.tail, losses);
 }
 
 }  // namespace fablock::detail

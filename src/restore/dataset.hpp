@@ -2,15 +2,18 @@
 #pragma once
 
 #include "packed/log.hpp"
+#include "restore/losses.hpp"
 
 namespace fablock::detail {
 
 // The end of its rows, or 0 if damage hides that. Positions must be raised above it: see lowest_row_at().
 RowNumber end_of_rows(const Ring& log, const Bounds& bounds);
 
+// Gives the log that tail, and then that head, durably.
+using MoveBounds = std::function<void(const Bounds&)>;
+
 // Comes after the log's positions have jumped. If anything is damaged or missing, it keeps each append that
-// is still whole, stores a manifest of them at the log's tail, and gives true. That manifest is then all the
-// log.
-bool mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, std::vector<std::string>& losses);
+// is still whole, under a new manifest.
+void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& losses, const MoveBounds& move);
 
 }  // namespace fablock::detail

@@ -6,86 +6,161 @@
 #include "catalogue/change.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "restore/extents.hpp"
 #include "restore/mend.hpp"
+#include "restore/records.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// Damage to a tag looks like an unfinished write, so a whole record that is one bit away comes first.
-std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored) {
-  const auto look = [&](const Line& line, bool may_be_torn) -> std::optional<Record> {
-    Cell cell(layout.domain(index).record(), layout.salt());
-    auto bits = cell.look_at(line);
-    if (!bits && may_be_torn) bits = cell.look_at(line);
-    return bits ? std::optional(unpack<Record>(*bits)) : std::nullopt;
-  };
-  if (auto whole = decode_mended(stored, [&](const Line& line) { return look(line, false); })) return whole;
-  const auto torn = attempt([&] { return look(stored, true); });
-  return torn ? *torn : std::nullopt;
-}
+constexpr std::uint64_t kMostGenerations = 1 << 20;
 
-// The record's stamp has the low bits of the generation, and the name's checksum tells the rest.
-std::optional<EntryState> state_from_stamp(const Layout& layout, DomainIndex index, const Line& name,
-                                           std::uint32_t stamp) {
-  constexpr std::uint64_t kMostGenerations = 1 << 20;
-  constexpr std::uint64_t kHalfCircle = 1 << (Cargo::kStampBits - 1);
-  for (std::uint64_t generation = stamp % kHalfCircle; generation < kMostGenerations;
-       generation += kHalfCircle) {
-    if (const auto entry = decode_name(layout, index, generation, name))
-      return EntryState{.live = entry->stamp() == stamp, .generation = generation};
+// The record's stamp has the low bits of the generation, and a line's checksum tells the rest.
+template <class Decode>
+std::optional<DomainEntry> decode_by_stamp(std::uint32_t stamp, std::uint64_t lowest, Decode&& decode) {
+  constexpr std::uint64_t kQuarterCircle = 1 << (Cargo::kStampBits - 2);
+  for (std::uint64_t ahead = (stamp - lowest) % kQuarterCircle; ahead < kMostGenerations;
+       ahead += kQuarterCircle) {
+    if (auto entry = decode(lowest + ahead)) return entry;
   }
   return {};
 }
 
+// What a domain's own stripe says of it.
+struct OwnLines {
+  OwnLines(const Layout& layout, DomainIndex index, const Line& record_line, const Line& deliveries,
+           std::uint64_t lowest_generation)
+      : record(salvage_record(layout, index, record_line)) {
+    const auto decode = [&](std::uint64_t generation) {
+      return decode_extent_copy(layout, index, generation, deliveries);
+    };
+    entry = decode(lowest_generation);
+    if (!entry && record) entry = decode_by_stamp(record->cargo.stamp, lowest_generation, decode);
+  }
+
+  std::optional<Record> record;
+  std::optional<DomainEntry> entry;  // With no name and no origin.
+};
+
+DomainIndex recorded_highest_index(Fabric& fabric, const Layout& layout) {
+  const auto record =
+      salvage_record(layout, kCatalogueIndex, read_line(fabric, layout.domain(kCatalogueIndex).record()));
+  return record ? std::min<std::uint64_t>(tail_of(record->cargo), layout.geometry().domains) : 0;
+}
+
 class Salvager {
  public:
-  Salvager(Fabric& fabric, const Layout& layout) : fabric_(fabric), layout_(layout), view_(fabric, layout) {}
+  Salvager(Pool& pool, Fabric& fabric, const Layout& layout, Losses& losses)
+      : pool_(pool), fabric_(fabric), layout_(layout), losses_(losses), view_(fabric, layout) {}
 
   Salvage run() && {
+    recorded_ = recorded_highest_index(fabric_, layout_);
     found_.highest = salvage_highest_index(fabric_, layout_);
     if (const Result<Root> root = attempt([&] { return read_root(fabric_, layout_); });
         !root.is(Errc::corrupt))
       found_.root = *root;
     view_.prefetch_entries(found_.highest);
-    std::vector<Address> records;
+    std::vector<Address> lines;
     for (DomainIndex index = 1; index <= found_.highest; ++index)
-      records.push_back(layout_.domain(index).record());
-    view_.prefetch(records);
+      lines.insert(lines.end(), {layout_.domain(index).record(), delivery_line(layout_, index)});
+    view_.prefetch(lines);
     for (DomainIndex index = 1; index <= found_.highest; ++index) read_entry(index);
+    choose_extents(pool_, fabric_, layout_, found_.domains, losses_);
     drop_conflicts();
-    found_.offers_intact = offers_are_intact();
+    keep_sound_offers();
+    spare_reused_pages();
     return std::move(found_);
   }
 
  private:
   void read_entry(DomainIndex index) {
-    const Line& first = view_.line(state_line(layout_, index));
-    const Line& second = view_.line(name_line(layout_, index));
-    const auto record = salvage_record(layout_, index, view_.line(layout_.domain(index).record()));
-    auto state = decode_mended(
-        first, [&](const Line& line) { return std::optional(decode_state(layout_, index, line)); });
-    if (!state && record) state = state_from_stamp(layout_, index, second, record->cargo.stamp);
-    if (state && !state->live) return found_.vacant.emplace_back(index, *state), void();
+    auto state = decode_mended(view_.line(state_line(layout_, index)), [&](const Line& line) {
+      return std::optional(decode_state(layout_, index, line));
+    });
+    const OwnLines own(layout_, index, view_.line(layout_.domain(index).record()),
+                       view_.line(delivery_line(layout_, index)), state ? state->generation : 0);
+    if (!state && own.record) state = state_from_stamp(index, own.record->cargo);
+    if (own.entry && (!state || own.entry->generation > state->generation)) {
+      if (const auto old = state && state->live ? read_name(index, *state, true) : std::nullopt)
+        losses_.name(old->name, "it was deleted after its entry was last stored");
+      return has_contents(own) ? keep_unnamed(own)
+                               : vacate(index, {.generation = own.entry->generation}, own);
+    }
+    if (state && !state->live) return vacate(index, *state, own);
 
+    const bool copied = state && own.entry && own.entry->generation == state->generation;
+    if (auto entry = state ? read_name(index, *state, copied) : std::nullopt)
+      return keep(*std::move(entry), own, copied);
+    if (copied) return keep_unnamed(own);
     // With no state, the next generation must be one that the index cannot have had.
     const std::uint64_t generation =
-        state ? state->generation : (record ? record->epoch : 0) / 256 + (1 << 20);
-    auto entry =
-        decode_mended(state && state->moved ? with_staged_extent(first, second) : second,
-                      [&](const Line& line) { return decode_name(layout_, index, generation, line); });
-    if (!entry) {
-      return drop({.name = {}, .index = index, .generation = generation},
-                  text("catalogue entry ", index, " is past mending, and any domain that it had is lost"));
-    }
-    const auto origin = decode_origin(layout_, *entry, first);
-    entry->origin = origin.value_or(0);
-    found_.domains.push_back({*std::move(entry), origin.has_value(), record});
+        state ? state->generation : (own.record ? own.record->epoch : 0) / 256 + kMostGenerations;
+    if (!state && index > recorded_ && recorded_ != 0) return vacate(index, {.generation = generation}, own);
+    drop({.name = {}, .index = index, .generation = generation},
+         text("catalogue entry ", index, " is past mending, and any domain that it had is lost"));
   }
 
-  void drop(const DomainEntry& entry, std::string why) {
-    found_.vacant.emplace_back(entry.index, EntryState{.generation = entry.generation});
-    found_.dropped.push_back(entry.index);
-    found_.losses.push_back({entry.name, std::move(why)});
+  std::optional<EntryState> state_from_stamp(DomainIndex index, const Cargo& cargo) {
+    const auto entry = decode_by_stamp(cargo.stamp, 0, [&](std::uint64_t generation) {
+      return decode_name(layout_, index, generation, view_.line(name_line(layout_, index)));
+    });
+    if (!entry) return {};
+    return EntryState{.live = entry->owns(cargo), .generation = entry->generation};
+  }
+
+  // The name's checksum is in both lines. During a growth the second goes with another extent, so it serves
+  // only if the domain's own stripe can put that right.
+  std::optional<DomainEntry> read_name(DomainIndex index, const EntryState& state, bool copied) {
+    const Line name = view_.line(name_line(layout_, index));
+    const Line staged = with_staged_extent(view_.line(state_line(layout_, index)), name);
+    const auto decode = [&](const Line& stored) {
+      return decode_mended(
+          stored, [&](const Line& line) { return decode_name(layout_, index, state.generation, line); });
+    };
+    if (auto entry = decode(state.moved ? staged : name)) return entry;
+    if (!copied && (state.moved || state.erasing)) return {};
+    return decode(state.moved ? name : staged);
+  }
+
+  // A creation that was cut short also leaves lines that no entry accounts for.
+  bool has_contents(const OwnLines& own) {
+    const DomainEntry& entry = own.entry.value();
+    if (own.record && !entry.owns(own.record->cargo)) return false;
+    const Result<bool> untouched = attempt([&] {
+      return own.record &&
+             decode_blank_start(layout_, entry, view_.line(delivery_line(layout_, entry.index))) == 0U &&
+             decode_head(layout_, entry, view_.line(head_line(layout_, entry.index))) ==
+                 tail_of(own.record->cargo);
+    });
+    return untouched.is(Errc::corrupt) || !*untouched;
+  }
+
+  void keep(DomainEntry entry, const OwnLines& own, bool copied) {
+    const Line& line = view_.line(state_line(layout_, entry.index));
+    const auto decode = [&](const Line& state) { return decode_origin(layout_, entry, state); };
+    const Witness origin{decode(line), decode_mended(line, decode)};
+    entry.origin = origin.mended.value_or(0);
+    found_.domains.push_back({std::move(entry), origin, own.record});
+    if (copied) found_.domains.back().copied = own.entry.value().extent;
+  }
+
+  void keep_unnamed(const OwnLines& own) {
+    DomainEntry entry = own.entry.value();
+    entry.name = text("recovered-", entry.index, '-', entry.generation);
+    losses_.name({}, "the name of catalogue entry ", entry.index, " is lost, so its domain is now called '",
+                 entry.name, "'");
+    keep(std::move(entry), own, true);
+  }
+
+  void vacate(DomainIndex index, const EntryState& state, const OwnLines& own) {
+    const DomainEntry gone{.name = {}, .generation = state.generation};
+    const bool known = own.record && own.record->cargo.stamp == gone.vacant_stamp();
+    found_.vacant.push_back({index, state, known ? tail_of(own.record->cargo) : 0});
+  }
+
+  void drop(const DomainEntry& entry, const std::string& why) {
+    found_.vacant.push_back({entry.index, {.generation = entry.generation}, kMaxPosition});
+    losses_.name(entry.name, why);
   }
 
   // False if the pages are outside the stripe's data, or already taken.
@@ -119,55 +194,82 @@ class Salvager {
     std::ranges::sort(found_.domains, {}, [](const SalvagedDomain& domain) { return domain.entry.index; });
   }
 
-  bool offers_are_intact() {
-    const Result<bool> intact = attempt([&] {
-      const bool ready = has_reserved_space(fabric_, layout_);
-      for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
-        const Extent offers = reserved_on(fabric_, layout_, stripe);
-        if (offers.size == 0 ? ready : !take_pages(offers, stripe)) return false;
-      }
-      return true;
-    });
-    return !intact.is(Errc::corrupt) && *intact;
+  // That space has the redo areas, so one stripe's damage must not move another's.
+  void keep_sound_offers() {
+    const Result<bool> ready = attempt([&] { return has_reserved_space(fabric_, layout_); });
+    for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
+      const Result<Extent> offers = attempt([&] { return reserved_on(fabric_, layout_, stripe); });
+      if (offers.is(Errc::corrupt) || offers->size == 0 || !take_pages(*offers, stripe))
+        found_.stripes_without_offers.push_back(stripe);
+    }
+    found_.offers_intact = !ready.is(Errc::corrupt) && *ready && found_.stripes_without_offers.empty();
   }
 
+  // An old entry may show a deletion under way, of pages that a newer domain has.
+  void spare_reused_pages() {
+    for (auto& [index, state, tail] : found_.vacant) {
+      if (!state.erasing) continue;
+      const auto gone = decode_name(layout_, index, state.generation, view_.line(name_line(layout_, index)));
+      if (gone && !take_pages(gone->extent, layout_.stripe_of(index))) state.erasing = false;
+    }
+  }
+
+  Pool& pool_;
   Fabric& fabric_;
   const Layout& layout_;
+  Losses& losses_;
   Change view_;
+  DomainIndex recorded_ = 0;
   Salvage found_;
   std::map<Address, Address> starts_by_end_;
 };
 
 }  // namespace
 
-// The catalogue's record may be damaged, or older than the entries.
+// The catalogue's record may be damaged, or older than the entries, and those older than other stripes.
 DomainIndex salvage_highest_index(Fabric& fabric, const Layout& layout) {
   constexpr DomainIndex kEntriesAhead = 256;
   const DomainIndex most = layout.geometry().domains;
-  const auto record =
-      salvage_record(layout, kCatalogueIndex, read_line(fabric, layout.domain(kCatalogueIndex).record()));
-  DomainIndex highest = record ? std::min<std::uint64_t>(tail_of(record->cargo), most) : 0;
+  const auto lines_of = [&](DomainIndex index) {
+    return std::array{state_line(layout, index), layout.domain(index).record(), delivery_line(layout, index)};
+  };
+  DomainIndex highest = recorded_highest_index(fabric, layout);
   for (DomainIndex first = highest + 1; first <= std::min(highest + kEntriesAhead, most);
        first += kEntriesAhead) {
     const DomainIndex end = std::min(first + kEntriesAhead, most + 1);
-    for (DomainIndex index = first; index < end; ++index) request_line(fabric, state_line(layout, index));
+    for (DomainIndex index = first; index < end; ++index) {
+      for (const Address address : lines_of(index)) request_line(fabric, address);
+    }
     fabric.fence();
     for (DomainIndex index = first; index < end; ++index) {
-      const Line line = load_line(fabric, state_line(layout, index));
-      if (attempt([&] { decode_state(layout, index, line), decode_link(layout, index, line); }))
+      const auto [entry, record, deliveries] = lines_of(index);
+      const Line state = load_line(fabric, entry), copy = load_line(fabric, deliveries);
+      if (attempt([&] { decode_state(layout, index, state), decode_link(layout, index, state); }) ||
+          (copy != Line{} && OwnLines(layout, index, load_line(fabric, record), copy, 1).entry))
         highest = index;
     }
   }
   return highest;
 }
 
-Salvage salvage_entries(Fabric& fabric, const Layout& layout) { return Salvager(fabric, layout).run(); }
+Salvage salvage_entries(Pool& pool, Fabric& fabric, const Layout& layout, Losses& losses) {
+  return Salvager(pool, fabric, layout, losses).run();
+}
 
-void post_entry(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+void post_staged_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  Line line = read_line(fabric, state_line(layout, entry.index));
+  put_origin(layout, entry, line);
+  post_line(fabric, state_line(layout, entry.index), line);
+}
+
+void post_name(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  post_line(fabric, name_line(layout, entry.index), encode_name(layout, entry));
+}
+
+void post_state(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
   Line line = unused_state_line(layout, entry.index);
   put_state(layout, entry.index, {.live = true, .generation = entry.generation}, line);
   put_origin(layout, entry, line);
-  write_line(fabric, name_line(layout, entry.index), encode_name(layout, entry));
   post_line(fabric, state_line(layout, entry.index), line);
 }
 

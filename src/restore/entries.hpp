@@ -1,31 +1,42 @@
-// What can be made of a catalogue whose lines may be damaged, or of different ages. It writes nothing.
+// What can be made of a catalogue whose lines may be damaged, or of different ages. A domain has two
+// witnesses: its entry, on stripe 0, and its record and the copy of its extent, on its own stripe.
 #pragma once
 
 #include "catalogue/lines.hpp"
-#include "restore/restore.hpp"
+#include "restore/bounds.hpp"
 
 namespace fablock::detail {
 
 struct SalvagedDomain {
   DomainEntry entry;
-  bool has_origin = true;
+  Witness origin{};
   std::optional<Record> record{};  // Empty if it is past mending.
+  std::optional<Extent> copied{};  // What its own stripe says.
+};
+
+struct Vacancy {
+  DomainIndex index = 0;
+  EntryState state{};
+  Position tail = 0;  // No row of a domain that it had ended later. Unknown if it is kMaxPosition.
 };
 
 struct Salvage {
   DomainIndex highest = 0;
   std::optional<Root> root;
-  bool offers_intact = false;
   std::vector<SalvagedDomain> domains;  // No two share a name or a page.
-  std::vector<std::pair<DomainIndex, EntryState>> vacant;
-  std::vector<DomainIndex> dropped;  // Those of the vacant that may have had a domain.
-  std::vector<Loss> losses;
+  std::vector<Vacancy> vacant;
+  bool offers_intact = false;
+  std::vector<std::uint32_t> stripes_without_offers;
 };
 
+// These write nothing.
 DomainIndex salvage_highest_index(Fabric& fabric, const Layout& layout);
-Salvage salvage_entries(Fabric& fabric, const Layout& layout);
+Salvage salvage_entries(Pool& pool, Fabric& fabric, const Layout& layout, Losses& losses);
 
-// Starts the writes of a live entry, which is in no chain.
-void post_entry(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+// These start the writes of a live entry, which is in no chain. Each must be durable before the next, so that
+// an entry that is left half written is salvaged as before.
+void post_staged_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+void post_name(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+void post_state(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 
 }  // namespace fablock::detail

@@ -1,8 +1,23 @@
+// What every part of a restore needs.
 #pragma once
 
 #include "fabric/fabric.hpp"
 
 namespace fablock::detail {
+
+// Until this, a power loss may keep any of the pages that were written, and lose the others.
+inline void make_durable(Pool& pool, Fabric& fabric) {
+  fabric.complete();
+  pool.persist();
+}
+
+// False if `read` fails with Errc::corrupt.
+template <class Read>
+bool is_intact(Read&& read) {
+  const auto result = attempt(read);
+  if (!result.is(Errc::corrupt)) result.value();
+  return bool(result);
+}
 
 // What `decode` makes of the line, or else of the line with one bit put right. `decode` gives an optional, or
 // fails, if the line is not intact.

@@ -1,3 +1,16 @@
+// A restore takes an owner's steps in an owner's order, each as a pass over all domains:
+//
+//   1. Work out what every line should say, and write that. Nothing changes its meaning.
+//   2. Deliver every decision, while the deciders' records still stand.
+//   3. Save the rows that must go, and end the phases.
+//   4. Log the cuts, and withdraw or erase those rows.
+//   5. Move each tail past a gap, by one write of its record. A row that lay at the old tail would now count.
+//
+// Invariants:
+//   S1  A pass is durable before the next begins. A second run makes the same of any part of it, down to a
+//   word. S2  A loss is noted, and an intact row saved, before the write that would hide it from a second
+//   run. S3  No origin moves, so lines of different ages never make plain bytes look like a column's free
+//   space.
 #include "restore/restore.hpp"
 
 #include <deque>
@@ -5,13 +18,14 @@
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
-#include "lock/protocol.hpp"
 #include "migrate/migrate.hpp"
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "restore/entries.hpp"
 #include "restore/margins.hpp"
+#include "restore/mend.hpp"
+#include "restore/records.hpp"
 #include "restore/restored_column.hpp"
 
 namespace fablock::detail {
@@ -35,31 +49,25 @@ Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& fou
 
 class Restorer {
  public:
-  Restorer(Platform& platform, Pool& pool)
+  Restorer(Platform& platform, Pool& pool, const RestoreOptions& options)
       : platform_(platform),
         pool_(pool),
+        options_(options),
         fabric_(pool.administer()),
-        layout_(read_layout(*fabric_, pool.spec())) {}
+        layout_(read_layout(*fabric_, pool.spec())),
+        losses_(options, layout_.salt()) {}
 
-  Restored run(RestoreNotes& notes, const RestoreOptions& options) {
-    salvage_ = salvage_entries(*fabric_, layout_);
-    for (SalvagedDomain& domain : salvage_.domains)
-      columns_.emplace_back(*fabric_, layout_, std::move(domain));
-    for_each_column([&](RestoredColumn& column) { column.salvage(); });
-    Floors found = read_floors(*fabric_, layout_, salvage_.highest);
-    for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
-    const Floors floors = noted_floors(notes, layout_, found, options.above);
-
-    make_sound(floors);
-    for_each_column([&](RestoredColumn& column) { column.settle_tail(); });
-    take_out_split_rows(options);
-    lift(floors);
-
-    Restored restored{floors, columns_.size(), std::move(salvage_.losses)};
-    for (const RestoredColumn& column : columns_) {
-      for (const std::string& loss : column.losses) restored.losses.push_back({column.entry().name, loss});
-    }
-    return restored;
+  Restored run(RestoreNotes& notes) && {
+    salvage(notes);
+    make_lines_sound();
+    rebuild_table();
+    pass([&](RestoredColumn& column) { column.deliver(); });
+    find_rows_to_take_out();
+    pass([&](RestoredColumn& column) { column.end_phase(floors_.epoch); });
+    pass([&](RestoredColumn& column) { column.take_out_rows(floors_.epoch); });
+    jump();
+    pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
+    return {floors_, columns_.size(), std::move(losses_).all(), layout_.salt()};
   }
 
  private:
@@ -71,29 +79,58 @@ class Restorer {
     });
   }
 
-  void post_record(DomainIndex index, Epoch epoch, Cargo cargo) const {
-    default_protocol().post_new_domain(*fabric_, layout_, index,
-                                       {.epoch = epoch, .dirty = true, .cargo = cargo});
+  // Ends with the writes that came before it.
+  template <class Body>
+  void pass(Body&& body) {
+    for_each_column(body);
+    make_durable(pool_, *fabric_);
   }
 
-  // Afterwards every line of the table can be read, and the positions are still the old ones.
-  void make_sound(const Floors& floors) {
-    post_new_seats(*fabric_, layout_);
-    post_new_baton(*fabric_, layout_);
-    post_record(kCatalogueIndex, floors.epoch, {.value = salvage_.highest});
-    for (const auto& [index, state] : salvage_.vacant) {
+  void salvage(RestoreNotes& notes) {
+    salvage_ = salvage_entries(pool_, *fabric_, layout_, losses_);
+    for (SalvagedDomain& domain : salvage_.domains)
+      columns_.emplace_back(pool_, *fabric_, layout_, std::move(domain), losses_);
+    for_each_column([&](RestoredColumn& column) { column.salvage(salvage_.root.value_or(Root{})); });
+    Floors found = read_floors(*fabric_, layout_, salvage_.highest);
+    for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
+    floors_ = noted_floors(notes, layout_, found, options_.above);
+    for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
+    losses_.keep();
+  }
+
+  // Afterwards every domain's lines can be read, and say what was made of them.
+  void make_lines_sound() {
+    pass([&](RestoredColumn& column) {
+      column.write_deliveries();
+      post_staged_extent(*fabric_, layout_, column.entry());
+    });
+    side_by_side(platform_, pool_, salvage_.vacant.size(), [&](std::size_t i) {
+      const auto& [index, state, tail] = salvage_.vacant[i];
+      const DomainEntry gone{.name = {}, .generation = state.generation};
+      reset_lock(*fabric_, layout_, index, floors_.epoch, {tail, gone.vacant_stamp()});
+      fabric_->complete();
+    });
+    pass([&](RestoredColumn& column) {
+      column.write_head_and_record(floors_.epoch);
+      post_name(*fabric_, layout_, column.entry());
+    });
+    for (const auto& [index, state, tail] : salvage_.vacant) {
       Line line = unused_state_line(layout_, index);
       put_state(layout_, index, state, line);
       post_line(*fabric_, state_line(layout_, index), line);
-      post_record(index, floors.epoch,
-                  {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()});
     }
-    for (const RestoredColumn& column : columns_) post_entry(*fabric_, layout_, column.entry());
-    for (const RestoredColumn& column : columns_) column.post_lines(floors.epoch);
-    if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_);
-    root_ = salvage_.root.value_or(Root{.position_floor = floors.position});
-    root_.epoch_floor = floors.epoch;
-    write_root(*fabric_, layout_, root_);
+    pass([&](RestoredColumn& column) { post_state(*fabric_, layout_, column.entry()); });
+  }
+
+  // All that can be made anew from the entries. It ends with the next pass.
+  void rebuild_table() {
+    post_new_seats(*fabric_, layout_);
+    post_new_baton(*fabric_, layout_);
+    reset_lock(*fabric_, layout_, kCatalogueIndex, floors_.epoch, {.value = salvage_.highest});
+    if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_, salvage_.stripes_without_offers);
+    Root root = salvage_.root.value_or(Root{.position_floor = floors_.position});
+    root.epoch_floor = floors_.epoch;
+    write_root(*fabric_, layout_, root);
     recover_catalogue(pool_, *fabric_, layout_, salvage_.highest);
     reserve_offer_space(*fabric_, layout_);
     for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
@@ -103,36 +140,33 @@ class Restorer {
     fabric_->complete();
   }
 
-  void take_out_split_rows(const RestoreOptions& options) {
-    std::vector<Position> tails(layout_.geometry().domains + 1, root_.position_floor);
-    for (const DomainIndex index : salvage_.dropped) tails[index] = kMaxPosition;
+  void find_rows_to_take_out() {
+    std::vector<Position> tails(layout_.geometry().domains + 1, read_root(*fabric_, layout_).position_floor);
+    for (const auto& [index, state, tail] : salvage_.vacant) tails[index] = std::max(tails[index], tail);
     for (const RestoredColumn& column : columns_) tails[column.entry().index] = column.bounds().tail;
     SplitRows split(std::move(tails));
     do {
       for_each_column([&](RestoredColumn& column) { column.scan(split); });
     } while (split.next_round());
-
-    std::vector<TakenRow> rows;
-    for (RestoredColumn& column : columns_) std::ranges::copy(column.taken(), std::back_inserter(rows));
-    if (!rows.empty() && options.save) options.save(rows);
-    for_each_column([&](RestoredColumn& column) { column.take_out_rows(pool_, root_.epoch_floor); });
+    for (const RestoredColumn& column : columns_) column.take_split_rows();
+    losses_.keep();
   }
 
-  void lift(const Floors& floors) {
-    root_ = read_root(*fabric_, layout_);
-    root_.position_floor = floors.position;
-    write_root(*fabric_, layout_, root_);
-    for_each_column([&](RestoredColumn& column) { column.lift(floors); });
-    for_each_column([&](RestoredColumn& column) { column.mend_if_dataset(pool_, floors.epoch); });
-    fabric_->complete();
+  void jump() {
+    Root root = read_root(*fabric_, layout_);
+    root.position_floor = floors_.position;
+    write_root(*fabric_, layout_, root);
+    pass([&](RestoredColumn& column) { column.jump(floors_); });
   }
 
   Platform& platform_;
   Pool& pool_;
+  const RestoreOptions& options_;
   const std::unique_ptr<Fabric> fabric_;
   const Layout layout_;
+  Losses losses_;
   Salvage salvage_;
-  Root root_;
+  Floors floors_;
   std::deque<RestoredColumn> columns_;
 };
 
@@ -147,7 +181,7 @@ void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, con
 
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
   migrate_alone(pool);
-  return Restorer(platform, pool).run(notes, options);
+  return Restorer(platform, pool, options).run(notes);
 }
 
 }  // namespace fablock::detail

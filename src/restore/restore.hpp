@@ -10,6 +10,8 @@ namespace fablock::detail {
 struct Loss {
   std::string domain;  // Empty if its name is lost too.
   std::string what;
+
+  auto operator<=>(const Loss&) const = default;
 };
 
 // An intact row that the restore takes out of its column.
@@ -18,18 +20,22 @@ struct TakenRow {
   Position position = 0;
   Epoch epoch = 0;
   std::vector<std::byte> contents;
+  bool block = false;  // A dataset's, as it was stored. Its position is the number of its first row.
 };
 
 struct RestoreOptions {
   std::optional<Epoch> above{};  // An epoch that is known to have been granted.
   // Must make the rows durable elsewhere, or throw. It is called before they are taken out.
   std::function<void(std::span<const TakenRow>)> save{};
+  // The same for losses, since a second run cannot see what the first has put right.
+  std::function<void(std::uint64_t table_id, std::span<const Loss>)> note{};
 };
 
 struct Restored {
   Floors floors;
   std::size_t domains = 0;
   std::vector<Loss> losses{};
+  std::uint64_t table_id = 0;
 };
 
 struct Recalled {
@@ -50,8 +56,8 @@ class RestoreNotes {
 // Fails if a restore would. For a region that is still in service, which a failed restore would shut.
 void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
 
-// For a pool that nobody else can reach, and whose lives have all ended. If it is cut short, it can be run
-// again.
+// For a pool that nobody else can reach, and whose lives have all ended. If it is cut short, by a kill or
+// a power loss, it can be run again with the same result.
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
 
 }  // namespace fablock::detail

@@ -1,19 +1,19 @@
 #include "restore/restored_column.hpp"
 
+#include "catalogue/erase.hpp"
 #include "column/cuts.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/redo.hpp"
-#include "column/scan.hpp"
-#include "lock/protocol.hpp"
-#include "restore/bounds.hpp"
 #include "restore/dataset.hpp"
 #include "restore/mend.hpp"
+#include "restore/records.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::size_t kBytesPerRead = 1 << 18;
+constexpr std::string_view kHalfDone = "a transaction that a crash cut short may be left half done, since ";
 
 template <class Decode>
 auto decode_if_intact(const Ring& ring, const Line& line, Decode decode) {
@@ -26,7 +26,29 @@ auto decode_one_bit_off(const Ring& ring, const Line& stored, Decode decode) {
   return decode_mended(stored, [&](const Line& line) { return decode_if_intact(ring, line, decode); });
 }
 
-std::string rows_text(std::size_t count) { return text(count, count == 1 ? " row" : " rows"); }
+// In both of a column's lines, a later word that passes its check vouches for the earlier ones.
+void write_in_order(Fabric& fabric, Address address, const Line& wanted) {
+  Line line = read_line(fabric, address);
+  for (std::size_t word = 0; word < line.size(); ++word) {
+    if (std::exchange(line[word], wanted[word]) != wanted[word]) write_line(fabric, address, line);
+  }
+}
+
+std::vector<std::byte> read_frame(const Ring& ring, Position at, const FrameHeader& header) {
+  std::vector<std::byte> frame(frame_lines(header.size) * kLineBytes);
+  ring.read(at, frame);
+  return frame;
+}
+
+// A withdrawal changes two words. The trailer goes first, since the frame can then still be verified.
+void withdraw_trailer(const Ring& ring, Position at, const FrameHeader& header) {
+  std::vector<std::byte> frame = read_frame(ring, at, header), withdrawn = frame;
+  withdraw(withdrawn);
+  std::ranges::copy(std::span(withdrawn).last(kTrailerBytes), frame.end() - kTrailerBytes);
+  const Position last = at + frame_lines(header.size) - 1;
+  ring.store(last, std::span(frame).last(kLineBytes));
+  ring.publish(last, last + 1);
+}
 
 }  // namespace
 
@@ -35,109 +57,113 @@ Floors RestoredColumn::highest() const {
   return {domain_.record ? domain_.record->epoch : 0, highest};
 }
 
-void RestoredColumn::salvage() {
+std::uint64_t RestoredColumn::free_lines() const {
+  return ring_.capacity() -
+         std::min(distance_without_gaps(ring_, line_.head, bounds().tail), ring_.capacity());
+}
+
+void RestoredColumn::salvage(const Root& root) {
   const Line first = read_line(ring_.fabric, head_line(ring_.layout, entry().index));
   const Line second = read_line(ring_.fabric, delivery_line(ring_.layout, entry().index));
-  if (!domain_.record || !entry().owns(domain_.record->cargo)) {
-    if (!decode_one_bit_off(ring_, first, decode_head_line) &&
-        !decode_if_intact(ring_, second, decode_deliveries))
-      return start_empty();
-    domain_.record.reset();
-  }
-  salvage_deliveries(second);
-  salvage_bounds(first);
-}
-
-void RestoredColumn::start_empty() {
-  losses.emplace_back("its stripe is older than it, or its lines are past mending, so it starts empty");
-  cargo_ = {entry().origin, entry().stamp()};
-  line_ = {.head = entry().origin};
+  const bool foreign = domain_.record && !entry().owns(domain_.record->cargo);
+  if (foreign) domain_.record.reset();
+  const bool has_lines = domain_.record || domain_.copied ||
+                         decode_one_bit_off(ring_, first, decode_head_line) ||
+                         decode_if_intact(ring_, second, decode_deliveries);
   // Behind a record that cannot be read may lie this domain's own bytes, so those stay in sight.
-  if (domain_.record) blank_start_ = 0;
+  if (has_lines) salvage_blank_start(second);
+  if (!has_lines && foreign) blank_start_ = 0;
+
+  const Testimony said = hear_lines(root, first, second);
+  domain_.entry.origin = salvage_origin(pool_, ring_, said);
+  const Bounds found = salvage_bounds(pool_, ring_, said, losses_);
+  line_.head = found.head;
+  cargo_ = with_phase({found.tail, entry().stamp()},
+                      domain_.record ? phase_of(domain_.record->cargo) : Phase::none);
+  if (domain_.record) return;
+  if (!has_lines && !has_had_rows()) {
+    losses_.name(entry().name,
+                 "its stripe is older than it, or its lines are past mending, so it starts empty");
+    return;
+  }
+  losses_.name(entry().name, "its record was damaged, so it now ends after its last intact row, at position ",
+               found.tail, "; that row may never have been confirmed, and damaged ones after it are lost");
 }
 
-void RestoredColumn::salvage_deliveries(const Line& line) {
-  const std::optional<Deliveries> intact = decode_if_intact(ring_, line, decode_deliveries);
-  deliveries_ = intact.value_or(Deliveries{});
-  deliveries_lost_ = !intact;
+void RestoredColumn::salvage_blank_start(const Line& line) {
   if (const auto start = decode_one_bit_off(ring_, line, decode_blank_start)) {
     blank_start_ = *start;
   } else {
-    losses.emplace_back(
+    losses_.name(
+        entry().name,
         "its count of unwritten bytes was damaged, so plain data that nobody wrote may not be zeros");
   }
 }
 
-void RestoredColumn::salvage_bounds(const Line& line) {
-  const std::optional<HeadLine> mended = decode_one_bit_off(ring_, line, decode_head_line);
-  const std::optional<HeadLine> intact = decode_if_intact(ring_, line, decode_head_line);
+Testimony RestoredColumn::hear_lines(const Root& root, const Line& first, const Line& second) {
+  const std::optional<Deliveries> deliveries = decode_if_intact(ring_, second, decode_deliveries);
+  if (!deliveries && domain_.record && phase_of(domain_.record->cargo) == Phase::redo)
+    losses_.name(entry().name, kHalfDone, "its line of deliveries was damaged");
+  deliveries_ = deliveries.value_or(Deliveries{});
+  if (root.truncation != 0) deliveries_.head = std::max(deliveries_.head, deliveries_.proposed_head);
+  deliveries_.proposed_head = deliveries_.head;
+
+  const std::optional<HeadLine> intact = decode_if_intact(ring_, first, decode_head_line);
+  const std::optional<HeadLine> mended = decode_one_bit_off(ring_, first, decode_head_line);
   line_ = intact.value_or(HeadLine{.horizon = low_bits(kEpochBits)});
-  // A position has a short check, so garbage is often one bit from passing. It is seldom in range too.
-  std::optional<Position> head = mended ? mended->head : decode_if_intact(ring_, line, decode_head);
-  if (!intact && head > (domain_.record ? tail_of(domain_.record->cargo) : 0)) head.reset();
-  if (!domain_.has_origin && head)
-    domain_.entry.origin =
-        find_origin(ring_, {*head, domain_.record ? tail_of(domain_.record->cargo) : kMaxPosition});
-  const Position lowest = std::max({entry().origin, deliveries_.head, head.value_or(0)});
-
-  cargo_ = domain_.record ? domain_.record->cargo : Cargo{find_tail(ring_, lowest), entry().stamp()};
-  cargo_.stamp = entry().stamp();
-  if (!domain_.record) {
-    losses.push_back(text("its record was damaged, so it now ends after its last intact row, at position ",
-                          cargo_.value,
-                          "; that row may never have been confirmed, and damaged ones after it are lost"));
-  }
-  // A head that is newer than the record has dropped all that the record knows.
-  if (tail_of(cargo_) < lowest) cargo_.value = lowest;
-  line_.head = head ? lowest : find_head(ring_, lowest, tail_of(cargo_));
-  if (!head)
-    losses.push_back(
-        text("its head was damaged, so it now starts at its first intact row, at position ", line_.head));
-  // A head that is older than the record may have been lapped.
-  if (lines_used(ring_, bounds()) > ring_.capacity()) line_.head = find_head(ring_, lowest, tail_of(cargo_));
+  Testimony said{.origin = domain_.origin,
+                 .head = {.intact = decode_if_intact(ring_, first, decode_head)},
+                 .deliveries = deliveries_,
+                 .plain = blank_start_.value_or(0) != 0,
+                 .erasing = mended && mended->erasing,
+                 .floor = root.position_floor};
+  if (domain_.record) said.tail = tail_of(domain_.record->cargo);
+  // A position has a short check, so garbage sometimes passes. It is seldom in range too.
+  if (!mended && said.head.intact > said.tail.value_or(root.position_floor + kGapGrid))
+    said.head.intact.reset();
+  said.head.mended = mended ? mended->head : said.head.intact;
+  return said;
 }
 
-void RestoredColumn::post_record(Epoch epoch) const {
-  default_protocol().post_new_domain(ring_.fabric, ring_.layout, entry().index,
-                                     {.epoch = epoch, .dirty = true, .cargo = cargo_});
-}
-
-void RestoredColumn::post_lines(Epoch epoch) const {
+void RestoredColumn::write_deliveries() const {
   Line line{};
   put_deliveries(ring_.layout, entry(), deliveries_, line);
   put_blank_start(ring_.layout, entry(), blank_start_, line);
-  post_line(ring_.fabric, delivery_line(ring_.layout, entry().index), line);
-  post_line(ring_.fabric, head_line(ring_.layout, entry().index),
-            encode_head_line(ring_.layout, entry(), line_));
-  post_record(epoch);
+  put_extent_copy(ring_.layout, entry(), line);
+  write_in_order(ring_.fabric, delivery_line(ring_.layout, entry().index), line);
 }
 
-// Gives the head that it asks for, or 0. No record leaves Phase::redo until every domain is past this.
-Position RestoredColumn::replay_redo() {
-  const Result<Position> head = attempt([&]() -> Position {
+void RestoredColumn::write_head_and_record(Epoch if_damaged) const {
+  write_in_order(ring_.fabric, head_line(ring_.layout, entry().index),
+                 encode_head_line(ring_.layout, entry(), line_));
+  replace_record(ring_.fabric, ring_.layout, entry().index,
+                 domain_.record ? domain_.record->epoch : if_damaged, cargo_);
+}
+
+// Gives the bounds that it asks for, or zeros.
+Bounds RestoredColumn::replay_redo() {
+  const Result<Bounds> redone = attempt([&]() -> Bounds {
     const std::optional<Redo> redo = phase_of(cargo_) == Phase::redo ? standing_redo(ring_) : std::nullopt;
-    if (!redo) return 0;
-    const bool committed = is_committed(ring_, *redo);
-    if (!committed && deliveries_lost_) fail(Errc::corrupt, "its line of deliveries was damaged");
-    if (!committed) return 0;
+    if (!redo || !is_committed(ring_, *redo)) return {};
     post_writes(ring_.fabric, entry().extent, redo->writes);
-    return redo->bounds.head;
+    return redo->bounds;
   });
-  if (!head.is(Errc::corrupt)) return *head;
-  losses.push_back(
-      text("a transaction that a crash cut short may be left half done, since ", head.error().what()));
-  return 0;
+  if (!redone.is(Errc::corrupt)) return *redone;
+  losses_.name(entry().name, kHalfDone, redone.error().what());
+  return {};
 }
 
-void RestoredColumn::settle_tail() {
-  const Position redone_head = replay_redo();
-  const Position recorded = tail_of(cargo_);
+void RestoredColumn::deliver() {
+  const Bounds redone = replay_redo();
+  const Position recorded = bounds().tail;
   const Result<Position> committed = attempt([&] { return committed_tail(ring_, recorded); });
-  const Position tail = committed.is(Errc::corrupt) ? recorded : *committed;
-  // The decider is about to forget its promise, and this restore may be cut short.
-  if (tail != recorded) deliver_tail(ring_, tail);
+  const Position tail = std::max(committed.is(Errc::corrupt) ? recorded : *committed, redone.tail);
   cargo_.value = tail;
-  line_.head = std::min(std::max(ring_.read_head(), redone_head), tail);
+  line_.head = std::min(std::max(line_.head, redone.head), tail);
+  if (!has_had_rows()) return;
+  deliveries_.tail = tail;
+  deliveries_.head = deliveries_.proposed_head = line_.head;
+  write_deliveries();
 }
 
 void RestoredColumn::scan(SplitRows& split) {
@@ -145,12 +171,15 @@ void RestoredColumn::scan(SplitRows& split) {
   if (!first &&
       std::ranges::none_of(partners_, [&](DomainIndex index) { return split.lost_rows_last_round(index); }))
     return;
+  const auto take_out = [&](Position at, const FrameHeader& header, const FrameBody& body) {
+    split.add_gone(entry().index, at + frame_lines(header.size));
+    split_[at] = {header, {body.contents.begin(), body.contents.end()}};
+  };
   const auto visit = [&](Position at, const FrameHeader& header, const FrameBody& body) {
     if (!body.link) return;
     partners_.insert(header.partner);
-    if (!body.withdrawn() && !split.is_gone(header.partner, *body.link)) return;
-    split.add_gone(entry().index, at + frame_lines(header.size));
-    if (!body.withdrawn()) split_[at] = {header, {body.contents.begin(), body.contents.end()}};
+    if (body.withdrawn()) return split.add_gone(entry().index, at + frame_lines(header.size));
+    if (split.is_gone(header.partner, *body.link)) take_out(at, header, body);
   };
   std::vector<Bounds> damaged;
   for (Position from = bounds().head; from < bounds().tail;) {
@@ -160,82 +189,99 @@ void RestoredColumn::scan(SplitRows& split) {
     from = rows.next;
   }
   if (!first) return;
+  for (const Bounds& stretch : damaged) find_half_withdrawn(stretch, take_out);
+  std::erase_if(damaged, [&](const Bounds& stretch) { return split_.contains(stretch.head); });
   if (!damaged.empty() && !entry().dataset) {
-    losses.push_back(text("it has damaged rows between positions ", damaged.front().head, " and ",
-                          damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest"));
+    losses_.name(entry().name, "it has damaged rows between positions ", damaged.front().head, " and ",
+                 damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest");
   }
-  note_rows_past_tail();
+  take_rows_out_of_bounds(damaged);
 }
 
-// They may be a crashed writer's, or confirmed rows whose record was lost. Nothing tells which.
-void RestoredColumn::note_rows_past_tail() {
-  const std::uint64_t free = ring_.capacity() - std::min(lines_used(ring_, bounds()), ring_.capacity());
-  for (Position at = bounds().tail; at < bounds().tail + free;) {
-    const auto header = read_header(ring_, at);
-    if (!header || header->promises || at + frame_lines(header->size) > bounds().tail + free) break;
-    std::vector<std::byte> frame(frame_lines(header->size) * kLineBytes);
-    ring_.read(at, frame);
-    const auto body = decode_body(ring_, at, frame);
-    if (!body) break;
-    past_tail_.push_back({entry().name, at, header->epoch, {body->contents.begin(), body->contents.end()}});
-    at += frame_lines(header->size);
+void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const {
+  const std::optional<FrameHeader> header = read_header(ring_, damaged.head);
+  if (!header || header->partner == 0 || frame_lines(header->size) > ring_.capacity()) return;
+  const std::vector<std::byte> stored = read_frame(ring_, damaged.head, *header);
+  std::vector<std::byte> frame = stored;
+  withdraw(frame);
+  if (std::ranges::equal(Bytes(frame).last(kTrailerBytes), Bytes(stored).last(kTrailerBytes)))
+    visit(damaged.head, *header, decode_body(ring_, damaged.head, frame).value());
+}
+
+// They may be a crashed writer's, or confirmed rows whose record was lost. Nothing tells which. A later lap's
+// lie where the record's own rows should be.
+void RestoredColumn::take_rows_out_of_bounds(std::span<const Bounds> damaged) {
+  if (!has_had_rows() && blank_start_.value_or(0) != 0) return;
+  std::size_t count = 0;
+  const auto take_from = [&](Position lowest, Position from, std::uint64_t lines) {
+    for_each_row(pool_, ring_, from, lines, [&](const FoundFrame& row, const FrameBody& body) {
+      if (row.position < lowest || body.withdrawn()) return;
+      losses_.take(entry(), row, body);
+      ++count;
+      if (strays_.empty() || strays_.back().tail != row.position)
+        strays_.push_back({row.position, row.position});
+      strays_.back().tail = row.end();
+    });
+  };
+  take_from(line_.head, bounds().tail, free_lines());
+  for (const auto& [from, to] : damaged)
+    take_from(bounds().tail, from, std::min(distance_without_gaps(ring_, from, to), ring_.capacity()));
+  if (count != 0) {
+    losses_.name(entry().name, "took out ", count_of(count, "row"),
+                 " that its record does not show as committed");
   }
-  if (!past_tail_.empty())
-    losses.push_back(
-        text("took out ", rows_text(past_tail_.size()), " that its record does not show as committed"));
 }
 
-std::vector<TakenRow> RestoredColumn::taken() const {
-  std::vector<TakenRow> rows;
-  for (const auto& [at, frame] : split_)
-    rows.push_back({entry().name, at, frame.header.epoch, frame.contents});
-  rows.insert(rows.end(), past_tail_.begin(), past_tail_.end());
-  return rows;
+void RestoredColumn::take_split_rows() const {
+  if (split_.empty()) return;
+  for (const auto& [at, row] : split_) losses_.take(entry(), {at, row.header}, {row.contents});
+  losses_.name(entry().name, "took out ", count_of(split_.size(), "row"),
+               " that other columns have lost their part of");
 }
 
-void RestoredColumn::take_out_rows(Pool& pool, Epoch epoch) {
+void RestoredColumn::end_phase(Epoch epoch) {
+  replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);
   // The log of cuts knows nothing of withdrawn rows.
   line_.horizon = split_.empty() ? std::min(line_.horizon, epoch) : epoch;
-  ring_.write_head_line(line_);
-  for (const auto& [at, frame] : split_)
-    ring_.publish(at, store_frame(ring_, at, frame.header, frame.contents, 0));
-  if (!split_.empty())
-    losses.push_back(
-        text("took out ", rows_text(split_.size()), " that other columns have lost their part of"));
-  if (bounds().tail == entry().origin || ring_.capacity() == 0) return;
-  const std::uint64_t used = std::min(lines_used(ring_, bounds()), ring_.capacity());
-  ring_.erase_before(pool, bounds().head + ring_.capacity(), ring_.capacity() - used);
-}
-
-void RestoredColumn::lift(const Floors& floors) {
-  const Position tail = bounds().tail;
-  if (tail == entry().origin) {
-    // The origin goes first. If the restore stops there, the next one finds a domain with no rows, as it
-    // should.
-    const Address address = state_line(ring_.layout, entry().index);
-    Line line = read_line(ring_.fabric, address);
-    line_.head = cargo_.value = domain_.entry.origin = floors.position;
-    put_origin(ring_.layout, entry(), line);
-    write_line(ring_.fabric, address, line);
-  } else {
-    cargo_.value = same_place_from(ring_, tail, floors.position);
-    // A head cannot be found again from across a gap, so the other line keeps a copy.
-    deliveries_ = {.tail = tail, .head = line_.head};
-    post_lines(floors.epoch);
-  }
   line_.erasing = false;
-  log_cut(ring_, line_, {floors.epoch, tail});
-  post_record(floors.epoch);
+  ring_.write_head_line(line_);
+  for (const auto& [at, row] : split_) withdraw_trailer(ring_, at, row.header);
 }
 
-void RestoredColumn::mend_if_dataset(Pool& pool, Epoch epoch) {
-  const Position tail = bounds().tail;
-  if (!entry().dataset || tail == entry().origin || !mend_dataset(pool, ring_, bounds(), losses)) return;
-  cargo_.value = tail + kManifestLines;
-  post_record(epoch);
-  ring_.fabric.fence();
-  // The log of cuts knows nothing of the appends that were taken out.
-  ring_.write_head_line(line_ = {.head = tail, .erasing = true, .horizon = epoch});
+void RestoredColumn::take_out_rows(Epoch epoch) const {
+  log_cut(ring_, line_, {epoch, bounds().tail});
+  for (const auto& [at, row] : split_) ring_.publish(at, store_frame(ring_, at, row.header, row.contents, 0));
+  const auto erase_lines = [&](Position from, std::uint64_t lines) {
+    if (lines == 0) return;
+    for (const AddressRange range : ranges_of(ring_, ring_.place(from), lines))
+      erase(pool_, ring_.fabric, range);
+  };
+  for (const Bounds& stretch : strays_) erase_lines(stretch.head, stretch.tail - stretch.head);
+  if (has_had_rows()) erase_lines(bounds().tail, free_lines());
+}
+
+// A domain with no rows may yet take plain bytes, so it stays in place. See Owner::prepare_for_rows().
+void RestoredColumn::jump(const Floors& floors) {
+  if (has_had_rows()) cargo_.value = same_place_from(ring_, bounds().tail, floors.position);
+  reset_lock(ring_.fabric, ring_.layout, entry().index, floors.epoch, cargo_);
+}
+
+void RestoredColumn::mend_if_dataset(Epoch epoch) {
+  if (!entry().dataset || !has_had_rows()) return;
+  mend_dataset(pool_, ring_, bounds(), losses_, [&](const Bounds& moved) {
+    if (std::exchange(cargo_.value, moved.tail) != moved.tail) {
+      replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);
+      make_durable(pool_, ring_.fabric);
+    }
+    // The log of cuts knows nothing of the appends that were taken out.
+    line_ = ring_.read_head_line();
+    line_.horizon = epoch;
+    line_.erasing = true;
+    ring_.write_head_line(line_);
+    line_.head = moved.head;
+    ring_.write_head_line(line_);
+    make_durable(pool_, ring_.fabric);
+  });
 }
 
 }  // namespace fablock::detail

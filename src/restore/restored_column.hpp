@@ -1,9 +1,10 @@
-// One domain on its way through a restore. The steps come in the order in which they are declared.
+// One domain on its way through a restore. The steps come in the order in which they are declared, and
+// restore.cpp says why.
 #pragma once
 
 #include <map>
 
-#include "column/frame.hpp"
+#include "column/scan.hpp"
 #include "restore/entries.hpp"
 #include "restore/split_rows.hpp"
 
@@ -11,8 +12,8 @@ namespace fablock::detail {
 
 class RestoredColumn {
  public:
-  RestoredColumn(Fabric& fabric, const Layout& layout, SalvagedDomain domain)
-      : domain_(std::move(domain)), ring_{fabric, layout, domain_.entry} {}
+  RestoredColumn(Pool& pool, Fabric& fabric, const Layout& layout, SalvagedDomain domain, Losses& losses)
+      : pool_(pool), losses_(losses), domain_(std::move(domain)), ring_{fabric, layout, domain_.entry} {}
   RestoredColumn(const RestoredColumn&) = delete;
 
   const DomainEntry& entry() const { return domain_.entry; }
@@ -20,45 +21,48 @@ class RestoredColumn {
   Floors highest() const;
 
   // Works out what its lock and its two lines should say.
-  void salvage();
-  void post_lines(Epoch epoch) const;
+  void salvage(const Root& root);
+  void write_deliveries() const;
+  void write_head_and_record(Epoch if_damaged) const;
   // Takes on what other domains have decided for it, and finishes its redo.
-  void settle_tail();
-  // One round of the search for split rows. The first also finds damaged rows, and those past the tail.
+  void deliver();
+  // One round of the search for split rows. The first also finds damaged rows, and intact ones out of bounds.
   void scan(SplitRows& split);
-  std::vector<TakenRow> taken() const;
-  // Withdraws the split rows, and erases all the free space, where a stale position could find a lost row.
-  void take_out_rows(Pool& pool, Epoch epoch);
-  void lift(const Floors& floors);
-  void mend_if_dataset(Pool& pool, Epoch epoch);
-
-  std::vector<std::string> losses;
+  void take_split_rows() const;
+  // Also begins to withdraw the split rows.
+  void end_phase(Epoch epoch);
+  // Logs the cut, withdraws the split rows, and erases every row that a lost position could find.
+  void take_out_rows(Epoch epoch) const;
+  void jump(const Floors& floors);
+  void mend_if_dataset(Epoch epoch);
 
  private:
-  struct Frame {
+  struct SplitRow {
     FrameHeader header;
     std::vector<std::byte> contents;
   };
 
-  void start_empty();
-  void salvage_deliveries(const Line& line);
-  void salvage_bounds(const Line& line);
-  Position replay_redo();
-  void note_rows_past_tail();
-  void post_record(Epoch epoch) const;
+  bool has_had_rows() const { return bounds().tail != entry().origin; }
+  std::uint64_t free_lines() const;
+  Testimony hear_lines(const Root& root, const Line& first, const Line& second);
+  void salvage_blank_start(const Line& line);
+  Bounds replay_redo();
+  void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;
+  void take_rows_out_of_bounds(std::span<const Bounds> damaged);
 
+  Pool& pool_;
+  Losses& losses_;
   SalvagedDomain domain_;
   Ring ring_;
   Cargo cargo_;
   HeadLine line_;
   Deliveries deliveries_;
-  bool deliveries_lost_ = false;
   std::optional<std::uint64_t> blank_start_;
 
   bool scanned_ = false;
   std::set<DomainIndex> partners_;
-  std::map<Position, Frame> split_;
-  std::vector<TakenRow> past_tail_;
+  std::map<Position, SplitRow> split_;
+  std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.
 };
 
 }  // namespace fablock::detail

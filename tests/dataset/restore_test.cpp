@@ -104,6 +104,45 @@ TEST(DatasetRestore, DamageToAnyLineIsNamedOrHarmlessAndCostsOnlyWholeAppends) {
   EXPECT_GT(harmful, 80U);
 }
 
+TEST(DatasetRestore, RestoreDropsFullDatasetsRows) {
+  // Each line of the log in turn, so also its manifest.
+  Rig rig;
+  sim::SampleId count = 0;
+  for (const Dataset dataset = events(rig); append_samples(dataset, count, 1);) ++count;
+  const detail::DomainEntry entry = rig.entry("events");
+  const Rig::Copy full = rig.copy_stripe();
+  int damaging = 0;
+  for (std::uint64_t line = 0; line < entry.ring_bytes() && !HasFailure(); line += detail::kLineBytes) {
+    SCOPED_TRACE(line);
+    rig.put_back(full);
+    rig.flip(entry.extent.address + line, 200);
+    if (rig.faults().empty()) continue;
+    ++damaging;
+    EXPECT_TRUE(names(rig.restore(), "events"));
+    EXPECT_THAT(rig.faults(), IsEmpty());
+    const Dataset dataset = events(rig);
+    EXPECT_GE(std::ssize(ids_in(dataset)), count - 1);
+    for (const auto& [row, id] : sim::read_samples(dataset.snapshot().value()).value())
+      EXPECT_TRUE(row == RowNumber(id) || row > 1U << 30);
+    dataset.drop_before(count / 2).value();
+    append_singly(dataset, 5000, 5020);
+    EXPECT_GE(std::ssize(ids_in(dataset)), count - count / 2 - 1 + 20);
+  }
+  EXPECT_GT(damaging, 10);
+}
+
+TEST(DatasetRestore, SavesBlocksThatAnOlderRecordDoesNotCover) {
+  Rig rig;
+  append_samples(events(rig), 0, 100).value();
+  const Rig::Copy table = rig.copy(0, rig.layout.table_bytes());
+  append_samples(events(rig), 100, 50).value();
+  rig.put_back(table);
+  EXPECT_TRUE(names(rig.restore(), "events"));
+  EXPECT_EQ(ids_in(events(rig)), ids_from(0, 100));
+  const sim::SampleId last = 149;
+  EXPECT_THAT(rig.saved, testing::Contains(HasSubstr(std::string(reinterpret_cast<const char*>(&last), 8))));
+}
+
 TEST(DatasetRestore, PagesOfDifferentAgesLeaveOnlyWholeAppendsUnderTheirOwnNumbersOrNewOnes) {
   Rig rig;
   std::vector<Ids> appends = furnish(events(rig));

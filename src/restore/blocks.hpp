@@ -1,0 +1,27 @@
+// A dataset's blocks, as a restore finds them and links them anew.
+#pragma once
+
+#include "packed/block.hpp"
+#include "restore/losses.hpp"
+
+namespace fablock::detail {
+
+// Whichever lap they are from, in order of position.
+struct FoundBlocks {
+  std::vector<Block> sealed;    // Their headers are intact.
+  std::vector<Block> unsealed;  // They only look like headers.
+};
+FoundBlocks find_blocks(Pool& pool, const Store& store);
+
+bool has_intact_chunks(const Store& store, const Block& block);
+
+// Makes each block's length cover whatever was lost after it, and its links pass over that. It writes
+// nothing.
+Manifest relink(const Store& store, std::span<Block> blocks);
+// Its checksum goes first. If the rest is cut short, relink() makes it a header that matches again.
+void rewrite_header(const Store& store, const Block& block);
+
+// Saves those that are intact, and names the loss.
+void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses);
+
+}  // namespace fablock::detail

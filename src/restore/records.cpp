@@ -1,0 +1,72 @@
+#include "restore/records.hpp"
+
+#include "lock/protocol.hpp"
+#include "restore/mend.hpp"
+
+namespace fablock::detail {
+namespace {
+
+struct Reading {
+  Cell cell;
+  Line line;  // As it was read, or with one bit put right.
+  Record record;
+};
+
+// Damage to a tag looks like an unfinished write, so a whole record that is one bit away comes first.
+std::optional<Reading> best_reading(const Layout& layout, DomainIndex index, const Line& stored) {
+  const auto look = [&](const Line& line, bool may_be_torn) -> std::optional<Reading> {
+    Cell cell(layout.domain(index).record(), layout.salt());
+    auto bits = cell.look_at(line);
+    if (!bits && may_be_torn) bits = cell.look_at(line);
+    return bits ? std::optional(Reading{cell, line, unpack<Record>(*bits)}) : std::nullopt;
+  };
+  if (auto whole = decode_mended(stored, [&](const Line& line) { return look(line, false); })) return whole;
+  const auto torn = attempt([&] { return look(stored, true); });
+  return torn ? *torn : std::nullopt;
+}
+
+// A write that tears over a damaged cell could show the value before its last. So that goes first, under tags
+// that stay as they are.
+void wipe_values(Fabric& fabric, Address address, Line line) {
+  constexpr unsigned kTagAt = 56;
+  for (std::uint64_t& word : line) word &= ~low_bits(kTagAt);
+  write_line(fabric, address, line);
+}
+
+Record free_and_dirty(Epoch epoch, const Cargo& cargo) {
+  return {.epoch = epoch, .dirty = true, .cargo = cargo};
+}
+
+}  // namespace
+
+std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored) {
+  const std::optional<Reading> reading = best_reading(layout, index, stored);
+  return reading ? std::optional(reading->record) : std::nullopt;
+}
+
+void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,
+                    const Cargo& cargo) {
+  const Address address = layout.domain(index).record();
+  const Line stored = read_line(fabric, address);
+  const Bits bits = pack(free_and_dirty(epoch, cargo));
+  const std::optional<Reading> reading = best_reading(layout, index, stored);
+  Cell cell = reading ? reading->cell : Cell(address, layout.salt());
+  if (reading) {
+    if (reading->line != stored) write_line(fabric, address, reading->line);
+    cell.post(fabric, bits);
+  } else {
+    wipe_values(fabric, address, stored);
+    cell.post_first(fabric, bits);
+  }
+  fabric.fence();
+  // Once more, or damage that turns the record back by one write would undo the restore.
+  cell.post(fabric, bits);
+  fabric.fence();
+}
+
+void reset_lock(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo) {
+  replace_record(fabric, layout, index, epoch, cargo);
+  post_lines_of_free_lock(fabric, layout, index, free_and_dirty(epoch, cargo));
+}
+
+}  // namespace fablock::detail

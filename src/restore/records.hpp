@@ -1,0 +1,16 @@
+// A lock's record, as a restore reads it and replaces it.
+#pragma once
+
+#include "lock/record.hpp"
+
+namespace fablock::detail {
+
+// Empty if the line is past mending.
+std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored);
+
+// Makes the lock free and dirty. If that is cut short, the record is salvaged as it was before, or as this.
+void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo);
+// The same, and starts the writes that make the lock's other lines anew.
+void reset_lock(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo);
+
+}  // namespace fablock::detail

@@ -1,0 +1,237 @@
+// What a restore makes of damaged lines, and of pages and stripes of different ages.
+#include <sys/stat.h>
+
+#include "tests/restore/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::kLineBytes;
+using detail::text;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+Texts numbered(int first, int end) {
+  Texts rows;
+  for (int number = first; number < end; ++number) rows.push_back(text("row ", number));
+  return rows;
+}
+
+void fill(const Rig& rig, const std::string& name, const Texts& rows, std::uint64_t size = Rig::kPage) {
+  const Column column = rig.column(name, size);
+  for (const std::string& row : rows) column.append(bytes(row)).value();
+}
+
+void drop(const Rig& rig, const std::string& name, std::size_t rows) {
+  Guard guard = rig.column(name).domain().lock().value();
+  const Rows all = read_rows(guard).value();
+  truncate(guard, rows < all.rows.size() ? all.rows[rows].position : all.next).value();
+}
+
+void write(const Rig& rig, const std::string& name, std::string_view word) {
+  rig.open().domain(name, Rig::kPage)->lock()->write(0, bytes(word)).value();
+}
+
+std::string read(const Rig& rig, const std::string& name) {
+  std::string word(4, '?');
+  rig.open().find(name)->lock()->read(0, std::as_writable_bytes(std::span(word))).value();
+  return word;
+}
+
+detail::DomainLines lines_of(const Rig& rig, const std::string& name) {
+  return rig.layout.domain(rig.entry(name).index);
+}
+
+// The first domain and every other one go to stripe 1.
+struct TwoStripes : Rig {
+  TwoStripes() : Rig(shape(2)) {
+    write(*this, "ledger", "mine");
+    open().domains(Texts{"second", "events"}, kPage).value();
+  }
+};
+
+TEST(Salvage, RestoreErasesRowsBehindLostPage) {
+  Rig rig;
+  fill(rig, "x", numbered(0, 10), 4 * Rig::kPage);
+  const Rig::Copy record = rig.copy(lines_of(rig, "x").record(), kLineBytes);
+  const Rig::Copy page = rig.copy(rig.entry("x").extent.address, Rig::kPage);
+  fill(rig, "x", numbered(10, 200));
+  for (const Rig::Copy& old : {record, page}) rig.put_back(old);
+  EXPECT_TRUE(names(rig.restore(), "x"));
+  EXPECT_EQ(rig.rows("x"), numbered(0, 10));
+  EXPECT_EQ(rig.saved, numbered(64, 200));
+}
+
+TEST(Salvage, SavesRowsThatAreManyLapsNewerThanTheirRecord) {
+  Rig rig;
+  fill(rig, "x", numbered(0, 40));
+  const Rig::Copy table = rig.copy(0, rig.layout.table_bytes());
+  for (int lap = 0; lap < 10; ++lap) drop(rig, "x", 64), fill(rig, "x", numbered(100, 160));
+  rig.put_back(table);
+  EXPECT_TRUE(names(rig.restore(), "x"));
+  EXPECT_THAT(rig.saved, UnorderedElementsAreArray(numbered(100, 160)));
+  EXPECT_THAT(texts_of(rig.column("x"), {.skip_damage = true}), IsEmpty());
+}
+
+TEST(Salvage, SecondRestoreErasesSoundStripe) {
+  TwoStripes rig;
+  const Rig::Copy catalogue = rig.copy_stripe(0);
+  rig.restore();
+  fill(rig, "events", numbered(0, 5));
+  rig.put_back(catalogue);
+  EXPECT_THAT(rig.restore().losses, IsEmpty());
+  EXPECT_EQ(read(rig, "ledger"), "mine");
+  EXPECT_EQ(rig.rows("events"), numbered(0, 5));
+}
+
+TEST(Salvage, RestoreIgnoresBetterDisksRows) {
+  Rig rig(Rig::shape(2));
+  const Rig::Copy stand_in = rig.copy_stripe(1);
+  fill(rig, "events", numbered(0, 5));
+  const Rig::Copy better = rig.copy_stripe(1);
+  rig.put_back(stand_in);
+  EXPECT_TRUE(names(rig.restore(), "events"));
+  rig.put_back(better);
+  EXPECT_THAT(rig.restore().losses, IsEmpty());
+  EXPECT_EQ(rig.rows("events"), numbered(0, 5));
+}
+
+TEST(Salvage, RestoreMisplacesGrownDomain) {
+  TwoStripes rig;
+  const Rig::Copy catalogue = rig.copy_stripe(0);
+  rig.open().find("ledger")->grow(2 * Rig::kPage).value();
+  for (const char* name : {"fourth", "fifth"}) write(rig, name, "else");
+  rig.put_back(catalogue);
+  const detail::Restored restored = rig.restore();
+  EXPECT_EQ(read(rig, "ledger"), "mine");
+  EXPECT_EQ(rig.entry("ledger").extent.size, 2 * Rig::kPage);
+  EXPECT_TRUE(names(restored, ""));
+  EXPECT_EQ(read(rig, "recovered-5-1"), "else");
+  EXPECT_THAT(rig.faults(), IsEmpty());
+}
+
+TEST(Salvage, RestoreBlanksGrownDomain) {
+  for (const bool whole_stripe : {true, false}) {
+    TwoStripes rig;
+    fill(rig, "events", numbered(0, 5));
+    rig.open().domains(Texts{"fourth", "fifth"}, Rig::kPage).value();
+    const Rig::Copy old = rig.copy(rig.layout.stripe_bytes(),
+                                   whole_stripe ? rig.layout.stripe_bytes() : rig.layout.table_bytes());
+    for (const char* name : {"ledger", "events"}) rig.open().find(name)->grow(3 * Rig::kPage).value();
+    rig.put_back(old);
+    EXPECT_TRUE(names(rig.restore(), "ledger"));
+    EXPECT_EQ(read(rig, "ledger"), "mine");
+    EXPECT_EQ(rig.rows("events"), numbered(0, 5));
+    EXPECT_THAT(rig.faults(), IsEmpty());
+  }
+}
+
+TEST(Salvage, RestoreLosesRowsAcrossGap) {
+  for (const std::string_view part : {"head", "origin", "record", "lines"}) {
+    SCOPED_TRACE(part);
+    Rig rig;
+    fill(rig, "x", numbered(0, 30));
+    if (part == "origin") drop(rig, "x", 30);
+    rig.restore();
+    fill(rig, "x", numbered(30, 40));
+    drop(rig, "x", 5);
+    const Texts rows = rig.rows("x");
+    const detail::DomainLines lines = lines_of(rig, "x");
+    if (part == "origin") rig.flip(state_line(rig.layout, rig.entry("x").index), 3 * 64 + 3);
+    if (part == "head" || part == "lines") rig.zero(lines.column(0));
+    if (part == "record" || part == "lines") rig.zero(lines.record());
+    if (part == "lines") rig.zero(lines.column(1));
+    rig.restore();
+    EXPECT_EQ(rig.rows("x"), rows);
+  }
+}
+
+TEST(Salvage, RestoreMendsHeadWrongly) {
+  // The check's bits differ from region to region.
+  for (int region = 0; region < 8; ++region) {
+    Rig rig;
+    fill(rig, "x", numbered(0, 250), 4 * Rig::kPage);
+    drop(rig, "x", 37);
+    const Rig::Copy sound = rig.copy_stripe();
+    for (unsigned bit = 0; bit < 63; ++bit) {
+      rig.put_back(sound);
+      for (const unsigned flipped : {bit, bit + 1}) rig.flip(lines_of(rig, "x").column(0), flipped);
+      rig.restore();
+      ASSERT_EQ(rig.rows("x"), numbered(37, 250)) << bit;
+    }
+  }
+}
+
+TEST(Salvage, RestoreDropsDomainForItsName) {
+  Rig rig;
+  fill(rig, "events", numbered(0, 50));
+  const detail::Address name = name_line(rig.layout, rig.entry("events").index);
+  for (const unsigned bit : {6 * 64 + 1, 6 * 64 + 10}) rig.flip(name, bit);
+  EXPECT_THAT(rig.restore().losses, IsEmpty());
+  EXPECT_EQ(rig.rows("events"), numbered(0, 50));
+  for (const unsigned bit : {1, 10}) rig.flip(name, bit);
+  EXPECT_TRUE(names(rig.restore(), ""));
+  EXPECT_EQ(rig.rows("recovered-1-1"), numbered(0, 50));
+}
+
+TEST(Salvage, KeepsEveryDomainWhenThePageOfEntriesIsLost) {
+  Rig rig;
+  fill(rig, "gone", {"row"});
+  rig.open().remove("gone").value();
+  fill(rig, "events", numbered(0, 50));
+  write(rig, "ledger", "mine");
+  rig.put_back({rig.layout.entry(1), std::vector<std::byte>(rig.layout.entry(3) - rig.layout.entry(1))});
+  rig.restore();
+  EXPECT_EQ(rig.rows("recovered-1-2"), numbered(0, 50));
+  EXPECT_EQ(read(rig, "recovered-2-1"), "mine");
+  EXPECT_THAT(rig.faults(), IsEmpty());
+}
+
+TEST(Salvage, EmptyColumnCursorRefusedAfterRestore) {
+  Rig rig;
+  fill(rig, "yesterday", {"done with"});
+  rig.open().remove("yesterday").value();
+  const Position cursor = rig.column("today").read()->next;
+  rig.column("undecided");
+  const Rig::Copy backup = rig.copy_stripe();
+  const Receipt lost = rig.column("today").append(bytes("lost"));
+  rig.put_back(backup);
+  for (int restores = 0; restores < 2; ++restores) rig.restore();
+  EXPECT_GT(rig.column("today").append(bytes("3 pens")).position, lost.position);
+  EXPECT_THAT(texts_of(rig.column("today"), {.from = cursor}), ElementsAre("3 pens"));
+  EXPECT_EQ(settle(rig.open(), lost.token).value(), Outcome::not_committed);
+  write(rig, "undecided", "mine");
+  EXPECT_EQ(read(rig, "undecided"), "mine");
+}
+
+std::uint64_t stored_bytes(const Rig& rig) {
+  struct stat file {};
+  stat(rig.path().c_str(), &file);
+  return file.st_blocks * 512;
+}
+
+struct Sparse : Rig {
+  Sparse()
+      : Rig({.peers = 2, .domains = 7, .size = 1 << 27, .dead_after = 10min, .profile = Profile::free}) {}
+};
+
+TEST(Holes, RestoreFillsTheDisk) {
+  Sparse rig;
+  fill(rig, "x", {"a row"}, 8 << 20);
+  const std::uint64_t before = stored_bytes(rig);
+  rig.restore();
+  EXPECT_LT(stored_bytes(rig), before + (1 << 20));
+}
+
+TEST(Holes, ReadsAfterRestoreFillTmpfs) {
+  Sparse rig;
+  fill(rig, "x", {"a row"}, 32 << 20);
+  rig.restore();
+  const std::uint64_t before = stored_bytes(rig);
+  EXPECT_THAT(rig.rows("x"), ElementsAre("a row"));
+  EXPECT_LT(stored_bytes(rig), before + (1 << 20));
+}
+
+}  // namespace
+}  // namespace fablock::test
