@@ -14,9 +14,9 @@ ALSO_POSSIBLE = {
     "unlock_again": {"not_held"},
     "open": {"timeout"},
     "remove": {"timeout", "not_found"},
-    "append": {"timeout", "column_full", "unknown", "deleted", "killed", "truncated"},
-    "flush": {"column_full", "truncated", "cancelled"},
-    "settle": {"timeout", "truncated", "deleted", "killed"},
+    "append": {"timeout", "column_full", "unknown", "deleted", "killed"},
+    "flush": {"column_full", "cancelled"},
+    "settle": {"timeout", "deleted", "killed"},
     "ingest": {"timeout", "column_full"},
     "scan": {"timeout", "truncated"},
     "drop": {"timeout"},
@@ -45,8 +45,6 @@ def only_documented_errors(history: History, verdict: Verdict) -> None:
             documented |= call["result"] == "column_full" and "transaction" in call
             documented |= call["result"] == "not_held" and "tied" in call
             misplaced = call["result"] == "deleted" and "handle" not in call and call.get("row") not in doomed
-            if call["op"] == "append" and call["result"] == "truncated":
-                misplaced = call["outcome"] != "unknown"
             verdict.require(documented and not misplaced, "the manual has no such result", call)
     for end in history.calls("exit"):
         verdict.require(end["status"] in (0, START_AGAIN, -signal.SIGKILL, -end["sent"]), "it crashed", end)

@@ -12,7 +12,6 @@ from audit.checks.verdict import HighWater, Verdict
 from audit.record import SECOND, Call, Client, History
 from audit.workload import COLUMN_BYTES, COLUMNS
 
-DEATHS_REMEMBERED = 3  # A column can settle a dropped row through so many.
 ROOM_FOR_A_JOINT_COMMIT = 2  # In lines, for up to four columns.
 
 
@@ -92,26 +91,16 @@ def submissions_are_whole(history: History, verdict: Verdict) -> None:
             verdict.require(then == expected, f"they are at {at} and {then}", call, following)
 
 
-def signs_of_death(history: History, during: Call) -> int:
-    """Exits and failures with `revoked`, from a second before the call to a second after."""
-    start, end = (during.client.booted + during[time] for time in ("start", "end"))
-    signs = (call for call in history.calls() if call["op"] == "exit" or call["result"] == "revoked")
-    return sum(start - SECOND <= call.client.booted + call["end"] <= end + SECOND for call in signs)
-
-
 def refusals_are_true(history: History, verdict: Verdict) -> None:
     """A column is called full only if it can have been, and a submission fails only for a lasting cause."""
-    room, in_doubt = Room(history), 0
+    room = Room(history)
     for call in history.calls("append"):
         if call["result"] == "column_full" and "doomed" not in call:
             verdict.require(room.may_have_lacked(call, call["end"]), "the column had room", call)
         elif "submission" in call and call["result"] != "lost":
             lasting = call["result"] in ["ok", "refused", *["revoked"] * ("holding" in call)]
             lasting |= "tied" in call and call["result"] in ("cancelled", "not_held")
-            unsettled = call["result"] == "truncated" and signs_of_death(history, call) > DEATHS_REMEMBERED
-            in_doubt += unsettled
-            verdict.require(lasting or unsettled, "the library should have settled it and tried again", call)
-    verdict.worst = f"{in_doubt} left unknown"
+            verdict.require(lasting, "the library should have settled it and tried again", call)
 
 
 def receipts_come_once(history: History, verdict: Verdict) -> None:

@@ -67,7 +67,7 @@ def refused_rows_leave_nothing(drill: Drill) -> None:
         refusals: list[tuple[str, tuple[object, ...], str]] = [
             ("a value that does not fit its type", (300, "b"), "invalid_argument"),
             ("a row that is short", (2,), "invalid_argument"),
-            ("more than there is room for", (1, "a" * 100_000), "column_full"),
+            ("more than there is room for", (1, "a" * 100_000), "invalid_argument"),
         ]
         for name, row, expected in refusals:
             drill.expect(name, outcome(lambda: dataset.append(row).position), expected)

@@ -29,7 +29,8 @@ def limits_are_refused(drill: Drill) -> None:
             ("invalid_argument", lambda: table.domain("two words").size),
             ("not_found", lambda: table.find("missing").size),
             ("pool_full", lambda: table.domain("huge", 1 << 24).size),
-            ("column_full", lambda: column.append(bytes(4096)).position),
+            ("column_full", lambda: column.append(bytes(4064)).position),
+            ("invalid_argument", lambda: column.append(bytes(4096)).position),
             ("out_of_range", lambda: table.lock("second").write(table.find("second").size - 1, b"ab")),
             ("table_full", lambda: table.domain("third", 4096).size),
         ]

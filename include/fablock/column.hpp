@@ -41,7 +41,8 @@ using Position = std::uint64_t;
 inline constexpr std::size_t kMaxRowBytes = std::size_t{1} << 30;
 inline constexpr std::size_t kMaxColumnsPerRow = 256;
 
-// Names one attempt to append. It is plain data, and any peer of the table can settle it.
+// Names one attempt to append. It is plain data, and any peer of the table can settle it. Its fields mean
+// nothing to a caller: the receipt has the row's epoch and position.
 struct Token {
   std::uint64_t table = 0;
   std::uint64_t domain = 0;
@@ -138,7 +139,8 @@ class Column {
 
   // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the
   // outcome is `unknown` if a holder may still commit it. This peer's own commit is seen through once begun.
-  // A row that does not fit fails with Errc::column_full.
+  // A row that does not fit fails with Errc::column_full, or with Errc::invalid_argument if no truncation can
+  // make room for it.
   Receipt append(Bytes row, Deadline deadline = Deadline::never()) const;
 
   // Copies the row, and returns without waiting for another peer. See fablock/submit.hpp.
@@ -178,8 +180,8 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
                       Deadline deadline = Deadline::never());
 
 // Whether the append was committed. It waits for the lock of one of its columns, so hold none of them.
-// It never guesses. It fails with Errc::deleted once the column is gone, and may fail with Errc::truncated
-// once the row has been dropped and three more of the column's holders have crashed.
+// It never guesses. It fails with Errc::deleted once the column is gone. For a row that has been dropped it
+// may fail with Errc::truncated past the horizons that docs/columns.md gives, which are thousands of crashes.
 Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline = Deadline::never());
 
 // Reads a column as Column does, from a process that has no seat.

@@ -7,7 +7,8 @@
 // Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
 // not committed only for a lasting cause, such as a full or deleted column. Rows from a thread that holds a
 // Guard are the exception: they never land after that guard's life, and end with Errc::revoked instead.
-// A row that a revocation left in doubt ends as unknown if it is truncated before it can be settled.
+// A row ends as unknown only if it is in doubt when the table is closed or cannot rejoin, or settle() fails
+// for good.
 //
 // Closing. The last handle of a Table waits up to kCloseTimeout for its submissions. Those left end with
 // Errc::timeout, and if no receipt can say so, a line on standard error does. exit() waits likewise for the

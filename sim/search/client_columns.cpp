@@ -5,15 +5,14 @@ namespace fablock::sim {
 void Client::conclude(RowBook::RowId row, const Receipt& receipt) {
   process_.stop_if_dead();
   stage_.rows.acknowledge(row, receipt);
-  const bool erased = receipt.is(Errc::truncated) && receipt.outcome == Outcome::unknown;
-  if (receipt.error && !erased) explain(*receipt.error, {Errc::timeout, Errc::column_full});
+  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full});
   // A token that is in no doubt must settle as its receipt said.
   if (receipt.outcome == Outcome::unknown || (receipt && world_.random(16) == 0)) {
     Result<Outcome> outcome = Error(Errc::revoked, "");
     while (outcome.is(Errc::revoked)) {
       const Table table = session()->table;
       outcome = settle(table, receipt.token);
-      if (succeeded(outcome, {Errc::truncated})) stage_.rows.settle(row, *outcome);
+      if (succeeded(outcome)) stage_.rows.settle(row, *outcome);
     }
   }
   if (receipt.is(Errc::column_full)) truncate();

@@ -64,14 +64,13 @@ void Client::collect_samples() {
 void Client::conclude_samples(DatasetBook::AppendId append, const Receipt& receipt) {
   process_.stop_if_dead();
   stage_.samples.settle(append, receipt.outcome);
-  const bool erased = receipt.is(Errc::truncated) && receipt.outcome == Outcome::unknown;
-  if (receipt.error && !erased) explain(*receipt.error, {Errc::timeout, Errc::column_full});
+  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full});
   // A token that is in no doubt must settle as its receipt said.
   if (receipt.outcome == Outcome::unknown || (receipt && world_.random(16) == 0)) {
     for (Result<Outcome> outcome = Error(Errc::revoked, ""); outcome.is(Errc::revoked);) {
       const Table table = session()->table;
       outcome = settle(table, receipt.token);
-      if (succeeded(outcome, {Errc::truncated})) stage_.samples.settle(append, *outcome);
+      if (succeeded(outcome)) stage_.samples.settle(append, *outcome);
     }
   }
   if (receipt.is(Errc::column_full)) drop_samples();

@@ -47,11 +47,10 @@ void Client::collect() {
   for (const Pending& pending : std::exchange(pending_, {})) {
     Result<Receipt> receipt = pending.submission.wait();
     if (!succeeded(receipt)) return stage_.checker.fail("a wait for a receipt was told of a revocation");
-    // Only a lasting cause may end a submission, and only a truncation may leave it in doubt.
+    // Only a lasting cause may end a submission, and only a close may leave it in doubt.
     const bool closed = ever_left_ && receipt->is(Errc::timeout);
     const bool full = receipt->is(Errc::column_full) && receipt->outcome == Outcome::not_committed;
-    const bool erased = receipt->is(Errc::truncated) && receipt->outcome == Outcome::unknown;
-    if (!*receipt && !closed && !full && !erased) {
+    if (!*receipt && !closed && !full) {
       stage_.checker.fail(fmt::format("row {} was given up: {}", pending.rows.front(),
                                       receipt->error ? receipt->error->what() : "for no cause"));
     }
@@ -65,7 +64,7 @@ void Client::collect() {
 void Client::flush() {
   const Table table = session()->table;
   const std::vector<Pending> earlier = pending_;
-  if (!succeeded(fablock::flush(table), {Errc::column_full, Errc::truncated, Errc::cancelled})) return;
+  if (!succeeded(fablock::flush(table), {Errc::column_full, Errc::cancelled})) return;
   if (!std::ranges::all_of(earlier, [](const Pending& pending) { return pending.submission.done(); }))
     stage_.checker.fail("a flush returned before an earlier submission had its receipt");
 }

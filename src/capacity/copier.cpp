@@ -6,6 +6,7 @@
 #include "catalogue/redo_space.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "column/spilled_cuts.hpp"
 #include "fabric/lines.hpp"
 #include "lock/protocol.hpp"
 #include "packed/upkeep.hpp"
@@ -69,7 +70,7 @@ void Copier::start_again(Progress& progress) {
 }
 
 Copier::Lines Copier::read_lines(const DomainEntry& entry) {
-  Lines lines{.record = read_undamaged_record(source_, layout_, entry.index)};
+  Lines lines{.record = read_undamaged_record(source_, layout_, entry.index, &pool_)};
   const Address heads = entry.extent.address + entry.ring_bytes();
   request_line(source_, head_line(layout_, entry.index));
   request_line(source_, delivery_line(layout_, entry.index));
@@ -89,13 +90,15 @@ Copier::Version Copier::read_version(const DomainEntry& entry) {
 
 void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
   Progress& progress = progress_.at(index);
-  const Ring ring{source_, layout_, progress.entry};
+  const Ring ring{source_, layout_, progress.entry, &pool_};
   const Result<> copied = attempt([&] {
     progress.lines = read_lines(ring.entry);
     progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
     progress.redo = committed_redo(ring, progress.lines.record);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);
+    const AddressRange cuts = spilled_cuts_in(ring);
+    copy_range(source_, cuts, target_, cuts.begin);
     if (ring.entry.dataset) copy_blocks(progress, ring);
   });
   if (!copied) start_again(progress);

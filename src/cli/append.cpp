@@ -7,7 +7,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
-#include "fablock/column.hpp"
+#include "column/token.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::cli {
@@ -81,13 +81,17 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
   for (;;) {
     Receipt receipt = column.append(row, deadline);
     if (receipt.outcome == Outcome::unknown) {
-      const auto settled = across_lives([&] { return settle(table, receipt.token, deadline); });
+      const auto settled = across_lives([&] { return detail::locate(table, receipt.token, deadline); });
       if (!settled) {
         fail(Errc::system,
              "the row may or may not be in the column (`fablock settle` tells, given the token ",
              receipt.token.to_string(), "): ", settled.error().what());
       }
-      receipt.outcome = *settled;
+      if (const std::optional<Position> position = *settled) {
+        receipt.position = *position;
+        receipt.token = detail::token_at(receipt.token, *position);
+        return receipt;
+      }
     }
     if (receipt.outcome == Outcome::committed) return receipt;
     if (!receipt.is(Errc::revoked)) receipt.value();

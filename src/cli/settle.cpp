@@ -3,7 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
-#include "fablock/column.hpp"
+#include "column/token.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -21,10 +21,13 @@ int settle(const SettleArguments& arguments) {
   const Token token = Token::parse(arguments.token).value();
   const Deadline deadline = deadline_after(arguments.patience);
   const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
-  const bool committed =
-      across_lives([&] { return fablock::settle(table, token, deadline); }).value() == Outcome::committed;
+  const std::optional<Position> position =
+      across_lives([&] { return detail::locate(table, token, deadline); }).value();
+  const bool committed = position.has_value();
   if (arguments.json) {
-    print_json({{"committed", committed}, {"position", committed ? Json(token.position) : Json()}});
+    // Only its sender knew how far into a parcel a later call's rows lay.
+    const bool follows = detail::offer_in(token).value_or(detail::Offered{}).follows;
+    print_json({{"committed", committed}, {"position", position && !follows ? Json(*position) : Json()}});
   } else {
     print(committed ? "committed\n" : "not committed\n");
   }

@@ -1,5 +1,6 @@
-// The last few holds of a column that were cut short. Every other hold committed all that it tried to, so
-// this tells what became of an append even after its row has been dropped and erased.
+// The holds of a column that were cut short. Every other hold committed all that it tried to, so this tells
+// what became of an append even after its row has been dropped and erased. The head line has the last few,
+// and spilled_cuts.hpp the rest.
 #pragma once
 
 #include "column/ring.hpp"
@@ -9,8 +10,13 @@ namespace fablock::detail {
 // For the owner, before it appends. It may be cut short itself, and done again.
 void log_cut(const Ring& ring, HeadLine line, Cut cut);
 
-// The tail as that epoch's hold left it, or a later one. Its commits are those before it, unless the hold is
-// older than the horizon.
-Position tail_after(const HeadLine& line, Epoch epoch, Position tail);
+struct HoldsEnd {
+  Position tail = 0;  // The hold committed nothing from here on.
+  bool sure =
+      false;  // It committed all that it tried to before that. Otherwise a cut may have been forgotten.
+};
+
+// `tail` is the column's.
+HoldsEnd end_of_hold(const Ring& ring, const HeadLine& line, Epoch epoch, Position tail);
 
 }  // namespace fablock::detail

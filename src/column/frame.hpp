@@ -4,6 +4,7 @@
 #pragma once
 
 #include "column/ring.hpp"
+#include "offer/name.hpp"
 
 namespace fablock::detail {
 
@@ -14,10 +15,6 @@ inline constexpr std::size_t kLinkBytes = 8;
 constexpr std::uint64_t frame_lines(std::uint64_t size) {
   return (kHeaderBytes + size + kTrailerBytes + kLineBytes - 1) / kLineBytes;
 }
-
-// Names rows that one peer offered to another. 0 names none.
-using OfferName = std::uint64_t;
-inline constexpr unsigned kOfferNameBits = 43;
 
 struct FrameHeader {
   Epoch epoch = 0;

@@ -82,6 +82,11 @@ void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_line
   const Position end = at + frame_lines(size) + spare_lines;
   if (end > kMaxPosition)
     fail(Errc::exhausted, "the column '", ring.entry.name, "' has used all its positions");
+  if (end - at > ring.capacity()) {
+    fail(Errc::invalid_argument, "the row needs ", (end - at) * kLineBytes, " bytes, and the column '",
+         ring.entry.name, "' has only ", ring.capacity() * kLineBytes,
+         " even when it is empty: grow it, or send less at once");
+  }
   if (end - std::max(memory.known_head, ring.entry.origin) <= ring.capacity()) return;
   const Position head = memory.known_head = tail() - lines_used(ring, bounds());
   if (end - head <= ring.capacity()) return;

@@ -25,7 +25,8 @@ class Owner {
   using Eraser = std::function<void()>;  // Null if there is nothing to erase.
 
   explicit Owner(Holding& holding)
-      : ring{holding.fabric(), holding.tenure().member->layout, holding.entry()},
+      : ring{holding.fabric(), holding.tenure().member->layout, holding.entry(),
+             &holding.tenure().member->pool},
         memory(holding.attachment.get<ColumnMemory>()),
         holding_(holding) {}
 

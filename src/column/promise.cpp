@@ -50,11 +50,59 @@ void deliver(const Ring& ring, std::uint64_t Deliveries::*word, std::uint64_t va
   write_line(ring.fabric, address, line);
 }
 
-// Once that redo has ended, the domain's owner may be writing the line (R4). Damage is that domain's trouble.
+// Once that redo has ended, the domain's owner may be writing the line (R4). If damage hides whether it has,
+// the promise must not be lost: a restore may mend the damage.
 void deliver_redo(const Ring& ring, Epoch epoch) {
   const auto redo = attempt([&] { return standing_redo(ring); });
-  if (redo.is(Errc::corrupt) || !*redo || (*redo)->epoch != epoch) return;
+  if (!redo.is(Errc::corrupt) && (!*redo || (*redo)->epoch != epoch)) return;
   deliver(ring, &Deliveries::redo, epoch);
+}
+
+// The decider that a header would name if one of its bits were flipped back, or 0.
+DomainIndex decider_one_bit_off(const Ring& ring, Position at, Line line) {
+  for (unsigned bit = 0; bit < 8 * kHeaderBytes; ++bit) {
+    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
+    if (const auto header = decode_header(ring, at, std::as_bytes(std::span(line)))) return header->decider;
+    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
+  }
+  return 0;
+}
+
+// Every domain whose record says that it may be promising something.
+std::vector<DomainIndex> all_deciders(const Ring& ring) {
+  std::vector<Cell> records;
+  for (DomainIndex index = 1, highest = highest_index(ring.fabric, ring.layout); index <= highest; ++index)
+    records.emplace_back(ring.layout.domain(index).record(), ring.layout.salt()).request(ring.fabric);
+  ring.fabric.fence();
+  std::vector<DomainIndex> deciders;
+  for (DomainIndex index = 1; Cell & record : records) {
+    const Result<Bits> bits = attempt([&] { return record.load(ring.fabric); });
+    if (!bits.is(Errc::corrupt) && phase_of(unpack<Record>(*bits).cargo) >= Phase::promising)
+      deciders.push_back(index);
+    ++index;
+  }
+  return deciders;
+}
+
+Position promised_by_anyone(const Ring& ring) {
+  Position promised = 0;
+  for (const DomainIndex decider : all_deciders(ring)) {
+    // Damage to a domain that need have nothing to do with this one must not stop it.
+    const Result<Position> tail = attempt([&] { return standing_promise(ring, decider, Promise::kTail); });
+    if (!tail.is(Errc::corrupt)) promised = std::max(promised, *tail);
+  }
+  return promised;
+}
+
+// For a line at the tail that is no header. It is most often blank, or part of a row that was never
+// committed. But it may be the damaged start of a promised one, which only a decider can tell.
+Position promised_behind(const Ring& ring, Position at, const Line& line, const Line& deliveries) {
+  if (line == Line{}) return 0;
+  const auto written = attempt([&] { return decode_blank_start(ring.layout, ring.entry, deliveries); });
+  if (at == ring.entry.origin && written && written->value_or(0) != 0) return 0;  // Plain bytes.
+  if (const DomainIndex decider = decider_one_bit_off(ring, at, line))
+    return standing_promise(ring, decider, Promise::kTail);
+  return (ring.read_cargo().value & Cargo::kCutShort) != 0 ? promised_by_anyone(ring) : 0;
 }
 
 }  // namespace
@@ -62,7 +110,7 @@ void deliver_redo(const Ring& ring, Epoch epoch) {
 std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::Kind kind) {
   const auto entry = domain_at(ring.fabric, ring.layout, decider);
   if (!entry) return 0;
-  const Ring other{ring.fabric, ring.layout, *entry};
+  const Ring other{ring.fabric, ring.layout, *entry, ring.pool};
   for (const Promise& promise : read_promises(other, other.read_cargo())) {
     if (promise.index == ring.entry.index && promise.generation == ring.entry.generation &&
         promise.kind == kind)
@@ -71,11 +119,22 @@ std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::K
   return 0;
 }
 
+// A promise reaches its next place before it leaves the last, so looking in this order cannot miss it.
 Position committed_tail(const Ring& ring, Position recorded) {
-  const auto pending = read_header(ring, recorded);
-  if (!pending || pending->decider == 0) return recorded;
-  // A promise reaches its next place before it leaves the last, so looking in this order cannot miss it.
-  const Position standing = standing_promise(ring, pending->decider, Promise::kTail);
+  if (ring.capacity() == 0) return recorded;
+  request_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
+  Line line;
+  ring.read(recorded, std::as_writable_bytes(std::span(line)));
+  const Line deliveries = load_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
+  const auto pending = decode_header(ring, recorded, std::as_bytes(std::span(line)));
+  if (pending && pending->decider == 0) return recorded;
+  if (line == Line{}) {
+    // The usual case. Damage to the deliveries is reported by whatever else needs them.
+    const auto seen = attempt([&] { return decode_deliveries(ring.layout, ring.entry, deliveries); });
+    if (!seen || seen->tail <= recorded) return recorded;
+  }
+  const Position standing = pending ? standing_promise(ring, pending->decider, Promise::kTail)
+                                    : promised_behind(ring, recorded, line, deliveries);
   const Position delivered = ring.read_deliveries().tail;
   return std::max({recorded, standing, delivered, tail_of(ring.read_cargo())});
 }

@@ -3,30 +3,37 @@
 #include <algorithm>
 
 #include "lock/census.hpp"
+#include "membership/seats.hpp"
 
 namespace fablock::detail {
 namespace {
 
-bool may_be_under_repair(Fabric& fabric, const Layout& layout, DomainIndex index) {
+// A repairer raises its flag before it knows whether it may write, so the flag alone explains nothing.
+bool may_be_under_repair(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record,
+                         Pool* pool) {
   const DomainLines lines = layout.domain(index);
   fabric.invalidate(lines.slot(0), layout.seats() * kLineBytes);
   fabric.fence();
+  bool flagged = false;
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
     const Slot slot = load_slot(fabric, layout, index, seat, 0);
-    if (slot.repairing || slot.inherited) return true;
+    if (slot.reports_death(record)) return true;
+    flagged |= slot.repairer() || slot.inherited;
   }
-  return false;
+  return flagged &&
+         (pool == nullptr || std::ranges::any_of(read_seats(fabric, *pool, layout), &SeatState::needs_sweep));
 }
 
 }  // namespace
 
-Record read_undamaged_record(Fabric& fabric, const Layout& layout, DomainIndex index) {
+Record read_undamaged_record(Fabric& fabric, const Layout& layout, DomainIndex index, Pool* pool) {
   const Address address = layout.domain(index).record();
   Cell cell(address, layout.salt());
   for (;;) {
     const Bits bits = cell.read(fabric);
     fabric.secure(address);
-    if (!cell.torn_repeatedly() || may_be_under_repair(fabric, layout, index)) return unpack<Record>(bits);
+    const auto record = unpack<Record>(bits);
+    if (!cell.torn_repeatedly() || may_be_under_repair(fabric, layout, index, record, pool)) return record;
     if (cell.read(fabric) == bits && cell.torn_repeatedly())
       fail(Errc::corrupt, "the lock line at byte ", address, " of the region is damaged");
   }

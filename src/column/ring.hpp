@@ -14,6 +14,7 @@ struct Ring {
   Fabric& fabric;
   const Layout& layout;
   const DomainEntry& entry;
+  Pool* pool = nullptr;  // Says who is dead. See read_undamaged_record().
 
   std::uint64_t capacity() const { return entry.ring_bytes() / kLineBytes; }
   // Which line of the extent a position lies in.
@@ -36,7 +37,7 @@ struct Ring {
   Position read_head() const;
   HeadLine read_head_line() const;
   Deliveries read_deliveries() const;
-  Cargo read_cargo() const { return read_undamaged_record(fabric, layout, entry.index).cargo; }
+  Cargo read_cargo() const { return read_undamaged_record(fabric, layout, entry.index, pool).cargo; }
   bool exists() const { return still_exists(fabric, layout, entry); }
 
   // For the owner. It fences.

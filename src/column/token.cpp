@@ -4,6 +4,8 @@
 #include <charconv>
 
 #include "column/cuts.hpp"
+#include "column/damage.hpp"
+#include "column/gaps.hpp"
 #include "column/owner.hpp"
 
 namespace fablock {
@@ -15,49 +17,30 @@ namespace {
 constexpr std::array kTokenFields{&Token::table, &Token::domain, &Token::generation, &Token::epoch,
                                   &Token::position};
 constexpr int kHexadecimal = 16;
-// Token::domain has the domain's index, and above it the name of the offer, if any.
-constexpr unsigned kIndexBits = 64 - kOfferNameBits;
-static_assert(kMaxDomains < 1U << kIndexBits);
 
-DomainIndex index_in(const Token& token) { return token.domain & low_bits(kIndexBits); }
-OfferName offer_in(const Token& token) { return token.domain >> kIndexBits; }
+[[noreturn]] void fail_deleted(const Token& token) {
+  fail(Errc::deleted, "the column of the token ", token.to_string(),
+       " has been deleted, or lost in a restore");
+}
 
 Domain domain_of(Peer& peer, const Token& token, Time deadline) {
+  const Token hold = hold_in(token);
   const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
   const Member& member = *tenure->member;
-  if (token.table != member.layout.salt() || index_in(token) == 0 ||
-      index_in(token) > member.layout.geometry().domains) {
+  if (hold.table != member.layout.salt() || hold.domain == 0 ||
+      hold.domain > member.layout.geometry().domains)
     fail(Errc::invalid_argument, "the token ", token.to_string(), " is not from this table");
-  }
   const auto entry = peer.during(*tenure, [&] {
     const ScopedDeadline bounded(member.fabric, deadline);
-    return domain_at(member.fabric, member.layout, index_in(token));
+    return domain_at(member.fabric, member.layout, hold.domain);
   });
-  if (!entry || entry->generation != token.generation) {
-    fail(Errc::deleted, "the column of the token ", token.to_string(), " has been deleted");
-  }
+  if (!entry || entry->generation != hold.generation) fail_deleted(token);
   return Access::domain(peer.open(*entry));
 }
 
-[[noreturn]] void fail_unreadable(const Owner& owner, Position position) {
-  if (position < owner.bounds().head) {
-    fail(Errc::truncated, "the column '", owner.ring.entry.name,
-         "' has dropped the rows that could settle the token");
-  }
-  fail(Errc::corrupt, "no intact row starts at position ", position, " of the column '",
-       owner.ring.entry.name, "'");
-}
-
-// An offer can only have been committed by the hold that it named, at the token's position or later.
-std::optional<Position> find_offer(const Owner& owner, const Token& token, Position end) {
-  for (Position position = token.position; position < end;) {
-    const auto header = read_header(owner.ring, position);
-    if (!header) fail_unreadable(owner, position);
-    if (header->epoch > token.epoch) break;
-    if (header->epoch == token.epoch && header->offer == offer_in(token)) return position;
-    position += frame_lines(header->size);
-  }
-  return std::nullopt;
+[[noreturn]] void fail_dropped(const Ring& ring) {
+  fail(Errc::truncated, "the column '", ring.entry.name,
+       "' has dropped the rows that could settle the token");
 }
 
 bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header) {
@@ -68,22 +51,56 @@ bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header
   return body && body->withdrawn();
 }
 
-// The token's epoch wrote a row at its position. If the tail has passed that, the row that is there is either
-// the token's or a later epoch's. Once it has been erased, the log of cuts tells.
-std::optional<Position> judge(const Owner& owner, const Token& token) {
-  if (token.epoch >= owner.grant().epoch) {
+// A place inside a row, or in a restore's gap, has no header although nothing is damaged.
+bool never_started_a_row(const Ring& ring, const Bounds& bounds, Position at) {
+  if (end_of_gap(ring, bounds, at)) return true;
+  const Result<Position> damaged = attempt([&] { return skip_damage(ring, bounds, at); });
+  if (damaged.is(Errc::invalid_argument) || damaged.is(Errc::truncated)) return true;
+  damaged.value();
+  return false;
+}
+
+// The token's hold wrote a row at its position, which the tail has passed. The row that is there is either
+// that one or a later hold's. Once it has been erased, the log of cuts tells.
+bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
+  const Ring& ring = owner.ring;
+  if (const auto header = read_header(ring, token.position))
+    return header->epoch == token.epoch && !is_withdrawn(ring, token.position, *header);
+  const Bounds bounds = owner.bounds();
+  if (token.position < bounds.head) {
+    if (!end.sure) fail_dropped(ring);
+    return true;
+  }
+  if (!end.sure && never_started_a_row(ring, bounds, token.position)) return false;
+  fail(Errc::corrupt, "no intact row starts at position ", token.position, " of the column '",
+       ring.entry.name, "'");
+}
+
+// The rows tell for as long as they are there, and after that the verdict.
+std::optional<Position> find_offer(const Owner& owner, const Costs& costs, const Token& hold,
+                                   const Offered& offer, const HoldsEnd& end) {
+  const Result<std::optional<Position>> found =
+      attempt([&] { return search_rows(owner.ring, hold, offer.name, end.tail); });
+  if (!found.is(Errc::corrupt) || hold.position >= owner.bounds().head) return *found;
+  const Verdict verdict = search_verdicts(owner.ring, costs, hold, offer, end.tail);
+  if (verdict.kind == Verdict::unreadable) fail_dropped(owner.ring);
+  if (verdict.kind == Verdict::untouched || !has_row(owner, token_at(hold, verdict.position), end))
+    return std::nullopt;
+  return verdict.position;
+}
+
+std::optional<Position> judge(const Owner& owner, const Costs& costs, const Token& token) {
+  const Token hold = hold_in(token);
+  if (hold.epoch >= owner.grant().epoch) {
     fail(Errc::invalid_argument, "the token ", token.to_string(), " names an append that never started");
   }
-  const HeadLine line = owner.ring.read_head_line();
-  const Position end = tail_after(line, token.epoch, owner.tail());
-  if (offer_in(token) != 0) return find_offer(owner, token, end);
-  if (token.position >= end) return std::nullopt;
-  if (const auto header = read_header(owner.ring, token.position)) {
-    const bool there = header->epoch == token.epoch && !is_withdrawn(owner.ring, token.position, *header);
-    return there ? std::optional(token.position) : std::nullopt;
-  }
-  if (token.epoch >= line.horizon && token.position < line.head) return token.position;
-  fail_unreadable(owner, token.position);
+  const HoldsEnd end = end_of_hold(owner.ring, owner.ring.read_head_line(), hold.epoch, owner.tail());
+  if (hold.position >= end.tail) return std::nullopt;
+  // After a restore a new column may have the index and the generation of a lost one, but not its positions.
+  if (hold.position < owner.ring.entry.origin) fail_deleted(token);
+  if (const std::optional<Offered> offer = offer_in(token))
+    return find_offer(owner, costs, hold, *offer, end);
+  return has_row(owner, hold, end) ? std::optional(hold.position) : std::nullopt;
 }
 
 }  // namespace
@@ -114,29 +131,30 @@ Result<Token> Token::parse(std::string_view text) {
   return token;
 }
 
-Token detail::token_of_offer(Token hold, OfferName name) {
-  hold.domain |= name << kIndexBits;
-  return hold;
-}
-
 Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
   return attempt([&] {
     Guard guard = column.lock(deadline).value();
     const auto outcome = as_owner(
-        guard, [&](Owner& owner) { return judge(owner, token); }, deadline);
+        guard, [&](Owner& owner) { return judge(owner, Access::open(column)->peer().pool().costs(), token); },
+        deadline);
     // The unlock proves that this life still owned the column when it looked.
     guard.unlock().value();
     return outcome.value();
   });
 }
 
-Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline) {
+Result<std::optional<Position>> detail::locate(const Table& table, const Token& token, Deadline deadline) {
   Peer& peer = Access::peer(table);
   return peer.call([&] {
     const Time until = deadline.from(peer.platform().now());
-    const bool there = locate_in(domain_of(peer, token, until), token, until).value().has_value();
-    return there ? Outcome::committed : Outcome::not_committed;
+    return locate_in(domain_of(peer, token, until), token, until).value();
   });
+}
+
+Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline) {
+  const Result<std::optional<Position>> position = locate(table, token, deadline);
+  if (!position) return position.error();
+  return position->has_value() ? Outcome::committed : Outcome::not_committed;
 }
 
 }  // namespace fablock

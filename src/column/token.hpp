@@ -1,16 +1,22 @@
-// Tokens, for the layers above. One names a commit by its grant's epoch and the tail before that commit.
+// Tokens, for the layers above. One names a call's rows by the epoch of their hold and the position of the
+// first, or else by their offer: see offered.hpp.
 #pragma once
 
-#include "column/frame.hpp"
+#include "column/offered.hpp"
 
 namespace fablock::detail {
 
-// Names an offer to the hold that `hold` names. Its position is a tail from before the offer was made.
-Token token_of_offer(Token hold, OfferName name);
+// The token of rows that the same hold has at that position.
+inline Token token_at(const Token& token, Position position) {
+  Token row = hold_in(token);
+  row.position = position;
+  return row;
+}
 
-inline OfferName offer_name(std::uint64_t checksum) { return (checksum & low_bits(kOfferNameBits)) | 1; }
-
-// settle(), for a token of this column. It gives where the commit's first row lies, if it was committed.
+// settle(), which gives the position of the token's first row if it was committed. For an offer that is the
+// parcel's first.
+Result<std::optional<Position>> locate(const Table& table, const Token& token, Deadline deadline);
+// The same, for a token of this column.
 Result<std::optional<Position>> locate_in(const Domain& column, const Token& token, Time deadline);
 
 }  // namespace fablock::detail

@@ -24,6 +24,7 @@ bool Owner::has_rows_before(Position position) {
 void Owner::truncate(Position head) {
   require_no_dataset(ring.entry);
   if (head == tail() || has_rows_before(head)) drop_and_erase(head);
+  ring.fabric.complete();  // Only this tells whether the writes have landed.
 }
 
 void Owner::drop_and_erase(Position head) {

@@ -18,7 +18,7 @@ auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false)
       const Member& member = *tenure->member;
       const ScopedDeadline bounded(member.fabric, deadline);
       return open.latest().use(member.fabric, member.layout, [&](const DomainEntry& entry) {
-        return read(Ring{member.fabric, member.layout, entry});
+        return read(Ring{member.fabric, member.layout, entry, &member.pool});
       });
     });
   });
@@ -41,7 +41,7 @@ class SeatlessDomain {
     return maker_.call([&] {
       auto result = attempt([&] {
         return entry_.use(*fabric_, layout_, [&](const DomainEntry& entry) {
-          return read(Ring{*fabric_, layout_, entry});
+          return read(Ring{*fabric_, layout_, entry, pool_.get()});
         });
       });
       // A server refuses the readers of a region that it no longer has.

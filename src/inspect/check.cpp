@@ -112,7 +112,7 @@ class Checker {
     if (census.flipped_tag) add("lock", title(entry), "its record has a damaged tag");
     if (census.torn && census.damage.empty()) {
       const Result<Record> record =
-          attempt([&] { return read_undamaged_record(fabric_, layout_, entry.index); });
+          attempt([&] { return read_undamaged_record(fabric_, layout_, entry.index, &*region_.pool); });
       if (record.is(Errc::corrupt)) return add("lock", title(entry), record.error().what()), false;
     }
     if (entry.name.empty() || !census.damage.empty()) return false;

@@ -42,6 +42,13 @@ bool may_be_serving(Pool& pool, Fabric& fabric, const Layout& layout, Seat holde
   return serving != 0 && pool.revoked_through(holder) < serving;
 }
 
+bool may_still_commit(Pool& pool, Fabric& fabric, const Layout& layout, Seat holder, const Lives& farewells,
+                      SeatedLife sender) {
+  const bool dismissed = farewells[sender.seat].value_or(0) >= sender.life;
+  return holder != sender.seat && !dismissed &&
+         may_be_serving(pool, fabric, layout, holder, farewells[holder]);
+}
+
 // Adds the mailboxes that it has found drained to `drained`.
 std::optional<Seat> find_holder(Pool& pool, Fabric& fabric, const Layout& layout,
                                 std::span<const MailboxMap> maps, SeatedLife sender, Life swept,
@@ -54,10 +61,7 @@ std::optional<Seat> find_holder(Pool& pool, Fabric& fabric, const Layout& layout
   const std::vector<Lives> farewells = read_life_tables(fabric, tables);
   for (std::size_t i = 0; i < open.size(); ++i) {
     const Seat holder = open[i].holder;
-    const bool dismissed = farewells[i][sender.seat].value_or(0) >= sender.life;
-    if (holder != sender.seat && !dismissed &&
-        may_be_serving(pool, fabric, layout, holder, farewells[i][holder]))
-      return holder;
+    if (may_still_commit(pool, fabric, layout, holder, farewells[i], sender)) return holder;
     drained.push_back(open[i]);
   }
   return std::nullopt;
@@ -69,6 +73,13 @@ std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& l
                                      Life life) {
   std::vector<OpenMailbox> drained;
   return find_holder(pool, fabric, layout, mailbox_maps(pool, fabric, layout), {seat, life}, swept, drained);
+}
+
+bool has_drained(Member& member, const MailboxMap& map, Seat holder, Life life) {
+  if (member.roster.known_swept(member.seat, life)) return true;
+  const TablePlace table{&map, map.farewells(holder)};
+  return !may_still_commit(member.pool, member.fabric, member.layout, holder,
+                           read_life_tables(member.fabric, {&table, 1}).front(), {member.seat, life});
 }
 
 // A later life wipes the rings that it has taken over. If it takes one just now, a parcel that this wipes

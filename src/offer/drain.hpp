@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "membership/member.hpp"
+#include "offer/mailbox_map.hpp"
 
 namespace fablock::detail {
 
@@ -11,6 +12,9 @@ namespace fablock::detail {
 // one. It needs no seat, and waits for nobody. Those lives must be revoked, or have stopped offering.
 std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& layout, Seat seat, Life swept,
                                      Life life);
+
+// Whether that holder has written its last verdict for an earlier life of this seat.
+bool has_drained(Member& member, const MailboxMap& map, Seat holder, Life life);
 
 // For whoever would mark the seat's lives up to `life` as swept. False if they have such a holder. Otherwise
 // it wipes their rows out of their mailboxes.

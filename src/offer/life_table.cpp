@@ -1,5 +1,7 @@
 #include "offer/life_table.hpp"
 
+#include <algorithm>
+
 #include "fabric/access.hpp"
 
 namespace fablock::detail {
@@ -25,10 +27,11 @@ LifeTable::LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Lif
   fabric.invalidate(address, map.anchor(address) + kLineBytes - address);
   fabric.fence();
   const bool anchored = load_anchor(fabric, map, address);
-  const Lives lives = load_lives(fabric, map, address);
+  found_ = load_lives(fabric, map, address);
   for (Seat seat = 0; seat < map.seats(); ++seat) {
-    if (!lives[seat]) set(seat, anchored ? if_damaged : 0);
+    if (!found_[seat]) set(seat, anchored ? if_damaged : 0);
   }
+  if (!anchored) std::ranges::replace(found_, std::optional<Life>(), Life{0});
   post();
   fabric.fence();
   if (!anchored) write_word(fabric, map.anchor(address), map.encode_life(map.anchor(address), 0));

@@ -10,12 +10,17 @@
 
 namespace fablock::detail {
 
+// For each seat. A life is empty where its word is damaged.
+using Lives = std::vector<std::optional<Life>>;
+
 // The side of the seat that writes it.
 class LifeTable {
  public:
   // It reads the table, completes it if it is new, and replaces any damaged word by `if_damaged`.
   LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Life if_damaged);
 
+  // What it read.
+  const Lives& found() const { return found_; }
   void set(Seat seat, Life life) { words_.set(seat, map_.encode_life(words_.address_of(seat), life)); }
   // Starts the writes of what has been set. A fence finishes them.
   void post() { words_.post(); }
@@ -23,10 +28,8 @@ class LifeTable {
  private:
   MailboxMap map_;
   WordTable words_;
+  Lives found_;
 };
-
-// For each seat. A life is empty where its word is damaged.
-using Lives = std::vector<std::optional<Life>>;
 
 struct TablePlace {
   const MailboxMap* map;

@@ -12,27 +12,35 @@ constexpr std::uint64_t kRingBytesForEachParcel = 256;
 
 std::uint64_t lines_up(std::uint64_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
-// On memory an answer takes microseconds, and one verdict for each sender keeps them all in a few lines.
-std::uint32_t window_for(std::uint64_t bytes_for_each_pair, const Costs& costs) {
-  if (!costs.network) return 1;
-  return std::bit_floor(std::min<std::uint64_t>(bytes_for_each_pair / kRingBytesForEachParcel, kMaxWindow));
-}
-
 }  // namespace
 
 MailboxMap::MailboxMap(const Layout& layout, Extent space, const Costs& costs)
     : seats_(layout.seats()),
       salt_(layout.salt()),
+      network_(costs.network),
       granule_(costs.store_granule),
-      window_(window_for(space.size / seats_ / seats_, costs)),
+      network_window_(std::bit_floor(
+          std::min<std::uint64_t>(space.size / seats_ / seats_ / kRingBytesForEachParcel, kMaxWindow))),
       start_(space.address),
       table_bytes_(lines_up(seats_ * kWordBytes) + kLineBytes),
-      verdicts_at_(lines_up(std::uint64_t{seats_} * granule_)),
-      block_bytes_(verdicts_at_ + lines_up(verdict_words() * kWordBytes)),
+      network_part_at_(part_bytes(kWindowOnMemory)),
+      block_bytes_(network_part_at_ + part_bytes(network_window_)),
       rings_(block(seats_)),
       ring_bytes_(
           std::min((space.address + space.size - rings_) / seats_ / seats_, kWordBytes << kRingOffsetBits) /
           kLineBytes * kLineBytes) {}
+
+MailboxMap MailboxMap::of_other_back_end() const {
+  MailboxMap other = *this;
+  other.network_ = !network_;
+  other.granule_ = other.network_ ? kWordBytes : kLineBytes;
+  return other;
+}
+
+std::uint64_t MailboxMap::part_bytes(std::uint32_t window) const {
+  return std::uint64_t{seats_} * kLineBytes +
+         lines_up(std::uint64_t{seats_} * window * kVerdictWords * kWordBytes);
+}
 
 std::uint64_t MailboxMap::encode_life(Address at, Life life) const {
   const std::array<std::uint64_t, 2> covered{at, life};

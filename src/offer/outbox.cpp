@@ -43,9 +43,13 @@ Stub Outbox::put(const Addressee& to, std::uint64_t floor, PackedRows rows) {
   const std::size_t size = parcel_bytes(map_, rows.size());
   unposted_.resize(unposted_.size() + size);
   const auto parcel = std::span(unposted_).last(size).first(sizeof header + rows.size());
-  std::memcpy(parcel.data(), &header, sizeof header);
   std::ranges::copy(rows, parcel.begin() + sizeof header);
-  header.checksum = parcel_checksum(map_, map_.ring(holder_, sender_), parcel);
+  // The words that are in its verdict's slot now must not pass for its own.
+  for (;; ++header.twist) {
+    std::memcpy(parcel.data(), &header, sizeof header);
+    header.checksum = parcel_checksum(map_, map_.ring(holder_, sender_), parcel);
+    if (!decode_verdict(header.checksum, floor, before_[header.number % map_.window()])) break;
+  }
   std::memcpy(parcel.data(), &header.checksum, sizeof header.checksum);
 
   const Stub stub{header.checksum, floor, header.number, end_};
@@ -89,7 +93,7 @@ void Outbox::for_each_unread(Visit&& visit) const {
 
 void Outbox::request_verdicts(Fabric& fabric) const {
   for_each_unread([&](Address address, std::uint32_t /*slot*/, std::uint32_t slots) {
-    fabric.invalidate(address, slots * sizeof(Words));
+    fabric.invalidate(address, slots * sizeof(VerdictWords));
   });
 }
 
@@ -104,11 +108,8 @@ void Outbox::load_verdicts(Fabric& fabric) {
 
 Verdict Outbox::verdict(const Stub& stub) const {
   const std::size_t slot = stub.number % map_.window();
-  const auto intent = decode_verdict(stub.checksum, VerdictWord::intent, stub.floor, now_[slot][0]);
-  const auto seal = decode_verdict(stub.checksum, VerdictWord::seal, stub.floor, now_[slot][1]);
-  if (seal && seal == intent) return {Verdict::sealed, *seal};
-  if (intent || seal) return {Verdict::intended, intent ? *intent : *seal};
-  return {now_[slot] == before_[slot] ? Verdict::untouched : Verdict::unreadable};
+  return decode_verdict(stub.checksum, stub.floor, now_[slot])
+      .value_or(Verdict{now_[slot] == before_[slot] ? Verdict::untouched : Verdict::unreadable});
 }
 
 void Outbox::retire_oldest(const Stub* next) {

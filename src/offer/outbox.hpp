@@ -15,18 +15,6 @@ struct Stub {
   std::uint32_t offset = 0;  // In the ring.
 };
 
-struct Verdict {
-  enum Kind : std::uint8_t {
-    untouched,  // Once the hold has ended, this is no.
-    intended,   // The holder set out to commit it at `position`. Only the column can tell whether it did.
-    sealed,     // Committed at `position`.
-    unreadable  // Damaged, or overwritten for the seat's next occupant.
-  };
-
-  Kind kind = untouched;
-  std::uint64_t position = 0;
-};
-
 class Outbox {
  public:
   Outbox(const MailboxMap& map, Seat holder, Seat sender, Life life);
@@ -49,6 +37,7 @@ class Outbox {
   void request_verdicts(Fabric& fabric) const;
   void load_verdicts(Fabric& fabric);
   Verdict verdict(const Stub& stub) const;
+  const VerdictWords& words(const Stub& stub) const { return now_[stub.number % map_.window()]; }
   // The oldest parcel is decided. `next` is the one after it, if there is one.
   void retire_oldest(const Stub* next);
 
@@ -56,8 +45,6 @@ class Outbox {
   void scrub(Fabric& fabric);
 
  private:
-  using Words = std::array<std::uint64_t, MailboxMap::kVerdictWords>;
-
   // Calls `visit(address, slots)` for the verdicts that are to be read.
   template <class Visit>
   void for_each_unread(Visit&& visit) const;
@@ -72,8 +59,9 @@ class Outbox {
   std::uint32_t end_ = 0;
   std::uint32_t used_up_to_ = map_.ring_bytes();  // At first it may hold an earlier life's rows.
   std::vector<std::byte> unposted_;               // The bytes before `end_`.
-  std::vector<Words> now_;
-  std::vector<Words> before_;  // What each verdict's words held before its parcel. Empty until they are read.
+  std::vector<VerdictWords> now_;
+  std::vector<VerdictWords>
+      before_;  // What each verdict's words held before its parcel. Empty until they are read.
 };
 
 }  // namespace fablock::detail

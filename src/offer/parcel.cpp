@@ -34,13 +34,22 @@ std::optional<Head> Head::decode(const MailboxMap& map, Address at, std::uint64_
 }
 
 std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position) {
-  return with_check(position & low_bits(32), 32, static_cast<std::uint64_t>(which), checksum);
+  return with_check(position & low_bits(32), 32, static_cast<std::uint64_t>(which), offer_name(checksum));
 }
 
 std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t floor,
                                             std::uint64_t word) {
   if (word != encode_verdict(checksum, which, word)) return std::nullopt;
   return floor + ((word - floor) & low_bits(32));
+}
+
+std::optional<Verdict> decode_verdict(std::uint64_t checksum, std::uint64_t floor,
+                                      const VerdictWords& words) {
+  const auto intent = decode_verdict(checksum, VerdictWord::intent, floor, words[0]);
+  const auto seal = decode_verdict(checksum, VerdictWord::seal, floor, words[1]);
+  if (seal && seal == intent) return Verdict{Verdict::sealed, *seal};
+  if (intent || seal) return Verdict{Verdict::intended, intent ? *intent : *seal};
+  return std::nullopt;
 }
 
 }  // namespace fablock::detail

@@ -6,6 +6,7 @@
 
 #include "lock/record.hpp"
 #include "offer/mailbox_map.hpp"
+#include "offer/name.hpp"
 
 namespace fablock::detail {
 
@@ -42,7 +43,8 @@ struct ParcelHeader {
   std::uint64_t checksum = 0;  // Of the rest, the rows and the ring's address. It also names the parcel.
   std::uint64_t epoch = 0;
   std::uint64_t generation = 0;
-  std::uint32_t index = 0;
+  std::uint32_t index : 24 = 0;
+  std::uint32_t twist : 8 = 0;  // Only changes the checksum.
   Life life = 0;
   std::uint32_t number = 0;  // Counts the life's parcels in this mailbox, and wraps.
   std::uint16_t row_bytes = 0;
@@ -72,11 +74,29 @@ struct Head {
   static std::optional<Head> decode(const MailboxMap& map, Address at, std::uint64_t word);
 };
 
-// The two words of a verdict. Each has the position of the parcel's first row.
+// The two words of a verdict. Each has the position of the parcel's first row, and a check that its name
+// seeds.
 enum class VerdictWord : std::uint8_t { intent, seal };
 
 std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position);
 std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t floor,
                                             std::uint64_t word);
+
+using VerdictWords = std::array<std::uint64_t, MailboxMap::kVerdictWords>;
+
+struct Verdict {
+  enum Kind : std::uint8_t {
+    untouched,  // Once the hold has ended, this is no.
+    intended,   // The holder set out to commit it at `position`. Only the column can tell whether it did.
+    sealed,     // Committed at `position`.
+    unreadable  // Damaged, or overwritten for the seat's next occupant.
+  };
+
+  Kind kind = untouched;
+  std::uint64_t position = 0;
+};
+
+// Empty unless one of the words is that parcel's.
+std::optional<Verdict> decode_verdict(std::uint64_t checksum, std::uint64_t floor, const VerdictWords& words);
 
 }  // namespace fablock::detail

@@ -135,12 +135,21 @@ void BlockWriter::add(const Log& log) {
 }
 
 void BlockWriter::add(const Bulk& bulk) {
+  const auto require_size = [&](std::uint64_t lines) {
+    if (lines <= store_.capacity()) return;
+    fail(Errc::invalid_argument, "the rows need at least ", lines * kLineBytes, " bytes, and the dataset '",
+         store_.name(), "' has only ", store_.capacity() * kLineBytes,
+         " even when it is empty: grow it, or send less at once");
+  };
+  require_size(bulk.bytes / kLineBytes);
   require_room(bulk.bytes / kLineBytes);
   if (manifest_.next_row + bulk.rows > kMaxPosition)
     fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its row numbers");
+  const Position start = manifest_.tail;
   bool continues = false;
   bulk.for_each_part(std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks),
                      [&](std::vector<Array>& columns, bool last) {
+                       require_size(manifest_.tail - start + lines_for(columns));
                        add(columns, manifest_.next_row, std::exchange(continues, true), !last);
                      });
 }

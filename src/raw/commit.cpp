@@ -134,8 +134,9 @@ class Commit {
     Position end = owner.tail();
     for (const Bytes row : column.share->rows) {
       const std::uint64_t lines = frame_lines(row.size() + (columns_.size() > 1 ? kLinkBytes : 0));
-      owner.require_room(end, row.size(), lines - frame_lines(row.size()));
       end += lines;
+      // They go in together, so it is all of them that may be too large for the column.
+      owner.require_room(owner.tail(), row.size(), end - owner.tail() - frame_lines(row.size()));
     }
     return end;
   }

@@ -185,7 +185,7 @@ Result<Seen> DomainReader::peek(const Steps& steps, Deadline deadline) const {
   if (auto answer = Seatless(*domain_, deadline.from(domain_->platform().now())).run(steps))
     return *std::move(answer);
   return domain_->call([](const Ring& ring) -> Seen {
-    const Record record = read_undamaged_record(ring.fabric, ring.layout, ring.entry.index);
+    const Record record = read_undamaged_record(ring.fabric, ring.layout, ring.entry.index, ring.pool);
     fail(Errc::timeout, "domain '", ring.entry.name, "' was being written until the deadline, last by seat ",
          record.seat);
   });

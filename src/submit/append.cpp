@@ -1,4 +1,5 @@
 // A blocking append. Its caller makes the column's visits while its job is first, and waits otherwise.
+#include "column/offered.hpp"
 #include "column/tied_call.hpp"
 #include "submit/submitter.hpp"
 
@@ -76,7 +77,7 @@ std::optional<Receipt> Submitter::withdraw(Job& job, const Fabric& fabric, bool 
                    .error = timeout("the holder of domain '", column.entry().name,
                                     "' has not answered, and may still commit the row"),
                    .token = job.offer_token,
-                   .epoch = job.offer_token.epoch};
+                   .epoch = hold_in(job.offer_token).epoch};
   }
   const bool leads = job.state == Job::kLeading;
   backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),

@@ -19,8 +19,7 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
   const ColumnQueue& queue = submitter.queue_of(column.domain());
   if (queue.pending == 0) return;
   const Backlog::Flush earlier{
-      .column = &queue,
-      .overtaker = earliest_guards(peer) ? LossLog::Cursors::mine(peer.platform()).owner() : 0};
+      .column = &queue, .overtaker = earliest_guards(peer) ? Caller::current(peer.platform())->serial : 0};
   if (submitter.wait_for(earlier, deadline) != 0)
     fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
 }

@@ -10,7 +10,7 @@ std::size_t charge_for(const Job& job) { return job.blocking ? 0 : job.bytes() +
 
 // The last job of the column that the caller must follow. Only those behind a joint job are left out, and
 // those are all still waiting.
-std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, CallerId caller) {
+std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, std::uint64_t caller) {
   std::optional<std::uint64_t> last;
   for (const auto& job : column.waiting) {
     if (!last && job->joint()) last = job->serial - 1;
@@ -88,12 +88,11 @@ void Backlog::refuse(Lock& lock, Jobs& jobs, const Error& error) {
   finish(lock, jobs);
 }
 
-void Backlog::doubt(Lock& lock, Jobs& jobs, const Token& token, const Error& error) {
+void Backlog::doubt(Lock& lock, Jobs& jobs, const Error& error) {
   for (const auto& job : jobs) {
     if (job->receipt.error) continue;
     job->receipt.outcome = Outcome::unknown;
     job->receipt.error = error;
-    job->receipt.token = token;
   }
   finish(lock, jobs);
 }

@@ -4,6 +4,7 @@
 
 #include "platform/beacon.hpp"
 #include "submit/job.hpp"
+#include "submit/losses.hpp"
 
 namespace fablock::detail {
 
@@ -49,7 +50,7 @@ class Backlog {
   struct Flush {
     const ColumnQueue* column = nullptr;  // If only one's count.
     // If that caller is not to wait for another's joint job there, or for what stands behind one.
-    CallerId overtaker = 0;
+    std::uint64_t overtaker = 0;
     std::uint64_t last_serial = 0;
     std::uint64_t remaining = 0;
   };
@@ -57,6 +58,8 @@ class Backlog {
   Backlog(Platform& platform, Tally& tally) : platform_(platform), tally_(tally) {}
 
   std::uint64_t pending(const Lock& /*lock*/) const { return pending_; }
+  // Of the job that was queued last. It needs no lock.
+  std::uint64_t last_serial() const { return serial_; }
   bool has_room(const Lock& lock, const Job& job) const;
   // The job takes its place whether or not there is room.
   void add(Lock& lock, const std::shared_ptr<Job>& job);
@@ -74,7 +77,7 @@ class Backlog {
   // These end the jobs. The first keeps the error of a job that has one.
   void commit(Lock& lock, Jobs& jobs);
   void refuse(Lock& lock, Jobs& jobs, const Error& error);
-  void doubt(Lock& lock, Jobs& jobs, const Token& token, const Error& error);
+  void doubt(Lock& lock, Jobs& jobs, const Error& error);  // Their receipts have their tokens.
   // Ends those of the column's waiting jobs that `chosen` picks. A joint job is left to its own task.
   template <class Chosen>
   void refuse_if(Lock& lock, ColumnQueue& column, const Error& error, Chosen&& chosen);
@@ -96,7 +99,7 @@ class Backlog {
   Platform& platform_;
   Tally& tally_;
   std::mutex mutex_;
-  std::uint64_t serial_ = 0;
+  std::atomic<std::uint64_t> serial_{0};
   std::uint64_t pending_ = 0;  // Submissions. A blocking job's caller answers for it.
   std::size_t charged_ = 0;
   std::vector<Flush*> flushes_;

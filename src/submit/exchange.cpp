@@ -176,7 +176,7 @@ void Exchange::pass(Time now) {
 void Exchange::tidy(Time since) {
   Member& member = *tenure_->member;
   if (server_) server_->close_idle(since);
-  sender_.close_idle(member, *map_, since);
+  sender_.close_idle(member, since);
   member.fabric.fence();
 }
 

@@ -1,6 +1,7 @@
 // A process may exit with tables open. Their rows get the wait that a close would give them.
 #include <iostream>
 
+#include "platform/exit_hook.hpp"
 #include "platform/system.hpp"
 #include "submit/submitter.hpp"
 
@@ -33,7 +34,7 @@ void see_all_out() {
 void Submitter::enlist() {
   if (&platform_ != &system_platform()) return;
   static constinit std::atomic<bool> hooked{false};
-  if (!hooked.exchange(true)) std::ignore = std::atexit(see_all_out);
+  if (!hooked.exchange(true)) call_at_exit(see_all_out);
   Register& all = this_register();
   const std::lock_guard lock(all.mutex);
   std::erase_if(all.submitters, [](const auto& submitter) { return submitter.expired(); });

@@ -52,7 +52,7 @@ void Submitter::flush_to_close() {
 
 Result<> wait_for_submissions(const Table& table, Deadline deadline) {
   return with_submitter(table, [&](Submitter& submitter) {
-    LossLog::Cursors& caller = LossLog::Cursors::mine(submitter.platform());
+    Caller& caller = *Caller::current(submitter.platform());
     submitter.backlog.losses(Lock(submitter.backlog)).meet(caller);
     if (const std::uint64_t left = submitter.wait_for({}, submitter.resolve(deadline)))
       throw still_on_the_way(left);
@@ -61,7 +61,7 @@ Result<> wait_for_submissions(const Table& table, Deadline deadline) {
 
 Result<> report_losses(const Table& table) {
   return with_submitter(table, [&](Submitter& submitter) {
-    LossLog::Cursors& caller = LossLog::Cursors::mine(submitter.platform());
+    Caller& caller = *Caller::current(submitter.platform());
     const Losses losses = submitter.backlog.losses(Lock(submitter.backlog)).take(caller);
     require_none(losses);
   });

@@ -1,5 +1,7 @@
 #include "submit/job.hpp"
 
+#include "column/token.hpp"
+
 namespace fablock::detail {
 
 void Job::add_row(Bytes row) {
@@ -53,12 +55,15 @@ Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
       require_lines(*job->part.column, owner, at, job->lines);
       if (job->bulk) job->part.column->packer.store(holding, *job->bulk);
     });
-    if (room.is(Errc::revoked)) room.value();
+    if (!room && passes(room.error())) {
+      std::ignore = attempt([&] { owner.ring.publish(owner.tail(), at); });  // See Owner::store().
+      room.value();
+    }
     if (!room) {
       job->receipt.error = room.error();
       continue;
     }
-    job->receipt.token = token;
+    job->receipt.token = token_at(token, at);
     job->receipt.position = at;
     if (job->bulk) {
       at += job->lines;
@@ -72,9 +77,16 @@ Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
 
 void place_jobs(const Jobs& jobs, const Token& token, Position position, bool dirty) {
   for (const auto& job : jobs) {
-    job->receipt = {.token = token, .position = position, .epoch = token.epoch, .dirty = dirty};
+    job->offer_token = token_at(token, position);
+    job->receipt = {
+        .token = job->offer_token, .position = position, .epoch = job->offer_token.epoch, .dirty = dirty};
     position += job->lines;
   }
+}
+
+void leave_jobs_unplaced(const Jobs& jobs, bool dirty) {
+  for (const auto& job : jobs)
+    job->receipt = {.token = job->offer_token, .epoch = hold_in(job->offer_token).epoch, .dirty = dirty};
 }
 
 }  // namespace fablock::detail

@@ -9,7 +9,6 @@
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
-#include "submit/losses.hpp"
 #include "submit/tries.hpp"
 
 namespace fablock::detail {
@@ -68,7 +67,7 @@ struct Job {
   std::shared_ptr<Submitter> submitter;
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;
-  CallerId caller = 0;  // Of a submission.
+  std::uint64_t caller = 0;  // The serial of a submission's Caller.
 
   // The backlog's lock guards these.
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
@@ -76,7 +75,7 @@ struct Job {
   std::size_t charge = 0;  // What it counts for in the queue's limits.
   bool withdrawn = false;  // Its submit() has failed for want of room, so nobody hears of it.
   Place place = Place::queued;
-  Token offer_token{};
+  Token offer_token{};         // The best that is known, while it is offered.
   bool abandoned = false;      // Its caller has left with that token, so it is never tried again.
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
@@ -150,14 +149,23 @@ class CommitRoom {
   std::uint64_t used_ = 0;
 };
 
+// Whether work that has met this error should go on, if need be in the next life.
+inline bool passes(const Error& error) {
+  return error.code() == Errc::revoked || error.code() == Errc::timeout ||
+         (error.code() == Errc::unavailable && error.transient());
+}
+
 inline Error revoked_error() { return {Errc::revoked, "this peer was revoked and has lost its locks"}; }
 inline Error closed_error() { return {Errc::timeout, "the table was closed before the row was committed"}; }
 
 // Stores the jobs' rows from `at` on, without flushing them, and returns their end. Each job's receipt then
 // says what a commit would give, or has the error for which the job was left out.
 Position store_jobs(Holding& holding, Position at, const Jobs& jobs);
-// Fills in the receipts of jobs whose rows lie side by side from the token's position on.
+// Fills in the receipts of offered jobs, whose rows the token's hold has put side by side from that position
+// on.
 void place_jobs(const Jobs& jobs, const Token& token, Position position, bool dirty);
+// The same for those of which only the offer is known.
+void leave_jobs_unplaced(const Jobs& jobs, bool dirty);
 // Fails unless that many lines fit at `at`.
 void require_lines(const ColumnQueue& column, Owner& owner, Position at, std::uint64_t lines);
 

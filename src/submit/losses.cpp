@@ -9,29 +9,33 @@ std::string Losses::describe() const {
               " not known to be committed: ", first->what());
 }
 
-LossLog::Cursors& LossLog::Cursors::mine(Platform& platform) { return platform.locals().get<Cursors>(); }
-
 void LossLog::add(const Error& error, bool unseen) {
   next_->error = error;
   next_ = std::make_shared<Entry>(Entry{next_->number + 1});
   if (unseen && unseen_.count++ == 0) unseen_.first = error;
 }
 
-LossLog::Cursors::Cursor& LossLog::cursor_of(Cursors& caller) {
-  std::vector<Cursors::Cursor>& cursors = caller.cursors_;
-  for (Cursors::Cursor& cursor : cursors) {
-    if (!cursor.log.owner_before(first_) && !first_.owner_before(cursor.log)) return cursor;
-  }
-  std::erase_if(cursors, [](const Cursors::Cursor& cursor) { return cursor.log.expired(); });
-  return cursors.emplace_back(Cursors::Cursor{first_, unheard_});
+LossLog::Cursor& LossLog::cursor_in(Cursors& cursors) const {
+  auto& all = cursors.by_first_entry;
+  if (const auto found = all.find(first_); found != all.end()) return found->second;
+  std::erase_if(all, [](const auto& known) { return known.first.expired(); });
+  return all[first_] = unheard_;
 }
 
-Losses LossLog::take(Cursors& caller) { return take_from(*std::exchange(cursor_of(caller).next, next_)); }
+void LossLog::meet(Caller& caller) const {
+  auto& cursors = caller.get<Cursors>();
+  const std::lock_guard lock(cursors.mutex);
+  cursor_in(cursors);
+}
 
-Losses LossLog::take_unheard() { return take_from(*unheard_); }
+Losses LossLog::take(Caller& caller) {
+  auto& cursors = caller.get<Cursors>();
+  const std::lock_guard lock(cursors.mutex);
+  return take_from(std::exchange(cursor_in(cursors), next_));
+}
 
-Losses LossLog::take_from(const Entry& entry) {
-  Losses losses{next_->number - entry.number, entry.error};
+Losses LossLog::take_from(const Cursor& cursor) {
+  Losses losses{next_->number - cursor->number, cursor->error};
   unheard_ = next_;
   unseen_ = {};
   return losses;

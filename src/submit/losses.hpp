@@ -2,18 +2,15 @@
 // number and each caller a cursor, so one caller's flush hides nothing from another.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "fablock/error.hpp"
-#include "platform/platform.hpp"
+#include "platform/caller.hpp"
 
 namespace fablock::detail {
-
-// Tells one caller from every other, past or present. 0 is none.
-using CallerId = std::uint64_t;
 
 struct Losses {
   std::uint64_t count = 0;
@@ -24,52 +21,38 @@ struct Losses {
 
 // The backlog's lock guards it.
 class LossLog {
-  // The log keeps only those at which a cursor stands.
-  struct Entry {
-    std::uint64_t number = 0;
-    std::optional<Error> error{};  // Empty until that loss happens.
-  };
-
  public:
-  // One caller's, for each log that it has met.
-  class Cursors {
-   public:
-    static Cursors& mine(Platform& platform);
-
-    CallerId owner() const { return owner_; }
-
-   private:
-    friend class LossLog;
-
-    struct Cursor {
-      std::weak_ptr<const Entry> log;  // Its first entry.
-      std::shared_ptr<const Entry> next;
-    };
-
-    static inline constinit std::atomic<CallerId> callers{0};
-
-    CallerId owner_ = ++callers;
-    std::vector<Cursor> cursors_;
-  };
-
   // It is `unseen` if nobody can look at its receipt.
   void add(const Error& error, bool unseen);
   // A caller that is new to the log starts at the first loss of which nobody has heard.
-  void meet(Cursors& caller) { cursor_of(caller); }
+  void meet(Caller& caller) const;
 
   // These hand over the losses of which that caller, or every caller, has yet to hear.
-  Losses take(Cursors& caller);
-  Losses take_unheard();
+  Losses take(Caller& caller);
+  Losses take_unheard() { return take_from(unheard_); }
   // Those of the latter that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
 
  private:
-  Cursors::Cursor& cursor_of(Cursors& caller);
-  Losses take_from(const Entry& entry);
+  // Only those at which a cursor stands are kept.
+  struct Entry {
+    std::uint64_t number = 0;
+    std::optional<Error> error{};  // Empty until that loss happens.
+  };
+  using Cursor = std::shared_ptr<const Entry>;
+
+  // One caller's, for each log that it has met.
+  struct Cursors {
+    std::mutex mutex;
+    std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
+  };
+
+  Cursor& cursor_in(Cursors& cursors) const;
+  Losses take_from(const Cursor& cursor);
 
   std::shared_ptr<Entry> next_ = std::make_shared<Entry>();
-  const std::shared_ptr<const Entry> first_ = next_;
-  std::shared_ptr<const Entry> unheard_ = next_;
+  const Cursor first_ = next_;
+  Cursor unheard_ = next_;
   Losses unseen_;
 };
 

@@ -35,8 +35,8 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
 }
 
 bool Submitter::take_place(const std::shared_ptr<Job>& job, Time now, Time deadline) {
-  LossLog::Cursors& caller = LossLog::Cursors::mine(platform_);
-  job->caller = caller.owner();
+  Caller& caller = *Caller::current(platform_);
+  job->caller = caller.serial;
   Lock lock(backlog);
   if (deadline <= now && !backlog.has_room(lock, *job)) return false;
   backlog.losses(lock).meet(caller);

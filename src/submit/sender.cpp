@@ -1,6 +1,7 @@
 #include "submit/sender.hpp"
 
 #include "column/token.hpp"
+#include "offer/drain.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -27,10 +28,11 @@ bool Sender::send(Member& member, const MailboxMap& map, const pacing::Stay& sta
       return true;
     });
   }
+  take_over_new_mailboxes(member, map);
   if (std::ranges::none_of(busy_, &Mailbox::unposted)) return false;
   for (Mailbox* mailbox : busy_) {
     if (!mailbox->unposted) continue;
-    if (!mailbox->open) set_open(member, map, *mailbox, true);
+    if (!mailbox->open) set_open(member, *mailbox, true);
     mailbox->outbox.post_parcels(member.fabric);
   }
   openings_->post();
@@ -52,7 +54,35 @@ Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map
   mailbox = std::make_unique<Mailbox>(Mailbox{Outbox(map, holder, member.seat, member.life)});
   last_sent_ = now;
   busy_.push_back(mailbox.get());  // It has no room until its verdicts have been read once.
+  new_.push_back(mailbox.get());
   return mailbox.get();
+}
+
+// While a holder may yet answer an earlier life of the seat, its columns are got by their locks.
+void Sender::take_over_new_mailboxes(Member& member, const MailboxMap& map) {
+  for (; !new_.empty(); new_.pop_back()) {
+    if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+    if (!kept_) kept_.emplace(member, map);
+    const Seat holder = new_.back()->outbox.holder();
+    const Life left_open_by = std::min(openings_->found()[holder].value_or(member.life), member.life - 1);
+    if (left_open_by == 0) continue;
+    if (has_drained(member, map, holder, left_open_by)) {
+      kept_->inherit(holder);
+      continue;
+    }
+    member.platform.mark("offer.mailbox_not_drained", holder);
+    discard_mailbox(holder);
+    const Lock lock(submitter_.backlog);
+    for (ColumnQueue* column : listed_) {
+      if (!column->route->unread && column->route->holder == holder)
+        column->tries.must_wait = column->route->ended = true;
+    }
+  }
+}
+
+void Sender::discard_mailbox(Seat holder) {
+  std::erase(busy_, mailboxes_[holder].get());
+  mailboxes_[holder].reset();
 }
 
 bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
@@ -78,8 +108,10 @@ bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const Mailbox
     for (const auto& job : jobs) packed_.insert(packed_.end(), job->rows.begin(), job->rows.end());
     const DomainEntry& entry = column.entry();
     const Stub stub = mailbox->outbox.put({entry.index, entry.generation, route.epoch}, route.floor, packed_);
-    const Token token = token_of_offer(token_for(column, route.floor), offer_name(stub.checksum));
-    for (const auto& job : jobs) job->offer_token = token;
+    for (const auto& job : jobs) {
+      job->offer_token = token_of_offer(token_for(column, route.floor),
+                                        {offer_name(stub.checksum), kept_->trail(), job != jobs.front()});
+    }
     if (mailbox->offers.empty()) busy_.push_back(mailbox);
     mailbox->offers.push_back({&column, std::move(jobs), stub, now, route.confirmed > fresh_since});
     mailbox->unposted = true;
@@ -94,8 +126,7 @@ Token Sender::token_for(const ColumnQueue& column, Position position) const {
           position};
 }
 
-void Sender::set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open) {
-  if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+void Sender::set_open(const Member& member, Mailbox& mailbox, bool open) {
   openings_->set(mailbox.outbox.holder(), open ? member.life : 0);
   mailbox.open = open;
   open_mailboxes_ += open ? 1 : -1;
@@ -149,6 +180,24 @@ void Sender::load(Member& member, Time now) {
   }
   for (ColumnQueue* column : checking_) check_route(member, *column, now);
   for (ColumnQueue* column : unread_) read_route(member, *column, now);
+  if (std::exchange(lost_a_verdict_, false)) kept_->leave_a_gap();
+  if (!to_keep_.empty()) kept_->keep(std::exchange(to_keep_, {}));
+}
+
+// A later life leaves all this to the seat's next occupant, who finds the mailbox open.
+void Sender::keep_verdict(const Member& member, const Mailbox& mailbox, Offer& offer, Verdict::Kind kind) {
+  if (kind == Verdict::untouched || !mailbox.outbox.belongs_to(member.seat, member.life)) return;
+  const bool has_token = std::ranges::any_of(offer.jobs, &Job::abandoned);
+  if (kind != Verdict::unreadable) {
+    if (has_token) to_keep_.push_back(mailbox.outbox.words(offer.stub));
+    return;
+  }
+  // Nobody else has used the slot, so it is damaged.
+  lost_a_verdict_ |= has_token;
+  for (const auto& job : offer.jobs) {
+    job->offer_token = token_of_offer(hold_in(job->offer_token), {.name = offer_name(offer.stub.checksum),
+                                                                  .follows = job != offer.jobs.front()});
+  }
 }
 
 // Whatever is in doubt, such as damage or a seat whose last life may be the holder, is left to a visit.
@@ -170,6 +219,7 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
   ColumnQueue& column = *offer.column;
   Route& route = *column.route;
   const Verdict verdict = mailbox.outbox.verdict(offer.stub);
+  if (verdict.kind == Verdict::sealed || route.ended) keep_verdict(member, mailbox, offer, verdict.kind);
   if (verdict.kind == Verdict::sealed) {
     place_jobs(offer.jobs, token_for(column, verdict.position), verdict.position, route.dirty);
     route.floor = std::max(route.floor, verdict.position);
@@ -179,7 +229,9 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
     std::optional<Token> doubt;
     if (verdict.kind == Verdict::intended) doubt = token_for(column, verdict.position);
     if (verdict.kind == Verdict::unreadable) doubt = offer.jobs.front()->offer_token;
-    place_jobs(offer.jobs, offer.jobs.front()->offer_token, 0, route.dirty);
+    if (verdict.kind == Verdict::intended)
+      place_jobs(offer.jobs, token_for(column, 0), verdict.position, route.dirty);
+    if (verdict.kind != Verdict::intended) leave_jobs_unplaced(offer.jobs, route.dirty);
     column.returned.push_back({std::move(offer.jobs), doubt, true});
   } else {
     // An ended life's parcel may never have reached the holder.
@@ -200,6 +252,7 @@ void Sender::check_route(Member& member, ColumnQueue& column, Time now) {
   Route& route = *column.route;
   const auto bits = attempt([&] { return record_of(member, column).try_load(member.fabric); });
   if (bits.is(Errc::corrupt)) {
+    lost_a_verdict_ |= mailboxes_[route.holder]->outbox.belongs_to(member.seat, member.life);
     Lock lock(submitter_.backlog);
     give_up_on(lock, column, bits.error(), now);
     return;
@@ -220,23 +273,27 @@ void Sender::let_go(Lock& lock, ColumnQueue& column, Time now) {
   submitter_.recover(lock, column, now);
 }
 
-void Sender::close_idle(Member& member, const MailboxMap& map, Time since) {
+void Sender::close_idle(Member& member, Time since) {
   // An opening may also stand for an earlier life of the seat (O4).
   if (member.roster.state(member.seat).needs_sweep()) return;
   for (const auto& mailbox : mailboxes_) {
     if (!mailbox || !mailbox->open || !mailbox->offers.empty() || mailbox->last_used > since) continue;
     mailbox->outbox.scrub(member.fabric);
-    set_open(member, map, *mailbox, false);
+    set_open(member, *mailbox, false);
   }
   if (openings_) openings_->post();
 }
 
 void Sender::end_life() {
+  for (const Mailbox* mailbox : std::exchange(new_, {})) discard_mailbox(mailbox->outbox.holder());
   for (const auto& mailbox : mailboxes_) {
     if (mailbox) mailbox->open = mailbox->unposted = false;
   }
   open_mailboxes_ = 0;
   openings_.reset();
+  kept_.reset();
+  to_keep_.clear();
+  lost_a_verdict_ = false;
 }
 
 // The parcels stay in their mailbox as if they were decided, and the route is never used again.
@@ -244,9 +301,8 @@ void Sender::give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Tim
   for (Offer& offer : mailboxes_[column.route->holder]->offers) {
     if (offer.column != &column) continue;
     offer.column = nullptr;
-    const Token token = offer.jobs.front()->offer_token;
-    place_jobs(offer.jobs, token, 0, column.route->dirty);
-    submitter_.backlog.doubt(lock, offer.jobs, token, error);
+    leave_jobs_unplaced(offer.jobs, column.route->dirty);
+    submitter_.backlog.doubt(lock, offer.jobs, error);
   }
   column.undecided = 0;
   column.route->ended = true;
@@ -265,8 +321,8 @@ void Sender::give_up(const Error& error, Time now) {
     column->route.reset();
     let_go(lock, *column, now);
   }
-  mailboxes_.clear();
   end_life();
+  mailboxes_.clear();
 }
 
 }  // namespace fablock::detail

@@ -2,6 +2,7 @@
 // of them. Only the exchange's present driver uses it. Its undecided parcels outlast the life that sent them.
 #pragma once
 
+#include "offer/kept_verdicts.hpp"
 #include "offer/life_table.hpp"
 #include "offer/outbox.hpp"
 #include "submit/backlog.hpp"
@@ -26,7 +27,7 @@ class Sender {
   void load(Member& member, Time now);
 
   // Closes the mailboxes that have been empty since then.
-  void close_idle(Member& member, const MailboxMap& map, Time since);
+  void close_idle(Member& member, Time since);
   void end_life();
   // There will be no next life. Undecided jobs end with their tokens.
   void give_up(const Error& error, Time now);
@@ -54,7 +55,12 @@ class Sender {
   // False if jobs are left that could be offered later.
   bool pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
             Time now);
-  void set_open(Member& member, const MailboxMap& map, Mailbox& mailbox, bool open);
+  // These two keep O5. The first comes before a mailbox's verdicts are first read, and the second as a parcel
+  // is decided.
+  void take_over_new_mailboxes(Member& member, const MailboxMap& map);
+  void keep_verdict(const Member& member, const Mailbox& mailbox, Offer& offer, Verdict::Kind kind);
+  void discard_mailbox(Seat holder);
+  void set_open(const Member& member, Mailbox& mailbox, bool open);
   void decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now);
   void read_route(Member& member, ColumnQueue& column, Time now);
   void check_route(Member& member, ColumnQueue& column, Time now);
@@ -68,7 +74,11 @@ class Sender {
   std::vector<Mailbox*> busy_;                       // Those with offers.
   std::vector<ColumnQueue*> checking_;               // Those whose records this pass reads.
   std::vector<ColumnQueue*> unread_;                 // The same, for those with no route yet.
+  std::vector<Mailbox*> new_;                        // Those that this life has yet to take over.
   std::optional<LifeTable> openings_;
+  std::optional<KeptVerdicts> kept_;
+  std::vector<VerdictWords> to_keep_;  // By the end of this pass.
+  bool lost_a_verdict_ = false;        // One of those cannot be copied.
   std::vector<std::byte> packed_;
   std::uint32_t open_mailboxes_ = 0;
   std::uint64_t pass_ = 0;

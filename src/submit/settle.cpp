@@ -19,22 +19,24 @@ auto Submitter::through_lives(Body&& body)
     if (found.is(Errc::timeout)) continue;
     if (!found) return found.error();
     auto result = attempt([&] { return peer_.during(**found, [&] { return body(*found); }); });
-    if (!result.is(Errc::revoked) && !result.is(Errc::timeout)) return result;
+    if (result || !passes(result.error())) return result;
+    if (result.is(Errc::unavailable)) platform_.sleep_until(platform_.now() + pacing::kRetryLife);
   }
   return closed_error();
 }
 
 void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std::optional<Token>& token,
                           const Error& error, Time now) {
-  const bool revoked = error.code() == Errc::revoked;
+  const auto may_try_again = [&](const Job& job) {
+    return error.code() == Errc::revoked ? job.tied_to == 0 : passes(error) && !job.blocking;
+  };
   Jobs ended;
   for (auto next = jobs.begin(); next != jobs.end();) {
     const auto job = next++;
-    const bool goes_on =
-        token ? !(*job)->blocking && !(*job)->receipt.error : revoked && (*job)->tied_to == 0;
+    const bool goes_on = token ? !(*job)->blocking && !(*job)->receipt.error : may_try_again(**job);
     if (!goes_on) ended.splice(ended.end(), jobs, job);
   }
-  if (token) backlog.doubt(lock, ended, *token, error);
+  if (token) backlog.doubt(lock, ended, error);
   if (!token) backlog.refuse(lock, ended, error);
   if (!jobs.empty()) column.returned.push_back({std::move(jobs), token});
   recover(lock, column, now);
@@ -67,7 +69,7 @@ void Submitter::settle_returned(ColumnQueue& column) {
     Lock lock(backlog);
     returned.doubt.reset();
     if (!position) {
-      backlog.doubt(lock, returned.jobs, token, position.error());
+      backlog.doubt(lock, returned.jobs, position.error());
     } else if (*position) {
       if (returned.offered)
         place_jobs(returned.jobs, token, **position, returned.jobs.front()->receipt.dirty);
@@ -81,7 +83,7 @@ void Submitter::settle_returned(ColumnQueue& column) {
 
 void Submitter::give_up_returned(Lock& lock, ColumnQueue& column, const Error& error) {
   for (Returned& returned : std::exchange(column.returned, {})) {
-    if (returned.doubt) backlog.doubt(lock, returned.jobs, *returned.doubt, error);
+    if (returned.doubt) backlog.doubt(lock, returned.jobs, error);
     if (!returned.doubt) backlog.refuse(lock, returned.jobs, error);
   }
 }
@@ -120,7 +122,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
   job->for_each_row([&](Bytes row) { rows.push_back(row); });
 
   Receipt receipt{.error = closed_error()};
-  // It throws Errc::revoked to go on in the next life.
+  // It throws an error that passes to go on, if need be in the next life.
   const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>&) {
     if (receipt.outcome == Outcome::unknown) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
@@ -146,7 +148,8 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       ++guard;
     });
     receipt = draft.commit_and_unlock();
-    if (receipt.outcome == Outcome::unknown || receipt.is(Errc::revoked)) throw revoked_error();
+    if (receipt.outcome == Outcome::unknown) throw revoked_error();
+    if (receipt.error && passes(*receipt.error)) receipt.value();
   });
   if (!ended) receipt.error = ended.error();
   if (receipt.outcome == Outcome::not_committed) receipt.token = {};

@@ -127,15 +127,19 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
 
   // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
+  // It asks for the present life after the job whose serial is `asked_after`. A later job may be tied to a
+  // later life.
   void visit(ColumnQueue& column, Job* leader, Time deadline);
-  std::optional<Call> plan_visit(ColumnQueue& column, const Member& member, const Job* leader, Time deadline);
+  std::optional<Call> plan_visit(ColumnQueue& column, const Member& member, std::uint64_t asked_after,
+                                 const Job* leader, Time deadline);
   void turned_away(ColumnQueue& column, Member& member, const Call& call, const Visit& visit);
   bool worth_serving(ColumnQueue& column, Holding& holding, const Visit& visit);
   void commit_and_leave(ColumnQueue& column, Holding& holding, CommitRoom room, const Job* leader,
                         Time deadline);
   void release(Holding& holding, const Grant& outcome) const;
   void rest(Member& member, Time now);
-  void visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, const Error& error);
+  void visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, std::uint64_t asked_after,
+                    const Error& error);
 
   // settle.cpp
   void park(Lock& lock, ColumnQueue& column);

@@ -15,14 +15,16 @@ bool is_hot(const ColumnQueue& column) {
 
 void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
   const bool brief = deadline == Time::min();
+  const std::uint64_t asked_after = backlog.last_serial();
   const auto found = life(leader != nullptr || brief ? Time::min() : platform_.now() + pacing::kSlowTick);
-  if (!found) return visit_failed(column, leader, nullptr, found.error());
+  platform_.mark("submit.asked_for_life", column.entry().index);
+  if (!found) return visit_failed(column, leader, nullptr, asked_after, found.error());
   const std::shared_ptr<Tenure>& tenure = *found;
   Member& member = *tenure->member;
 
   bool committed = false;
   const Result<> visited = attempt([&] {
-    const std::optional<Call> call = plan_visit(column, member, leader, deadline);
+    const std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
     if (!call) return;
     const Time until = brief ? kNever : deadline;
     const std::shared_ptr<Holding> holding = column.open->bind(tenure, until);
@@ -44,22 +46,26 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
     column.tries = {};
     exchange_of(column).serve(lock, {&column, tenure, holding});
   });
-  if (!visited) visit_failed(column, leader, tenure.get(), visited.error());
+  if (visited.is(Errc::unavailable) && leader == nullptr)
+    platform_.sleep_until(platform_.now() + pacing::kRetryLife);
+  if (!visited) visit_failed(column, leader, tenure.get(), asked_after, visited.error());
   if (committed && !earliest_guards(peer_)) rest(member, platform_.now());
 }
 
 // Empty if the column has been passed on instead.
-std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& member, const Job* leader,
-                                          Time deadline) {
+std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& member,
+                                          std::uint64_t asked_after, const Job* leader, Time deadline) {
   const Time now = platform_.now();
   Lock lock(backlog);
-  const auto outlived = [&](const Job& job) { return !job.may_land_in(life_id(member)); };
+  const auto outlived = [&](const Job& job) {
+    return job.serial <= asked_after && !job.may_land_in(life_id(member));
+  };
   if (!column.waiting.empty() && outlived(*column.waiting.front())) {
     backlog.refuse_if(lock, column, revoked_error(), outlived);
   }
   const Job* first = column.waiting.empty() ? nullptr : column.waiting.front().get();
   if (first == nullptr || first->joint() || ((first->lent || leader != nullptr) && first != leader) ||
-      stopping_) {
+      !first->may_land_in(life_id(member)) || stopping_) {
     dispatch(lock, column, now);
     return std::nullopt;
   }
@@ -200,7 +206,8 @@ void Submitter::release(Holding& holding, const Grant& outcome) const {
 }
 
 // `tenure` is null if the peer has no life.
-void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure, const Error& error) {
+void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* tenure,
+                             std::uint64_t asked_after, const Error& error) {
   const bool life_ended = tenure != nullptr && error.code() == Errc::revoked;
   if (life_ended) tenure->member->over = true;
   const Time now = platform_.now();
@@ -209,9 +216,11 @@ void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* ten
     backlog.refuse_if(lock, column, error,
                       [&](const Job& job) { return job.tied_to == life_id(*tenure->member); });
   } else if (error.code() != Errc::timeout) {
-    backlog.refuse_if(lock, column, error, [](const Job&) { return true; });
+    const bool lasts = tenure == nullptr || !passes(error);
+    backlog.refuse_if(lock, column, error, [&](const Job& job) { return lasts || job.blocking; });
   } else if (tenure == nullptr) {
-    backlog.refuse_if(lock, column, revoked_error(), [](const Job& job) { return job.tied_to != 0; });
+    backlog.refuse_if(lock, column, revoked_error(),
+                      [&](const Job& job) { return job.tied_to != 0 && job.serial <= asked_after; });
     column.tries.in_task = true;
   } else {
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return &job == leader; });

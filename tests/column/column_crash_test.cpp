@@ -101,7 +101,7 @@ TEST(ColumnCrash, AWriterRevokedAtAnyStepIsToldTheTruthOrGetsATokenThatTellsIt) 
   EXPECT_TRUE(endings.contains({Outcome::unknown, true}));
 }
 
-TEST(ColumnCrash, ATokenIsAnsweredAfterItsRowIsErasedUntilThreeMoreCrashesAndNeverGuessed) {
+TEST(ColumnCrash, ATokenIsAnsweredAfterItsRowIsErasedUntilItsColumnIsGone) {
   Scene scene;
   Peer& victim = scene.join();
   const Peer& survivor = scene.join();
@@ -126,8 +126,8 @@ TEST(ColumnCrash, ATokenIsAnsweredAfterItsRowIsErasedUntilThreeMoreCrashesAndNev
     scene.revoke(next);
     for (int row = 0; row < 5; ++row) column.append(bytes("under a standing notice")).value();
   }
-  for (const Token& token : {committed, lost.token})
-    EXPECT_TRUE(settle(survivor.table, token).is(Errc::truncated));
+  EXPECT_EQ(settle(survivor.table, committed).value(), Outcome::committed);
+  EXPECT_EQ(settle(survivor.table, lost.token).value(), Outcome::not_committed);
   survivor.table.remove("x").value();
   survivor.column("x").append(bytes("new")).value();
   EXPECT_TRUE(settle(survivor.table, committed).is(Errc::deleted));

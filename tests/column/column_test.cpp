@@ -55,7 +55,7 @@ TEST_F(Columns, AFullColumnRefusesTheRowUntilItIsTruncated) {
 
 TEST_F(Columns, ADomainSmallerThanALineHoldsNoRow) {
   const Column tiny = ann.column("tiny", 10);
-  EXPECT_TRUE(tiny.append(bytes("")).is(Errc::column_full));
+  EXPECT_TRUE(tiny.append(bytes("")).is(Errc::invalid_argument));
   EXPECT_THAT(rows_unlocked(tiny), IsEmpty());
 }
 
@@ -170,7 +170,7 @@ TEST_F(Columns, TheLastPositionIsUsedAndThenAppendsAreRefused) {
 
 TEST_F(Columns, WaitingThreadsShareOneGrantAndEachKeepsItsOwnDeadlineAndError) {
   Guard blocker = bob.column("x").domain().lock().value();
-  const Texts rows{"gives up", "a", "b", "gives up", pattern(kPage), "c"};
+  const Texts rows{"gives up", "a", "b", "gives up", pattern(kPage - 32), "c"};
   std::vector<sim::Task<Receipt>> tasks;
   for (const std::string& row : rows) {
     tasks.push_back(

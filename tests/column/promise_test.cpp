@@ -149,6 +149,32 @@ TEST(Promises, ADecidersRepairerMayOverwriteTheListAndDie) {
     EXPECT_THAT(rows_locked(ann.column(name)), ElementsAre("row"));
 }
 
+// One flipped bit, a word of garbage, and a blank line. The last shows only once the promise has been
+// delivered.
+TEST(Promises, DamagedPromisedRowVanishes) {
+  const std::array<std::function<void(detail::Line&)>, 3> damages{
+      [](detail::Line& line) { line[0] ^= 1; }, [](detail::Line& line) { line[1] = ~line[1]; },
+      [](detail::Line& line) { line = {}; }};
+  for (const bool delivered : {false, true}) {
+    for (const auto& damage : std::span(damages).first(delivered ? 3 : 2)) {
+      Scene scene;
+      const Peer& ann = scene.join();
+      die_after_deciding(scene, "decider", "other", "row");
+      if (delivered) rows_locked(ann.column("decider"));
+      const detail::Address header = scene.entry("other").extent.address;
+      detail::Line line = detail::read_line(scene.world.memory(), header);
+      damage(line);
+      detail::write_line(scene.world.memory(), header, line);
+
+      const Column other = ann.column("other");
+      other.domain().lock().value();
+      EXPECT_TRUE(other.read().is(Errc::corrupt));
+      EXPECT_GT(other.append(bytes("next")).position, 0U);
+      EXPECT_TRUE(other.read().is(Errc::corrupt));
+    }
+  }
+}
+
 TEST(Promises, DamagedPromisesAreNamedAndTheirColumnCanStillBeDeleted) {
   Scene scene;
   const Peer& ann = scene.join();

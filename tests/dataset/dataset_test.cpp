@@ -109,7 +109,7 @@ TEST_P(Datasets, ABatchThatDoesNotFitLeavesNothingAndHoldsUpNoLaterRow) {
   const Dataset dataset = samples(table, 64 << 10);
   append_singly(dataset, 0, 3);
   for (const std::size_t count : {4100, 100'000})
-    EXPECT_TRUE(append_samples(dataset, 3, count).is(Errc::column_full));
+    EXPECT_TRUE(append_samples(dataset, 3, count).is(Errc::invalid_argument));
   append_samples(dataset, 3, 600).value();
   EXPECT_EQ(ids_in(dataset), ids_from(0, 603));
 }

@@ -126,7 +126,7 @@ def test_a_start_of_none_does_not_truncate_every_row(table):
 
 def test_a_row_goes_to_all_its_columns_or_to_none(table, other):
     columns = [table.column("a"), table.column("b", size=4096)]
-    with pytest.raises(errors.ColumnFull):
+    with pytest.raises(errors.InvalidArgument):
         fablock.append_all(columns, [b"fits", bytes(columns[1].domain.size)])
     receipt = fablock.append_all(columns, [b"left", b"right"])
     assert [texts(column.read()) for column in columns] == [[b"left"], [b"right"]]

@@ -283,7 +283,7 @@ def test_forked_workers_open_the_table_anew_and_their_errors_come_back(table, re
     with multiprocessing.get_context("fork").Pool(2) as pool:
         pool.starmap(append_from_a_worker, [(region, b"x"), (region, b"y")])
         with pytest.raises(fablock.errors.ColumnFull):
-            pool.apply(append_from_a_worker, (region, bytes(table.domain("a").size)))
+            pool.apply(append_from_a_worker, (region, bytes(table.domain("a").size - 64)))
     assert sorted(bytes(table.column("a").read())) == list(b"xy")
 
 

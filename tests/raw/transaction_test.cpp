@@ -62,7 +62,7 @@ TEST_F(Transactions, ARefusalChangesNothingAndKeepsTheGuards) {
   auto guards = lock_all(std::array{plain, source.domain(), target.domain()}).value();
   Guard empty;
   Guard foreign = scene.join().table.domain("foreign")->lock().value();
-  const std::string huge = pattern(kPage);
+  const std::string huge = pattern(kPage), large = pattern(kPage - 64);
   const auto refusal = [&](const std::function<void(Transaction&)>& add) {
     Transaction transaction;
     add(transaction.write(guards[0], 0, bytes("x")).append(guards[2], bytes("x")));
@@ -74,7 +74,11 @@ TEST_F(Transactions, ARefusalChangesNothingAndKeepsTheGuards) {
   EXPECT_EQ(refusal([&](Transaction& t) { t.write(guards[0], ~0ULL, bytes("xx")); }), Errc::out_of_range);
   EXPECT_EQ(refusal([&](Transaction& t) { t.write(guards[1], 0, bytes("x")); }), Errc::invalid_argument);
   EXPECT_EQ(refusal([&](Transaction& t) { t.write(guards[2], 0, bytes("x")); }), Errc::invalid_argument);
-  EXPECT_EQ(refusal([&](Transaction& t) { t.append(guards[1], bytes(huge)); }), Errc::column_full);
+  EXPECT_EQ(refusal([&](Transaction& t) { t.append(guards[1], bytes(large)); }), Errc::column_full);
+  EXPECT_EQ(refusal([&](Transaction& t) { t.append(guards[1], bytes(huge)); }), Errc::invalid_argument);
+  EXPECT_EQ(
+      refusal([&](Transaction& t) { t.append(guards[2], bytes(large)).append(guards[2], bytes(large)); }),
+      Errc::invalid_argument);
   EXPECT_EQ(refusal([&](Transaction& t) { t.truncate(guards[1], 1000); }), Errc::out_of_range);
   EXPECT_EQ(refusal([&](Transaction& t) { t.under(empty); }), Errc::not_held);
   EXPECT_EQ(refusal([&](Transaction& t) { t.under(foreign); }), Errc::invalid_argument);

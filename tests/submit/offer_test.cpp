@@ -71,7 +71,7 @@ TEST_F(Offers, AnAppendWithNoTimeIsNeverLeftInDoubt) {
 }
 
 TEST_F(Offers, ARowThatDoesNotFitEndsTheHoldAndItsSenderLearnsWhy) {
-  const Submission large = cast.offer(pattern(kPage));
+  const Submission large = cast.offer(pattern(kPage - 32));
   const Submission small = cast.sent.submit(bytes("small")).value();
   cast.resume();
   EXPECT_TRUE(large.wait()->is(Errc::column_full));

@@ -24,5 +24,56 @@ TEST(Refusals, RefusedAppendClearsDirty) {
   EXPECT_FALSE(flush(ann.table));
 }
 
+TEST(Refusals, OversizedRowSaysFull) {
+  Scene scene(1, table_with_offers());
+  const Peer& ann = scene.join();
+  const Column column = ann.column("x");
+  const std::string fills = pattern(kPage - 32), half = pattern(kPage / 2), too_large = fills + "!";
+  column.append(bytes("small")).value();
+  EXPECT_TRUE(column.append(bytes(fills)).is(Errc::column_full));
+
+  const Receipt refused = column.append(bytes(too_large));
+  ASSERT_TRUE(refused.is(Errc::invalid_argument));
+  EXPECT_THAT(refused.error.value().what(), testing::HasSubstr("even when it is empty"));
+  EXPECT_TRUE(column.submit(std::array{bytes(half), bytes(half)})->wait()->is(Errc::invalid_argument));
+  EXPECT_TRUE(append_all(ann.columns({"x", "y"}), bytes(fills)).is(Errc::invalid_argument));
+
+  truncate_all(column);
+  EXPECT_TRUE(column.append(bytes(fills)));
+  EXPECT_FALSE(flush(ann.table));
+}
+
+// A visit is held up just after it has asked for a life, and has got the last one or none.
+TEST(Refusals, NewLifesRowRefusedAsRevoked) {
+  for (const bool between_lives : {false, true}) {
+    Scene scene(1, table_with_offers());
+    Peer& ann = scene.join();
+    const Column column = ann.column("x");
+    const Domain own = ann.table.domain("own").value();
+    bool held_up = true;
+    ann.process.at_mark("submit.asked_for_life", [&] {
+      while (held_up) ann.process.sleep_for(100us);
+    });
+    auto stalled = ann.process.async([&] {
+      if (between_lives) {
+        scene.revoke(ann);
+        EXPECT_TRUE(own.lock().is(Errc::revoked));
+      }
+      return column.submit(bytes("free"))->wait().value();
+    });
+    scene.world.run_for(1ms);
+    if (!between_lives) {
+      scene.revoke(ann);
+      EXPECT_TRUE(own.lock().is(Errc::revoked));
+    }
+    Guard guard = own.lock().value();
+    const Submission tied = column.submit(bytes("tied")).value();
+    held_up = false;
+    EXPECT_TRUE(stalled.get());
+    EXPECT_TRUE(tied.wait().value()) << between_lives;
+    EXPECT_TRUE(guard.unlock());
+  }
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -74,15 +74,16 @@ TEST_F(Submits, AnAppendKeepsItsPlaceBehindEarlierSubmits) {
 }
 
 TEST_F(Submits, RowsThatDoNotFitAreRefusedTogetherAndAFlushSaysSoOnce) {
-  const std::string half = pattern(kPage / 2);
+  const std::string half = pattern(kPage / 2 - 32);
   const std::array too_many{bytes(half), bytes(half)};
+  column.append(bytes("first")).value();
   EXPECT_TRUE(column.submit(too_many)->wait()->is(Errc::column_full));
   column.submit(bytes("fits")).value();
   const Result<> flushed = flush(ann.table);
   ASSERT_TRUE(flushed.is(Errc::column_full));
   EXPECT_THAT(flushed.error().what(), HasSubstr("1 submission was not"));
   EXPECT_TRUE(flush(ann.table));
-  EXPECT_THAT(rows_unlocked(column), ElementsAre("fits"));
+  EXPECT_THAT(rows_unlocked(column), ElementsAre("first", "fits"));
 }
 
 TEST_F(Submits, AFullQueuePushesBackOnItsOwnColumnOnly) {

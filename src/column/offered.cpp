@@ -1,0 +1,80 @@
+#include "column/offered.hpp"
+
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
+#include "column/frame.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// Above the index lies the name; above the generation and the epoch, the trail's count; and above the
+// position, its seat and two flags.
+static_assert(kIndexBits + kOfferNameBits == 64);
+constexpr unsigned kLowCountBits = 64 - kGenerationBits;
+static_assert(kLowCountBits + 64 - kEpochBits == Trail::kCountBits);
+constexpr std::uint64_t kHasTrail = std::uint64_t{1} << (kPositionBits + kSeatBits);
+constexpr std::uint64_t kFollows = kHasTrail << 1;
+
+constexpr std::uint64_t kFirstWindowLines = 64;
+constexpr std::uint64_t kLargestWindowLines = 16384;
+
+}  // namespace
+
+Token token_of_offer(Token hold, const Offered& offer) {
+  hold.domain |= offer.name << kIndexBits;
+  if (offer.follows) hold.position |= kFollows;
+  if (!offer.trail) return hold;
+  hold.generation |= offer.trail->count << kGenerationBits;
+  hold.epoch |= offer.trail->count >> kLowCountBits << kEpochBits;
+  hold.position |= kHasTrail | std::uint64_t{offer.trail->sender} << kPositionBits;
+  return hold;
+}
+
+std::optional<Offered> offer_in(const Token& token) {
+  Offered offer{.name = token.domain >> kIndexBits, .follows = (token.position & kFollows) != 0};
+  if (offer.name == 0) return {};
+  if ((token.position & kHasTrail) != 0) {
+    offer.trail = Trail{static_cast<Seat>(token.position >> kPositionBits & low_bits(kSeatBits)),
+                        token.generation >> kGenerationBits | token.epoch >> kEpochBits << kLowCountBits};
+  }
+  return offer;
+}
+
+Token hold_in(const Token& token) {
+  if (!offer_in(token)) return token;
+  return {token.table, token.domain & low_bits(kIndexBits), token.generation & low_bits(kGenerationBits),
+          token.epoch & low_bits(kEpochBits), token.position & low_bits(kPositionBits)};
+}
+
+// Its caller holds the lock, so it reads many rows at a time.
+std::optional<Position> search_rows(const Ring& ring, const Token& hold, OfferName name, Position end) {
+  std::vector<std::byte> window;
+  Position window_at = hold.position;
+  for (Position at = hold.position; at < end;) {
+    if ((at - window_at) * kLineBytes >= window.size()) {
+      const std::uint64_t lines =
+          std::clamp(2 * window.size() / kLineBytes, kFirstWindowLines, kLargestWindowLines);
+      window.resize(std::min({lines, end - at, ring.capacity()}) * kLineBytes);
+      ring.read(window_at = at, window);
+    }
+    const auto header = window.empty()
+                            ? std::nullopt
+                            : decode_header(ring, at, Bytes(window).subspan((at - window_at) * kLineBytes));
+    if (!header)
+      fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'");
+    if (header->epoch > hold.epoch) break;
+    if (header->epoch == hold.epoch && header->offer == name) return at;
+    at += frame_lines(header->size);
+  }
+  return std::nullopt;
+}
+
+Verdict search_verdicts(const Ring& ring, const Costs& costs, const Token& hold, const Offered& offer,
+                        Position end) {
+  if (!offer.trail || offer.trail->sender >= ring.layout.seats()) return {Verdict::unreadable};
+  const Extent space = offer_space(ring.fabric, ring.layout, ring.layout.stripe_of(ring.entry.index));
+  if (space.size == 0) return {Verdict::unreadable};
+  return find_verdict(ring.fabric, {ring.layout, space, costs}, *offer.trail, offer.name, hold.position, end);
+}
+
+}  // namespace fablock::detail

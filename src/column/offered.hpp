@@ -1,0 +1,29 @@
+// The token of an offer. It names the hold to which rows were offered, and for a position it has a tail from
+// before the offer. The rest goes in the bits that a token's fields have to spare.
+#pragma once
+
+#include "column/ring.hpp"
+#include "offer/kept_verdicts.hpp"
+
+namespace fablock::detail {
+
+struct Offered {
+  OfferName name = 0;
+  std::optional<Trail> trail{};  // Without one, only the rows themselves can tell.
+  bool follows = false;          // Another call's rows come first in the parcel.
+};
+
+Token token_of_offer(Token hold, const Offered& offer);
+// Empty for any other token.
+std::optional<Offered> offer_in(const Token& token);
+// The token without its offer.
+Token hold_in(const Token& token);
+
+// Where the offer's first row lies, if it is among those from the hold's position to `end`, which must all be
+// kept.
+std::optional<Position> search_rows(const Ring& ring, const Token& hold, OfferName name, Position end);
+// The same from the mailboxes. See find_verdict().
+Verdict search_verdicts(const Ring& ring, const Costs& costs, const Token& hold, const Offered& offer,
+                        Position end);
+
+}  // namespace fablock::detail

@@ -1,0 +1,193 @@
+#include "offer/kept_verdicts.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "fabric/access.hpp"
+#include "offer/word_table.hpp"
+#include "platform/hash.hpp"
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kCountMask = low_bits(Trail::kCountBits);
+
+struct KeptLine {
+  std::array<VerdictWords, 3> verdicts{};
+  std::uint64_t number = 0;
+  std::uint64_t checksum = 0;
+};
+
+class Log {
+ public:
+  Log(const MailboxMap& map, Seat seat)
+      : salt_(map.salt()), start_(map.ring(seat, seat)), capacity_(map.ring_bytes() / kLineBytes - 1) {}
+
+  std::uint64_t capacity() const { return capacity_; }
+
+  std::optional<std::uint64_t> read_count(Fabric& fabric) const {
+    const Line line = read_line(fabric, start_);
+    fabric.secure(start_);
+    return count_word().get(line);
+  }
+  void write_count(Fabric& fabric, std::uint64_t count) const {
+    write_word(fabric, start_, count_word().encode(count));
+  }
+
+  void post(Fabric& fabric, KeptLine line) const {
+    line.checksum = checksum(line);
+    post_line(fabric, address(line.number), std::bit_cast<Line>(line));
+  }
+  void request(Fabric& fabric, std::uint64_t number) const { request_line(fabric, address(number)); }
+  std::optional<KeptLine> load(Fabric& fabric, std::uint64_t number) const {
+    const auto line = std::bit_cast<KeptLine>(load_line(fabric, address(number)));
+    return line.number == (number & kCountMask) && line.checksum == checksum(line) ? std::optional(line)
+                                                                                   : std::nullopt;
+  }
+
+ private:
+  CheckedWord count_word() const { return {start_, 0, Trail::kCountBits, salt_}; }
+  Address address(std::uint64_t number) const {
+    return start_ + (1 + (number & kCountMask) % capacity_) * kLineBytes;
+  }
+  std::uint64_t checksum(const KeptLine& line) const {
+    return hash(std::as_bytes(std::span(&line, 1)).first(offsetof(KeptLine, checksum)), salt_ + start_);
+  }
+
+  std::uint64_t salt_;
+  Address start_;
+  std::uint64_t capacity_;
+};
+
+// One mailbox's, in the order of their slots.
+struct Slots {
+  Slots(const MailboxMap& map, Seat holder, Seat sender)
+      : address(map.verdicts(holder) + map.verdict_index(sender, 0) * kWordBytes), verdicts(map.window()) {}
+
+  void request(Fabric& fabric) const { fabric.invalidate(address, std::span(verdicts).size_bytes()); }
+  void load(Fabric& fabric) { fabric.load(address, std::as_writable_bytes(std::span(verdicts))); }
+
+  Address address;
+  std::vector<VerdictWords> verdicts;
+};
+
+// The last head shows every parcel that was undecided when it was written. If it cannot be read, any may be.
+void add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
+                   std::vector<VerdictWords>& into) {
+  Slots slots(map, holder, sender);
+  const Address at = map.head(holder, sender);
+  std::uint64_t word = 0;
+  slots.request(fabric);
+  read_words(fabric, at, {&word, 1});
+  slots.load(fabric);
+  const std::optional<Head> head = Head::decode(map, at, word);
+  std::size_t count = map.window();
+  if (head) {
+    const std::size_t bytes = (head->end + map.ring_bytes() - head->base) % map.ring_bytes();
+    count = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
+  }
+  for (std::size_t i = 0; i < count; ++i)
+    into.push_back(slots.verdicts[(head.value_or(Head{}).base_number + i) % map.window()]);
+}
+
+std::vector<VerdictWords> read_slots(Fabric& fabric, const MailboxMap& map, Seat sender) {
+  std::vector<Slots> mailboxes;
+  for (const MailboxMap& each : {map, map.of_other_back_end()}) {
+    for (Seat holder = 0; holder < map.seats(); ++holder)
+      mailboxes.emplace_back(each, holder, sender).request(fabric);
+  }
+  fabric.fence();
+  std::vector<VerdictWords> verdicts;
+  for (Slots& slots : mailboxes) {
+    slots.load(fabric);
+    verdicts.insert(verdicts.end(), slots.verdicts.begin(), slots.verdicts.end());
+  }
+  return verdicts;
+}
+
+// False unless it has found all that were kept since the trail's count.
+bool add_kept(Fabric& fabric, const MailboxMap& map, const Trail& trail, std::vector<VerdictWords>& into) {
+  const Log log(map, trail.sender);
+  const std::optional<std::uint64_t> count = log.read_count(fabric);
+  if (!count) return false;
+  const std::uint64_t since = (*count - trail.count) & kCountMask;
+  const std::uint64_t lines = std::min(since, log.capacity());
+  for (std::uint64_t back = lines; back != 0; --back) log.request(fabric, *count - back);
+  fabric.fence();
+  std::uint64_t found = 0;
+  for (std::uint64_t back = lines; back != 0; --back) {
+    const std::optional<KeptLine> line = log.load(fabric, *count - back);
+    if (!line) continue;
+    into.insert(into.end(), line->verdicts.begin(), line->verdicts.end());
+    ++found;
+  }
+  return found == since;
+}
+
+}  // namespace
+
+KeptVerdicts::KeptVerdicts(Member& member, const MailboxMap& map) : member_(member), map_(map) {
+  const std::optional<std::uint64_t> count = Log(map, member.seat).read_count(member.fabric);
+  if (count) count_ = *count;
+  if (!count) write_count(member.platform.random());
+}
+
+void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {
+  if (verdicts.empty()) return;
+  const Log log(map_, member_.seat);
+  std::uint64_t count = count_;
+  while (!verdicts.empty()) {
+    KeptLine line{.number = count++ & kCountMask};
+    const auto some = verdicts.first(std::min(verdicts.size(), line.verdicts.size()));
+    std::ranges::copy(some, line.verdicts.begin());
+    log.post(member_.fabric, line);
+    verdicts = verdicts.subspan(some.size());
+  }
+  member_.fabric.fence();
+  write_count(count);
+  member_.platform.mark("offer.verdicts_kept", member_.seat);
+}
+
+void KeptVerdicts::inherit(Seat holder) {
+  std::vector<VerdictWords> verdicts;
+  add_undecided(member_.fabric, map_, holder, member_.seat, verdicts);
+  add_undecided(member_.fabric, map_.of_other_back_end(), holder, member_.seat, verdicts);
+  std::erase(verdicts, VerdictWords{});
+  keep(verdicts);
+}
+
+void KeptVerdicts::write_count(std::uint64_t count) {
+  Log(map_, member_.seat).write_count(member_.fabric, count);
+  member_.fabric.complete();
+  count_ = count & kCountMask;
+}
+
+// A verdict reaches the log before it leaves its slot, so looking in this order cannot miss it. Among so
+// many, a word may pass its check by chance, but hardly with a position that is in range too.
+Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, OfferName name,
+                     std::uint64_t floor, std::uint64_t end) {
+  std::vector<VerdictWords> verdicts = read_slots(fabric, map, trail.sender);
+  const bool whole = add_kept(fabric, map, trail, verdicts);
+  std::erase(verdicts, VerdictWords{});
+  const auto in_range = [&](const VerdictWords& words) {
+    const std::optional<Verdict> verdict = decode_verdict(name, floor, words);
+    return verdict && verdict->position < end ? verdict : std::nullopt;
+  };
+
+  std::optional<Verdict> best;
+  for (const VerdictWords& words : verdicts) {
+    const std::optional<Verdict> verdict = in_range(words);
+    if (verdict && (!best || verdict->kind == Verdict::sealed)) best = verdict;
+  }
+  if (best || !whole) return best.value_or(Verdict{Verdict::unreadable});
+  // An intent that has no seal stands alone, and one flipped bit must not turn it into a no.
+  for (const VerdictWords& words : verdicts) {
+    for (unsigned bit = 0; bit < 64; ++bit) {
+      if (in_range({words[0] ^ std::uint64_t{1} << bit, words[1]})) return {Verdict::unreadable};
+    }
+  }
+  return {Verdict::untouched};
+}
+
+}  // namespace fablock::detail
