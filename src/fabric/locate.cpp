@@ -110,9 +110,13 @@ std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const
 }
 
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
-                 const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts) {
+                 const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts,
+                 const std::function<void()>& look) {
   check_hosts(spec, hosts);
-  if (word::is_remote(region)) return word::create_pool(region, spec, overwrite, fill);
+  if (word::is_remote(region)) {
+    look();
+    return word::create_pool(region, spec, overwrite, fill);
+  }
   const auto format_and_fill = [&](Medium medium, const Label& label) {
     const PoolFile file(Medium(medium.path()), label);
     if (spec.backend == Backend::direct) {
@@ -122,7 +126,7 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
     }
     fill(*pool_in(std::move(medium), label, {}));
   };
-  create_medium(region, spec, overwrite, {open_old, format_and_fill});
+  create_medium(region, spec, overwrite, {look, open_old, format_and_fill});
 }
 
 void create_backup_file(const std::string& path, const PoolSpec& spec,
@@ -169,9 +173,14 @@ bool has_had_a_table(const std::string& region) {
 }
 
 bool is_half_formatted(const std::string& region) {
-  if (word::is_remote(region)) return false;
-  const Result<Label> label = attempt([&] { return read_label(Medium(region, Intent::read)); });
-  return label && !label->ready;
+  const auto unready = [&] {
+    const Result<Label> label = attempt([&] { return read_label(Medium(region)); });
+    return label && !label->ready;
+  };
+  if (word::is_remote(region) || !unready()) return false;
+  const Medium medium(region);
+  const ByteLock no_format_under_way(medium, kFormatLockByte);
+  return unready();
 }
 
 RestoresAt restores_at(const std::string& path) {

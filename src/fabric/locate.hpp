@@ -23,8 +23,11 @@ std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const
 
 // Makes a pool, whose memory may hold anything, and has `fill` write its table. Nobody can open it before
 // `fill` has returned. Without `overwrite` it fails with Errc::already_exists rather than destroy anything.
-void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
-                 const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts = {});
+// `look` comes before anything is changed. For a file or a device it is run again if another format or a
+// restore has come between. Servers can be read by `fill` itself.
+void create_pool(
+    const std::string& region, const PoolSpec& spec, bool overwrite, const std::function<void(Pool&)>& fill,
+    const std::vector<std::string>& hosts = {}, const std::function<void()>& look = [] {});
 
 // The same for a file that is refused until it has been restored. It takes its name, which must be free, only
 // once it is whole and on disk.
@@ -41,7 +44,7 @@ bool has_every_write(const Pool& pool);
 // served.
 bool has_had_a_table(const std::string& region);
 
-// Whether a format of this file or device has begun, and has not ended.
+// Whether a format of this file or device was cut short. It waits for one that is under way.
 bool is_half_formatted(const std::string& region);
 
 // What the file at a path and the mark beside it know of restores. Whatever cannot be read is left out.

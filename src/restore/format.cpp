@@ -18,9 +18,22 @@ void require_above(const std::string& region, const FormatOptions& options, std:
        " went, so give the highest that was granted as --above (", why, ")");
 }
 
+bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
+
+OldTable table_in(Pool& pool) {
+  const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), pool);
+  const Layout layout = read_layout(*fabric, pool.spec());
+  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(pool)};
+}
+
+// Its peers go on until they are revoked, so it needs a margin even if they have been granted nothing yet.
+Floors past_table_in_use(const Floors& found, const FormatOptions& options) {
+  return past_live_table(found.raised_to({1, 1}), options.epochs_above);
+}
+
 // A note that cannot be written fails the format here, while the region still works.
 Recalled recall(const std::string& region, NoteFiles& here, std::uint64_t table_id) {
-  if (!region.starts_with("tcp://")) return here.recall(table_id);
+  if (!is_url(region)) return here.recall(table_id);
   const std::shared_ptr<Pool> pool = open_pool(region, {});
   RegionNotes notes(here, *pool);
   const Recalled noted = notes.recall(table_id);
@@ -36,8 +49,7 @@ Floors past_old_table(const std::string& region, const FormatOptions& options, N
   }
   const Recalled noted = recall(region, notes, old->id);
   const Floors known = old->floors.raised_to(noted.floors);
-  if (old->latest && old->floors.epoch >= noted.floors.epoch)
-    return past_live_table(known, options.epochs_above);
+  if (old->latest && old->floors.epoch >= noted.floors.epoch) return past_table_in_use(known, options);
   if (!noted.complete) require_above(region, options, "it may be an older copy, and its note is gone");
   return past_lost_writes(known, options.epochs_above);
 }
@@ -52,13 +64,7 @@ Floors past_vanished_table(const std::string& region, const FormatOptions& optio
 
 }  // namespace
 
-OldTable read_old_table(const std::string& region) {
-  const std::shared_ptr<Pool> pool = open_pool(region, {});
-  const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), *pool);
-  const Layout layout = read_layout(*fabric, pool->spec());
-  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)),
-          has_every_write(*pool)};
-}
+OldTable read_old_table(const std::string& region) { return table_in(*open_pool(region, {})); }
 
 void format_region(const std::string& region, const FormatOptions& options,
                    const std::function<OldTable(const std::string&)>& read_old) {
@@ -66,21 +72,32 @@ void format_region(const std::string& region, const FormatOptions& options,
   NoteFiles notes(region);
   Floors floors = past_live_table({}, options.epochs_above);
   std::uint64_t replaced = 0;
-  if (options.overwrite && has_had_a_table(region)) {
-    const Result<OldTable> old = attempt([&] { return read_old(region); });
-    if (old.is(Errc::unavailable)) old.value();
-    floors = past_old_table(region, options, notes, old);
-    if (old) replaced = old->id;
-  } else if (options.overwrite || is_half_formatted(region)) {
-    floors = past_vanished_table(region, options, notes);
-  }
+  const auto look = [&] {
+    if (options.overwrite && has_had_a_table(region)) {
+      const Result<OldTable> old = attempt([&] { return read_old(region); });
+      if (old.is(Errc::unavailable)) old.value();
+      floors = floors.raised_to(past_old_table(region, options, notes, old));
+      replaced = old ? old->id : 0;
+    } else if (options.overwrite || is_half_formatted(region)) {
+      floors = floors.raised_to(past_vanished_table(region, options, notes));
+    }
+  };
   const auto fill = [&](Pool& pool) {
+    // Another format or a restore may have come since the look. None can now.
+    if (is_url(region)) {
+      const Result<OldTable> last = attempt([&] { return table_in(pool); });
+      if (last.is(Errc::unavailable)) last.value();
+      if (last) {
+        floors = floors.raised_to(past_table_in_use(last->floors, options));
+        replaced = last->id;
+      }
+    }
     if (options.overwrite) RegionNotes(notes, pool).begin(layout.salt(), floors, replaced);
     // Before the new file takes the old one's name, and the old table is gone.
     notes.begin(layout.salt(), floors);
     format_table(pool, layout, default_protocol(), floors);
   };
-  create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts);
+  create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look);
 }
 
 }  // namespace detail

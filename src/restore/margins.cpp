@@ -17,12 +17,23 @@ Epoch margin_after(Epoch epoch) {
 
 Position jump_after(Position position) { return (position / kGapGrid + 2) * kGapGrid; }
 
-// An operator gives only an epoch. The positions went as far as the restores that it takes to get there.
-Floors caught_up(Floors known, std::optional<Epoch> above) {
+// How many restores can have been made before that epoch was granted.
+std::uint64_t restores_below(Epoch epoch) {
+  std::uint64_t restores = 0;
+  for (Epoch floor = 0; margin_after(floor) >= kLeastMargin && (floor += margin_after(floor)) <= epoch;)
+    ++restores;
+  return restores;
+}
+
+// An operator gives only an epoch. The positions went as far as the restores that it takes to get there. They
+// are counted from zero, since those restores may have been of copies with lower epochs than this one.
+Floors caught_up(const Floors& known, std::optional<Epoch> above) {
   const Epoch highest = std::max(known.epoch, above.value_or(0));
-  while (margin_after(known.epoch) >= kLeastMargin && known.epoch + margin_after(known.epoch) <= highest)
-    known = {known.epoch + margin_after(known.epoch), jump_after(known.position)};
-  return {highest, known.position};
+  const std::uint64_t restores = restores_below(highest);
+  Position position = known.position;
+  for (std::uint64_t made = restores_below(known.epoch); made < restores; ++made)
+    position = jump_after(position);
+  return {highest, std::max(position, restores * jump_after(0))};
 }
 
 Floors checked(const Floors& floors) {

@@ -1,4 +1,5 @@
 """A restore or a format goes above every epoch that was granted, whoever raised them and however it ended."""
+import json
 import os
 import signal
 
@@ -7,6 +8,7 @@ import pytest
 from files import copy
 from known import promised
 from scene import FABLOCK
+from servers import Server, url_of
 
 SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
 
@@ -61,9 +63,63 @@ def test_killed_forced_init_repeats_epochs(scene, again, note):
     highest = max(scene.grant(region, "nightly")[0] for _ in range(3))
     if note == "missing":
         os.unlink(region + ".fablock-restores")
-    doomed = os.environ | {"LD_PRELOAD": str(scene.program("killed_after_rename")), "RENAMED_TO": region}
+    doomed = os.environ | {"LD_PRELOAD": str(scene.program("format_faults")), "KILL_AT_RENAME_TO": region}
     assert scene.start(FABLOCK, "init", "--force", region, *SHAPE, env=doomed).finish()[0] == -signal.SIGKILL
     assert "half formatted" in scene.attempt("ls", region)[1]
     scene.fablock("init", *again, region, *SHAPE)
     epoch = scene.grant(region, "nightly")[0]
     promised(epoch > highest, f"epoch {epoch} follows {highest}")
+
+
+@pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
+@pytest.mark.parametrize("rival", [["init", "--force", *SHAPE], ["restore"], None], ids=["init", "restore", "peer"])
+def test_racing_forced_inits_repeat_epochs(scene, served, rival):
+    region = scene.region(peers=4, domains=8, size="16M")
+    if served:
+        region = Server(scene, region).start().url
+    slow = os.environ | dict(LD_PRELOAD=str(scene.program("format_faults")), STOP_AT="connect" if served else "note",
+                             XDG_STATE_HOME=str(scene.folder / "late"))
+    late = scene.start(FABLOCK, "init", "--force", region, *SHAPE, env=slow)
+    assert os.waitid(os.P_PID, late.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code == os.CLD_STOPPED
+    if rival:
+        scene.fablock(*rival, region)
+    highest = scene.grant(region, "nightly")[0]
+    late.resume()
+    assert late.finish()[0] == 0
+    epoch = scene.grant(region, "nightly")[0]
+    promised(epoch > highest, f"epoch {epoch} follows {highest}")
+
+
+def append(scene, region):
+    receipt = json.loads(scene.fablock("append", "--json", region, "events", stdin="row"))
+    return receipt["epoch"], receipt["position"]
+
+
+@pytest.mark.parametrize("formatted", [0, 1])
+def test_forced_init_misses_other_stripes(scene, formatted):
+    files = scene.region("--stripes", 2, size="16M"), scene.folder / "second"
+    copy(*files)
+    servers = [Server(scene, path, "--stripe", stripe).start() for stripe, path in enumerate(files)]
+    highest = append(scene, url_of(*servers))
+    for server in servers:
+        server.process.end(signal.SIGTERM)
+    status, said = scene.attempt("init", "--force", files[formatted], *SHAPE)
+    promised(status != 0 and "--above" in said, "it went by a stripe that is served from another file")
+    scene.fablock("init", "--force", "--above", highest[0], files[formatted], *SHAPE)
+    epoch, position = append(scene, files[formatted])
+    assert epoch > highest[0] and position > highest[1]
+
+
+def test_second_return_reuses_positions(scene):
+    region = scene.region(size="16M")
+    highest = append(scene, region)
+    for day in "monday", "tuesday":
+        (scene.folder / day).mkdir()
+        scene.fablock("backup", region, scene.folder / day / "region")
+        for _ in range(5):
+            scene.grant(region, "busy")
+    for day in "monday", "tuesday":
+        machine = dict(env=os.environ | {"XDG_STATE_HOME": str(scene.folder / day)})
+        scene.fablock("restore", "--above", highest[0], scene.folder / day / "region", **machine)
+        earlier, highest = highest, append(scene, scene.folder / day / "region")
+        promised(highest[1] > earlier[1], f"position {highest[1]} follows {earlier[1]}")

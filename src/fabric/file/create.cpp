@@ -88,6 +88,16 @@ void clear(const Medium& medium, const Label& label) {
   }
 }
 
+// What a format or a restore changes. It is all zeros where there is no label.
+using Edition = std::array<std::uint64_t, 4>;
+
+Edition edition_of(const Medium& medium) {
+  const auto label = attempt([&] { return read_label(medium); });
+  if (!label) return {};
+  if (medium.is_device()) return {label->id, label->ready ? 1U : 0U};
+  return {label->id, label->ready ? 1U : 0U, restore_number(medium), restored_to(medium).epoch};
+}
+
 class Format {
  public:
   Format(const PoolSpec& spec, const FormatSteps& steps)
@@ -102,8 +112,8 @@ class Format {
 
   // Nothing is given up until every old peer has been seen to end. Should another join after that and hold
   // the format up, the device says that it is half formatted.
-  void over_device(const Medium& medium) const {
-    if (const auto old = open_old(medium)) {
+  void over_device(const Medium& medium, OldPool* old) const {
+    if (old != nullptr) {
       Label unready = read_label(medium);
       if (std::exchange(unready.ready, false)) old->empty();
       write_label(medium, unready);
@@ -113,9 +123,7 @@ class Format {
   }
 
   // The new file takes the old one's name before any peer is revoked, and is opened only after.
-  void over_file(const Medium& medium) const {
-    refuse_served(medium);
-    const auto old = open_old(medium);
+  void over_file(const Medium& medium, OldPool* old) const {
     const std::string target = fs::canonical(medium.path());
     const std::string draft_path = target + ".fablock-new";
     unlink(draft_path.c_str());
@@ -129,11 +137,11 @@ class Format {
     if (!replaced) unlink(draft_path.c_str());
     replaced.value();
     // Those that are missed find their file gone.
-    if (old) std::ignore = attempt([&] { old->retire(); });
+    if (old != nullptr) std::ignore = attempt([&] { old->retire(); });
     finish(draft, Medium(target));
   }
 
- private:
+  // While it is open, no restore by path can begin.
   std::unique_ptr<OldPool> open_old(const Medium& medium) const {
     const auto label = attempt([&] { return read_label(medium); });
     // Nobody can have mapped a file of any other length.
@@ -141,6 +149,7 @@ class Format {
     return steps_.open_old(Medium(medium.path()), *label);
   }
 
+ private:
   void write_table(const Medium& medium) const {
     write_label(medium, label_);
     clear(medium, label_);
@@ -179,6 +188,8 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
   refuse_mistaken_name(path);
   const Format format(spec, steps);
   for (;;) {
+    const auto seen = attempt([&] { return edition_of(Medium(path)); });
+    steps.look();
     const Medium medium(path, O_CREAT);
     check_fit(medium, format.label());
     // Every start of many programs comes this way, and one that is stopped here must hold no lock.
@@ -187,8 +198,11 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
     if (!medium.still_named()) continue;  // Another format has replaced it meanwhile.
     const bool blank = is_blank(medium);
     if (!blank && !overwrite) fail_occupied(medium);
-    if (medium.is_device()) return format.over_device(medium);
-    return blank ? format.in_place(medium) : format.over_file(medium);
+    if (!blank && !medium.is_device()) refuse_served(medium);
+    const std::unique_ptr<OldPool> old = blank && !medium.is_device() ? nullptr : format.open_old(medium);
+    if (edition_of(medium) != (seen ? *seen : Edition{})) continue;
+    if (medium.is_device()) return format.over_device(medium, old.get());
+    return blank ? format.in_place(medium) : format.over_file(medium, old.get());
   }
 }
 

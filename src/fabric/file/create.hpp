@@ -18,8 +18,10 @@ class OldPool {
   virtual void retire() = 0;
 };
 
-// Both get a medium that is opened afresh, and its label.
+// The last two get a medium that is opened afresh, and its label.
 struct FormatSteps {
+  // Sees what is to be replaced, with no lock held. It runs again if a format or a restore comes between.
+  std::function<void()> look;
   std::function<std::unique_ptr<OldPool>(Medium, const Label&)> open_old;  // Null if nobody can be using it.
   std::function<void(Medium, const Label&)> fill;
 };
