@@ -3,7 +3,6 @@
 // Anybody appends rows such as "pens 3" to the column `events`. The leader folds them into one row of the
 // column `totals`, which starts with how far it has read, and drops what that row replaces. A crash leaves
 // nothing to repair, and a leader that was paused and replaced can change neither column.
-#include <array>
 #include <csignal>
 #include <fablock/fablock.hpp>
 #include <iostream>
@@ -19,8 +18,13 @@ std::istringstream text(fablock::Bytes row) {
 }
 
 void add(Totals& totals, std::istream&& in) {
+  Totals found;
   std::string key;
-  for (std::int64_t amount = 0; in >> key >> amount;) totals[key] += amount;
+  for (std::int64_t amount = 0; in >> key; found[key] += amount) {
+    if (!(in >> amount) || (!in.eof() && std::isspace(in.peek()) == 0))
+      return void(std::cerr << "left out a row in which '" << key << "' has no plain number\n");
+  }
+  for (const auto& [name, amount] : found) totals[name] += amount;
 }
 
 void lead(const fablock::Table& table, const std::stop_token& quit) {
@@ -39,9 +43,10 @@ void lead(const fablock::Table& table, const std::stop_token& quit) {
   if (const fablock::Rows known = summary.read().value(); !known.rows.empty())
     add(totals, text(known[known.rows.size() - 1]) >> cursor.emplace());
 
+  bool untrimmed = cursor.has_value();  // The last leader may have died before its truncation.
   for (; !term.stop_requested() && !quit.stop_requested(); std::this_thread::sleep_for(5ms)) {
     const fablock::Rows fresh = events.read({.from = cursor}).value();
-    if (fresh.rows.empty()) continue;
+    if (!std::exchange(untrimmed, false) && fresh.rows.empty()) continue;
     for (std::size_t row = 0; row < fresh.rows.size(); ++row) add(totals, text(fresh[row]));
     cursor = fresh.next;
     std::string row = std::to_string(fresh.next);

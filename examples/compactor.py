@@ -5,6 +5,7 @@ column `totals`, which starts with how far it has read, and drops what that row 
 nothing to repair, and a leader that was paused and replaced can change neither column.
 """
 
+import re
 import signal
 import sys
 import threading
@@ -15,6 +16,8 @@ import fablock
 
 
 def add(totals: Counter[bytes], words: list[bytes]) -> None:
+    if len(words) % 2 or not all(re.fullmatch(rb"[-+]?\d{1,99}", amount) for amount in words[1::2]):
+        return print("left out a row that is not names and plain numbers:", b" ".join(words), file=sys.stderr)
     for key, amount in zip(words[::2], words[1::2]):
         totals[key] += int(amount)
 
@@ -33,6 +36,8 @@ def lead(table: fablock.Table, stop: fablock.Stop) -> None:
             first, *words = bytes(known[-1]).split()
             cursor = int(first)
             add(totals, words)
+            # The last leader may have died before its truncation.
+            fablock.truncate_all([events, summary], [cursor, known.positions()[-1]])
 
         while not lost.wait(0.005) and not stop.requested:
             if fresh := events.read(cursor):

@@ -3,6 +3,7 @@
 #include <array>
 #include <fablock/fablock.hpp>
 #include <iostream>
+#include <sstream>
 
 using Key = std::array<char, 48>;
 
@@ -57,10 +58,12 @@ int main(int argc, char** argv) {
   while (names.size() < kShards) names.push_back("dictionary/" + std::to_string(names.size()));
   const std::vector<fablock::Domain> shards = table.domains(names, kShardBytes).value();
 
-  for (std::string verb, word; std::cin >> verb >> word;) {
+  for (std::string line, verb, word; std::getline(std::cin >> std::ws, line);) {
+    std::istringstream in(line);
     Key key{};
     std::int64_t value = 0;
-    if (word.size() >= key.size() || (verb != "get" && !(verb == "put" && std::cin >> value))) {
+    const bool whole = in >> verb >> word && (verb == "get" || (verb == "put" && in >> value));
+    if (!whole || in >> line || word.size() >= key.size()) {
       std::cerr << "expected `get KEY` or `put KEY NUMBER`, with a key of under 48 bytes\n";
       return 2;
     }

@@ -60,10 +60,14 @@ def find(read: Callable[[int, int], bytes], bucket: int, key: bytes) -> tuple[in
 
 if __name__ == "__main__":
     dictionary = Dictionary(fablock.Table(sys.argv[1]), "dictionary.py")
-    for verb, key, *number in map(bytes.split, sys.stdin.buffer):
+    for verb, *words in filter(None, map(bytes.split, sys.stdin.buffer)):
         try:
+            if (verb, len(words)) not in ((b"get", 1), (b"put", 2)):
+                raise ValueError("expected `get KEY` or `put KEY NUMBER`")
             if verb == b"put":
-                dictionary.put(key, int(*number))
-            print("ok" if verb == b"put" else str(dictionary.get(key)).lower(), flush=True)
+                dictionary.put(words[0], int(words[1]))
+            print("ok" if verb == b"put" else str(dictionary.get(words[0])).lower(), flush=True)
         except fablock.Error as error:  # Such as a revocation, after which the next line works.
             print("error:", error, flush=True)
+        except (ValueError, struct.error) as error:
+            sys.exit(str(error))

@@ -129,8 +129,13 @@ int fablock_read_all(fablock_column* const* columns, size_t count, int64_t timeo
 int fablock_truncate_all(fablock_column* const* columns, const uint64_t* positions, size_t count,
                          int64_t timeout) {
   return boundary([&] {
-    const std::span before(positions, positions == nullptr ? 0 : count);
-    return status(truncate_all(values<Column>(columns, count, "columns"), before, after(timeout)));
+    const std::vector<Column> all = values<Column>(columns, count, "columns");
+    const Deadline until = after(timeout).from(Deadline::Clock::now());
+    std::vector<Position> before(positions, positions + (positions == nullptr ? 0 : count));
+    for (std::size_t i = 0; i < before.size(); ++i) {
+      if (before[i] == FABLOCK_TAIL) before[i] = all[i].bounds(until)->tail;
+    }
+    return status(truncate_all(all, before, until));
   });
 }
 

@@ -306,6 +306,16 @@ TEST_P(CTest, SeveralColumnsAreReadAndTruncatedTogether) {
   EXPECT_THAT(take_texts(left[1]), ElementsAre());
 }
 
+TEST_P(CTest, TruncateAllRefusesTail) {
+  const std::uint64_t all = FABLOCK_TAIL;
+  fablock_receipt receipt;
+  fablock_rows* rows = nullptr;
+  ASSERT_OK(fablock_append(column_a, "pen", 3, kLong, &receipt));
+  ASSERT_OK(fablock_truncate_all(&column_a, &all, 1, kLong));
+  ASSERT_OK(fablock_read_all(&column_a, 1, kLong, &rows));
+  EXPECT_THAT(take_texts(rows), ElementsAre());
+}
+
 TEST_P(CTest, ManyDomainsAreOpenedAndRemovedAtOnce) {
   const std::array names{"a", "new"};
   std::array<fablock_domain*, 2> domains{};

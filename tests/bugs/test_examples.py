@@ -1,0 +1,52 @@
+"""The examples, given rows and lines as people type them."""
+import contextlib
+import pathlib
+import sys
+
+import fablock
+import pytest
+
+from known import promised
+from scene import BUILD, PATIENCE, eventually, within
+
+SOURCES = pathlib.Path(__file__).parents[2] / "examples"
+in_both_languages = pytest.mark.parametrize("language", ["cpp", "py"])
+
+
+def example(name, language):
+    return [BUILD / "bin" / name] if language == "cpp" else [sys.executable, SOURCES / f"{name}.py"]
+
+
+@in_both_languages
+def test_compactor_leaves_events_full(scene, language):
+    region = scene.region()
+    with fablock.Table(region) as table:
+        events, totals = table.column("events", 8 << 10), table.column("totals")
+        with contextlib.suppress(fablock.errors.ColumnFull):
+            while True:
+                events.append(b"pens 1")
+        count, end = len(events.read()), events.bounds()[1]
+        totals.append(b"%d\npens %d" % (end, count))  # What a leader leaves if it dies before its truncation.
+        scene.start(*example("compactor", language), region)
+        promised(within(PATIENCE / 3, lambda: events.bounds()[0] == end), "the folded rows are never dropped")
+        assert bytes(totals.read()[-1]).split()[1:] == [b"pens", b"%d" % count]
+
+
+@in_both_languages
+def test_examples_misread_typed_rows(scene, language):
+    region = scene.region()
+    scene.fablock("append", "--lines", region, "events", stdin="pens 1,000\nred pens 3\nink 1 pens\nink 2\n")
+    leader = scene.start(*example("compactor", language), region)
+    eventually(lambda: scene.attempt("cat", region, "totals")[1][:1].isdigit() or leader.poll() is not None)
+    leader.terminate()
+    said = leader.finish()[1]
+    promised(said.count("left out a row") == 3, f"the compactor said {said}")
+    assert scene.fablock("cat", region, "totals").splitlines()[1:] == ["ink 2"]
+
+    def ask(lines):
+        return scene.start(*example("dictionary", language), region).finish(stdin=lines)
+
+    assert ask(b"\nput pens 7\r\n") == (0, "ok\n")
+    for line in b"put pens 1,000\n", b"put pens\n", b"put pens 1 000\n", b"put pens %d\n" % 2**63:
+        promised(ask(line)[0] != 0, f"the dictionary took {line}")
+    assert ask(b"get pens") == (0, "7\n")
