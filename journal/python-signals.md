@@ -20,7 +20,8 @@ Only the last was built.
 | Hear of signals through `signal.set_wakeup_fd`, withdraw, run the handlers, and start again | Chosen. It is what Python does with an interrupted system call |
 
 A waiter now loses its place, but only when a signal really comes. A timer could still starve it, so every signal but
-SIGINT is put off for a time that doubles with each new start.
+SIGINT is put off for a time that doubles with each new start. That time was at first shared by all signals, and is now
+each one's own ([timer-delays-termination-handler](bugs/timer-delays-termination-handler.md)).
 
 Setting the descriptor costs system calls, and releases the interpreter's lock twice more. So on memory a small call
 is first tried with the lock kept and no time to wait. That also ended the convoy in which sixteen threads appended at

@@ -120,7 +120,8 @@ class Dataset : public DatasetReader {
   Receipt append(std::initializer_list<Value> row, Deadline deadline = Deadline::never()) const;
   Receipt append(const ArrowSchema& schema, const ArrowArray& batch,
                  Deadline deadline = Deadline::never()) const;
-  // It reads the stream to its end first, and commits all its batches as one.
+  // It reads the stream to its end first, and commits all its batches as one. So another try needs a new
+  // stream, and no error of this call or of its submit() is transient.
   Receipt append(ArrowArrayStream& batches, Deadline deadline = Deadline::never()) const;
 
   // As Column::submit. They copy the rows.

@@ -1,128 +1,172 @@
-"""The waits of fablock for asyncio. None of them ties up a thread."""
+"""The waits of fablock for asyncio. None of them ties up a thread.
+
+Each is made for the task that calls it, even if wait_for() or gather() runs it in another. So the functions
+note their caller at once, and give a coroutine that does the rest.
+"""
 
 from __future__ import annotations
 
 import asyncio
-import functools
-import itertools
-from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager, suppress
+import sys
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from typing import Any
 
 from fablock import _native
-from fablock._native import Column, Dataset, DatasetReader, Domain, Errand, Guard, Peer, Receipt, Submission
-from fablock.errors import Error, Timeout
+from fablock._listener import Listener, listening
+from fablock._native import (
+    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
+)
+from fablock.errors import Error, Pending
 from fablock.table import Table
 
 _LOOK_FOR_ROOM_EVERY = 0.002
+_LOOK_FOR_A_STOP_EVERY = 0.05
 
 
-class _Listener:
-    """Hands one table's receipts to one loop's futures, for as long as there are any."""
+def _stopped() -> bool:
+    return any(stop.requested() for stop in _native.stops.get())
 
-    every: dict[tuple[asyncio.AbstractEventLoop, int], _Listener] = {}
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, peer: Peer) -> None:
-        self._key = loop, peer.key
-        self._receipts = peer.receipts()
-        self._tags = itertools.count()
-        self._futures: dict[int, asyncio.Future[None]] = {}
-        loop.add_reader(self._receipts, self._take)
-        self.every[self._key] = self
-
-    async def wait(self, submission: Submission) -> None:
-        loop, tag = self._key[0], next(self._tags)
-        self._futures[tag] = loop.create_future()
-        try:
-            submission._report_to(self._receipts, tag)
-            await self._futures[tag]
-        finally:
-            del self._futures[tag]
-            if not self._futures:
-                del self.every[self._key]
-                loop.remove_reader(self._receipts)
-
-    def _take(self) -> None:
-        for tag, _ in self._receipts.take():
-            future = self._futures.get(tag)
-            if future is not None and not future.done():
-                future.set_result(None)
+async def _until_done(submission: Submission, listener: Listener[Receipts]) -> None:
+    """Or until a Stop is requested."""
+    if not submission.done():
+        ready = listener.expect(submission._report_to)
+        while not ready.is_set() and not _stopped():
+            with suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(ready.wait(), _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
 
 
 async def receipt(submission: Submission) -> Receipt:
     """What `await submission` does. Cancelling it leaves the rows on their way."""
-    if not submission.done() and (peer := submission._peer()):
-        loop = asyncio.get_running_loop()
-        listener = _Listener.every.get((loop, peer.key)) or _Listener(loop, peer)
-        del peer  # The table may be closed meanwhile.
-        await listener.wait(submission)
+    if submission.done():
+        return submission.wait()
+    with ExitStack() as stack:
+        try:
+            listener = stack.enter_context(listening(submission._peer, submission._peer.receipts))
+        except (Error, OSError) as error:
+            raise Pending(f"the submission is on its way, but cannot be awaited: {error}") from error
+        await _until_done(submission, listener)
     return submission.wait()
 
 
-async def submit(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Submission:
-    """Column.submit() or Dataset.submit(), which lets the loop run while the queue is full."""
-    if isinstance(column, Dataset):  # A stream can be read only once.
-        try_submit = (column.under(under) if under else column)._prepare(row).try_submit
-    else:
-        try_submit = functools.partial(column.submit, row, timeout=0, under=under)
-    while True:
-        try:
-            return try_submit()
-        except Timeout:
+def _cancel_later(task: asyncio.Task[Any]) -> None:
+    """Has a cancellation come again at the task's next wait, unless it has left its timeout by then."""
+    def again() -> None:
+        if sys.version_info >= (3, 11):
+            if not task.cancelling():
+                return
+            task.uncancel()
+        task.cancel()
+
+    task.get_loop().call_soon(again)
+
+
+async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Submission:
+    submission = column._place(caller, row, under)
+    try:
+        while not submission._has_room() and not _stopped():
             await asyncio.sleep(_LOOK_FOR_ROOM_EVERY)
+    except BaseException as interruption:
+        task = asyncio.current_task() if isinstance(interruption, asyncio.CancelledError) else None
+        try:
+            submission._stop_waiting_for_room()
+        except Error:
+            raise interruption from None
+        if task is None:
+            raise
+        _cancel_later(task)  # It came too late to take the rows back, and the caller must learn that.
+    submission._stop_waiting_for_room()
+    return submission
 
 
-async def append(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Receipt:
+def submit(
+    column: Column | Dataset, row: Any, *, under: Guard | None = None
+) -> Coroutine[Any, Any, Submission]:
+    """Column.submit() or Dataset.submit(), which lets the loop run while the queue is full."""
+    return _submit(Caller(), column, row, under)
+
+
+async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
+    peer = _native.PeerName(column.domain)
+    with listening(peer, peer.receipts) as listener:
+        submission = await _submit(caller, column, row, under)
+        await _until_done(submission, listener)
+    return submission.wait()
+
+
+def append(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Coroutine[Any, Any, Receipt]:
     """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
-    return await (await submit(column, row, under=under))
+    return _append(Caller(), column, row, under)
 
 
-async def _result_of(errand: Errand) -> list[Guard]:
-    loop, ended = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(errand, ended.set)
-    try:
-        await ended.wait()
-        return errand.take()
-    except asyncio.CancelledError:
-        errand.cancel()
-        await ended.wait()
-        raise
-    finally:
-        loop.remove_reader(errand)
-        errand.cancel()
-        errand.discard()
+async def _result_of(errand: Errand, block: Block | None = None) -> tuple[Guard, ...]:
+    with listening(Bell, Bell) as listener:
+        ended = listener.expect(errand.start)
+        try:
+            await ended.wait()
+            return errand.take(block)
+        except asyncio.CancelledError:
+            errand.cancel()
+            await ended.wait()
+            raise
+        finally:
+            errand.cancel()
+            errand.discard()
 
 
 @asynccontextmanager
-async def lock_all(domains: Iterable[Domain]) -> AsyncIterator[tuple[Guard, ...]]:
+async def _holding(caller: Caller, block: Block, domains: list[Domain]) -> AsyncIterator[tuple[Guard, ...]]:
+    block.enter()
+    with listening(Bell, Bell):  # The unlock must not need a new descriptor.
+        guards = await _result_of(_native.locking(caller, domains), block)
+        try:
+            yield guards
+        except BaseException:
+            with suppress(Error):  # It must not hide the block's own exception.
+                await _result_of(_native.unlocking(caller, guards, True))
+            raise
+        await _result_of(_native.unlocking(caller, guards, False))
+
+
+def lock_all(domains: Iterable[Domain]) -> AbstractAsyncContextManager[tuple[Guard, ...]]:
     """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
-    guards = tuple(await _result_of(_native.start_locking(list(domains))))
-    try:
-        yield guards
-    except BaseException:
-        with suppress(Error):  # It must not hide the block's own exception.
-            await _result_of(_native.start_unlocking(guards, True))
-        raise
-    await _result_of(_native.start_unlocking(guards, False))
+    caller, block = Caller(), Block()
+    block.enter()
+    return _holding(caller, block, list(domains))
 
 
 @asynccontextmanager
-async def lock(domain: Domain) -> AsyncIterator[Guard]:
-    """The same for one."""
-    async with lock_all([domain]) as (guard,):
+async def _only(holding: AbstractAsyncContextManager[tuple[Guard, ...]]) -> AsyncIterator[Guard]:
+    async with holding as (guard,):
         yield guard
 
 
-async def flush(table: Table) -> None:
+def lock(domain: Domain) -> AbstractAsyncContextManager[Guard]:
+    """The same for one."""
+    return _only(lock_all([domain]))
+
+
+async def _flush(caller: Caller, table: Table) -> None:
+    peer = table._peer
+    await _result_of(_native.flushing(caller, peer))
+    peer.report_losses(caller)  # Not in the errand, whose result a cancellation would drop.
+
+
+def flush(table: Table) -> Coroutine[Any, Any, None]:
     """Table.flush()."""
-    await _result_of(_native.start_flushing(table._peer))
+    return _flush(Caller(), table)
 
 
 async def wait(dataset: Dataset | DatasetReader, row: int) -> None:
     """Dataset.wait()."""
-    await _result_of(_native.start_waiting(dataset, row))
+    await _result_of(_native.waiting(Caller(), dataset, row))
 
 
-async def drop_before(dataset: Dataset, row: int) -> None:
+async def _drop_before(caller: Caller, dataset: Dataset, row: int) -> None:
+    await _result_of(_native.dropping(caller, dataset, row))
+
+
+def drop_before(dataset: Dataset, row: int) -> Coroutine[Any, Any, None]:
     """Dataset.drop_before(). If it is cancelled, the rows are all dropped or all kept."""
-    await _result_of(_native.start_dropping(dataset, row))
+    return _drop_before(Caller(), dataset, row)

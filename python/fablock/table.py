@@ -7,7 +7,6 @@ import builtins
 import os
 import time
 import warnings
-import weakref
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
@@ -17,7 +16,7 @@ from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
 
-_CLOSE_TIMEOUT = 10.0
+_MOST_NAMES_KEPT = 8192  # Another peer may delete them, and this one would never know.
 
 
 class Identity(NamedTuple):
@@ -48,23 +47,11 @@ def _listed(names: Iterable[str]) -> list[str]:
     return list(names)
 
 
-def _flush_or_warn(peer: _native.Peer) -> None:
-    try:
-        peer.flush(_CLOSE_TIMEOUT)
-    except Forked:
-        pass  # The parent answers for them.
-    except Error as error:
-        warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=3)
-
-
-_peers: weakref.WeakSet[_native.Peer] = weakref.WeakSet()
-
-
 @atexit.register
 def _flush_at_exit() -> None:
-    """The interpreter need not destroy what is still in use when it exits."""
-    for peer in list(_peers):
-        _flush_or_warn(peer)
+    """The interpreter need not destroy what is still in use. The library itself flushes what comes later."""
+    for error in _native.flush_every_table():
+        warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=1)
 
 
 class Table:
@@ -86,9 +73,8 @@ class Table:
         rejoin: bool = True,
         lease: float | None = None,
     ) -> None:
-        peer = _native.Peer(region, host, secret_file, join_timeout, fence_command, rejoin, lease)
-        self._open: _native.Peer | None = peer
-        _peers.add(peer)
+        self._open: _native.Peer | None = _native.Peer(
+            region, host, secret_file, join_timeout, fence_command, rejoin, lease)
         self._known: dict[str, Domain] = {}
 
     def lock(self, name: str, timeout: float | None = None) -> Guard:
@@ -167,7 +153,7 @@ class Table:
         return self._peer.settle(token, timeout)
 
     def flush(self, timeout: float | None = None) -> None:
-        """Waits for every earlier submission. Raises if any since the last flush was not committed."""
+        """Waits for every earlier submission. Each thread or task is told once of any that failed."""
         self._peer.flush(timeout)
 
     def receipts(self) -> Receipts:
@@ -186,8 +172,13 @@ class Table:
         """Flushes, and leaves the seat once the domains, columns and guards made from it are gone too."""
         peer, self._open = self._open, None
         self._known.clear()
-        if peer is not None:
-            _flush_or_warn(peer)
+        try:
+            if peer is not None:
+                peer.flush_to_close()
+        except Forked:
+            pass  # The parent answers for them.
+        except Error as error:
+            warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=2)
 
     def __enter__(self) -> Table:
         return self
@@ -217,6 +208,8 @@ class Table:
 
         while True:
             domains = [self._known.get(name) or self.domain(name, timeout=left()) for name in names]
+            if len(self._known) > _MOST_NAMES_KEPT:
+                self._known.clear()
             self._known.update(zip(names, domains))
             try:
                 return lock(domains, left())

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "calls.hpp"
-#include "table/open_domain.hpp"
 
 namespace fablock::python {
 
@@ -16,9 +15,10 @@ SharedSubmission submit_by(const Domain& first, std::size_t bytes, Timeout timeo
   const auto within = [&](Deadline room) {
     return hand_over(SubmitOptions{room, receipts ? &(*receipts)->receipts : nullptr, tag});
   };
-  const std::weak_ptr<detail::Peer> peer = detail::Access::open(first)->peer().weak_from_this();
+  const PeerName peer(first);
   deadline_for(timeout);  // Refuses a bad one.
   if (bytes <= kQuickBytes) {
+    const Acting acting;
     Result<Submission> taken = within(std::chrono::seconds(0));
     if (!may_be_repeated(taken) || timeout == 0.0) return {*std::move(taken), peer};
   }
@@ -30,6 +30,7 @@ template <class Append>
 Receipt append_by(const Domain& domain, std::size_t bytes, Timeout timeout, Append&& append) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain, bytes)) {
+    const Acting acting;
     Receipt receipt = append(std::chrono::seconds(0));
     if (!may_be_repeated(receipt)) return committed(std::move(receipt));
   }

@@ -8,11 +8,6 @@ namespace {
 
 py::handle errors_module;
 
-py::object checked(PyObject* object) {
-  if (object == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(object);
-}
-
 // In the struct module's notation, where a field's name stands between colons and Z also starts a complex
 // number.
 bool describes_pointers(std::string_view format) {
@@ -133,6 +128,8 @@ SharedGuard::~SharedGuard() {
   const Unlocked unlocked;
   const Guard dropped = std::move(guard_);
 }
+
+PeerName::PeerName(const Domain& domain) : peer(detail::Access::open(domain)->peer().weak_from_this()) {}
 
 Guard& SharedGuard::get() {
   if (in_use_) throw std::runtime_error("another thread is using this guard");

@@ -95,7 +95,9 @@ class SharedGuard {
   // The same for a call that touches no more than so many bytes.
   template <class Body>
   auto use(std::size_t bytes, Body&& body) {
-    return is_quick(get(), bytes) ? body(guard_) : use(body);
+    if (!is_quick(get(), bytes)) return use(body);
+    const Acting acting;
+    return body(guard_);
   }
   // For a call that uses several guards.
   std::unique_ptr<InUse> reserve() { return get(), std::make_unique<InUse>(in_use_); }
@@ -117,10 +119,22 @@ using Under = std::optional<SharedGuard*>;
 Column tied(const Column& column, Under guard);
 std::vector<Column> tied(std::vector<Column> columns, Under guard);
 
-// It knows its table, for an event loop to listen to, but does not keep it open.
+// Tells a peer from every other, even one that has taken its address, but does not keep it open.
+struct PeerName {
+  explicit PeerName(const Domain& domain);
+
+  bool operator==(const PeerName& other) const {
+    return !peer.owner_before(other.peer) && !other.peer.owner_before(peer);
+  }
+
+  std::weak_ptr<detail::Peer> peer;
+  std::size_t hash = std::hash<std::shared_ptr<detail::Peer>>()(peer.lock());
+};
+
 struct SharedSubmission {
   Submission submission;
-  std::weak_ptr<detail::Peer> peer;
+  PeerName peer;             // For an event loop to listen to.
+  bool used_stream = false;  // The same call would find no rows.
 };
 
 struct SharedReceipts {
@@ -131,19 +145,21 @@ struct SharedReceipts {
   std::vector<TaggedReceipt> taken;
 };
 
+class Bell;
 class Errand;
 class SharedMoment;
 class SharedTransaction;
-class PreparedRows;
 class LossWatch;
 
 template <class T, class... Classes>
 concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
-concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
-                       SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch,
-                       std::stop_source, Dataset, DatasetReader, Snapshot, PreparedRows>;
+concept bound =
+    one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
+           SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch, std::stop_source,
+           Dataset, DatasetReader, Snapshot, PeerName, SharedCaller, Block, Bell>;
 
+void bind_callers(py::module_& module);
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);

@@ -7,25 +7,36 @@ namespace {
 using namespace py::literals;
 using Row = std::optional<RowNumber>;
 
+Dataset tied(const Dataset& dataset, Under guard) {
+  const Acting acting;
+  return guard ? dataset.under((*guard)->entangle()) : dataset;
+}
+
 Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
   PreparedRows prepared(dataset, rows);
   return append_by(dataset.domain(), prepared.input().bytes(), timeout,
-                   [&](Deadline deadline) { return prepared.input().append(deadline); });
-}
-
-SharedSubmission submit_prepared(PreparedRows& prepared, Timeout timeout, OptionalReceipts receipts,
-                                 std::uint64_t tag) {
-  detail::DatasetInput& input = prepared.input();
-  return submit_by(input.dataset().domain(), input.bytes(), timeout, receipts, tag,
-                   [&](const SubmitOptions& options) { return input.submit(options); });
+                   [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
 }
 
 SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout timeout,
                              OptionalReceipts receipts, std::uint64_t tag) {
   deadline_for(timeout);
   PreparedRows prepared(dataset, rows);
-  return submit_prepared(prepared, timeout, receipts, tag);
+  SharedSubmission shared = submit_by(
+      dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
+      [&](const SubmitOptions& options) { return prepared.outcome_of(prepared.input().submit(options)); });
+  shared.used_stream = prepared.used_stream();
+  return shared;
+}
+
+SharedSubmission place_rows(const Dataset& dataset, const SharedCaller& caller, py::handle rows,
+                            Under under) {
+  const Dataset target = tied(dataset, under);
+  PreparedRows prepared(target, rows);
+  const Acting acting(caller);
+  return {prepared.outcome_of(prepared.input().place()).value(), PeerName(dataset.domain()),
+          prepared.used_stream()};
 }
 
 void drop_before(const Dataset& dataset, RowNumber row, Timeout timeout) {
@@ -100,23 +111,15 @@ void bind_dataset(py::module_& module) {
   reader.def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "");
   define_reading(reader);
 
-  py::class_<PreparedRows>(module, "PreparedRows").def("try_submit", [](PreparedRows& rows) {
-    return submit_prepared(rows, 0.0, {}, 0);
-  });
-
   HandleClass<Dataset> dataset(module, "Dataset");
   define_reading(dataset);
   dataset.def_property_readonly("domain", &Dataset::domain)
       .def(
-          "under", [](const Dataset& plain, SharedGuard& guard) { return plain.under(guard.entangle()); },
-          "guard"_a)
+          "under", [](const Dataset& plain, SharedGuard& guard) { return tied(plain, &guard); }, "guard"_a)
       .def("append", append_rows, "rows"_a, timeout)
       .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0)
       .def("drop_before", drop_before, "row"_a, timeout)
-      .def(
-          "_prepare",
-          [](const Dataset& to, py::handle rows) { return std::make_unique<PreparedRows>(to, rows); },
-          py::keep_alive<0, 1>());
+      .def("_place", place_rows);
   module.def("open_dataset", open_dataset);
 }
 

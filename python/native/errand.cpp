@@ -1,20 +1,44 @@
-// Waits that run as tasks of the library's own loop, for asyncio. Many of them share one thread.
+// Waits that run as tasks of the library's own loop, for asyncio. Many of them share one thread, and those of
+// one event loop share one descriptor.
 #include <unistd.h>
 
 #include "calls.hpp"
 #include "platform/beacon.hpp"
 #include "platform/system.hpp"
+#include "submit/flush.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock::python {
+
+// Tells an event loop which errands have ended.
+class Bell {
+ public:
+  int descriptor() const { return beacon_.descriptor(); }
+
+  void ring(std::uint64_t tag) {
+    const std::scoped_lock lock(mutex_);
+    tags_.push_back(tag);
+    beacon_.light();
+  }
+
+  std::vector<std::uint64_t> take() {
+    const std::scoped_lock lock(mutex_);
+    beacon_.put_out();
+    return std::exchange(tags_, {});
+  }
+
+ private:
+  detail::Beacon beacon_;
+  std::mutex mutex_;
+  std::vector<std::uint64_t> tags_;
+};
 
 class Errand {
  public:
   using Body = std::function<Result<std::vector<Guard>>(Deadline)>;
 
-  explicit Errand(Body body)
-      : body_(std::move(body)),
-        task_(detail::system_platform().start_task([this, until = deadline_for({})] { run(until); })) {}
+  // It acts for that caller, under the Stops that are in force here.
+  Errand(SharedCaller caller, Body body) : caller_(std::move(caller)), body_(std::move(body)) {}
   Errand(const Errand&) = delete;
   ~Errand() {
     if (getpid() != process_) std::ignore = task_.release();  // A forked child has no such task.
@@ -22,18 +46,30 @@ class Errand {
     task_.reset();
   }
 
-  // Readable once it has ended, with a result or cancelled.
-  int descriptor() const { return beacon_.descriptor(); }
+  // It rings once it has ended, with a result or cancelled.
+  void start(const std::shared_ptr<Bell>& bell, std::uint64_t tag) {
+    if (task_) throw std::runtime_error("the errand has been started");
+    task_ = detail::system_platform().start_task([this, bell, tag, until = deadline_for({})] {
+      run(until);
+      bell->ring(tag);
+    });
+  }
   void cancel() { stop_.request_stop(); }
 
-  // The guards count as the calling thread's from now on.
-  std::vector<SharedGuard> take() {
+  // From now on the guards fence the block, the errand's caller and the present one.
+  py::tuple take(const Block* block) {
     if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
+    const SharedCaller taker = SharedCaller::present();
+    const Acting keeping(block != nullptr ? block->keeper() : taker);
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
-    std::vector<SharedGuard> guards;
-    guards.reserve(granted.size());
+    py::list guards;
     for (Guard& guard : granted) {
-      guards.emplace_back(detail::Access::guard(detail::Access::take(guard)));
+      detail::Access::hand_over(guard);
+      for (const SharedCaller& user : {caller_, taker}) {
+        const Acting using_it(user);
+        detail::Access::use(guard);
+      }
+      guards.append(SharedGuard(std::move(guard)));
     }
     return guards;
   }
@@ -45,68 +81,98 @@ class Errand {
 
  private:
   void run(Deadline deadline) {
-    {
+    const Acting acting(caller_);
+    stops_.around([&] {
       const StopScope scope(stop_.get_token());
       result_ = body_(deadline);
-    }
+    });
     if (stop_.stop_requested()) result_.reset();
     ended_ = true;
-    beacon_.light();
   }
 
+  const SharedCaller caller_;
+  const Stops stops_;
   const Body body_;
   const pid_t process_ = getpid();
-  detail::Beacon beacon_;
   std::stop_source stop_;
   std::atomic<bool> ended_ = false;
   std::optional<Result<std::vector<Guard>>> result_;
   std::unique_ptr<detail::Activity> task_;
 };
 
-void bind_errand(py::module_& module) {
-  using Owned = std::unique_ptr<Errand, DeleteUnlocked>;
-  HandleClass<Errand>(module, "Errand")
-      .def("fileno", &Errand::descriptor)
-      .def("cancel", &Errand::cancel)
-      .def("take", &Errand::take)
-      .def("discard", &Errand::discard);
-  module.def("start_locking", [](const std::vector<Domain>& domains) {
-    return Owned(new Errand([domains](Deadline deadline) { return lock_all(domains, deadline); }));
-  });
-  module.def("start_unlocking", [](const py::tuple& guards, bool dirty) {
-    const auto held = std::make_shared<std::vector<Guard>>();
-    for (const py::handle each : guards) {
-      Guard& guard = each.cast<SharedGuard&>().get();
-      if (dirty) guard.mark_dirty();
-      if (guard.held()) held->push_back(std::move(guard));
+namespace {
+
+using Owned = std::unique_ptr<Errand, DeleteUnlocked>;
+
+template <class Body>
+Owned with_no_result(const SharedCaller& caller, Body body) {
+  return Owned(new Errand(caller, [body](Deadline deadline) -> Result<std::vector<Guard>> {
+    const auto done = body(deadline);
+    if (!done) return done.error();
+    return std::vector<Guard>();
+  }));
+}
+
+Owned locking(const SharedCaller& caller, const std::vector<Domain>& domains) {
+  return Owned(new Errand(caller, [domains](Deadline deadline) { return lock_all(domains, deadline); }));
+}
+
+Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty) {
+  const Acting acting(caller);
+  const auto held = std::make_shared<std::vector<Guard>>();
+  for (const py::handle each : guards) {
+    Guard& guard = each.cast<SharedGuard&>().get();
+    if (dirty) guard.mark_dirty();
+    if (guard.held()) held->push_back(std::move(guard));
+  }
+  return with_no_result(caller, [held](Deadline) {
+    Result<> outcome;
+    for (Guard& guard : *held) {
+      if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;
     }
-    return Owned(new Errand([held](Deadline) {
-      Result<std::vector<Guard>> outcome = std::vector<Guard>();
-      for (Guard& guard : *held) {
-        if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked.error();
-      }
-      return outcome;
-    }));
+    return outcome;
   });
-  const auto with_no_result = [](auto body) {
-    return Owned(new Errand([body](Deadline deadline) -> Result<std::vector<Guard>> {
-      const auto done = body(deadline);
-      if (!done) return done.error();
-      return std::vector<Guard>();
-    }));
-  };
-  module.def("start_flushing", [=](const Table& table) {
-    return with_no_result([table](Deadline deadline) { return flush(table, deadline); });
-  });
-  const auto start_waiting = [=](const DatasetReader& reader, RowNumber row) {
-    return with_no_result([reader, row](Deadline deadline) { return reader.wait(row, deadline); });
-  };
-  module.def("start_waiting", start_waiting);
-  module.def("start_waiting",
-             [=](const Dataset& dataset, RowNumber row) { return start_waiting(dataset, row); });
-  module.def("start_dropping", [=](const Dataset& dataset, RowNumber row) {
-    return with_no_result([dataset, row](Deadline deadline) { return dataset.drop_before(row, deadline); });
-  });
+}
+
+// The first look is made here, so that no flush that ends before the errand starts can hide a loss.
+Owned flushing(const SharedCaller& caller, const Table& table) {
+  const Acting acting(caller);
+  std::ignore = detail::wait_for_submissions(table, std::chrono::seconds(0));
+  return with_no_result(caller,
+                        [table](Deadline deadline) { return detail::wait_for_submissions(table, deadline); });
+}
+
+template <class Reader>
+Owned waiting(const SharedCaller& caller, const Reader& reader, RowNumber row) {
+  return with_no_result(caller, [reader, row](Deadline deadline) { return reader.wait(row, deadline); });
+}
+
+Owned dropping(const SharedCaller& caller, const Dataset& dataset, RowNumber row) {
+  return with_no_result(caller,
+                        [dataset, row](Deadline deadline) { return dataset.drop_before(row, deadline); });
+}
+
+}  // namespace
+
+void bind_errand(py::module_& module) {
+  using namespace py::literals;
+
+  py::class_<Bell, std::shared_ptr<Bell>>(module, "Bell")
+      .def(py::init())
+      .def("fileno", &Bell::descriptor)
+      .def("_tags", &Bell::take);
+  HandleClass<Errand>(module, "Errand")
+      .def("start", &Errand::start, "bell"_a.none(false), "tag"_a)
+      .def("cancel", &Errand::cancel)
+      .def("take", [](Errand& errand,
+                      std::optional<const Block*> block) { return errand.take(block.value_or(nullptr)); })
+      .def("discard", &Errand::discard);
+  module.def("locking", locking);
+  module.def("unlocking", unlocking);
+  module.def("flushing", flushing);
+  module.def("waiting", waiting<DatasetReader>);
+  module.def("waiting", waiting<Dataset>);
+  module.def("dropping", dropping);
 }
 
 }  // namespace fablock::python

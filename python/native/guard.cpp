@@ -7,10 +7,17 @@ namespace {
 
 using namespace py::literals;
 
+// Python cannot move a guard, so whoever consults one is taken to rely on it.
+Guard& consulted(SharedGuard& shared) {
+  const Acting acting;
+  detail::Access::use(shared.get());
+  return shared.get();
+}
+
 // Marking a guard that is no longer held would do nothing, which the caller should know.
 Guard& held(SharedGuard& shared) {
   if (!shared.get().held()) throw Error(Errc::not_held, "the guard has been unlocked");
-  return shared.get();
+  return consulted(shared);
 }
 
 py::bytes read(SharedGuard& shared, std::uint64_t offset, std::size_t size) {
@@ -74,8 +81,8 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
   }));
   module.attr("leave_all") = as_method(py::cpp_function(leave_all));
   return py::class_<SharedGuard>(module, "Guard")
-      .def_property_readonly("epoch", [](SharedGuard& shared) { return shared.get().epoch(); })
-      .def_property_readonly("dirty", [](SharedGuard& shared) { return shared.get().dirty(); })
+      .def_property_readonly("epoch", [](SharedGuard& shared) { return consulted(shared).epoch(); })
+      .def_property_readonly("dirty", [](SharedGuard& shared) { return consulted(shared).dirty(); })
       .def_property_readonly("held", [](SharedGuard& shared) { return shared.get().held(); })
       .def("mark_clean", [](SharedGuard& shared) { held(shared).mark_clean(); })
       .def("mark_dirty", [](SharedGuard& shared) { held(shared).mark_dirty(); })

@@ -1,7 +1,6 @@
 #include "interpreter.hpp"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <unistd.h>
 
 #include <cmath>
@@ -22,7 +21,7 @@ constexpr Seconds kLongestWhileExiting{5};
 unsigned long main_thread = 0;
 py::handle set_wakeup_fd;
 std::array<int, 2> signal_pipe{-1, -1};
-SignalWatch* current_watch = nullptr;
+std::optional<int> displaced_descriptor;  // Python's own, while the pipe stands in for it.
 
 bool exiting() {
 #if PY_VERSION_HEX >= 0x030D0000
@@ -33,13 +32,6 @@ bool exiting() {
 }
 
 bool handles_signals() { return PyThread_get_thread_ident() == main_thread && !exiting(); }
-
-void become_main_thread_of_child() {
-  main_thread = PyThread_get_thread_ident();
-  for (int& end : signal_pipe) {
-    if (end >= 0) close(std::exchange(end, -1));
-  }
-}
 
 [[noreturn]] void stop_for_good(const std::function<void()>& drop) {
   if (drop) drop();
@@ -83,12 +75,45 @@ void restore_wakeup(int descriptor) {
   }
 }
 
+// An event loop that had asked for the signals' numbers still gets them.
+void drain(const std::function<void(int)>& hear) {
+  for (unsigned char number = 0; read(signal_pipe[0], &number, 1) == 1;) {
+    hear(number);
+    if (displaced_descriptor >= 0 && write(*displaced_descriptor, &number, 1) < 0) continue;
+  }
+}
+
+void stop_watching() {
+  if (!displaced_descriptor) return;
+  restore_wakeup(*displaced_descriptor);
+  drain([](int /*signal*/) {});
+  displaced_descriptor.reset();
+}
+
+int become_main_thread(void* /*nothing*/) {
+  main_thread = PyThread_get_thread_ident();
+  return 0;
+}
+
+// Another thread may have forked while the main one waited. Python must let go of the pipe before it is
+// closed, or it would write each signal's number into whatever file is opened next.
+void start_as_forked_child() {
+  become_main_thread(nullptr);
+  if (displaced_descriptor) restore_wakeup(*std::exchange(displaced_descriptor, std::nullopt));
+  for (int& end : signal_pipe) {
+    if (end >= 0) close(std::exchange(end, -1));
+  }
+}
+
 }  // namespace
 
 void prepare_interpreter() {
-  main_thread = py::module_::import("threading").attr("main_thread")().attr("ident").cast<unsigned long>();
+  // Only the thread that handles signals runs these. `threading` takes whoever imported it first for that
+  // one.
+  Py_AddPendingCall(become_main_thread, nullptr);
   set_wakeup_fd = py::object(py::module_::import("signal").attr("set_wakeup_fd")).release();
-  pthread_atfork(nullptr, nullptr, become_main_thread_of_child);
+  py::module_::import("os").attr("register_at_fork")(py::arg("after_in_child") =
+                                                         py::cpp_function(start_as_forked_child));
 }
 
 Deadline deadline_for(Timeout timeout) {
@@ -103,43 +128,55 @@ std::chrono::milliseconds milliseconds_for(double seconds, const char* argument)
   return std::chrono::round<std::chrono::milliseconds>(std::min(Seconds(seconds), kLongest));
 }
 
+py::object checked(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(object);
+}
+
+py::object call_python(py::handle function, const py::tuple& arguments) {
+  PyObject* result = nullptr;
+  try {
+    result = PyObject_Call(function.ptr(), arguments.ptr(), nullptr);
+  } catch (...) {
+    stop_for_good({});  // As in resume().
+  }
+  return checked(result);
+}
+
 Unlocked::~Unlocked() { resume(thread_, drop_); }
 
-SignalWatch::SignalWatch(detail::Duration patience) : patient_until_(Deadline::Clock::now() + patience) {
+void Patience::hear(int signal) {
+  due_ = std::min(due_, started_ + delays_[signal]);
+  heard_.insert(signal);
+}
+
+void Patience::start_again() {
+  for (const int signal : std::exchange(heard_, {})) {
+    if (signal != SIGINT) delays_[signal] = std::max(2 * delays_[signal], detail::Interruption::kPeriod);
+  }
+  started_ = Deadline::Clock::now();
+  due_ = detail::kNever;
+}
+
+SignalWatch::SignalWatch(Patience& patience) {
   if (!handles_signals()) return;
   if (signal_pipe[0] < 0 && pipe2(signal_pipe.data(), O_NONBLOCK | O_CLOEXEC) != 0)
     detail::fail_errno("pipe");
-  earlier_descriptor_ = set_wakeup_fd(signal_pipe[1]).cast<int>();
+  outermost_ = !displaced_descriptor;
+  if (outermost_) displaced_descriptor = set_wakeup_fd(signal_pipe[1]).cast<int>();
   // A signal that came before now has left nothing in the pipe.
   if (PyErr_CheckSignals() != 0) {
-    restore_wakeup(earlier_descriptor_);
-    drain();
+    if (outermost_) stop_watching();
     throw py::error_already_set();
   }
-  current_watch = this;
-  interruption_.emplace(signal_is_due);
+  interruption_.emplace([&patience] {
+    drain([&](int signal) { patience.hear(signal); });
+    return patience.is_over();
+  });
 }
 
 SignalWatch::~SignalWatch() {
-  if (!interruption_) return;
-  restore_wakeup(earlier_descriptor_);
-  drain();
-}
-
-bool SignalWatch::signal_is_due() {
-  SignalWatch& watch = *current_watch;
-  watch.drain();
-  return watch.ctrl_c_ || (watch.signalled_ && Deadline::Clock::now() >= watch.patient_until_);
-}
-
-// An event loop that had asked for the signals' numbers still gets them.
-void SignalWatch::drain() {
-  for (unsigned char number = 0; read(signal_pipe[0], &number, 1) == 1;) {
-    signalled_ = true;
-    ctrl_c_ |= number == SIGINT;
-    const bool forwarded = earlier_descriptor_ >= 0 && earlier_descriptor_ != signal_pipe[1];
-    if (forwarded && write(earlier_descriptor_, &number, 1) < 0) continue;
-  }
+  if (outermost_) stop_watching();
 }
 
 HandlersInPlace::HandlersInPlace() {

@@ -9,14 +9,15 @@
 #include <pybind11/pybind11.h>
 
 #include <functional>
+#include <map>
 #include <optional>
+#include <set>
 
+#include "callers.hpp"
 #include "fablock/column.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::python {
-
-namespace py = pybind11;
 
 // Seconds, or none for no limit.
 using Timeout = std::optional<double>;
@@ -25,6 +26,11 @@ void prepare_interpreter();
 // An exiting interpreter has stopped its other threads, whatever they held, so it never waits for long.
 Deadline deadline_for(Timeout timeout);
 std::chrono::milliseconds milliseconds_for(double seconds, const char* argument);
+
+// Raises the pending exception if it is null, and otherwise takes the reference.
+py::object checked(PyObject* object);
+// For a function that may be written in Python, and so may give up the interpreter's lock.
+py::object call_python(py::handle function, const py::tuple& arguments = py::tuple());
 
 // Lets other Python threads run while it exists.
 class Unlocked {
@@ -44,46 +50,35 @@ class Unlocked {
   std::function<void()> drop_;
 };
 
+// When the signals that a wait has heard must be handled. The first of each kind is due at once, as is every
+// Ctrl-C. After that its delay doubles, so that a timer cannot send a waiter to the back of the queue for
+// ever.
+class Patience {
+ public:
+  void hear(int signal);
+  bool is_over() const { return Deadline::Clock::now() >= due_; }
+  void start_again();
+
+ private:
+  detail::Time started_ = Deadline::Clock::now();
+  detail::Time due_ = detail::kNever;
+  std::set<int> heard_;
+  std::map<int, detail::Duration> delays_;
+};
+
 // While it exists, a signal that Python handles cuts the main thread's waits short. Making and
 // destroying one needs the interpreter's lock.
 class SignalWatch {
  public:
-  // Ctrl-C counts at once, and other signals after `patience`.
-  explicit SignalWatch(detail::Duration patience);
+  explicit SignalWatch(Patience& patience);
   SignalWatch(const SignalWatch&) = delete;
   ~SignalWatch();
 
   bool interrupted() const { return interruption_ && interruption_->happened(); }
 
  private:
-  static bool signal_is_due();
-  void drain();
-
-  detail::Time patient_until_;
-  int earlier_descriptor_ = -1;
-  bool signalled_ = false;
-  bool ctrl_c_ = false;
+  bool outermost_ = false;  // A handler may call the library.
   std::optional<detail::Interruption> interruption_;
-};
-
-// The Stops of the `with` blocks that the caller is in. Making one needs the interpreter's lock.
-class Stops {
- public:
-  Stops();
-
-  // The context variable that holds them.
-  static py::handle variable();
-
-  // Runs `body` so that a request of any of them cancels its waits.
-  template <class Body>
-  auto around(Body&& body, std::size_t first = 0) const -> std::invoke_result_t<Body> {
-    if (first == tokens_.size()) return body();
-    const StopScope scope(tokens_[first]);
-    return around(body, first + 1);
-  }
-
- private:
-  std::vector<std::stop_token> tokens_;
 };
 
 template <class T>
@@ -99,9 +94,9 @@ inline bool may_be_repeated(const Receipt& receipt) {
 template <class Body>
 auto wait_in_line(Timeout timeout, Body&& body) {
   const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
+  const Acting acting;
   const Stops stops;
-  // It doubles, so that a timer cannot send a waiter to the back of the queue for ever.
-  for (detail::Duration patience = detail::Interruption::kPeriod;; patience *= 2) {
+  for (Patience patience;; patience.start_again()) {
     std::optional<decltype(body(until))> result;
     bool interrupted = false;
     {
@@ -136,6 +131,7 @@ class HandlersInPlace {
 template <class Body>
 auto call(Body&& body) {
   {
+    const Acting acting;
     const Stops stops;
     const Unlocked unlocked;
     const HandlersInPlace handlers;

@@ -53,6 +53,7 @@ class SharedMoment {
       throw std::runtime_error("a moment serves only the call of the steps that it was given to");
     const Copies copies(ranges, limit_);
     const Result<Seen> seen = call([&] { return moment_->read(copies.reads); });
+    has_read_ = true;
     failed_ |= !seen;
     return copies.as_peeked(*seen);
   }
@@ -63,7 +64,10 @@ class SharedMoment {
     const auto close = [](SharedMoment* shared) { shared->moment_ = nullptr; };
     const std::unique_ptr<SharedMoment, decltype(close)> shared(object.cast<SharedMoment*>());
     try {
-      return steps(object);
+      py::object answer = call_python(steps, py::make_tuple(object));
+      // Or the library would make this read itself, with the interpreter's lock.
+      if (!shared->has_read_) std::ignore = call([&] { return moment.read({}); });
+      return answer;
     } catch (py::error_already_set& raised) {
       if (!shared->failed_ || !raised.matches(PyExc_Exception)) throw;
       return py::none();
@@ -74,6 +78,7 @@ class SharedMoment {
   Moment* moment_;
   const std::uint64_t limit_;
   const std::thread::id thread_ = std::this_thread::get_id();
+  bool has_read_ = false;
   bool failed_ = false;
 };
 
@@ -84,6 +89,7 @@ class SharedTransaction {
   static py::object with(const py::object& self, const py::object& guard, Add&& add) {
     if (!py::isinstance<SharedGuard>(guard)) throw py::type_error("the first argument must be a Guard");
     auto& shared = self.cast<SharedTransaction&>();
+    const Acting acting;
     add(shared.transaction_, guard.cast<SharedGuard&>().get());
     if (std::ranges::none_of(shared.guards_, [&](const py::object& known) { return known.is(guard); }))
       shared.guards_.push_back(guard);

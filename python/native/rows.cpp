@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kNotNull = " not null";
 
 py::handle converter;
+py::handle note_reading;
 
 template <class Node>
 Node& inside(py::handle capsule, const char* name) {
@@ -78,7 +79,9 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
     if (!value && type.kind == detail::Type::binary && is_bytes(object.ptr())) {
       value = buffers.emplace_back(object, name).bytes();
     } else if (!value) {
-      value = plain_value(converted.emplace_back(converter(object, name, type.name, type.scale)).ptr());
+      value = plain_value(
+          converted.emplace_back(call_python(converter, py::make_tuple(object, name, type.name, type.scale)))
+              .ptr());
     }
     values[column] = value.value();
   }
@@ -89,6 +92,7 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
 
 void prepare_rows() {
   converter = py::object(py::module_::import("fablock._values").attr("plain")).release();
+  note_reading = py::object(py::module_::import("fablock._streams").attr("note_reading")).release();
 }
 
 PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
@@ -98,21 +102,28 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
     input_.emplace(input_from(
         dataset, in_order(detail::DatasetInput::shape_of(dataset), py::reinterpret_borrow<py::dict>(rows))));
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
-    capsules_ = rows.attr("__arrow_c_array__")();
+    capsules_ = call_python(rows.attr("__arrow_c_array__"));
     const auto& schema = inside<ArrowSchema>(py::object(capsules_[py::int_(0)]), "arrow_schema");
     const auto& batch = inside<ArrowArray>(py::object(capsules_[py::int_(1)]), "arrow_array");
     const Unlocked unlocked;
     input_.emplace(dataset, schema, batch);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
-    capsules_ = rows.attr("__arrow_c_stream__")();
-    auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
-    const Unlocked unlocked;
-    input_.emplace(dataset, batches);
+    read_stream(dataset, rows);
   } else {
     throw py::type_error(
         detail::text("a dataset takes Arrow data, or one row as a tuple, list or dict, and not ",
                      Py_TYPE(rows.ptr())->tp_name));
   }
+}
+
+void PreparedRows::read_stream(const Dataset& dataset, py::handle rows) {
+  capsules_ = call_python(rows.attr("__arrow_c_stream__"));
+  {
+    auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
+    const Unlocked unlocked;
+    input_.emplace(dataset, batches);
+  }
+  used_stream_ = call_python(note_reading, py::make_tuple(rows, input_->had_batches())).cast<bool>();
 }
 
 Schema schema_from(py::handle schema) {

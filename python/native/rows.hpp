@@ -15,8 +15,17 @@ class PreparedRows {
   PreparedRows(const PreparedRows&) = delete;
 
   detail::DatasetInput& input() { return *input_; }
+  // The same object would give these rows no more.
+  bool used_stream() const { return used_stream_; }
+  template <class Outcome>
+  Outcome outcome_of(Outcome outcome) const {
+    return used_stream_ ? detail::with_stream_used(std::move(outcome)) : std::move(outcome);
+  }
 
  private:
+  void read_stream(const Dataset& dataset, py::handle rows);
+
+  bool used_stream_ = false;
   py::object capsules_;
   std::optional<detail::DatasetInput> input_;
 };

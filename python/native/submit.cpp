@@ -1,4 +1,7 @@
 #include "appending.hpp"
+#include "dataset/input.hpp"
+#include "submit/calls.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::python {
 namespace {
@@ -36,13 +39,34 @@ Receipt wait(const SharedSubmission& shared, Timeout timeout) {
   Result<Receipt> receipt =
       shared.submission.done() ? within(deadline_for(timeout)) : wait_in_line(timeout, within);
   if (receipt.is(Errc::timeout) || receipt.is(Errc::cancelled)) raise("pending", receipt.error());
-  return committed(*std::move(receipt));
+  return committed(shared.used_stream ? detail::with_stream_used(*std::move(receipt)) : *std::move(receipt));
 }
 
-// None if the table has been closed, which leaves no submission without its receipt.
-std::optional<Table> table_of(const SharedSubmission& shared) {
-  std::shared_ptr<detail::Peer> peer = shared.peer.lock();
-  return peer ? std::optional(detail::Access::table(std::move(peer))) : std::nullopt;
+SharedSubmission place_row(const Column& column, const SharedCaller& caller, py::handle row, Under under) {
+  const Buffer buffer(row);
+  const Column target = tied(column, under);
+  const Acting acting(caller);
+  return {detail::place_rows(target, std::array{buffer.bytes()}).value(), PeerName(column.domain())};
+}
+
+// If it raises, the rows have been taken back.
+void stop_waiting_for_room(const SharedSubmission& shared) {
+  Stops().around([&] { return detail::wait_for_room(shared.submission, std::chrono::seconds(0)); }).value();
+}
+
+std::unique_ptr<SharedReceipts> receipts_of(const PeerName& name) {
+  std::shared_ptr<detail::Peer> peer = name.peer.lock();
+  if (!peer) throw Error(Errc::invalid_argument, "the table is being closed");
+  const std::unique_ptr<Table, DeleteUnlocked> table(new Table(detail::Access::table(std::move(peer))));
+  return std::make_unique<SharedReceipts>(*table);
+}
+
+std::vector<std::uint64_t> take_tags(const SharedReceipts& shared) {
+  std::vector<TaggedReceipt> taken;
+  shared.receipts.take(taken).value();
+  std::vector<std::uint64_t> tags(taken.size());
+  std::ranges::transform(taken, tags.begin(), &TaggedReceipt::tag);
+  return tags;
 }
 
 // Receipts that were taken just as a signal came stay here for the next call.
@@ -51,7 +75,7 @@ py::list take(SharedReceipts& shared, Timeout timeout) {
     std::vector<TaggedReceipt> taken;
     const Result<std::size_t> count = shared.receipts.take(taken, deadline);
     if (!count) return count.error();
-    if (*count == 0) return Error(Errc::timeout, "no receipt is ready");
+    if (*count == 0) return detail::Interruption::explain({Errc::timeout, "no receipt is ready"});
     const std::scoped_lock lock(shared.mutex);
     std::ranges::move(taken, std::back_inserter(shared.taken));
     return {};
@@ -78,7 +102,14 @@ py::list take(SharedReceipts& shared, Timeout timeout) {
 void bind_submit(py::module_& module, HandleClass<Column>& column) {
   py::class_<SharedReceipts>(module, "Receipts")
       .def("take", take, "timeout"_a = 0.0)
+      .def("_tags", take_tags)
       .def("fileno", [](const SharedReceipts& shared) { return shared.receipts.descriptor().value(); });
+
+  py::class_<PeerName>(module, "PeerName")
+      .def(py::init<const Domain&>())
+      .def("__eq__", &PeerName::operator==, py::is_operator())
+      .def("__hash__", [](const PeerName& name) { return name.hash; })
+      .def("receipts", receipts_of);
 
   py::class_<SharedSubmission>(module, "Submission")
       .def("done", [](const SharedSubmission& shared) { return shared.submission.done(); })
@@ -87,7 +118,9 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
            [](py::handle self) {
              return py::module_::import("fablock.aio").attr("receipt")(self).attr("__await__")();
            })
-      .def("_peer", table_of)
+      .def_readonly("_peer", &SharedSubmission::peer, py::return_value_policy::copy)
+      .def("_has_room", [](const SharedSubmission& shared) { return detail::has_room(shared.submission); })
+      .def("_stop_waiting_for_room", stop_waiting_for_room)
       .def("_report_to",
            [](const SharedSubmission& shared, const SharedReceipts& receipts, std::uint64_t tag) {
              shared.submission.report_to(receipts.receipts, tag).value();
@@ -97,6 +130,7 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
     scope.def(name, function, rows..., "timeout"_a = py::none(), py::kw_only(), "receipts"_a = py::none(),
               "tag"_a = 0, "under"_a = py::none());
   };
+  column.def("_place", place_row);
   define(column, "submit", submit_one, "row"_a);
   define(column, "submit_many", submit_many, "rows"_a);
   define(module, "submit_all", submit_to_all, "columns"_a, "rows"_a);

@@ -1,6 +1,6 @@
 #include "calls.hpp"
 #include "platform/fail.hpp"
-#include "table/open_domain.hpp"
+#include "submit/flush.hpp"
 
 namespace fablock::python {
 namespace {
@@ -101,8 +101,27 @@ std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
   return {seat, life};
 }
 
+void report_losses(const Table& table, const SharedCaller& caller) {
+  const Acting acting(caller);
+  detail::report_losses(table).value();
+}
+
 void flush(const Table& table, Timeout timeout) {
-  wait_in_line(timeout, [&](Deadline deadline) { return flush(table, deadline); }).value();
+  wait_in_line(timeout, [&](Deadline deadline) {
+    return detail::wait_for_submissions(table, deadline);
+  }).value();
+  report_losses(table, SharedCaller::present());  // Not in the wait, whose result Ctrl-C would drop.
+}
+
+void flush_to_close(const Table& table) {
+  wait_in_line({}, [&](Deadline) { return detail::flush_to_close(table); }).value();
+}
+
+std::vector<py::object> flush_every_table() {
+  std::vector<py::object> exceptions;
+  for (const Error& error : call(detail::flush_every_table))
+    exceptions.push_back(exception_for({.error = error}));
+  return exceptions;
 }
 
 py::tuple counts(const Table& table) {
@@ -113,7 +132,10 @@ py::tuple counts(const Table& table) {
 SharedGuard lock(const Domain& domain, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain)) {
-    Result<Guard> guard = domain.try_lock();
+    Result<Guard> guard = [&] {
+      const Acting acting;  // It ends before the guard is moved, which makes that its thread's.
+      return domain.try_lock();
+    }();
     if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard), /*waited=*/false);
   }
   return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
@@ -145,6 +167,7 @@ void bind_table(py::module_& module) {
       .def("grow", grow, "size"_a, "timeout"_a = py::none())
       .def("try_lock", try_lock);
   module.def("lock_all", lock_all);
+  module.def("flush_every_table", flush_every_table);
 
   HandleClass<Table>(module, "Peer")
       .def(py::init(&open))
@@ -157,11 +180,10 @@ void bind_table(py::module_& module) {
       .def("remove", remove)
       .def("settle", settle)
       .def("flush", flush)
+      .def("report_losses", report_losses)
+      .def("flush_to_close", flush_to_close)
       .def("receipts", [](const Table& table) { return std::make_unique<SharedReceipts>(table); })
       .def("append_counts", counts)
-      .def_property_readonly(
-          "key",
-          [](const Table& table) { return std::bit_cast<std::uintptr_t>(&detail::Access::peer(table)); })
       .def("identity", identity);
 }
 

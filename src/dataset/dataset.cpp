@@ -109,7 +109,8 @@ Receipt Dataset::append(const ArrowSchema& schema, const ArrowArray& batch, Dead
 }
 
 Receipt Dataset::append(ArrowArrayStream& batches, Deadline deadline) const {
-  return append_rows(*this, deadline, batches);
+  const Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches); });
+  return input ? with_stream_used(input->append(deadline)) : Receipt{.error = input.error()};
 }
 
 Result<Submission> Dataset::submit(std::span<const Value> row, const SubmitOptions& options) const {
@@ -126,7 +127,8 @@ Result<Submission> Dataset::submit(const ArrowSchema& schema, const ArrowArray& 
 }
 
 Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOptions& options) const {
-  return submit_rows(*this, options, batches);
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches); });
+  return input ? with_stream_used(input->submit(options)) : input.error();
 }
 
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {

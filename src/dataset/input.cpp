@@ -86,13 +86,34 @@ Receipt DatasetInput::append(Deadline deadline) const {
   });
 }
 
+void DatasetInput::copy_into(Job& job) {
+  if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
+  if (bulk_) return job.add_bulk(bulk_);
+  job.rows.reserve(sizeof(RowSize) + frame_.size());
+  job.add_row(frame_);
+}
+
 Result<Submission> DatasetInput::submit(const SubmitOptions& options) {
-  return submit_job(dataset_.log_, options, [&](Job& job) {
-    if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
-    if (bulk_) return job.add_bulk(bulk_);
-    job.rows.reserve(sizeof(RowSize) + frame_.size());
-    job.add_row(frame_);
-  });
+  return submit_job(dataset_.log_, options, [&](Job& job) { copy_into(job); });
+}
+
+Result<Submission> DatasetInput::place() {
+  return place_job(dataset_.log_, {}, [&](Job& job) { copy_into(job); });
+}
+
+Error with_stream_used(const Error& error) {
+  return {error.code(), text(error.what(), "; the stream has been read, so another try needs a new one"),
+          false};
+}
+
+Receipt with_stream_used(Receipt receipt) {
+  if (receipt.error) receipt.error = with_stream_used(*receipt.error);
+  return receipt;
+}
+
+Result<Submission> with_stream_used(Result<Submission> submission) {
+  if (!submission) return with_stream_used(submission.error());
+  return submission;
 }
 
 }  // namespace fablock::detail

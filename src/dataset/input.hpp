@@ -7,6 +7,8 @@
 
 namespace fablock::detail {
 
+struct Job;
+
 class DatasetInput {
  public:
   // These fail with Errc::invalid_argument, and name the column. It borrows the dataset and the array.
@@ -15,11 +17,13 @@ class DatasetInput {
   DatasetInput(const Dataset& dataset, ArrowArrayStream& batches);
 
   static const Shape& shape_of(const Dataset& dataset);
-  const Dataset& dataset() const { return dataset_; }
+  bool had_batches() const { return batches_.size() > 1; }  // Of a stream, whose end is the last.
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 
   Receipt append(Deadline deadline) const;
   Result<Submission> submit(const SubmitOptions& options);
+  // As place_job().
+  Result<Submission> place();
 
  private:
   struct Release {
@@ -27,11 +31,18 @@ class DatasetInput {
   };
 
   void take(std::vector<Slice> slices);
+  void copy_into(Job& job);
 
   const Dataset& dataset_;
   std::vector<std::unique_ptr<ArrowArray, Release>> batches_;  // Those that it took from a stream.
   std::vector<std::byte> frame_;                               // Of loose rows, unless it has `bulk_`.
   std::shared_ptr<const Bulk> bulk_;
 };
+
+// For a call that has read its stream. The same call would now find no rows and succeed, so no failure is
+// transient.
+Error with_stream_used(const Error& error);
+Receipt with_stream_used(Receipt receipt);
+Result<Submission> with_stream_used(Result<Submission> submission);
 
 }  // namespace fablock::detail

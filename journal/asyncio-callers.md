@@ -1,0 +1,57 @@
+# asyncio: whose call it is, and how a loop hears
+
+Seven bugs had two causes. The library's rules speak of threads, and a loop has one thread for all its tasks, while its waits ran on the library's own tasks, which were
+nobody's. And each wait made its own way of being woken, after the work had been handed over.
+
+## Whose call it is
+
+Guards fence a *caller*, and a caller hears of each lost row once. The difficulty is that asyncio starts tasks freely: before Python 3.12, `wait_for` runs its
+coroutine in a new one, and the manual tells users to bound every call with it.
+
+| Option | Why not |
+|---|---|
+| Pass the thread's guards to the errand | It stops the deposed leader, but one task's guard still refuses every other task's rows |
+| A caller for each task, and nothing more | `wait_for(helper())` inside a leader's block would no longer be fenced, which is worse than before |
+| Tasks inherit their parent's caller | A main task that starts its workers and then leads would fence them all. And one task's flush would use up another's news |
+| **A caller for each task, which lists the blocks that it was started in** | Chosen |
+
+Each `async with` block has a caller of its own, which keeps its guards. A context variable lists the blocks, so tasks and `to_thread` calls that start inside one
+inherit it, and those that started earlier do not. The functions of `aio` are no longer `async def`: they note their caller when they are called, and give a coroutine.
+Otherwise `wait_for(aio.flush(table))` would flush as a stranger, and could miss a loss that a neighbour had been told of.
+
+A guard from a blocking call stays with the thread. Nothing marks where its section ends unless it is used in a `with`, and fencing too many tasks is the safe mistake.
+
+A task is recognised by its context object, and not by `asyncio.current_task()`. That is Python code before 3.12, and a KeyboardInterrupt inside it could come between
+the start of an unlock and the unlock.
+
+One wrong step: the task was added as a user of its guard while it was still the guard's keeper, which adds nothing, and the guard then moved to the block. Tasks
+started inside the block were fenced, and the leader itself was not. The test has all three kinds for that reason.
+
+## Taking a place
+
+`aio.submit` takes its row's place at once, and polls until the queue has room for it. The row may be committed meanwhile, and then a cancellation cannot take it back.
+The manual promises that a cancelled submit took nothing, so in that case it returns its submission, and the cancellation is delivered again at the task's next wait.
+
+| Option | Why not |
+|---|---|
+| Let the waiting submits take turns in Python, with no place | Cancelling is exact, but a blocking submit or a flush would pass them |
+| Hold the row back until its task has woken | A blocking append on the loop's thread would wait behind it for ever |
+| Wait for room in an errand | A stack for each waiting row |
+
+## Hearing
+
+A loop has one listener for its errands, and one for each table's receipts. A listener is made before any work is handed over, and lasts until all that it asked for
+has come, whether or not anybody still waits. A flush's errand only waits: the losses are fetched on the loop afterwards, so a cancellation cannot drop them.
+
+## Costs
+
+The fastest of 20 or 30 batches, on a crowded 32-core VM, with one peer and the `free` profile. Two runs of each build.
+
+| Call, in microseconds | Before | After |
+|---|---|---|
+| A blocking append | 3.5-3.7 | 3.9-4.0 |
+| Lock and unlock | 3.0-3.2 | 3.3-3.4 |
+| `aio.append` of a row that is committed at once | 7.4-7.7 | 11.2-11.6 |
+
+The blocking figures include the library's own counting by caller. `aio.append` took 28 at first, since it now made a listener even for a row that needed none, and
+closed it again. An idle listener now stays until the loop's next turn. An append that comes alone still pays that much.

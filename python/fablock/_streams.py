@@ -1,0 +1,21 @@
+"""Arrow streams that can be read only once. A second append of one would succeed, and store nothing."""
+
+from __future__ import annotations
+
+import weakref
+from collections.abc import Iterator, Sized
+
+from fablock.errors import InvalidArgument
+
+_used: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
+
+
+def note_reading(source: object, had_batches: bool) -> bool:
+    """Whether that may have used it up. What has a length, as a table has, gives its rows at each reading."""
+    if not isinstance(source, Iterator):
+        return not isinstance(source, Sized)
+    if not had_batches and id(source) in _used:
+        raise InvalidArgument(f"an earlier call has used up this {type(source).__name__}: open it anew")
+    if had_batches and type(source).__weakrefoffset__:
+        _used[id(source)] = source
+    return True

@@ -1,0 +1,70 @@
+// Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own guards and its
+// own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
+// that it was started in. Context variables carry all this, so it also reaches asyncio.to_thread().
+//
+// Everything here needs the interpreter's lock to be made, but runs no Python code.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <optional>
+
+#include "fablock/stop.hpp"
+#include "platform/caller.hpp"
+
+namespace fablock::python {
+
+namespace py = pybind11;
+
+// A caller that Python can name later.
+struct SharedCaller {
+  static SharedCaller present();
+
+  detail::Caller::Pointer pointer;
+};
+
+// While it exists, the library's calls on this thread or task are made for that caller.
+class Acting {
+ public:
+  // For the present one.
+  Acting();
+  // This one needs no lock.
+  explicit Acting(const SharedCaller& caller);
+
+ private:
+  std::optional<detail::ScopedCaller> scope_;
+};
+
+// The keeper of one `async with` block's guards.
+class Block {
+ public:
+  // Tasks that the present one starts from now on are inside it, for as long as it exists.
+  void enter() const;
+  const SharedCaller& keeper() const { return *keeper_; }
+
+ private:
+  std::shared_ptr<const SharedCaller> keeper_ =
+      std::make_shared<SharedCaller>(SharedCaller{std::make_shared<detail::Caller>()});
+};
+
+// The Stops of the `with` blocks that the caller is in.
+class Stops {
+ public:
+  Stops();
+
+  // The context variable that holds them.
+  static py::handle variable();
+
+  // Runs `body` so that a request of any of them cancels its waits.
+  template <class Body>
+  auto around(Body&& body, std::size_t first = 0) const -> std::invoke_result_t<Body> {
+    if (first == tokens_.size()) return body();
+    const StopScope scope(tokens_[first]);
+    return around(body, first + 1);
+  }
+
+ private:
+  std::vector<std::stop_token> tokens_;
+};
+
+}  // namespace fablock::python

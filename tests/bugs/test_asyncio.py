@@ -1,0 +1,246 @@
+"""Each asyncio task is a caller of its own, and an await costs no descriptor of its own."""
+import asyncio
+import contextlib
+import os
+
+import fablock
+import pytest
+from fablock import aio
+
+from known import promised
+from scene import PATIENCE
+from servers import Server
+
+LARGE = bytes(1 << 20)  # Four fill a column's queue.
+
+
+@pytest.fixture
+def region(scene):
+    return scene.region("--profile", "free")
+
+
+@pytest.fixture
+def table(region):
+    with fablock.Table(region) as opened:
+        yield opened
+
+
+@pytest.fixture
+def other(region):
+    with fablock.Table(region) as opened:
+        yield opened
+
+
+def run(main):
+    return asyncio.run(asyncio.wait_for(main, PATIENCE))
+
+
+async def outcome(awaitable):
+    """Its result, or the class of its error."""
+    try:
+        return await awaitable
+    except fablock.Error as error:
+        return type(error)
+
+
+async def started(coroutine):
+    task = asyncio.ensure_future(coroutine)
+    await asyncio.sleep(0)
+    return task
+
+
+async def cancel(task):
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        return await task
+
+
+def descriptors():
+    return len(os.listdir("/proc/self/fd"))
+
+
+@pytest.mark.parametrize("how", ["itself", "in-a-task", "on-a-thread"])
+def test_deposed_leader_drops_rows(scene, region, table, other, how):
+    events = table.dataset("events", {"n": "int64"})
+
+    async def drop():
+        await aio.drop_before(events, 1)
+
+    async def lead():
+        async with contextlib.AsyncExitStack() as stack:
+            await asyncio.wait_for(stack.enter_async_context(aio.lock(table.domain("leader"))), PATIENCE)
+            scene.fablock("revoke", region, table.identity.seat)
+            other.dataset("events").append((1,))
+            for _ in range(3):
+                await outcome(drop() if how == "itself" else asyncio.ensure_future(drop())
+                              if how == "in-a-task" else asyncio.to_thread(events.drop_before, 1))
+
+    assert run(outcome(lead())) is fablock.Revoked
+    promised(other.dataset("events").bounds() == (0, 1), "the new leader's row was dropped")
+
+
+def test_a_blocking_guard_fences_every_task_of_its_thread(scene, region, table):
+    column = table.column("events")
+
+    async def append():
+        return [await outcome(aio.append(column, b"late")) for _ in range(3)]
+
+    with pytest.raises(fablock.Revoked), table.lock("leader"):
+        scene.fablock("revoke", region, table.identity.seat)
+        assert run(append()) == [fablock.Revoked] * 3
+    with contextlib.suppress(fablock.Revoked):
+        table.flush()
+    assert len(column.read()) == 0
+
+
+def test_aio_guard_fails_other_tasks(scene, region, table, other):
+    column, revoked = table.column("clicks"), asyncio.Event()
+
+    async def work():
+        await revoked.wait()
+        return [await outcome(aio.append(column, b"click")) for _ in range(3)]
+
+    async def main():
+        worker = await started(work())
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")) as guard:
+                guard.write(0, b"x")
+                scene.fablock("revoke", region, table.identity.seat)
+                revoked.set()
+                outcomes = await worker
+        return outcomes
+
+    promised(fablock.Revoked not in run(main()), "a task that held nothing had its rows refused")
+
+
+def test_timed_out_awaits_use_up_descriptors(table, other):
+    column = table.column("events")
+
+    async def main():
+        await cancel(await started(aio.append(column, b"row")))
+        before = descriptors()
+        for _ in range(200):
+            await cancel(await started(aio.append(column, b"row")))
+        return descriptors() - before
+
+    with other.lock("events"):
+        grown = run(main())
+    promised(grown < 20, f"200 cancelled awaits keep {grown} descriptors")
+    table.flush(PATIENCE)
+    assert len(column.read()) == 201
+
+
+def test_async_waiters_use_up_descriptors(table, other):
+    async def take_turn():
+        async with aio.lock(table.domain("job")):
+            pass
+
+    async def main():
+        with other.lock("job"):
+            before = descriptors()
+            waiters = [await started(take_turn()) for _ in range(200)]
+            grown = descriptors() - before
+        await asyncio.gather(*waiters)
+        return grown
+
+    grown = run(main())
+    promised(grown < 20, f"200 waiters take {grown} descriptors")
+
+
+def test_aio_submit_reorders_rows(table, other):
+    column = table.column("events", 32 << 20)
+    rows = [bytes([number]) + (LARGE if number % 3 else b"") for number in range(12)]
+
+    async def main():
+        with other.lock("events"):
+            tasks = [await started(aio.append(column, row)) for row in rows]
+        await asyncio.gather(*tasks)
+
+    run(main())
+    order = [row[0] for row in column.read()]
+    promised(order == list(range(12)), f"the rows lie in the order {order}")
+
+
+def test_a_cancelled_submit_takes_nothing_or_gives_its_submission(table, other):
+    column = table.column("events", 32 << 20)
+
+    async def main():
+        with other.lock("events"):
+            await aio.submit(column, LARGE * 4)
+            withdrawn, too_late = [await started(aio.submit(column, LARGE + name)) for name in (b"w", b"t")]
+            assert await cancel(withdrawn) is None
+        table.flush(PATIENCE)
+        await (await cancel(too_late))
+
+    run(main())
+    assert [row[-1] for row in column.read()] == [0, ord("t")]
+
+
+def test_failed_async_append_still_lands(scene, region, table):
+    with table.lock("events"):
+        program = scene.python("""
+            import asyncio, contextlib, resource
+            from fablock import aio
+            table = fablock.Table(sys.argv[1])
+            column = table.column("events")
+
+            async def main():
+                files, submission = [], column.submit(b"submitted")
+                resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+                with contextlib.suppress(OSError):
+                    while True:
+                        files.append(open(os.devnull))
+                for wait in aio.append(column, b"refused"), submission:
+                    try:
+                        await wait
+                    except fablock.Error as error:
+                        print(type(error).__name__)
+
+            asyncio.run(main())
+            table.close()
+        """, region)
+        said = [program.hear(), program.hear()]
+    assert program.finish()[0] == 0
+    rows = [bytes(row) for row in table.column("events").read()]
+    promised((said, rows) == (["System", "Pending"], [b"submitted"]), f"it said {said}, and stored {rows}")
+
+
+def test_reopened_table_doubles_async_rows(scene, region):
+    url = Server(scene, region, "--memory").start().url
+
+    async def main():
+        table = fablock.Table(url)
+        for _ in range(20):  # The new peer is likely to get the old one's address.
+            earlier = await started(outcome(table.column("events").submit(b"row")))
+            table.close()
+            table = fablock.Table(url)
+            later = await outcome(aio.append(table.column("events"), b"row"))
+            promised(isinstance(later, fablock.Receipt), f"an append raised {later}, though its row lands")
+            await earlier
+        with table:
+            assert len(table.column("events").read()) == 40
+
+    run(main())
+
+
+@pytest.mark.parametrize("wait, error", [("lock", fablock.Cancelled), ("wait", fablock.Cancelled),
+                                         ("flush", fablock.Cancelled), ("submit", fablock.Cancelled),
+                                         ("append", fablock.Pending)])
+def test_stop_misses_asyncio_waits(table, other, wait, error):
+    column, events = table.column("held", 32 << 20), table.dataset("events", {"n": "int8"})
+    stop = fablock.Stop()
+    waits = {"lock": lambda: aio.lock(column.domain).__aenter__(), "wait": lambda: aio.wait(events, 0),
+             "flush": lambda: aio.flush(table), "submit": lambda: aio.submit(column, LARGE * 4),
+             "append": lambda: aio.append(column, b"row")}
+
+    async def main():
+        column.submit(b"row")
+        with stop:
+            task = await started(outcome(waits[wait]()))
+        stop.request()
+        await asyncio.wait([task], timeout=PATIENCE / 3)
+        return await cancel(task)
+
+    with other.lock("held"):
+        ended = run(main())
+    promised(ended is error, f"the wait ended with {ended}")
