@@ -140,7 +140,7 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     options.note_keeper = detail::mirror_note_keeper(options.region);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process = start_server(servers, stripe, [&] {
-                              return mirror::Servers(options, {url, number, stripe});
+                              return mirror::Servers(options, {url, number, stripe, /*passing_ports=*/true});
                             }).first;
       fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
                  detail::word::parse_url(url)[stripe][number], number);

@@ -24,7 +24,7 @@ int status(const StatusArguments& arguments) {
     const RowLimits limits{.domains = arguments.all ? SIZE_MAX : kUsualDomains};
     print(fmt::format("{}\n", fmt::join(sight.draw(arguments.all, limits), "\n")));
   }
-  return EX_OK;
+  return sight.reached() ? EX_OK : EX_UNAVAILABLE;
 }
 
 }  // namespace

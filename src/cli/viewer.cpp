@@ -37,6 +37,8 @@ std::vector<std::string> Sight::draw(bool all, const RowLimits& limits) const {
   return lines;
 }
 
+bool Sight::reached() const { return table || any_reachable(mirrors); }
+
 Json Sight::to_json(bool all) const {
   Json json = table ? cli::to_json(region, *table, all) : Json{{"region", region}, {"unavailable", trouble}};
   if (!mirrors.empty()) json["mirrors"] = cli::to_json(mirrors);
@@ -67,7 +69,8 @@ void Viewer::watch(const std::function<void()>& step) {
   watch_.reset();
   trouble_ = done.error().what();
   mirrors_ = ask_mirrors(arguments_);
-  if (!any_reachable(mirrors_)) done.value();
+  const bool all_down = !mirrors_.empty() && done.is(Errc::unavailable);
+  if (!any_reachable(mirrors_) && !all_down) done.value();
 }
 
 void Viewer::listen(std::chrono::nanoseconds length) {

@@ -13,11 +13,13 @@ struct Sight {
   std::string trouble{};  // Why there is no table.
   MirrorReports mirrors{};
 
+  // Something has answered.
+  bool reached() const;
   std::vector<std::string> draw(bool all, const RowLimits& limits) const;
   Json to_json(bool all) const;
 };
 
-// Its calls fail if the table cannot be read, unless a mirror is there to say why.
+// Its calls fail if the table cannot be read, unless a mirror is there to say why, or all are down.
 class Viewer {
  public:
   explicit Viewer(RegionArguments region);

@@ -127,6 +127,16 @@ Server::Server(std::unique_ptr<Parts> bound) : parts_(std::move(bound)) { parts_
 
 Server::~Server() = default;
 
+std::vector<std::unique_ptr<Server>> Server::start_all(const std::vector<ServerOptions>& options) {
+  std::vector<std::unique_ptr<Parts>> bound;
+  bound.reserve(options.size());
+  for (const ServerOptions& its : options) bound.push_back(std::make_unique<Parts>(its));
+  std::vector<std::unique_ptr<Server>> servers;
+  servers.reserve(bound.size());
+  for (std::unique_ptr<Parts>& parts : bound) servers.emplace_back(new Server(std::move(parts)));
+  return servers;
+}
+
 const std::string& Server::address() const { return parts_->address(); }
 
 std::string Server::url() const { return text(kScheme, address()); }
@@ -140,16 +150,16 @@ std::uint32_t count_stripes(const std::string& region) {
 LocalServers::LocalServers(ServerOptions options) : url_(kScheme) {
   const tcp::endpoint first = server::resolve(options.listen);
   const std::uint32_t stripes = count_stripes(options.region);
-  // If any port is taken, the file is left alone.
-  std::vector<std::unique_ptr<Server::Parts>> bound;
+  std::vector<ServerOptions> each;
   for (options.stripe = 0; options.stripe < stripes; ++options.stripe) {
     if (options.stripe > 0 && first.port() != 0) {
       options.listen = text(tcp::endpoint(first.address(), first.port() + options.stripe));
     }
-    bound.push_back(std::make_unique<Server::Parts>(options));
-    url_ += (options.stripe > 0 ? "," : "") + bound.back()->address();
+    each.push_back(options);
   }
-  for (std::unique_ptr<Server::Parts>& parts : bound) servers_.emplace_back(new Server(std::move(parts)));
+  servers_ = Server::start_all(each);
+  for (const std::unique_ptr<Server>& server : servers_)
+    url_ += (server == servers_[0] ? "" : ",") + server->address();
 }
 
 Result<> LocalServers::stop() {

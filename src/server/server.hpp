@@ -55,6 +55,9 @@ class Server {
   explicit Server(const ServerOptions& options);
   ~Server();
 
+  // Binds every address first, so if any port is taken, no file is touched.
+  static std::vector<std::unique_ptr<Server>> start_all(const std::vector<ServerOptions>& options);
+
   // HOST:PORT, with the port that it got.
   const std::string& address() const;
   std::string url() const;
@@ -63,7 +66,6 @@ class Server {
   Result<> stop();
 
  private:
-  friend class LocalServers;
   class Parts;
 
   // It has its address, and has not touched the file.

@@ -32,8 +32,16 @@ REMOVALS = {
     "acknowledging only what is stored": ("std::min(matched_, replica_.stored().index)", "matched_"),
     "confirming reads": (" && reads_.front().round <= answered_", ""),
     "pages only after their entries": ("next_ <= replica_.applied()", "false"),
-    "a new era": ("std::max<Term>(era_of(ballot_.term) + 1, options_.era) * kTermsInEra", "ballot_.term"),
-    "two lost logs": ("startup_.report(other)->lost", "false"),
+    "a new era": ("std::max<Term>(era_of(ballot_.term) + 1, options_.era()) * kTermsInEra", "ballot_.term"),
+    "two lost logs": (">= 2", ">= 4"),
+    "the voter's own census": ("!census().may_lead(candidate)", "false"),
+    "deposing after two losses": ("++ballot.term", "ballot.term += 0"),
+    "founding on all three": ("reports_[other].unfounded != 0", "false"),
+    "committing alone": ("replica_.store().written() && ", ""),
+    "wiping in turn": ("other_has_log", "other_has_log || !links_.reaches(other.follower())"),
+    "a forgotten start": ("lost_ = true", ""),
+    "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
+    "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
 }
 
 
@@ -71,13 +79,16 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
-        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*",
+        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*:Losses.*",
                                     "--gtest_fail_fast"], capture_output=True, text=True)
         if scripted and scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
-        search = subprocess.run([scratch / "fablock-mirror-search", "--seeds", str(seeds)],
-                                capture_output=True, text=True)
-        return None if search.returncode == 0 else search.stdout.partition("\n")[0] or "the search crashes"
+        for kind in ["--losses"], []:
+            search = subprocess.run([scratch / "fablock-mirror-search", *kind, "--seeds", str(seeds)],
+                                    capture_output=True, text=True)
+            if search.returncode != 0:
+                return search.stdout.partition("\n")[0] or "the search crashes"
+        return None
 
 
 def main() -> int:

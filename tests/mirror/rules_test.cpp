@@ -1,6 +1,7 @@
 // One real mirror between two that the test plays, for orders of messages that no search is likely to find.
 #include <gmock/gmock.h>
 
+#include "server/core/commands.hpp"
 #include "tests/mirror/search/stripe.hpp"
 
 namespace fablock::detail::server::search {
@@ -20,6 +21,7 @@ class Puppet : private Network::Handler {
     connection_ = process_->connect(World::address_of(0), *this);
     process_->send(connection_, word::message(word::Verb::mirror));
     world_.run_for(5ms);
+    say(report_);
   }
 
   // It names the start that it last heard from.
@@ -58,6 +60,8 @@ class Puppet : private Network::Handler {
     return acknowledged_;
   }
 
+  // The mirror's own, as it last reported it.
+  Start start_heard() const { return report_.starts[0]; }
   bool canvassed() const { return canvassed_; }
   bool connected() const { return connected_; }
 
@@ -144,6 +148,93 @@ TEST_F(Rules, AMalformedMessageEndsOnlyItsConnection) {
   EXPECT_TRUE(two_->is_followed(kTerm));
   two_->say_raw(word::message(std::uint8_t{99}));
   EXPECT_FALSE(two_->connected());
+}
+
+TEST_F(Rules, AMirrorTellsOfNoStartBeforeItIsOnItsDisk) {
+  stripe_.kill(0);
+  stripe_.start(0);
+  stripe_.host(0).process->stall_disk(2s);
+  const Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
+  world_.run_for(1s);
+  EXPECT_EQ(one.start_heard(), Start{});
+}
+
+TEST_F(Rules, MirrorMessageCrashesServer) {
+  one_->report(kTerm);
+  for (int look = 0; look < 1000 && !one_->canvassed(); ++look) world_.run_for(1ms);
+  one_->say(Vote{.term = kTerm + 1, .granted = 1, .trial = 1});
+  one_->say(Vote{.term = kTerm + 1, .granted = 1});
+  ASSERT_EQ(stripe_.leader(), 0U);
+  one_->say(TakeOver{kTerm + 1});
+  EXPECT_FALSE(one_->connected());
+  EXPECT_EQ(stripe_.leader(), 0U);
+}
+
+TEST_F(Rules, AnEntryThatCannotBeAppliedIsNotLogged) {
+  const Append append{.term = kTerm, .previous = kFirstPosition, .entry_term = kTerm, .committed = 2};
+  Bytes message = word::message(Kind::append, append), payload;
+  put_command(payload, RevokeCommand{1 << 20, {.life = 1}});
+  word::put_bytes(message, payload);
+  one_->say_raw(message);
+  EXPECT_FALSE(one_->connected());
+  EXPECT_EQ(stripe_.host(0).report().last, kFirstPosition);
+}
+
+// A message of any kind, whose numbers are near enough to the truth to get somewhere.
+Bytes nonsense(World& world, const Report& now) {
+  const auto term = [&] {
+    return world.one_of<Term>({0, 1, now.term - 1, now.term, now.term, now.term + 1});
+  };
+  const auto index = [&] { return world.one_of<Index>({0, 1, now.last.index, now.last.index + 1, ~0ULL}); };
+  const auto position = [&] { return world.percent(50) ? now.last : Position{index(), term()}; };
+  const auto small = [&] { return static_cast<std::uint16_t>(world.below(world.percent(70) ? 2 : 6)); };
+  Bytes message;
+  const auto put = [&](const auto& fields) { word::put(message, fields.kKind, fields); };
+  switch (world.below(7)) {
+    case 0:
+      put(VoteRequest{term(), position(), small()});
+      break;
+    case 1:
+      put(Vote{term(), small(), small()});
+      break;
+    case 2:
+      put(TakeOver{term()});
+      break;
+    case 3:
+      put(Append{term(), position(), term(), index(), index(), small(), small(), small()});
+      break;
+    case 4:
+      put(Ack{term(), small(), index(), index(), small(), static_cast<Ack::Verdict>(small())});
+      break;
+    case 5:
+      put(CopyBegin{term(), position(), small()});
+      break;
+    default:
+      put(CopyPart{term(), position(), index(), small(), static_cast<CopyPart::Content>(small()), small()});
+  }
+  message.resize(message.size() + world.one_of({0, 0, 8, 40, 4096}), static_cast<std::byte>(small()));
+  return message;
+}
+
+TEST(MirrorMessages, NoneEndsTheProcess) {
+  std::size_t refused = 0;
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    World world(seed);
+    Stripe stripe(world, {});
+    stripe.start(0);
+    std::array<std::optional<Puppet>, kMirrors> puppets;
+    for (int step = 0; step < 100; ++step) {
+      const auto number = static_cast<Number>(step < 2 ? 1 + step : 1 + world.below(2));
+      std::optional<Puppet>& puppet = puppets[number];
+      if (!puppet || !puppet->connected()) {
+        refused += puppet.has_value();
+        puppet.emplace(world, number, Start{.count = 1, .nonce = number});
+      }
+      puppet->report(kTerm);
+      ASSERT_NO_THROW(puppet->say_raw(nonsense(world, stripe.host(0).report()))) << seed;
+    }
+  }
+  EXPECT_GT(refused, 100);
 }
 
 }  // namespace

@@ -22,6 +22,16 @@ TEST_P(MirrorSearch, FindsNoViolation) {
   EXPECT_GT(tally["writes"], 0);
 }
 
+TEST_P(MirrorSearch, FindsNoWrongAnswerAfterTwoLosses) {
+  Tally tally;
+  for (std::uint64_t seed = 1; seed <= 3 * kSeedsInEach; ++seed) {
+    const std::uint64_t own = 3 * kSeedsInEach * GetParam() + seed;
+    EXPECT_EQ(search_losses(own, tally), "")
+        << "fablock-mirror-search --losses --trace --seeds 1 --first " << own;
+  }
+  EXPECT_GT(tally["writes"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorSearch, testing::Range(0, 4));
 
 }  // namespace

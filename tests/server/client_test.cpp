@@ -279,10 +279,14 @@ TEST_F(WordClient, ASilentOrForeignMirrorIsPassedOver) {
   std::ofstream(secret) << "sixteen bytes or more";
   std::filesystem::permissions(secret, std::filesystem::perms::owner_read);
   const Served foreign(small_table(), {.secret_file = secret, .memory = true});
-  const std::string url =
-      text(first.url(), "+", foreign.address(), "+", served.address(0), ",", served.address(1));
-  publish(*open_pool(url, {})->attach(1, 1), line(0), 4);
-  EXPECT_EQ(truth(line(0)), 4);
+  const Proxy another_way(served.address(0));
+  std::uint64_t value = 3;
+  for (const std::string& odd_one : {first.address(), foreign.address()}) {
+    const std::string url =
+        text("tcp://", odd_one, "+", another_way.address(), "+", served.address(0), ",", served.address(1));
+    publish(*open_pool(url, {})->attach(1, value), line(0), value);
+    EXPECT_EQ(truth(line(0)), value++);
+  }
   std::filesystem::remove(secret);
 }
 

@@ -22,11 +22,10 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
   const Route known = remote.leader(attach.stripe);
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
   for (const std::string& address : remote.mirrors(attach.stripe)) {
-    target_at(address, leader_first ? start + kHeadStart + 4 * remote.round_trip() : start).trusted = true;
+    target_at(address, leader_first ? start + kHeadStart + 4 * remote.round_trip() : start).listed = true;
   }
   if (known.address.empty()) return;
   Target& leader = target_at(known.address, start);
-  leader.trusted = true;
   leader.choice = known.choice;
   leader.next_dial = reason == Reason::silence ? start + kSilentPause : start;
 }
@@ -34,11 +33,44 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
 std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
   for (Target& target : targets_) {
     if (now >= target.next_dial) dial(target, now);
-    target.calls.remove_if([&](Call& call) { return !found_ && !listen(target, call, now); });
-    if (refusal_) throw Error(*refusal_);
-    if (found_) return std::move(found_);
+    target.calls.remove_if([&](Call& call) { return !target.offer && !listen(target, call, now); });
+    if (target.offer) target.calls.clear();
+  }
+  for (Target& target : targets_) {
+    if (target.offer && believed(target)) return accept(target);
+  }
+  for (const Target& target : targets_) {
+    const std::optional<Error>& refusal = target.said.refusal;
+    if (refusal && believed(target))
+      fail(refusal->code(), "word server ", target.address, ": ", refusal->what());
   }
   return std::nullopt;
+}
+
+bool LeaderSearch::believed(const Target& target) const {
+  const Word& word = target.said;
+  const std::size_t listed = remote_.mirrors(attach_.stripe).size();
+  // A lone server among mirrors may have an old copy of their region, so its format number is not enough.
+  const auto lone = [&](const Target& it) {
+    return listed > 1 && it.offer && !it.offer->welcome.from_mirror();
+  };
+  if (!lone(target) && word.format != 0 && word.format == remote_.expected_format()) return true;
+  const auto bears_out = [&](const Target& other) {
+    const Word& its = other.said;
+    if (!other.listed) return false;
+    if (its.refusal && word.refusal) return true;
+    const bool names_it = its.leader == target.address;
+    // A mirror's name for its leader may mean another server on the client's machine.
+    if (its.format == 0 || word.format == 0) return names_it && (target.listed || !word.refusal);
+    return its.format == word.format && (!lone(target) || lone(other) || names_it);
+  };
+  return 2 * static_cast<std::size_t>(std::ranges::count_if(targets_, bears_out)) > listed;
+}
+
+LeaderSearch::Found LeaderSearch::accept(Target& target) {
+  Offer& offer = *target.offer;
+  remote_.found_leader(attach_.stripe, {target.address, offer.call.choice}, offer.welcome, offer.position);
+  return {std::move(offer.call.connection), target.address, offer.welcome};
 }
 
 Time LeaderSearch::due() const {
@@ -62,7 +94,7 @@ std::string LeaderSearch::trouble() const {
 
 LeaderSearch::Target& LeaderSearch::target_at(const std::string& address, Time next_dial) {
   const auto known = std::ranges::find(targets_, address, &Target::address);
-  return known != targets_.end() ? *known : targets_.emplace_back(Target{address, false, next_dial});
+  return known != targets_.end() ? *known : targets_.emplace_back(Target{address, next_dial});
 }
 
 // Each call tries the host's next address, and earlier ones go on beside it.
@@ -70,6 +102,7 @@ void LeaderSearch::dial(Target& target, Time now) try {
   target.calls.remove_if([&](const Call& call) { return now - call.asked > kLongestCall; });
   if (target.calls.size() == kMostCalls) target.calls.erase(std::next(target.calls.begin()));
   target.dialled = true;
+  target.offer.reset();
   const Route route{target.address, target.choice++};
   ask(target, target.calls.emplace_back(Call{remote_.connect(route, ready_), route.choice, now}), now);
 } catch (const Error& error) {
@@ -100,16 +133,21 @@ bool LeaderSearch::listen(Target& target, Call& call, Time now) try {
 }
 
 bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Time now) {
-  target.foreign = false;
   if (reply.status == Status::working) return true;
   if (reply.status == Status::ok) {
     const auto welcome = Reader(reply.rest).take<Welcome>();
-    remote_.found_leader(attach_.stripe, {target.address, call.choice}, welcome, reply.position);
-    found_ = {std::move(call.connection), target.address, welcome};
+    target.said = {welcome.region.format};
+    target.offer = {std::move(call), welcome, reply.position};
+    target.trouble =
+        "it serves a region, but no other address of the stripe confirms that it is the right one";
+    // The others may be slow to answer, and by then it may lead no more.
+    target.next_dial = now + kLongestCall;
+    end_head_start(now);
     return false;
   }
   if (reply.status == Status::redirect) {
     const Redirect redirect = Redirect::from(Reader(reply.rest));
+    target.said = {reply.position, redirect.leader};
     target.trouble = redirect.reason;
     target.next_dial = kNever;
     call.again = now + pause(now);
@@ -119,23 +157,20 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
     return true;
   }
   const Error error = error_of(reply.status, reply.rest);
-  if (target.trusted)
-    refusal_.emplace(error.code(), text("word server ", target.address, ": ", error.what()));
+  // Only the region's own server knows a life.
+  target.said = {reply.status == Status::revoked ? remote_.expected_format() : reply.position, {}, error};
   target.trouble = error.what();
-  target.next_dial = now + kLongestCall;
+  target.next_dial = now + kSilentPause;
+  end_head_start(now);
   return false;
 }
 
-// One mirror that is set up wrongly must not stop a stripe that has a majority without it.
+// A server that speaks another protocol, or has another secret, refuses like any other.
 void LeaderSearch::failed(Target& target, const Error& error, Time now) {
+  target.said = {.refusal = error.code() == Errc::refused ? std::optional(error) : std::nullopt};
   target.trouble = error.what();
   target.next_dial = now + pause(now);
   end_head_start(now);
-  target.foreign = target.trusted && error.code() == Errc::refused;
-  const auto foreign = static_cast<std::size_t>(std::ranges::count_if(targets_, &Target::foreign));
-  if (2 * foreign > remote_.mirrors(attach_.stripe).size()) {
-    refusal_.emplace(Errc::refused, text("word server ", target.address, ": ", error.what()));
-  }
 }
 
 void LeaderSearch::end_head_start(Time now) {

@@ -1,5 +1,8 @@
 // Dials a stripe's mirrors, again and again, until one welcomes a link. It never blocks, and a server that
 // says nothing holds up no other. It belongs to the link's task.
+//
+// One address may lead to a stray server. So a welcome or a refusal counts only if it names the region that
+// the pool already knows, or if most of the URL's addresses bear it out.
 #pragma once
 
 #include <list>
@@ -36,15 +39,27 @@ class LeaderSearch {
     Time asked;           // When its attach was sent.
     Time again = kNever;  // When to send another, after a redirect.
   };
+  // What a server last said.
+  struct Word {
+    std::uint64_t format = 0;  // Of its region, if it gave that.
+    std::string leader{};
+    std::optional<Error> refusal{};
+  };
+  struct Offer {
+    Call call;
+    Welcome welcome;
+    std::uint64_t position;
+  };
   struct Target {
     std::string address;
-    bool trusted;  // A mere redirect's word may lead to some other region's server.
     Time next_dial;
+    bool listed = false;  // In the URL.
     std::size_t choice = 0;
     std::list<Call> calls{};
     std::string trouble{};
     bool dialled = false;
-    bool foreign = false;  // It speaks another protocol, or has another secret.
+    Word said{};
+    std::optional<Offer> offer{};  // A welcome that is not believed yet.
   };
 
   Target& target_at(const std::string& address, Time next_dial);
@@ -54,6 +69,8 @@ class LeaderSearch {
   bool listen(Target& target, Call& call, Time now);
   bool take_reply(Target& target, Call& call, const Reply& reply, Time now);
   void failed(Target& target, const Error& error, Time now);
+  bool believed(const Target& target) const;
+  Found accept(Target& target);
   void end_head_start(Time now);
   Duration pause(Time now) const;
 
@@ -62,8 +79,6 @@ class LeaderSearch {
   Signal& ready_;
   const Time start_;
   std::list<Target> targets_;
-  std::optional<Found> found_;
-  std::optional<Error> refusal_;
 };
 
 }  // namespace fablock::detail::word

@@ -20,6 +20,11 @@ void Remote::expect(const RegionId& region) {
   region_ = region;
 }
 
+std::uint64_t Remote::expected_format() const {
+  const std::lock_guard lock(mutex_);
+  return region_.format;
+}
+
 Attach Remote::introduce(Attach attach) const {
   const std::lock_guard lock(mutex_);
   attach.region = region_;

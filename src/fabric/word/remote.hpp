@@ -33,6 +33,8 @@ class Remote {
 
   // From now on a server must hold this region.
   void expect(const RegionId& region);
+  // The format number of that region, or 0 before then.
+  std::uint64_t expected_format() const;
   // Adds what the server needs to check that it is the right one, with a disk that is new enough.
   Attach introduce(Attach attach) const;
   void saw(std::uint32_t stripe, std::uint64_t position);

@@ -21,8 +21,8 @@ Redirect Redirect::from(Reader rest) {
   return {rest.take<std::uint64_t>(), rest.take_text(), rest.take_text()};
 }
 
-Bytes Redirect::reply() const {
-  Bytes reply = message(Status::redirect, std::uint64_t{0}, term);
+Bytes Redirect::reply(std::uint64_t format) const {
+  Bytes reply = message(Status::redirect, format, term);
   put_text(reply, leader);
   put_text(reply, reason);
   return reply;
@@ -70,11 +70,11 @@ void AccessWriter::set_pinned(Bytes& run, std::size_t at, bool pinned) {
       (run[at] & ~std::byte{3}) | static_cast<std::byte>(pinned ? Operation::pinned_read : Operation::read);
 }
 
-Bytes refusal(const Error& error) {
+Bytes refusal(const Error& error, std::uint64_t format) {
   const Status status = error.code() == Errc::revoked    ? Status::revoked
                         : error.code() == Errc::no_space ? Status::no_space
                                                          : Status::refused;
-  Bytes reply = message(status, std::uint64_t{0});
+  Bytes reply = message(status, format);
   put_bytes(reply, std::as_bytes(std::span(std::string_view(error.what()))));
   return reply;
 }

@@ -44,7 +44,9 @@ enum class Verb : std::uint8_t {
   note,      // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
 };
 
-// A reply's first byte. The stripe's position follows (8 bytes), and then the rest.
+// A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect
+// has the format number of the server's region in that place, if the client has come to the right stripe, or
+// else 0.
 enum class Status : std::uint8_t {
   ok,  // The answer.
   // A sentence. These three are final: they stand for every unanswered request, and the connection closes.
@@ -99,6 +101,9 @@ struct Welcome {
   std::uint32_t profile = 0;
   // How much of kRecoverySpread is left since this server took over. Peers may still be looking for it.
   std::uint64_t settling_us = 0;
+
+  // The upper half of a lone server's term is zero, and that of a mirror which leads never is.
+  bool from_mirror() const { return term >> 32 != 0; }
 };
 
 struct Redirect {
@@ -107,7 +112,7 @@ struct Redirect {
   std::string reason;  // What the stripe waits for.
 
   static Redirect from(Reader rest);
-  Bytes reply() const;
+  Bytes reply(std::uint64_t format = 0) const;
 };
 
 // A Revocation with no padding.
@@ -183,7 +188,7 @@ class AccessReader {
 };
 
 // The final reply that carries this error, and back.
-Bytes refusal(const Error& error);
+Bytes refusal(const Error& error, std::uint64_t format = 0);
 Error error_of(Status status, View reason);
 
 }  // namespace fablock::detail::word

@@ -32,7 +32,7 @@ void put_command(Bytes& payload, const Command& command) {
 }
 
 CommandReader::CommandReader(const Entry& entry)
-    : reader_(has_commands(entry) ? View(*entry.payload).subspan(1) : View()) {}
+    : CommandReader(has_commands(entry) ? View(*entry.payload) : View()) {}
 
 Command CommandReader::take() {
   switch (reader_.take<Tag>()) {

@@ -36,6 +36,7 @@ void put_command(Bytes& payload, const Command& command);
 class CommandReader {
  public:
   explicit CommandReader(const Entry& entry);
+  explicit CommandReader(View payload) : reader_(payload.empty() ? payload : payload.subspan(1)) {}
 
   bool done() const { return reader_.rest().empty(); }
   Command take();

@@ -35,9 +35,7 @@ void FrontEnd::on_message(ConnectionId connection, View message) {
   if (client == nullptr) client = admit(connection, message);
   if (client == nullptr || client->failed) return;
   client->heard = loop_.now();
-  if (const Result<> taken = attempt([&] { take(*client, message); }); !taken) {
-    dismiss(*client, word::refusal(taken.error()));
-  }
+  if (const Result<> taken = attempt([&] { take(*client, message); }); !taken) refuse(*client, taken.error());
 }
 
 FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
@@ -102,6 +100,13 @@ void FrontEnd::turn_away(Client& client) {
   }
   network_.send(client.id, reply);
   client = {.id = client.id, .heard = client.heard};
+}
+
+// A client that is not attached may have come to the wrong stripe, so this server does not speak for its
+// region.
+void FrontEnd::refuse(Client& client, const Error& error) {
+  const Store* const store = client.attach ? store_for(client) : nullptr;
+  dismiss(client, word::refusal(error, store != nullptr ? store->options().label.id : 0));
 }
 
 void FrontEnd::dismiss(Client& client, View reply) {
@@ -221,7 +226,7 @@ void FrontEnd::prepare_restore(Client& client) {
 void FrontEnd::refuse_for_space(const Error& error) {
   for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) {
     for (const ConnectionId connection : std::exchange(*line, {})) {
-      if (Client* const client = find(connection)) dismiss(*client, word::refusal(error));
+      if (Client* const client = find(connection)) refuse(*client, error);
     }
   }
 }
@@ -251,7 +256,7 @@ void FrontEnd::answer_ready(ConnectionId connection) {
     const Result<> made = attempt([&] { make_reply(*client); });
     // The reply may rest on damage. The Consensus is about to depose this server.
     if (store_ != nullptr && (store_->tidy(), store_->fault())) return;
-    if (!made) return dismiss(*client, word::refusal(made.error()));
+    if (!made) return refuse(*client, made.error());
     network_.send(connection, reply_);
     client->welcomed = true;
     client->spoken = loop_.now();

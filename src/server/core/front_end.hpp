@@ -68,6 +68,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   const Store* store_for(const Client& client) const;
   void take(Client& client, View message);
   void turn_away(Client& client);
+  void refuse(Client& client, const Error& error);
   void dismiss(Client& client, View reply);
 
   void line_up(Client& client);

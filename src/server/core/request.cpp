@@ -26,13 +26,29 @@ class Parser {
       verb == Verb::run ? run(client->role) : control(client->restoring != 0);
     }
     const word::Attach& who = client ? *client : request_.attach;
-    const bool writes = who.role == Role::peer || who.role == Role::administrator || who.restoring != 0;
-    if (who.read_only != 0 && (writes || request_.control || verb == Verb::note))
+    if (who.read_only != 0 && !only_looks(who))
       fail(Errc::refused, "this user may read its file, but may not read and write it");
     return std::move(request_);
   }
 
  private:
+  // All that a reader may do. A pinned read is not among it, since that is recorded in the stream that it
+  // names.
+  bool only_looks(const word::Attach& who) const {
+    switch (request_.verb) {
+      case Verb::attach:
+        return (who.role == Role::observer || who.role == Role::control) && who.restoring == 0;
+      case Verb::run:
+        return request_.recorded.empty();
+      case Verb::read_revocations:
+      case Verb::next_written:
+      case Verb::disk_use:
+        return true;
+      default:
+        return false;
+    }
+  }
+
   void attach() {
     const auto [client] = reader_.take_last<word::Attach>();
     if (client.role < Role::peer || client.role > Role::control) fail(Errc::refused, "there is no such role");

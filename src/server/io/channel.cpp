@@ -49,7 +49,8 @@ void Channel::accept(Screen screen) {
   on_own_thread(&Channel::begin);
 }
 
-void Channel::connect(const std::string& address) {
+void Channel::connect(const std::string& address, Screen screen) {
+  callee_screen_ = std::move(screen);
   const auto connected = [self = shared_from_this()](const std::error_code& code,
                                                      const tcp::endpoint& theirs) {
     std::error_code ignored;
@@ -87,7 +88,18 @@ void Channel::read() {
                           });
 }
 
+void Channel::screen_callee() {
+  if (callee_screen_(socket_) != Intent::write)
+    fail(Errc::refused, "its user may only read the region's file");
+  const std::lock_guard lock(wire_mutex_);
+  callee_screen_ = {};
+}
+
 void Channel::receive(std::size_t size) {
+  if (callee_screen_) {
+    if (const Result<> passed = attempt([this] { screen_callee(); }); !passed) return end(passed.error());
+    flush();
+  }
   if (!framing_.shaking_hands()) return go_on(decrypt(size));
   asio::post(handshakes_, [self = shared_from_this(), size] {
     Result<bool> has_output = self->abandoned() ? broken(asio::error::eof) : self->decrypt(size);
@@ -189,7 +201,7 @@ Result<bool> Channel::write_some() {
   Result<bool> done = attempt([&] {
     const std::lock_guard wire_lock(wire_mutex_);
     std::unique_lock lock(mutex_);
-    sending_.refill_from(outbox_);
+    if (!callee_screen_) sending_.refill_from(outbox_);
     framed_bytes_ += sending_.bytes();
     lock.unlock();
     while (const std::optional<View> message = sending_.pop()) framing_.send(*message);

@@ -17,7 +17,8 @@ using asio::ip::tcp;
 
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
-  // Sees an incoming connection at its first message, and says what it may do, or refuses it by throwing.
+  // Says what the other end may do, or refuses it by throwing. It sees an incoming connection at its first
+  // message, and a dialled one at its first bytes, since a socket has no owner until it is accepted.
   using Screen = std::function<Intent(const tcp::socket&)>;
 
   // They are called with no lock held, perhaps after close().
@@ -34,9 +35,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
         socket_(std::move(socket)),
         framing_(side, secret) {}
 
-  // One of these comes first. The second takes HOST:PORT.
+  // One of these comes first. The second takes HOST:PORT, and sends no message until the screen has allowed
+  // the other end to write.
   void accept(Screen screen);
-  void connect(const std::string& address);
+  void connect(const std::string& address, Screen screen);
 
   // It reads on only as messages are taken, and past the first one only after let_in().
   // A message lasts until the next is taken.
@@ -58,6 +60,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void on_own_thread(void (Channel::*step)());
   void begin();
   void read();
+  void screen_callee();
   void receive(std::size_t size);
   // Says whether there is something to send.
   Result<bool> decrypt(std::size_t size);
@@ -84,6 +87,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   word::Framing framing_;
   MessageQueue sending_;
   bool open_ = false;
+  Screen callee_screen_;  // Until the other end has passed it. Only the socket's thread changes it.
 
   mutable std::mutex mutex_;  // For the rest. It is taken second.
   MessageQueue inbox_, outbox_;

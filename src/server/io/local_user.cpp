@@ -88,6 +88,7 @@ word::Bytes as_readers(word::View message) {
   if (verb != word::Verb::attach) return {message.begin(), message.end()};
   auto [attach] = reader.take_last<word::Attach>();
   attach.read_only = 1;
+  attach.urgent = 0;
   return word::message(verb, attach);
 }
 

@@ -17,7 +17,9 @@ bool Mirror::in_term(Term term) {
 
 bool Mirror::follow(Number leader, Term term) {
   if (!in_term(term)) return false;
-  if (leader_) throw std::logic_error("two mirrors lead in one term");
+  if (leader_) word::Reader::malformed("another mirror claims the term that this one leads");
+  if (follower_ && follower_->leader() != leader) word::Reader::malformed("two mirrors claim one term");
+  note_founded();
   if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
   timer_.hear_leader();
   return true;
@@ -25,7 +27,7 @@ bool Mirror::follow(Number leader, Term term) {
 
 bool Mirror::may_campaign() const {
   if (!raft_ || leader_ || replica_.state() != Replica::State::intact) return false;
-  if (!restoring_ && (lost() || others_lost())) return false;
+  if ((mark_ == Mark::salvaged && !restoring_) || !census().may_lead(self_)) return false;
   return !startup_.below_floor(replica_.tail().last());  // rule: the floor for campaigns
 }
 
@@ -47,6 +49,7 @@ void Mirror::request_votes(VoteRequest request) {
 void Mirror::hear(Number candidate, const VoteRequest& request) {
   if (request.term < raft_->term()) return;
   if (request.trial && (leader_ || !timer_.leader_silent())) return;
+  if (!census().may_lead(candidate)) return;       // rule: the voter's own census
   if (startup_.below_floor(request.last)) return;  // rule: the floor for votes
   const Vote vote = raft_->vote(candidate, request);
   check_role();
@@ -106,14 +109,16 @@ void Mirror::disk_is_old(Index seen) {
 }
 
 const Store* Mirror::restorable() const {
-  return restorer() == self_ || salvaging_ || restoring_ ? &replica_.store() : nullptr;
+  return (restorer() == self_ && census().sound_rival() == kNobody) || salvaging_ || restoring_
+             ? &replica_.store()
+             : nullptr;
 }
 
 // The mirror with the most left goes on from that, above anything that the others have, and is elected.
 void Mirror::prepare_restore(Step ready) {
   if (serving_) return ready();
   restorers_.push_back(std::move(ready));
-  if (restoring_ || restorer() != self_) return;
+  if (restoring_ || salvaging_ || restorable() == nullptr) return;
   Index highest = replica_.remains().index;
   for (const Number other : others(self_)) highest = std::max(highest, startup_.report(other)->remains.index);
   salvaging_ = true;
@@ -127,7 +132,7 @@ void Mirror::salvage(Index above) {
   replica_.salvage(above, [this](const std::vector<std::string>& losses) {
     for (const std::string& loss : losses) options_.report("restoring although " + loss);
     // A lost disk that turns up again must not outrank what follows.
-    ballot_ = {std::max<Term>(era_of(ballot_.term) + 1, options_.era) * kTermsInEra};  // rule: a new era
+    ballot_ = {std::max<Term>(era_of(ballot_.term) + 1, options_.era()) * kTermsInEra};  // rule: a new era
     salvaging_ = false;
     restoring_ = true;
     work_soon();

@@ -31,6 +31,7 @@ void Feed::hear(const Ack& ack) {
     restart();
   } else if (ack.verdict == matched) {
     matched_ = std::max(matched_, ack.index);
+    if (matched_ != 0) wiped_ = false;
     if (ack.taken < tail.base().index) return;
     taken_bytes_ = std::max(taken_bytes_, tail.bytes_to(std::min(ack.taken, next_ - 1)));
   } else if (ack.verdict == mismatch && ack.index > tail.base().index) {
@@ -72,7 +73,7 @@ void Feed::send_entries(Append news) {
 bool Feed::send_copy(Term term, bool may_wipe) {
   using enum CopyPart::Content;
   if (may_wipe && !std::exchange(copy_->announced, true)) {
-    ever_wiped_ = true;
+    wiped_ = true;
     links_.send(follower_, CopyBegin{term, replica_.tail().base(), attempt_});
   }
   if (!copy_->under_way) return false;

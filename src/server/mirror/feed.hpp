@@ -23,7 +23,8 @@ class Feed {
 
   // It has given up its log in this term, and has yet to get another.
   bool emptied() const { return copy_ && copy_->under_way; }
-  bool ever_wiped() const { return ever_wiped_; }
+  // It has been told to, and is not known to have another on disk.
+  bool wiped() const { return wiped_; }
   bool ever_filled() const { return ever_filled_; }
 
   // Assumes nothing more about the follower: it may be another process now, with an older disk.
@@ -56,7 +57,7 @@ class Feed {
   std::uint64_t taken_bytes_ = 0;  // As Tail::bytes_to() counts.
   std::uint64_t round_sent_ = 0;
   std::optional<Copy> copy_;
-  bool ever_wiped_ = false, ever_filled_ = false;
+  bool wiped_ = false, ever_filled_ = false;
 };
 
 }  // namespace fablock::detail::server::mirror

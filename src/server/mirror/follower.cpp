@@ -1,5 +1,7 @@
 #include "server/mirror/follower.hpp"
 
+#include "server/mirror/vetting.hpp"
+
 namespace fablock::detail::server::mirror {
 
 bool Follower::can_take_entries() const {
@@ -9,6 +11,7 @@ bool Follower::can_take_entries() const {
 }
 
 void Follower::hear(Raft& raft, const Append& append, View payload) {
+  vet(append, payload, replica_.store().options());
   round_ = std::max(round_, append.round);
   attempt_ = std::max(attempt_, append.attempt);
   shared_ = append.shared;
@@ -16,6 +19,11 @@ void Follower::hear(Raft& raft, const Append& append, View payload) {
 
   const Tail& tail = replica_.tail();
   const Index last = append.previous.index + (append.has_entry() ? 1 : 0);
+  const bool committed = last <= std::max(raft.committed(), replica_.applied());
+  const Position end{last, append.has_entry() ? append.entry_term : append.previous.term};
+  if (committed && last >= tail.base().index && !tail.has(end)) {
+    word::Reader::malformed("a leader contradicts a committed entry");
+  }
   const Raft::Match match = raft.append(leader_, append);
   if (match == Raft::Match::none) {
     const Index hint = append.previous.index > tail.last().index ? tail.last().index : replica_.applied();

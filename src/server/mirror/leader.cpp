@@ -125,14 +125,12 @@ bool Leader::has_the_only_log() {
 }
 
 // If both others need a copy, they give up their logs in turn, so that the leader's is never the only one.
+// One that is out of reach counts as it was last seen.
 bool Leader::may_wipe(const Feed& feed) const {
   const Feed& other = feeds_[&feed == feeds_.data() ? 1 : 0];
-  const auto has_log = [this](const Feed& its) {
-    const std::optional<Report>& report = heard_.report(its.follower());
-    return report && report->last.index != 0;
-  };
-  return !has_log(feed) || !links_.reaches(other.follower()) || other.matched() != 0 ||
-         (has_log(other) && !other.ever_wiped());
+  const auto has_log = [this](const Feed& its) { return heard_.last_log(its.follower()).index != 0; };
+  const bool other_has_log = other.matched() != 0 || (has_log(other) && !other.wiped());
+  return !has_log(feed) || other_has_log;  // rule: wiping in turn
 }
 
 bool Leader::send(Time now) {

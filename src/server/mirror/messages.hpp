@@ -3,7 +3,7 @@
 #pragma once
 
 #include <array>
-#include <compare>
+#include <utility>
 
 #include "server/core/entry.hpp"
 
@@ -15,10 +15,11 @@ inline constexpr Number kNobody = kMirrors;
 
 inline std::array<Number, 2> others(Number self) { return {(self + 1) % kMirrors, (self + 2) % kMirrors}; }
 
-// A term's upper half is its era. Era 0 is from before the file was mirrored, and a restore begins a new one.
-// Files may have parted ways by the end of an era, so a log is of use only to a leader of its own.
-inline constexpr Term kTermsInEra = Term{1} << 32;
-inline constexpr Term kFirstMirroredTerm = kTermsInEra;
+// A term's upper bits are its era. Era 0 is from before the file was mirrored, and a restore begins a new
+// one, which counts milliseconds. Files may have parted ways by the end of an era, so a log is of use only to
+// a leader of its own. If elections use an era up, the next begins, and the followers get a copy.
+inline constexpr Term kTermsInEra = Term{1} << 22;
+inline constexpr Term kFirstMirroredTerm = Term{1} << 32;
 inline std::uint64_t era_of(Term term) { return term / kTermsInEra; }
 
 // Raft's order of logs.
@@ -34,14 +35,15 @@ struct Ballot {
   bool operator==(const Ballot&) const = default;
 };
 
-// One run of one mirror. Of those that claim a number, only the greatest is heard.
+// One run of one mirror. Of those that claim a number, only the first of the highest rank is heard.
 struct Start {
   std::uint32_t moves = 0;  // To another address.
   std::uint32_t count = 0;
   std::uint64_t nonce = 0;
   std::uint64_t place = 0;  // A hash of its address.
 
-  auto operator<=>(const Start&) const = default;  // NOLINT(modernize-use-nullptr)
+  auto rank() const { return std::pair(moves, count); }
+  bool operator==(const Start&) const = default;
 };
 using Starts = std::array<Start, kMirrors>;
 
@@ -64,17 +66,23 @@ struct Report {
   std::uint64_t region = 0;
   std::uint32_t stripe = 0;
   Number mirror = 0;
-  Starts starts{};   // The sender's own, and the others' that it has written down.
+  Starts starts{};   // Those that it has written down. Its own is zero between starts.
   Term term = 0;     // It has acted in no later one.
   Position last;     // Zero if it has no log that it can trust.
   Position remains;  // What a restore could salvage from it.
   Standing standing = Standing::starting;
-  std::uint8_t lost = 0;      // It has no log, and may have acknowledged entries.
+  std::uint8_t lost = 0;      // It may have acknowledged entries that it no longer has.
   std::uint8_t fit = 0;       // It is whole, and its disk keeps up.
   std::uint8_t bids = 0;      // It would like to lead.
   std::uint8_t sought = 0;    // Clients keep coming to it, though it sends them to the leader.
   std::uint8_t has_room = 0;  // It has a log, and space on its disk.
-  std::array<std::uint8_t, 2> reserved{};
+  // census.hpp has the rules for these.
+  std::uint16_t damaged : 1 = 0;  // Some of what remains fails its checksum.
+  std::uint16_t unfounded : 1 =
+      0;                          // It has not written down that the stripe is founded, and has lost nothing.
+  std::uint16_t written : 1 = 0;  // It has not either, and a lone server's clients wrote to its file.
+  std::uint16_t restoring : 1 = 0;  // It has salvaged what remains, for a restore.
+  std::uint16_t reserved : 12 = 0;
 };
 
 struct VoteRequest {

@@ -11,6 +11,11 @@ StoreOptions out_of_step(StoreOptions store, Number mirror) {
   return store;
 }
 
+std::uint64_t place_of(const MirrorOptions& options) {
+  return hash(
+      std::as_bytes(std::span(options.place.empty() ? options.addresses[options.self] : options.place)));
+}
+
 }  // namespace
 
 Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store,
@@ -23,12 +28,14 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       chance_(options_.seed),
       replica_(loop, disk, out_of_step(store, self_), *this),
       links_(network, self_, options_.addresses, options_.tuning, *this),
-      roster_(self_, hash(std::as_bytes(std::span(options_.addresses[self_]))), replica_.saved().starts),
+      roster_(self_, place_of(options_), replica_.saved().starts),
       addresses_(options_.addresses),
       startup_(self_),
       timer_(options_.tuning, rank_),
       mark_(replica_.saved().mark),
       ballot_(replica_.saved().ballot),
+      founded_(replica_.saved().founded != 0),
+      lost_(replica_.saved().lost != 0),
       bid_wait_(options_.tuning.bid) {
   for (const Number other : others(self_)) links_.admit(other, roster_.starts()[other].nonce);
 }
@@ -36,7 +43,7 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
 void Mirror::start(Consensus::Listener& listener) {
   listener_ = &listener;
   const std::optional<Fault> fault = replica_.store().fault();
-  fault && fault->kind != Fault::Kind::empty ? on_fault(*fault) : ask(roster_.own());
+  fault && fault->kind != Fault::Kind::empty ? on_fault(*fault) : ask();
   tick();
 }
 
@@ -56,6 +63,9 @@ void Mirror::take_copy() {
     set_mark(Mark::none);
   } else if (replica_.has_log()) {
     set_mark(Mark::spare);
+  } else if (replica_.remains().index != 0) {
+    lost_ = true;
+    save([] {});
   }
   restoring_ = false;
   replica_.wipe();
@@ -64,12 +74,22 @@ void Mirror::take_copy() {
 
 void Mirror::save(Step then) {
   if (raft_) ballot_ = raft_->ballot();
-  replica_.save({.ballot = ballot_, .starts = roster_.starts(), .mark = mark_}, std::move(then));
+  replica_.save(
+      {.ballot = ballot_, .starts = roster_.starts(), .mark = mark_, .founded = founded_, .lost = lost_},
+      std::move(then));
 }
 
 void Mirror::set_mark(Mark mark) {
   mark_ = mark;
   save([] {});
+}
+
+void Mirror::note_founded() {
+  if (!std::exchange(founded_, true))
+    save([this] {
+      send_report();
+      work_soon();
+    });
 }
 
 void Mirror::send_report() { links_.broadcast(report(), std::as_bytes(std::span(addresses_[self_]))); }
@@ -80,7 +100,19 @@ void Mirror::on_route(Number mirror) {
   work_soon();
 }
 
+// What breaks this stripe's mirror must not end the process, which may serve others.
+template <class Body>
+void Mirror::guarded(const Body& body) try {
+  body();
+} catch (const BrokenRule& broken) {
+  retire(broken.what());
+}
+
 void Mirror::on_message(Number from, Kind kind, word::Reader rest) {
+  guarded([&] { take(from, kind, rest); });
+}
+
+void Mirror::take(Number from, Kind kind, word::Reader rest) {
   if (!raft_) return;
   work_soon();
   switch (kind) {
@@ -121,7 +153,7 @@ void Mirror::on_message(Number from, Kind kind, word::Reader rest) {
 
 void Mirror::tick() {
   if (!stopped_.empty()) return;
-  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { tick(); });
+  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { guarded([this] { tick(); }); });
   announce();
   ++ticks_;
   replica_.tick();
@@ -138,7 +170,7 @@ void Mirror::tick() {
   }
   hopeless_ = best_remains() == kNobody ? 0 : hopeless_ + 1;
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
-  if (!leader_) replica_.scrub(options_.tuning.copy_part_bytes);
+  replica_.scrub(options_.tuning.copy_part_bytes);
   if (timer_.tick()) campaign(false);
   work();
 }
@@ -148,7 +180,7 @@ void Mirror::work_soon() {
   if (std::exchange(work_posted_, true)) return;
   loop_.post([this] {
     work_posted_ = false;
-    work();
+    guarded([this] { work(); });
   });
 }
 
@@ -161,24 +193,26 @@ void Mirror::work() {
     startup_.check_whole(raft_->term(), leader_ ? std::optional(replica_.tail().last()) : std::nullopt,
                          replica_.stored());
   }
-  if (leader_) found();
+  if (startup_.whole() && std::exchange(lost_, false)) save([this] { send_report(); });
   // The leader hears first, since it may be waiting.
   if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
-  apply();
+  if (!leader_ || found()) apply();
   const Index shared = leader_ ? leader_->shared() : follower_ ? follower_->shared() : 0;
   if (replica_.trim(shared, options_.tuning.tail_bytes)) raft_->forget(replica_.tail().base());
   if (leader_) lead();
 }
 
-// A lone server that takes on mirrors goes on serving while it fills them. It stops committing alone when the
-// first copy ends, and that copy has all that it committed so.
-void Mirror::found() {
-  if (mark_ == Mark::founder && leader_->seconded()) set_mark(Mark::none);
-  const bool was_lone =
-      mark_ == Mark::founder || (!replica_.store().options().label.mirrored && replica_.never_mirrored());
-  if (!was_lone || !leader_->has_the_only_log()) return;
-  if (mark_ != Mark::founder) set_mark(Mark::founder);
-  raft_->acknowledged(others(self_)[0], replica_.stored().index);
+// Whether this leader may apply entries, and so serve. A lone server that takes on mirrors goes on serving
+// while it fills them. It stops committing alone when the first copy ends, and that copy has all that it
+// committed so.
+bool Mirror::found() {
+  if (leader_->seconded()) note_founded();
+  if (!serving_ && census().awaits_founding(self_)) return false;
+  if (replica_.saved().founded != 0) return true;
+  const bool was_lone = replica_.store().written() && !lost();  // rule: committing alone
+  const bool alone = was_lone && leader_->has_the_only_log();
+  if (alone) raft_->acknowledged(others(self_)[0], replica_.stored().index);
+  return alone;
 }
 
 void Mirror::apply() {
@@ -201,7 +235,7 @@ void Mirror::lead() {
   Time next = leader_->next_round().value_or(kNever);
   if (const std::optional<Time> entry = leader_->next_entry(); entry > now) next = std::min(next, *entry);
   if (next == kNever || (wake_at_ > now && wake_at_ <= next)) return;
-  loop_.post_at(wake_at_ = next, [this] { work(); });
+  loop_.post_at(wake_at_ = next, [this] { guarded([this] { work(); }); });
 }
 
 bool Mirror::wants_entry() const {

@@ -3,7 +3,7 @@
 //
 //   M1. An entry is applied only once two mirrors have stored it, and no other is ever applied in its place.
 //   M2. A read is confirmed only if no later leader existed when it arrived.
-//   M3. If two mirrors are known to have lost their logs, nobody is elected until a restore.
+//   M3. If two mirrors are known to have lost their logs, or gone back, nobody is elected until a restore.
 //
 // mirror.cpp turns messages and ticks into work. starting.cpp has its starts, elections.cpp its changes of
 // role, and outlook.cpp what it tells the others, clients and operators.
@@ -23,10 +23,11 @@ namespace fablock::detail::server::mirror {
 struct MirrorOptions {
   Number self = 0;
   Addresses addresses;
+  std::string place{};     // What a move changes, if not its address.
   std::uint64_t seed = 0;  // Different at each start.
-  // The least era for a restore. If it grows with the date, it also outranks restores that a backup never
-  // saw.
-  std::uint32_t era = 0;
+  // The least era for a restore. If it is the date in milliseconds, it also outranks restores that no disk
+  // recalls.
+  std::function<std::uint64_t()> era = [] { return 0; };
   Tuning tuning{};
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };
@@ -58,6 +59,9 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void on_drained() override { work_soon(); }
   void on_progress() override { work_soon(); }
 
+  template <class Body>
+  void guarded(const Body& body);
+  void take(Number from, Kind kind, word::Reader rest);
   void rebuild_raft(Ballot ballot);
   void take_copy();
   void save(Step then);
@@ -66,17 +70,19 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void tick();
   void work_soon();
   void work();
-  void found();
+  void note_founded();
+  bool found();
   void apply();
   void lead();
 
   // starting.cpp
   void on_report(ConnectionId connection, const Report& report, View address) override;
   void on_fault(const Fault& fault) override;
-  void ask(const Start& earlier);
+  void ask();
   void stand_aside();
   void retire(std::string why);
-  void outranked(const Start& by);
+  bool outranked(const Report& by);
+  bool of_an_earlier_era(const Report& report) const;
   void begin_if_answered();
 
   // elections.cpp
@@ -95,10 +101,12 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   // outlook.cpp
   Report report() const;
   bool lost() const;
-  bool others_lost() const;
+  Census census() const { return startup_.census(report()); }
+  bool whole() const { return startup_.whole() && replica_.saved().lost == 0; }
   Number best_remains() const;
   Number restorer() const;
   std::string name(Number mirror) const;
+  std::string why_no_service() const;
   std::string waiting_for() const;
   void announce();
 
@@ -120,8 +128,10 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   bool serving_ = false;
+  // With the roster's starts, these are its hard state.
   Mark mark_;
   Ballot ballot_;
+  bool founded_, lost_;
   Index told_stored_ = 0;
   std::string stopped_;  // Why it takes no further part.
 

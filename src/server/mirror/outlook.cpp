@@ -14,10 +14,11 @@ Report Mirror::report() const {
                 .stripe = store.stripe,
                 .mirror = self_,
                 .starts = replica_.saved().starts,
-                .term = std::max(replica_.saved().ballot.term, replica_.remains().term),
+                .term = std::max({replica_.saved().ballot.term, startup_.adopted(), replica_.remains().term}),
                 .last = replica_.tail().last(),
                 .remains = replica_.remains()};
-  report.starts[self_] = roster_.own();
+  const bool saved = report.starts[self_] == roster_.own();  // rule: telling only of a saved start
+  report.starts[self_] = roster_.started() && saved ? roster_.own() : Start{};
   report.standing = !stopped_.empty()                            ? Standing::stopped
                     : !raft_                                     ? Standing::starting
                     : leader_                                    ? Standing::leader
@@ -25,6 +26,10 @@ Report Mirror::report() const {
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
   report.lost = lost();
+  report.damaged = replica_.damaged();
+  report.unfounded = replica_.saved().founded == 0 && !lost_ && mark_ != Mark::salvaged;
+  report.written = replica_.saved().founded == 0 && replica_.store().written();
+  report.restoring = restoring_;
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
@@ -34,15 +39,8 @@ Report Mirror::report() const {
   return report;
 }
 
-bool Mirror::lost() const { return mark_ == Mark::salvaged || (!replica_.has_log() && mark_ != Mark::spare); }
-
-// Two lost logs may have held the only copies of an acknowledged entry, unless nothing was ever acknowledged
-// under mirrors.
-bool Mirror::others_lost() const {
-  const bool founding = mark_ == Mark::founder || replica_.never_mirrored();
-  return !founding && std::ranges::all_of(others(self_), [this](Number other) {
-    return startup_.report(other) && startup_.report(other)->lost;  // rule: two lost logs
-  });
+bool Mirror::lost() const {
+  return lost_ || mark_ == Mark::salvaged || (!replica_.has_log() && mark_ != Mark::spare);
 }
 
 // The mirror from which a restore must go on, or kNobody if the stripe needs none or nothing is left. Clients
@@ -50,23 +48,26 @@ bool Mirror::others_lost() const {
 Number Mirror::restorer() const { return hopeless_ > 4 * options_.tuning.report ? best_remains() : kNobody; }
 
 Number Mirror::best_remains() const {
-  if (!raft_ || leader_ || !startup_.answered() || (!lost() && !others_lost())) return kNobody;
-  Number best = kNobody, lost = 0;
-  Position most;
-  for (Number mirror = 0; mirror < kMirrors; ++mirror) {
-    const Report its = mirror == self_ ? report() : *startup_.report(mirror);
-    const bool stale = mirror != self_ && ticks_ > heard_at_[mirror] + 3 * options_.tuning.report;
-    if (stale || its.standing == Standing::leader) return kNobody;
-    lost += its.lost;
-    if (!behind(most, its.remains)) continue;
-    best = mirror;
-    most = its.remains;
-  }
-  return lost >= (most.term >= kFirstMirroredTerm ? 2 : 3) ? best : kNobody;
+  const auto stale = [this](Number other) { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; };
+  if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return kNobody;
+  const Census all = census();
+  return all.needs_restore() ? all.best_remains() : kNobody;
 }
 
 std::string Mirror::name(Number mirror) const {
   return text("mirror ", mirror, " (", addresses_[mirror], ")");
+}
+
+std::string Mirror::why_no_service() const {
+  const std::string loss =
+      "two of the stripe's mirrors have lost their data or gone back, so acknowledged writes may be gone. ";
+  const Census all = census();
+  if (all.sound_rival() == kNobody) {
+    return loss + "`fablock restore` goes on from what is left, and marks every domain dirty";
+  }
+  return text(loss, "The file of ", name(all.best_remains()), " has the latest, but is damaged, and that of ",
+              name(all.sound_rival()), " is sound, but behind. Choose one: move the other file away, ",
+              "start its mirror again, and run `fablock restore`");
 }
 
 // Empty if this mirror leads, or follows with a log.
@@ -79,13 +80,11 @@ std::string Mirror::waiting_for() const {
     return text(name(self_), " is copying the stripe from ", name(follower_->leader()), ": ",
                 replica_.copied_bytes() >> 20, " MiB so far");
   }
-  if (restorer() != kNobody) {
-    return "two of the stripe's mirrors have lost their data, so acknowledged writes may be gone. "
-           "`fablock restore` goes on from what is left, and marks every domain dirty";
-  }
+  if (restorer() != kNobody) return why_no_service();
   std::string absent;
   for (const Number other : others(self_)) {
-    if (links_.reaches(other) && startup_.report(other)) continue;
+    if (roster_.started() ? links_.reaches(other) && startup_.report(other) : roster_.consulted(other))
+      continue;
     absent += text(absent.empty() ? "" : " and ", name(other));
     if (!links_.trouble(other).empty()) absent += text(" [", links_.trouble(other), "]");
   }
@@ -105,17 +104,19 @@ Bytes Mirror::turn_away() const {
   if (ticks_ > last_sought_ + options_.tuning.shunned) first_sought_ = ticks_;
   last_sought_ = ticks_;
   const Number chosen = restorer();
-  if (chosen == self_) return word::refusal(Error(Errc::refused, waiting_for()));
+  const std::uint64_t format = replica_.store().options().label.id;
+  if (chosen == self_) return word::refusal(Error(Errc::refused, waiting_for()), format);
   const Number leader = follower_ && !timer_.leader_silent() ? follower_->leader() : chosen;
-  return word::Redirect{report().term, leader == kNobody ? "" : addresses_[leader], waiting_for()}.reply();
+  return word::Redirect{report().term, leader == kNobody ? "" : addresses_[leader], waiting_for()}.reply(
+      format);
 }
 
 Status Mirror::status() const {
-  Status status{{report(), replica_.applied(), replica_.copied_bytes(), startup_.whole(), serving_},
+  Status status{{report(), replica_.applied(), replica_.copied_bytes(), whole(), serving_},
                 replica_.store().options().label,
                 waiting_for(),
                 addresses_};
-  if (status.note.empty() && !startup_.whole()) status.note = "it is catching up";
+  if (status.note.empty() && !whole()) status.note = "it is catching up";
   if (replica_.short_of_space())
     status.note += status.note.empty() ? "its disk is full" : "; its disk is full";
   if (leader_) {

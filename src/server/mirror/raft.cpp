@@ -2,7 +2,6 @@
 
 #include <cstdio>
 #include <cstring>
-#include <stdexcept>
 #include <vector>
 
 // The header's own checks declare types inside sizeof, which C++ forbids.
@@ -23,7 +22,7 @@ constexpr std::array<const char*, kMirrors> kNames{"0", "1", "2"};
 constexpr unsigned char kMessageVersion = 2;
 
 void check(int code) {
-  if (code != 0) throw std::logic_error(text("Raft has found its own rules broken: ", raft_strerror(code)));
+  if (code != 0) throw BrokenRule(text("Raft has found its own rules broken: ", raft_strerror(code)));
 }
 
 // The library takes it over.

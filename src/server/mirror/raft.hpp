@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <stdexcept>
 
 #include "server/mirror/messages.hpp"
 #include "server/mirror/tail.hpp"
@@ -15,6 +16,12 @@ struct raft_message;
 struct raft_update;
 
 namespace fablock::detail::server::mirror {
+
+// The mirror's state cannot be trusted after this. A message that is merely malformed ends only its
+// connection.
+struct BrokenRule : std::logic_error {
+  using logic_error::logic_error;
+};
 
 class Raft {
  public:

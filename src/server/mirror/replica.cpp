@@ -1,50 +1,61 @@
 #include "server/mirror/replica.hpp"
 
 #include <algorithm>
-#include <stdexcept>
+#include <cstddef>
+
+#include "server/mirror/vetting.hpp"
 
 namespace fablock::detail::server::mirror {
-namespace {
-
-// A lone server's is no use to a mirror.
-HardState hard_state_in(View bytes) {
-  if (bytes.size() != sizeof(HardState)) return {};
-  const auto state = word::Reader(bytes).take<HardState>();
-  return state.magic == HardState{}.magic ? state : HardState{};
-}
-
-}  // namespace
 
 Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
-    : store_(loop, disk, options, *this),
-      listener_(listener),
-      tail_(store_.applied()),
-      saved_(hard_state_in(store_.hard_state())),
-      saving_(saved_) {
+    : store_(loop, disk, options, *this), listener_(listener), tail_(store_.applied()) {
   for (Entry& entry : store_.take_unapplied()) tail_.put(std::move(entry));
   stored_ = tail_.last();
+  saving_ = saved_ = read_hard_state();
   if (store_.fault()) drop_log(State::faulty);
   store_.start();
 }
 
-bool Replica::never_mirrored() const {
-  if (!has_log() || tail_.base().term >= kFirstMirroredTerm) return false;
-  for (Index index = tail_.last().index; tail_.position(index).term >= kFirstMirroredTerm; --index) {
-    if (tail_.at(index).kind == Entry::kCommands) return false;
+// Format 2 did not record the founding, so its log must tell. So must that of a mirror whose record is lost.
+HardState Replica::read_hard_state() const {
+  const View bytes = store_.hard_state();
+  HardState state;
+  if (bytes.size() == sizeof state || bytes.size() == offsetof(HardState, founded)) {
+    std::ranges::copy(bytes, std::as_writable_bytes(std::span(&state, 1)).begin());
   }
-  return true;
+  if (state.magic != HardState{}.magic) state = {};
+  if (bytes.size() == sizeof state) return state;
+  state.founded = state.mark != Mark::founder && has_mirrored_write();
+  if (state.mark == Mark::founder) state.mark = Mark::none;
+  return state;
+}
+
+bool Replica::has_mirrored_write() const {
+  if (tail_.base().term >= kFirstMirroredTerm) return true;
+  for (Index index = tail_.last().index; tail_.position(index).term >= kFirstMirroredTerm; --index) {
+    if (tail_.at(index).kind == Entry::kCommands) return true;
+  }
+  return false;
 }
 
 void Replica::drop_log(State state) {
   const bool emptied = store_.fault() && store_.fault()->kind == Fault::Kind::empty;
   const bool keeps = state == State::faulty && state_ == State::intact && !emptied;
-  remains_ = keeps ? tail_.last() : Position{};
+  // Terms that were opened and never used must not put a damaged file ahead of a sound one.
+  Index last = tail_.last().index;
+  while (damaged() && last > tail_.base().index && tail_.at(last).kind == Entry::kOpening) --last;
+  remains_ = keeps ? tail_.position(last) : Position{};
   stranded_.clear();
   for (Index index = applied() + 1; index <= remains_.index; ++index) stranded_.push_back(tail_.at(index));
   state_ = state;
   tail_ = Tail();
   stored_ = {};
   pending_.clear();
+}
+
+void Replica::disown() {
+  drop_log(State::faulty);
+  remains_ = {};
 }
 
 void Replica::on_fault() {
@@ -70,7 +81,6 @@ void Replica::save(const HardState& state, Step then) {
 
 void Replica::append(Entry entry) {
   const Index index = entry.position.index;
-  if (index <= applied()) throw std::logic_error("a leader has overwritten a committed entry");
   if (index <= tail_.last().index) {
     if (stored_.index >= index) stored_ = tail_.position(index - 1);
     for (Pending& pending : pending_) pending.overwritten |= pending.position.index >= index;
@@ -135,6 +145,7 @@ void Replica::wipe() {
 }
 
 void Replica::put(const CopyPart& part, View body) {
+  vet(part, body, copied_state_, store_.options());
   copied_bytes_ += body.size();
   switch (part.content) {
     case CopyPart::Content::pages:

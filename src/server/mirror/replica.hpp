@@ -12,7 +12,7 @@ namespace fablock::detail::server::mirror {
 enum class Mark : std::uint64_t {
   none,
   spare,     // It gave the log up for a copy. The other two had all that it had ever helped to commit.
-  founder,   // It was a lone server, and still commits alone until another mirror has a copy.
+  founder,   // In format 2 only: it was a lone server, and no other mirror has a copy yet.
   salvaged,  // A restore has rewritten it, and no other mirror has agreed to that yet.
 };
 
@@ -22,6 +22,9 @@ struct HardState {
   Ballot ballot;
   Starts starts{};
   Mark mark = Mark::none;
+  // Format 2 ends here. census.hpp has the rules for these.
+  std::uint32_t founded = 0;
+  std::uint32_t lost = 0;  // Its disk has had a fault or gone back, and it has not been whole since.
 
   bool operator==(const HardState&) const = default;
 };
@@ -55,20 +58,22 @@ class Replica : private Store::Listener {
   const Tail& tail() const { return tail_; }
   Position stored() const { return stored_; }
   Index applied() const { return state_ == State::intact ? store_.applied().index : tail_.base().index; }
-  // It has a log, and no write in it was made under mirrors.
-  bool never_mirrored() const;
   Position remains() const { return has_log() ? tail_.last() : remains_; }
+  bool damaged() const { return store_.fault() && store_.fault()->kind == Fault::Kind::damaged; }
 
   const HardState& saved() const { return saved_; }
   // Calls `then` once this state is on disk, which may be at once.
   void save(const HardState& state, Step then);
 
+  // It replaces whatever was there or after it, which must not be applied.
   void append(Entry entry);
   // False if it can apply nothing now.
   bool apply_next(Index committed);
   // Drops the entries that all three have, and more if they weigh too much. False if it dropped none.
   bool trim(Index shared, std::size_t limit_bytes);
 
+  // Counts as empty from now on, but the file stays as it is until a copy begins.
+  void disown();
   void wipe();
   void put(const CopyPart& part, View body);
   std::uint64_t copied_bytes() const { return copied_bytes_; }
@@ -99,6 +104,8 @@ class Replica : private Store::Listener {
   void on_checkpoint() override { listener_.on_progress(); }
   void on_fault() override;
 
+  HardState read_hard_state() const;
+  bool has_mirrored_write() const;
   void write(const Entry& entry);
   void drop_log(State state);
   void finish_copy(Position position);

@@ -1,6 +1,9 @@
 // Which process is each of the three mirrors. A replacement takes over a number, and the process that had it
 // may only be paused or cut off. So each start ranks above all earlier ones, and takes part only once both
 // others have written it down, after which neither listens to an earlier one.
+//
+// A mirror makes a start only once both others have told it which they last knew, and tells of it only once
+// it is on its own disk. So if they know one that the disk does not, the disk is old or has been replaced.
 #pragma once
 
 #include "server/mirror/messages.hpp"
@@ -13,24 +16,39 @@ class Roster {
       : self_(self), place_(place), starts_(saved) {}
 
   const Starts& starts() const { return starts_; }
+  // Between starts, this is the last.
   const Start& own() const { return starts_[self_]; }
 
-  void start_after(Start earlier, std::uint64_t nonce) {
+  bool started() const { return consulted(others(self_)[0]) && consulted(others(self_)[1]); }
+  bool consulted(Number other) const { return consulted_[other]; }
+  void end_start() { consulted_ = {}; }
+  // That mirror has said what it knows. Whether that has begun the next start.
+  bool consult(Number other, std::uint64_t nonce) {
+    if (std::exchange(consulted_[other], true) || !started()) return false;
+    const Start earlier = own();
     const bool moved = earlier.count != 0 && earlier.place != place_;
     starts_[self_] = {earlier.moves + (moved ? 1 : 0), earlier.count + 1, nonce, place_};
+    return true;
   }
 
   // Whether that is news.
   bool hear(Number mirror, const Start& start) {
-    if (start <= starts_[mirror]) return false;
+    if (start.rank() <= starts_[mirror].rank()) return false;
     starts_[mirror] = start;
     return true;
   }
+
+  // Whether that is another start than the one known here, and no earlier.
+  bool disputes(Number mirror, const Start& start) const {
+    return start != starts_[mirror] && start.rank() >= starts_[mirror].rank();
+  }
+  bool replaced_by(const Start& start) const { return start.moves > own().moves && start.place != place_; }
 
  private:
   Number self_;
   std::uint64_t place_;
   Starts starts_;
+  std::array<bool, kMirrors> consulted_{};
 };
 
 }  // namespace fablock::detail::server::mirror

@@ -40,6 +40,16 @@ void require_stripes(std::size_t in_url, std::uint32_t in_region) {
   }
 }
 
+Label ask_label(const Addresses& addresses, std::uint32_t stripe, Number mirror, const word::Secret& secret) {
+  const Status status = Status::ask(addresses[mirror], secret, 1s);
+  const Report& report = status.numbers.report;
+  if (report.stripe != stripe || report.mirror != mirror) {
+    fail(Errc::refused, "the server at ", addresses[mirror], " is mirror ", report.mirror, " of stripe ",
+         report.stripe);
+  }
+  return status.label;
+}
+
 std::string port_after(const std::string& address, std::uint32_t steps) {
   return text(address.substr(0, address.rfind(':') + 1),
               std::stoul(word::split_address(address).port) + steps);
@@ -53,16 +63,19 @@ bool await_file(const word::ServerOptions& options, const Place& place,
   const word::Secret secret = word::read_secret(options.secret_file);
   for (std::string said; needs_filling(options.region);) {
     std::string news = options.region + " holds no region, so it waits to be filled from another mirror";
+    std::vector<Label> labels;
     for (const Number other : others(place.mirror)) {
-      const Result<Status> status =
-          attempt([&] { return Status::ask(stripes[place.stripe.value_or(0)][other], secret, 1s); });
-      if (status) {
-        require_stripes(stripes.size(), status->label.spec.stripes);
-        create_blank_file(options, status->label);
-        return true;
-      }
-      news += text("; ", status.error().what());
+      const std::uint32_t stripe = place.stripe.value_or(0);
+      const Result<Label> label = attempt([&] { return ask_label(stripes[stripe], stripe, other, secret); });
+      if (label) labels.push_back(*label);
+      if (!label) news += text("; ", label.error().what());
     }
+    if (!labels.empty() && labels.front().id == labels.back().id) {
+      require_stripes(stripes.size(), labels.front().spec.stripes);
+      create_blank_file(options, labels.front());
+      return true;
+    }
+    if (!labels.empty()) news += "; the other two hold different regions";
     if (news != std::exchange(said, news)) options.report(news);
     if (give_up()) return false;
   }
@@ -72,12 +85,13 @@ bool await_file(const word::ServerOptions& options, const Place& place,
 Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(place.cluster) {
   const std::vector<Addresses> stripes = addresses_in(place);
   require_stripes(stripes.size(), word::count_stripes(options.region));
+  std::vector<word::ServerOptions> each;
   for (std::uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
     if (place.stripe.value_or(stripe) != stripe) continue;
     word::ServerOptions its = options;
     its.stripe = stripe;
     its.listen =
-        options.listen.empty() ? stripes[stripe][place.mirror] : port_after(options.listen, servers_.size());
+        options.listen.empty() ? stripes[stripe][place.mirror] : port_after(options.listen, each.size());
     its.report = [report = options.report, stripe](const std::string& news) {
       report(text("stripe ", stripe, ": ", news));
     };
@@ -85,14 +99,16 @@ Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(
     const MirrorOptions mirror{
         .self = place.mirror,
         .addresses = stripes[stripe],
+        .place = place.passing_ports ? "this machine" : "",
         .seed = std::uint64_t{entropy()} << 32 | entropy(),
-        .era = static_cast<std::uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1min),
+        .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
         .report = its.report};
     its.make_consensus = [mirror](EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store) {
       return std::make_unique<Mirror>(loop, network, disk, store, mirror);
     };
-    servers_.push_back(std::make_unique<word::Server>(its));
+    each.push_back(std::move(its));
   }
+  servers_ = word::Server::start_all(each);
 }
 
 Result<> Servers::stop() {

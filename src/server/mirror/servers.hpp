@@ -13,6 +13,7 @@ struct Place {
   std::string cluster;  // tcp://a:1+b:1+c:1,d:1+e:1+f:1
   Number mirror = 0;
   std::optional<std::uint32_t> stripe{};  // Or all of them.
+  bool passing_ports = false;             // They differ at each start, which is no move.
 };
 
 // Makes sure that there is a file to serve. If it is missing, empty or has lost its label or its end, this

@@ -1,12 +1,14 @@
 // How a mirror finds the others, takes its place among them, and gives it up.
 #include "server/mirror/mirror.hpp"
 
+#include "server/core/state_machine.hpp"
+
 namespace fablock::detail::server::mirror {
 
-// Begins a start. The rules are in startup.hpp.
-void Mirror::ask(const Start& earlier) {
+// Asks the others what they know, for a new start. The rules are in roster.hpp and startup.hpp.
+void Mirror::ask() {
   stand_aside();
-  roster_.start_after(earlier, chance_() | 1);
+  roster_.end_start();
   startup_ = Startup(self_);
   save([] {});
 }
@@ -30,16 +32,28 @@ void Mirror::on_fault(const Fault& fault) {
   options_.report(text(name(self_), " needs a copy from the others: ", fault.cause()));
   if (mark_ != Mark::salvaged) mark_ = Mark::none;
   salvaging_ = restoring_ = false;
-  ask(roster_.own());
+  ask();
 }
 
-// The others know of a start that this disk does not.
-void Mirror::outranked(const Start& by) {
-  const bool in_use = raft_ || replica_.remains().term >= kFirstMirroredTerm;
-  if (in_use && by.place != roster_.own().place) {
-    return retire("a server at another address has replaced it. To take the number back, remove its file");
+// Its disk is from before a restore, so the starts that it recalls may be another history's.
+bool Mirror::of_an_earlier_era(const Report& report) const {
+  return era_of(report.term) != 0 && era_of(report.term) < era_of(this->report().term);
+}
+
+// Another mirror knows of a start that this disk does not. False if that has closed the connections.
+bool Mirror::outranked(const Report& by) {
+  const Start& known = by.starts[self_];
+  if (!of_an_earlier_era(by)) {
+    if (roster_.replaced_by(known) && (raft_ || replica_.remains().term >= kFirstMirroredTerm)) {
+      retire("a server at another address has replaced it. To take the number back, remove its file");
+      return false;
+    }
+    lost_ = true;  // rule: a forgotten start
   }
-  ask(by);
+  roster_.hear(self_, known);
+  if (!roster_.started()) return true;
+  ask();
+  return false;
 }
 
 void Mirror::on_report(ConnectionId connection, const Report& report, View address) {
@@ -54,17 +68,22 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View addre
   const Start& sender = report.starts[report.mirror];
   bool news = false;
   for (const Number other : others(self_)) {
+    if (other != report.mirror && of_an_earlier_era(report)) continue;
     if (!roster_.hear(other, report.starts[other])) continue;
     news = true;
     startup_.forget(other);
     links_.admit(other, report.starts[other].nonce);
   }
   if (news) save([this] { send_report(); });
-  if (roster_.own() < report.starts[self_]) return outranked(report.starts[self_]);
+  if (roster_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
 
   links_.identify(connection, report.mirror, sender.nonce);
-  if (sender != roster_.starts()[report.mirror]) return;
+  if (roster_.consult(report.mirror, chance_() | 1)) save([this] { send_report(); });
+  if (!roster_.started() || sender.nonce == 0 || sender != roster_.starts()[report.mirror]) return;
   if (report.starts[self_] != roster_.own()) return;  // rule: fresh reports
+  // The third mirror may be about to learn that its disk is old.
+  const auto disputed = [&](Number other) { return roster_.disputes(other, report.starts[other]); };
+  if (std::ranges::any_of(others(self_), disputed)) return;
   addresses_[report.mirror] = word::printable(address);
   startup_.hear(report);
   heard_at_[report.mirror] = ticks_;
@@ -76,7 +95,12 @@ void Mirror::begin_if_answered() {
   const bool on_disk = replica_.stored() == replica_.tail().last();
   if (raft_ || !stopped_.empty() || salvaging_ || !startup_.answered() || !on_disk) return;
   refused_.clear();
-  rebuild_raft(startup_.adopt(std::max(ballot_.term, replica_.remains().term)));
+  if (replica_.has_log() && census().unused(self_)) replica_.disown();
+  // A file that was restored by its path outranks the disks of the stripe that it replaces.
+  const std::chrono::nanoseconds restore(
+      founded_ || lost() ? 0 : replica_.store().machine().state().access.restore);
+  const Term era = restore / std::chrono::milliseconds(1);  // rule: a restored file's era
+  rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, era * kTermsInEra)));
   // Give a leader the time to be heard.
   timer_.hear_leader();
   bid_at_ = ticks_ + options_.tuning.bid / 4;

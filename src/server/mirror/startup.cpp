@@ -6,7 +6,7 @@ namespace fablock::detail::server::mirror {
 
 void Startup::hear(const Report& report) {
   reports_[report.mirror] = report;
-  floors_[report.mirror] = report.last;
+  latest_[report.mirror] = report;
 }
 
 bool Startup::answered() const {
@@ -14,17 +14,29 @@ bool Startup::answered() const {
   return reports_[one] && reports_[other];  // rule: hearing both
 }
 
-Ballot Startup::adopt(Term own) const {
-  Ballot ballot{std::max(own, kFirstMirroredTerm)};
+Census Startup::census(const Report& own) const {
+  std::array<Report, kMirrors> reports = latest_;
+  reports[self_] = own;
+  return Census(reports);
+}
+
+Ballot Startup::adopt(const Report& own, Term least) {
+  Ballot ballot{std::max({own.term, least, kFirstMirroredTerm})};
   for (const std::optional<Report>& report : reports_) {
     if (report) ballot.term = std::max(ballot.term, report->term);  // rule: adopting the term
   }
-  ballot.vote = self_;  // rule: spending the vote
+  const auto just_lost = [](const Report& other) {
+    return other.lost && other.standing == Standing::starting;
+  };
+  if (own.lost && std::ranges::any_of(latest_, just_lost)) ++ballot.term;  // rule: deposing after two losses
+  ballot.vote = self_;                                                     // rule: spending the vote
+  adopted_ = ballot.term;
   return ballot;
 }
 
 bool Startup::below_floor(Position log) const {
-  return !whole_ && std::ranges::any_of(floors_, [&](Position floor) { return behind(log, floor); });
+  return !whole_ &&
+         std::ranges::any_of(latest_, [&](const Report& other) { return behind(log, other.last); });
 }
 
 void Startup::check_whole(Term term, std::optional<Position> leading, Position stored) {

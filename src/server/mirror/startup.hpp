@@ -2,17 +2,18 @@
 // No mirror can tell whether its own disk has, so every start follows them. spec/mirror.pml models them.
 //
 //   1. Ask.    Take no part until both others have reported to this very start.
-//   2. Adopt.  Take the highest of the three terms, as if you had voted in it.
+//   2. Adopt.  Take the highest of the three terms, as if you had voted in it. If another has just lost its
+//              disk as well, the two may have forgotten a later leader, so take the next.
 //   3. Floor.  Vote for no log that is behind the latest report of either, and do not campaign with one.
 //   4. Whole.  Drop the floor once your disk has reached a position reported by a leader of your term or
-//   later.
+//              later.
 //
 // A leader's log has every entry that this mirror can ever have helped to commit.
 #pragma once
 
 #include <optional>
 
-#include "server/mirror/messages.hpp"
+#include "server/mirror/census.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -22,12 +23,15 @@ class Startup {
 
   // The report must name this start.
   void hear(const Report& report);
-  // For when that mirror has started again. Its floor stands until the next report.
+  // For when that mirror has started again. What it last said stands in the floor and the census.
   void forget(Number mirror) { reports_[mirror].reset(); }
   const std::optional<Report>& report(Number mirror) const { return reports_[mirror]; }
+  Position last_log(Number mirror) const { return latest_[mirror].last; }
 
   bool answered() const;
-  Ballot adopt(Term own) const;
+  Census census(const Report& own) const;
+  Ballot adopt(const Report& own, Term least);
+  Term adopted() const { return adopted_; }
   bool below_floor(Position log) const;
 
   // `leading` is the end of its own log, if it leads.
@@ -37,7 +41,8 @@ class Startup {
  private:
   Number self_;
   std::array<std::optional<Report>, kMirrors> reports_;
-  std::array<Position, kMirrors> floors_{};
+  std::array<Report, kMirrors> latest_{};
+  Term adopted_ = 0;
   std::optional<Position> target_;
   bool whole_ = false;
 };

@@ -17,4 +17,8 @@ using Tally = std::map<std::string, std::uint64_t>;
 // Gives what went wrong, or nothing.
 std::string search_seed(std::uint64_t seed, Tally& tally, bool trace = false);
 
+// The same, beyond the promise: two disks at once may be lost, or go back past a start, from the very first.
+// Then the stripe may refuse everybody, but no answer may be wrong.
+std::string search_losses(std::uint64_t seed, Tally& tally, bool trace = false);
+
 }  // namespace fablock::detail::server::search

@@ -53,7 +53,7 @@ std::unique_ptr<Host> Stripe::new_host(bool blank) {
 void Stripe::format(Host& host, bool blank) {
   host.disk = MemoryDisk(world_.below(~0ULL));
   Store::create(host.disk, store_options(host), kMinLogBytes, blank_state(kLabel),
-                blank ? std::optional(Fault::Kind::empty) : std::nullopt);
+                blank ? std::optional(Fault::Kind::empty) : std::nullopt, !blank && setup_.was_lone ? 1 : 0);
 }
 
 std::vector<Machine> Stripe::machines() const {
@@ -127,6 +127,14 @@ void Stripe::empty_disk(Number number) {
   format(host(number), true);
 }
 
+void Stripe::put_backup(Number number, std::uint64_t restore) {
+  Host& it = host(number);
+  State state = blank_state(kLabel);
+  state.access.restore = restore;
+  it.disk = MemoryDisk(world_.below(~0ULL));
+  Store::create(it.disk, store_options(it), kMinLogBytes, state, std::nullopt);
+}
+
 void Stripe::damage_disk(Number number) {
   MemoryDisk& disk = host(number).disk;
   const Area area(kLabel, 0);
@@ -146,6 +154,12 @@ void Stripe::replace(Number number) {
   note(text("mirror ", number, " is replaced"));
   replaced_.push_back(std::exchange(hosts_[number], new_host(true)));
   start(number);
+}
+
+void Stripe::restart_replaced(Number number) {
+  std::swap(hosts_[number], replaced_.back());
+  start(number);
+  std::swap(hosts_[number], replaced_.back());
 }
 
 void Stripe::await_progress(const std::string& phase) {

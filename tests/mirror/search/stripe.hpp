@@ -14,7 +14,7 @@ using mirror::Number;
 struct Setup {
   bool memory = false;
   bool one_file = false;  // Only mirror 0 starts with a file.
-  bool was_lone = false;  // And that file was not made for mirrors.
+  bool was_lone = false;  // And that file was not made for mirrors, and has been written to.
   bool trace = false;
   std::size_t cache_bytes = 1 << 20;
   mirror::Tuning tuning{};
@@ -51,12 +51,16 @@ class Stripe {
   void start_all();
   void kill(Number number);
   void cut_power(Number number);
-  // These two are for a mirror that is down.
+  // These are for a mirror that is down.
   void empty_disk(Number number);
+  // A backup that has been restored by its path, under that restore number.
+  void put_backup(Number number, std::uint64_t restore);
   void damage_disk(Number number);
   // Starts an empty one on a new machine, and leaves the old one running.
   void replace(Number number);
   Host& last_replaced() { return *replaced_.back(); }
+  // Starts the one that was last replaced again, as its machine's boot would.
+  void restart_replaced(Number number);
 
   // Runs until every mirror that is up is whole and has applied a new write, and every client has an answer.
   void await_progress(const std::string& phase);

@@ -1,0 +1,56 @@
+#include "server/mirror/census.hpp"
+
+#include <algorithm>
+
+namespace fablock::detail::server::mirror {
+
+bool Census::two_lost() const {
+  return std::ranges::count_if(reports_, &Report::lost) >= 2;  // rule: two lost logs
+}
+
+bool Census::may_lead(Number mirror) const {
+  const Report& its = reports_[mirror];
+  return !two_lost() || its.restoring || its.unfounded;
+}
+
+bool Census::awaits_founding(Number leader) const {
+  return std::ranges::any_of(others(leader), [this](Number other) {
+    return reports_[other].unfounded != 0;  // rule: founding on all three
+  });
+}
+
+bool Census::unused(Number mirror) const {
+  const auto written = [](const Report& report) { return report.written != 0; };
+  return reports_[mirror].unfounded && !written(reports_[mirror]) && std::ranges::any_of(reports_, written);
+}
+
+bool Census::needs_restore() const {
+  return two_lost() && std::ranges::none_of(reports_, [](const Report& report) {
+           return report.standing == Standing::leader || (report.unfounded && report.last.index != 0);
+         });
+}
+
+Number Census::best_of(bool damaged) const {
+  Number best = kNobody;
+  Position most;
+  for (Number mirror = 0; mirror < kMirrors; ++mirror) {
+    const Report& its = reports_[mirror];
+    if ((its.damaged != 0) != damaged || !behind(most, its.remains)) continue;
+    best = mirror;
+    most = its.remains;
+  }
+  return best;
+}
+
+Number Census::best_remains() const {
+  const Number sound = best_of(false), damaged = best_of(true);
+  if (sound == kNobody || damaged == kNobody) return std::min(sound, damaged);
+  return behind(reports_[sound].remains, reports_[damaged].remains) ? damaged : sound;
+}
+
+Number Census::sound_rival() const {
+  const Number sound = best_of(false);
+  return sound == best_remains() ? kNobody : sound;
+}
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,108 @@
+"""Mirrors' files: upgrades, backups and starts that fail."""
+import signal
+import socket
+
+from files import copy
+from known import promised
+from mirrors import Mirrors, unpack
+from scene import FABLOCK, eventually
+from servers import Server
+
+ROWS = "1\n2\n3\n4\n"
+
+
+def test_upgrade_to_mirrors_wipes_stripe(scene):
+    unpack(scene, "format1.tar.xz")
+    mirrors = Mirrors(scene, stripes=2)
+    for stripe in 0, 1:
+        (scene.folder / f"stripe{stripe}").rename(mirrors.files[1 + stripe])
+    mirrors.start(options=["--moved"]).settle()
+    scene.attempt("append", mirrors.url, "c", stdin="migrates the region")
+    for column in "ab":
+        read = scene.attempt("cat", mirrors.url, column)
+        promised(read == (0, ROWS), read)
+
+
+def test_mirrors_of_format_2_open_whole(scene):
+    unpack(scene, "format2.tar.xz")
+    mirrors = Mirrors(scene, stripes=2).start(options=["--moved"]).settle()
+    for column in "ab":
+        scene.fablock("append", mirrors.url, column, stdin="5\n")
+        assert scene.fablock("cat", mirrors.url, column) == ROWS + "5\n"
+
+
+def test_a_mirror_of_format_2_does_not_found_its_stripe_again(scene):
+    unpack(scene, "format2.tar.xz")
+    mirrors = Mirrors(scene, stripes=2)
+    for number in 0, 1:
+        mirrors.files[number].unlink()
+    mirrors.start(options=["--moved"])
+    eventually(lambda: mirrors.said(2).count("fablock restore") >= 2)
+
+
+def test_a_restore_goes_on_from_a_mirror_that_never_saw_a_row(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    mirrors.stop(sign=signal.SIGKILL)
+    for number in 1, 2:
+        mirrors.files[number].unlink()
+    mirrors.start()
+    eventually(lambda: all("fablock restore" in mirrors.said(number) for number in range(3)))
+    scene.fablock("restore", "--above", 100, mirrors.url)
+    assert scene.grant(mirrors.url, "c")[0] > 100
+
+
+def test_old_mirror_undoes_backup_restore(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    backup, given_up = scene.folder / "backup", scene.folder / "given-up"
+    scene.fablock("append", mirrors.url, "c", stdin="saved\n")
+    scene.fablock("backup", mirrors.url, backup)
+
+    def go_back(above):
+        for file in mirrors.files:
+            file.unlink(missing_ok=True)
+        copy(backup, mirrors.files[0])
+        scene.fablock("restore", "--above", above, mirrors.files[0])
+        mirrors.start().settle()
+
+    mirrors.stop()
+    go_back(1000)
+    for _ in range(3):
+        scene.fablock("append", mirrors.url, "c", stdin="given up\n")
+        mirrors.stop()
+        mirrors.start().settle()
+    mirrors.stop()
+    mirrors.files[2].rename(given_up)
+    go_back(2000)
+    scene.fablock("append", mirrors.url, "c", stdin="confirmed\n")
+    mirrors.stop(2)
+    given_up.rename(mirrors.files[2])
+    mirrors.start(2, options=["--moved"])
+    eventually(lambda: mirrors.settled() or any(one.poll() is not None for one in mirrors.processes.values()))
+    read = scene.attempt("cat", mirrors.url, "c")
+    promised(read == (0, "saved\nconfirmed\n"), read)
+
+
+def test_failed_mirror_start_spoils_file(scene):
+    mirrors = Mirrors(scene, stripes=2)
+    region = scene.region("--stripes", 2, name="mirror0")
+    taken = scene.enter_context(socket.create_server(("127.0.0.1", 0)))
+    mirrors.addresses[1][0] = f"127.0.0.1:{taken.getsockname()[1]}"
+    assert mirrors.start(0).processes[0].wait() != 0
+    lone = Server(scene, region, "--stripe", 0)
+    promised(lone.try_start(), lone.said())
+
+
+def test_cluster_retires_old_mirror(scene):
+    region, old = scene.folder / "region", scene.folder / "old"
+
+    def run():
+        return scene.attempt("cluster", region, "--servers", 1, "--peers", 1, "--", "sh", "-c",
+                             'for try in 1 2 3 4 5; do "$0" ls "$FABLOCK_REGION" && exit; done; exit 1', FABLOCK)
+
+    assert run()[0] == 0
+    copy(f"{region}.mirror1", old)
+    for _ in range(3):
+        assert run()[0] == 0
+    copy(old, f"{region}.mirror1")
+    status, said = run()
+    promised(status == 0, said)

@@ -1,0 +1,237 @@
+// First starts, restores and the loss of two disks. Each test has the name of its page in journal/bugs.
+#include "server/core/area.hpp"
+#include "server/core/state_machine.hpp"
+#include "tests/mirror/scenario.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using mirror::Standing;
+using testing::HasSubstr;
+
+class Losses : public Scenario {
+ protected:
+  bool has_log(Number number) { return host(number).up() && host(number).report().last.index != 0; }
+  bool serves(Number number) { return host(number).mirror->status().numbers.serving != 0; }
+
+  void kill_all() {
+    for (Number number = 0; number < kMirrors; ++number) {
+      if (host(number).up()) stripe_->kill(number);
+    }
+  }
+
+  void keep_clients_away() {
+    const std::vector<Machine> machines = stripe_->machines();
+    for (const Machine client : std::span(machines).subspan(kMirrors)) {
+      for (const Machine server : std::span(machines).first(kMirrors)) world_.cut(client, server, 1h);
+    }
+  }
+
+  // The judge throws if a client sees that a write is gone.
+  void expect_closed() {
+    EXPECT_FALSE(writes_within(4s));
+    world_.heal();
+    EXPECT_FALSE(writes_within(4s));
+    EXPECT_THAT(stripe_->refusal(), HasSubstr("fablock restore"));
+  }
+
+  void go_back_to_backup(std::chrono::milliseconds when) {
+    kill_all();
+    stripe_->put_backup(0, std::chrono::nanoseconds(when).count());
+    for (const Number other : {1, 2}) stripe_->empty_disk(other);
+    stripe_->start_all();
+    run_until([&] { return all_whole(); });
+  }
+
+  Address last_page(Number number) {
+    Store& store = host(number).mirror->replica().store();
+    Address last = 0;
+    for (StoredPages page; !(page = store.read_stored(last + kPageBytes, 1)).bytes.empty();)
+      last = page.address;
+    return last;
+  }
+
+  // It stops the mirror cleanly, so that its log cannot mend the page.
+  void damage(Number number, Address page) {
+    bool closed = false;
+    host(number).mirror->stop([&](const Result<>& /*outcome*/) { closed = true; });
+    run_until([&] { return closed; });
+    const Area area(host(number).mirror->replica().store().options().label, 0);
+    stripe_->kill(number);
+    host(number).disk.write_through(area.page_at(page / kPageBytes) + 1000, word::message(std::uint64_t{1}));
+  }
+
+  std::optional<Number> restorer() {
+    for (Number number = 0; number < kMirrors; ++number) {
+      if (host(number).mirror->restorable() != nullptr) return number;
+    }
+    return std::nullopt;
+  }
+};
+
+TEST_F(Losses, FirstLeaderEmptiesAllMirrors) {
+  stripe_.emplace(world_, search::Setup{}).start_all();
+  run_until([&] { return stripe_->leader() && !(has_log(1) && has_log(2)); });
+  const Number wiped = has_log(1) ? 2 : 1, kept = 3 - wiped;
+  stripe_->kill(wiped);
+  for (int look = 0; look < 2000; ++look, world_.run_for(1ms)) ASSERT_TRUE(has_log(kept));
+  stripe_->kill(0);
+  stripe_->empty_disk(0);
+  expect_recovery();
+}
+
+TEST_F(Losses, RestoredBackupCommitsAlone) {
+  world_.latency = 20ms;
+  stripe_.emplace(world_, search::Setup{.one_file = true, .was_lone = true}).put_backup(0, 0);
+  stripe_->start_all();
+  run_until([&] { return serves(0); });
+  const auto stored = [&](Number number) { return host(number).mirror->replica().stored().index; };
+  EXPECT_GE(std::max(stored(1), stored(2)), host(0).mirror->replica().applied());
+}
+
+TEST_F(Losses, OldMirrorUndoesBackupRestore) {
+  stripe_.emplace(world_, search::Setup{});
+  keep_clients_away();
+  go_back_to_backup(1'800'000'000s);
+  for (int restart = 0; restart < 3; ++restart) {
+    kill_all();
+    stripe_->start_all();
+    run_until([&] { return all_whole(); });
+  }
+  const MemoryDisk given_up = host(2).disk;
+  go_back_to_backup(1'800'000'000s + 1ms);
+  expect_recovery();
+  stripe_->kill(2);
+  host(2).disk = given_up;
+  expect_recovery();
+}
+
+TEST_F(Losses, LostMirrorElectsLaggingOne) {
+  begin();
+  cut(0, 2);
+  await_new_writes();
+  for (const Number number : {0, 1}) stripe_->kill(number);
+  for (const Number number : {0, 1}) stripe_->empty_disk(number);
+  stripe_->start_all();
+  expect_closed();
+}
+
+TEST_F(Losses, TwoLostMirrorsDoNotFollowALeaderThatTheyHadReplaced) {
+  begin();
+  host(0).process->pause(1h);
+  time_to_replace(0);
+  await_new_writes();
+  for (const Number number : {1, 2}) stripe_->kill(number);
+  for (const Number number : {1, 2}) stripe_->empty_disk(number);
+  stripe_->start_all();
+  host(0).process->pause(0s);
+  expect_closed();
+}
+
+TEST_F(Losses, IdleFounderServesEmptyStripe) {
+  stripe_.emplace(world_, search::Setup{.one_file = true});
+  keep_clients_away();
+  stripe_->start_all();
+  run_until([&] { return all_whole(); });
+  stripe_->kill(0);
+  world_.heal();
+  await_new_writes();
+  kill_all();
+  for (const Number number : {1, 2}) stripe_->empty_disk(number);
+  stripe_->start_all();
+  expect_closed();
+}
+
+// Mirror 2 has a file of its own, and goes away before it has heard of any leader.
+TEST_F(Losses, UnusedMirrorWipesLostTwo) {
+  stripe_.emplace(world_, search::Setup{}).start_all();
+  const auto started = [&](Number number) { return host(number).report().standing != Standing::starting; };
+  run_until([&] { return started(0) && started(1); });
+  stripe_->kill(2);
+  EXPECT_FALSE(writes_within(4s));
+  EXPECT_THAT(host(0).mirror->status().note, HasSubstr("waits for mirror 2"));
+  kill_all();
+  for (const Number number : {0, 1}) stripe_->empty_disk(number);
+  expect_recovery();
+}
+
+TEST_F(Losses, TwoOldMirrorDisksLoseRows) {
+  begin();
+  kill_all();
+  const std::array old{host(0).disk, host(1).disk};
+  expect_recovery();
+  stripe_->kill(2);
+  await_new_writes();
+  kill_all();
+  for (const Number number : {0, 1}) host(number).disk = old[number];
+  // Starts that the third never hears of must not hide the one that they have forgotten.
+  for (int restart = 0; restart < 3; ++restart) {
+    for (const Number number : {0, 1}) stripe_->start(number);
+    world_.run_for(200ms);
+    kill_all();
+  }
+  stripe_->start_all();
+  expect_closed();
+}
+
+TEST_F(Losses, RestorePrefersDamagedMirror) {
+  begin();
+  keep_clients_away();
+  world_.run_for(1s);
+  for (const Number number : {1, 2}) stripe_->kill(number);
+  damage(0, last_page(0));
+  stripe_->empty_disk(1);
+  stripe_->start(0);
+  run_until([&] { return !has_log(0); });
+  stripe_->start_all();
+  run_until([&] { return restorer().has_value(); });
+  EXPECT_EQ(restorer(), 2U);
+}
+
+TEST_F(Losses, ADamagedMirrorThatIsAheadLeavesTheChoiceToTheOperator) {
+  begin();
+  stripe_->kill(2);
+  await_new_writes();
+  stripe_->kill(1);
+  damage(0, last_page(0));
+  stripe_->empty_disk(1);
+  stripe_->start_all();
+  world_.run_for(4s);
+  EXPECT_EQ(restorer(), std::nullopt);
+  EXPECT_THAT(stripe_->refusal(), HasSubstr("move the other file away"));
+
+  restart_empty(2);
+  run_until([&] { return restorer() == 0U; });
+}
+
+TEST_F(Losses, LeadingMirrorNeverFindsItsDamage) {
+  search::Setup setup;
+  setup.tuning.copy_part_bytes = kPageBytes;
+  begin(setup);
+  keep_clients_away();
+  for (const Number number : {1, 2}) stripe_->kill(number);
+  damage(0, last_page(0));
+  stripe_->start_all();
+  run_until([&] { return serves(0); });
+  run_until([&] { return !has_log(0); });
+  expect_recovery();
+}
+
+TEST_F(Losses, OldMachineOustsMovedMirror) {
+  for (int trial = 0; trial < 8; ++trial) {
+    World world(trial);
+    Stripe stripe(world, {});
+    stripe.start_all();
+    stripe.await_progress("at first");
+    stripe.kill(2);
+    stripe.replace(2);
+    stripe.await_progress("after the move");
+    stripe.restart_replaced(2);
+    world.run_for(1s);
+    EXPECT_EQ(stripe.last_replaced().report().standing, Standing::stopped) << trial;
+    EXPECT_TRUE(stripe.host(2).whole()) << trial;
+  }
+}
+
+}  // namespace
+}  // namespace fablock::detail::server::search
