@@ -1,0 +1,17 @@
+# remounted-disk-repeats-epochs
+
+State: partly fixed.
+
+Found by a model that read the manuals of what the code uses.
+
+**How it showed.** A disk dropped out and was mounted again with no restart. By path and under `--memory`, rows were gone and epochs were granted again.
+
+**Cause.** The page cache was taken to last as long as the boot.
+
+**Fix.** The second mark outranks what the disk kept ([the rule](../latest-copy.md)). A peer that is still running also [hears the disk's error](../write-back-errors.md).
+
+**Test.** `test_remounted_disk_repeats_epochs` in `tests/bugs/test_failing_disks.py`.
+
+**Cost.** As for the rule.
+
+**What is left.** By path it shows only if the disk lost a visit: [the limits](../latest-copy.md#what-cannot-be-fixed).

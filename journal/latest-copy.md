@@ -1,0 +1,61 @@
+# Which copy is the latest
+
+Five things used to answer a part of that question: the boot stamp, a mark of visits, a lone server's mark of its last entry, the restores' notes,
+and mirrors' reports. Each took "I cannot tell" for "it is the latest". A mark counted only if it was there, readable and of the same pool id;
+mirrors had none; and all of it lay on the disk that it was meant to watch. Twelve bugs came of that. Mended one at a time they pull apart: to refuse a mark of
+another pool catches [a file that was set aside](bugs/set-aside-file-lowers-epochs.md), and refuses every restored backup, which has a new id.
+
+## The rule
+
+It is at the top of `src/fabric/file/latest.hpp`. A file has a rank, (restore number, count). Marks remember the highest rank that has been used under
+the file's name, whatever its pool. The file is the latest if no mark outranks it and the mark that it says it has is there.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| What a server counts | Its last index, as before. A mirror's can fall, when a leader overwrites its log | The number of its log's next block, which only grows and needed no new field |
+| How "old" is remembered | A count one ahead, which [the file caught up with](bugs/restart-forgets-old-disk.md). A flag, which needs a rule for clearing it | The highest count. Only a new restore number outranks it, and a restore takes one |
+| When a missing mark is a fault | Whenever the file has been used. That refuses a renamed file, and one that a container mounts by itself, both of which worked | The file records *where* it made its mark: a hash of its own identity, its folder's and its name. Missing there is a fault. Elsewhere it starts a new one. Files of format 2 have recorded nothing, which is all the migration they need |
+| The second mark's name | The path. Three mirrors with one home over NFS and the same path would accuse each other. The path and the folder's identity: machines that are cloned from one image share that too. The file's identity alone: a trial restore of a btrfs snapshot would outrank the original | The path, and the hash above |
+| Whether the second mark may vouch for a missing first | It is one user's, so it may be far behind | It only accuses. So it can be missing, damaged or unwritable with no effect on ordinary work |
+| Clearing second marks away | When the path is gone. A disk that is not mounted looks the same, and that is when the mark is needed | When the file and its first mark are gone, and the nearest folder is still on the device that they were on |
+| The step of a new restore number | One second, so that mirrors could count eras by it. A few quick restores then run ahead of the clock, and outrank a backup that is restored in another folder a moment later | The date, and at least 1 ms above every mark of that name |
+
+The clock decides nothing about safety. If it is behind, a copy that was restored elsewhere is refused, and a restore in place goes above the marks. If it is ahead,
+a copy can get a high number with low epochs, so the mark also has the highest floor that its place has had, and a newer file with no higher floor is refused.
+
+## Counting each write
+
+By path the count rose twice a second, and [a copy made in between](bugs/recent-copy-repeats-epochs.md) passed. A shorter period only shrinks that. The first mark is now mapped, and each write
+that lands is counted in the file and then in the mark, in one of 63 lines by seat. Three things needed care:
+
+- The peers of a replaced file count on in the mark for up to 250 ms, and would make the new file look old. Each count has a tag of its file, and only like tags are compared.
+- A peer that writes to a copy which was put under it brings the copy's count back up to the mark's. So it reads the mark's first, and condemns the file if its own is not above.
+- The second mark is never mapped. A fault on a full or hung home disk would kill or stall a heartbeat of a region in `/dev/shm`. For the same reason such a region's peers write it only as they join and close.
+
+## Cost
+
+From Python, the best of 60 rounds, twice, on a machine with a load of 37 to 60:
+
+| An append, in µs | Before | After |
+|---|---|---|
+| Shim, `free` profile | 1.90, 1.92 | 2.06, 2.10 |
+| `direct`, in a file | 3.69, 3.91 | 3.82, 4.00 |
+| A lone server with `--memory`, loopback | 59.8, 58.0 | 59.6, 60.3 |
+
+Opening a table took 4 to 8 ms either way, which is the noise. A mirror now writes two marks at each flush, unsynced. The first client's write after a server starts waits for one more sync.
+A user who cannot write the first mark is refused, and so is a file whose mark was deleted in place.
+
+## What cannot be fixed
+
+Take a run A that stops cleanly in state S, where S is everything that the next start can read: the file, its marks, the state folder, the other mirrors, and the memory of every client that will connect.
+Take a run B that passes through S, goes on to confirm a write, and is then put back to S. The next start reads the same in both. It must serve after A, or no restart would work. So it serves after B, without the write.
+Only a witness that did not go back can tell, and no rule can make one exist. A clock is none: A may have been stopped for as long as B ran.
+
+What lies short of that, and is still not noticed:
+
+- No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
+- By path, the second mark has visits and not writes. A snapshot, or a disk that drops out, hides the writes since the last visit if every peer then dies: at most a second's.
+- By path, a disk that drops out in the middle of a write-back, after every peer has died, may have kept the page of counts and lost others. Only a checksum of every page would show that, which is what a word server is for.
+  Comparing mount ids would catch it, and would refuse every container that is restarted after a crash.
+- An older copy that is written over a file, which is then renamed without its mark.
+- An unused copy, as a new file in a new folder, that is served as one stripe among used ones. It is what a first start looks like.
