@@ -3,13 +3,11 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <thread>
 #include <utility>
@@ -17,12 +15,12 @@
 #include "platform/exit_watch.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork_watch.hpp"
-#include "platform/hash.hpp"
 #include "platform/interruption.hpp"
 #include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/no_cancel.hpp"
 #include "platform/tasks.hpp"
+#include "platform/this_process.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -55,21 +53,6 @@ class Thread : public Activity {
  private:
   std::thread thread_;
 };
-
-std::string read_boot() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  return boot;
-}
-
-// Process numbers are comparable within one boot and one PID namespace. A fork handler calls this, so after
-// the first time it must do only what is async-signal-safe.
-ProcessId identify_process() {
-  static const std::string& boot = *new std::string(read_boot());
-  struct stat space {};
-  stat("/proc/self/ns/pid", &space);
-  return {hash(std::span(boot), space.st_ino), static_cast<std::uint32_t>(getpid())};
-}
 
 }  // namespace
 
@@ -183,14 +166,7 @@ std::unique_ptr<Activity> SystemPlatform::watch_forks(const std::function<void()
   return start_fork_watch(before, after);
 }
 
-ProcessId SystemPlatform::process() {
-  static ProcessId current = [] {
-    const ProcessId first = identify_process();
-    pthread_atfork(nullptr, nullptr, [] { current = identify_process(); });
-    return first;
-  }();
-  return current;
-}
+ProcessId SystemPlatform::process() { return ThisProcess::id(); }
 
 std::string SystemPlatform::host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -202,15 +178,6 @@ std::uint64_t SystemPlatform::random() {
   std::uint64_t value = 0;
   if (getentropy(&value, sizeof value) != 0) fail_errno("getentropy");
   return value;
-}
-
-std::uint64_t this_boot() {
-  static const std::uint64_t known = [] {
-    const std::string boot = read_boot();
-    if (boot.empty()) fail(Errc::system, "cannot read the boot id from /proc");
-    return hash(std::span(boot)) | 1;
-  }();
-  return known;
 }
 
 Platform& system_platform() {

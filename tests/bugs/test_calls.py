@@ -1,5 +1,6 @@
 """Guards, handles and the end of a process."""
 import os
+import signal
 import time
 
 from known import promised
@@ -36,6 +37,39 @@ def test_inherited_receipts_close_childs_file(scene):
         os.wait()
     """, scene.region())
     promised((ending := daemon.finish()) == (0, "still open\n"), ending)
+
+
+def test_direct_cloned_child_writes_late(scene):
+    """A revoker kills the process that the seat names, so that must be the child and not its parent."""
+    region = scene.region("--fabric", "direct")
+    parent = scene.python("""
+        import ctypes
+        if ctypes.PyDLL(None)._Fork() == 0:
+            guard = fablock.Table(sys.argv[1]).lock("job")
+            print(os.getpid())
+            input()
+        print("the child ended by", os.wait()[1])
+    """, region)
+    child = int(parent.hear())
+    holder = scene.domain(region, "job")["holder"]
+    promised(holder["pid"] == child, f"{holder} is not process {child}")
+    scene.fablock("revoke", region, holder["seat"])
+    parent.expect(f"the child ended by {signal.SIGKILL:d}")
+
+
+def test_a_cloned_child_cannot_use_its_parents_guard(scene):
+    parent = scene.python("""
+        import ctypes
+        guard = fablock.Table(sys.argv[1]).lock("job")
+        if ctypes.PyDLL(None)._Fork() == 0:
+            try:
+                guard.write(0, b"child")
+            except fablock.Error as error:
+                print(type(error).__name__)
+            os._exit(0)
+        os.wait()
+    """, scene.region())
+    assert parent.finish() == (0, "Forked\n")
 
 
 def test_moved_guard_rows_land_late(scene):

@@ -191,9 +191,6 @@ PoolFile::Fate PoolFile::look_for_file() const {
   return written_back() || !joined_ ? Fate::present : Fate::unsaved;
 }
 
-std::atomic<std::uint32_t> ForkCheck::forks{0};
-const int ForkCheck::kHandler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-
 void ForkCheck::refuse() { fail(Errc::forked, "this handle belongs to the parent process"); }
 
 }  // namespace fablock::detail

@@ -6,13 +6,14 @@
 #include "fabric/file/revocation_word.hpp"
 #include "fabric/file/use_lock.hpp"
 #include "fabric/file/visits.hpp"
+#include "platform/this_process.hpp"
 
 namespace fablock::detail {
 
 // Made by a fabric, so that it can refuse to work in a forked child.
 class ForkCheck {
  public:
-  bool forked() const { return forks.load(std::memory_order_relaxed) != forks_before_; }
+  bool forked() const { return ThisProcess::generation() != generation_; }
   void require_same_process() const {
     if (forked()) [[unlikely]] {
       refuse();
@@ -22,10 +23,7 @@ class ForkCheck {
  private:
   [[noreturn]] static void refuse();
 
-  static std::atomic<std::uint32_t> forks;  // Between the first process and this one.
-  static const int kHandler;
-
-  std::uint32_t forks_before_ = forks;
+  std::uint32_t generation_ = ThisProcess::generation();
 };
 
 class PoolFile {

@@ -1,0 +1,61 @@
+#include "platform/this_process.hpp"
+
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "platform/fail.hpp"
+#include "platform/hash.hpp"
+#include "platform/system.hpp"
+
+namespace fablock::detail {
+namespace {
+
+const std::string& boot_id() {
+  static const std::string& known = *[] {
+    auto* const boot = new std::string;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> *boot;
+    return boot;
+  }();
+  return known;
+}
+
+constinit std::atomic<std::uint32_t> generations{0};
+
+}  // namespace
+
+ThisProcess::Page* ThisProcess::map_page() {
+  void* const memory =
+      mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED || madvise(memory, sizeof(Page), MADV_WIPEONFORK) != 0)
+    fail_errno("cannot map a page that a child does not inherit");
+  // A child of fork() looks at once, since it may go on to lose sight of /proc.
+  pthread_atfork(nullptr, nullptr, [] {
+    page_.load()->generation = 0;
+    find_out();
+  });
+  return page_ = new (memory) Page{};
+}
+
+// After the first time it does only what is async-signal-safe. Threads that race store the same.
+const ThisProcess::Page& ThisProcess::find_out() {
+  static Page& page = *map_page();
+  // Process numbers are comparable within one boot and one PID namespace.
+  struct stat space {};
+  stat("/proc/self/ns/pid", &space);
+  page.kernel = hash(std::span(boot_id()), space.st_ino);
+  page.number = static_cast<std::uint32_t>(getpid());
+  std::uint32_t unknown = 0;
+  page.generation.compare_exchange_strong(unknown, ++generations);
+  return page;
+}
+
+std::uint64_t this_boot() {
+  if (boot_id().empty()) fail(Errc::system, "cannot read the boot id from /proc");
+  return hash(std::span(boot_id())) | 1;
+}
+
+}  // namespace fablock::detail
