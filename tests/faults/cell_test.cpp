@@ -117,7 +117,8 @@ TEST_F(CellTest, FlippedBitDropsCommittedRow) {
       Cell cell(kAddress, kSalt);
       const auto result = detail::attempt([&] { return cell.read(memory()); });
       if (bit % 64 < 56) {
-        ASSERT_THAT(result, FailsWith(Errc::corrupt)) << bit;
+        // The half that is not current has only 16 bits of checksum.
+        ASSERT_TRUE(result.is(Errc::corrupt) || *result == payload(number)) << bit;
       } else {
         ASSERT_TRUE(result.value() == payload(number) && !cell.torn() && cell.has_a_stray_tag()) << bit;
       }

@@ -57,7 +57,7 @@ class Trio : public Cluster {
   // Damages a tag, so that the cell's last write looks unfinished.
   void turn_back(Address cell) {
     detail::Line line = detail::read_line(world.memory(), cell);
-    line[0] -= 2ULL << 56;
+    line[0] -= 6ULL << 56;  // A record survives the flip of one bit, which 2 could be.
     detail::write_line(world.memory(), cell, line);
   }
   bool granted_to(const Peer& peer) { return record().owned && record().seat == peer.seat(); }
