@@ -125,14 +125,21 @@ bool HandoverLock::first_try() {
 }
 
 // Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
+//
+// Such calls can spoil each other's claims and repairs. Each gives up only for a rival that it sees after it
+// has withdrawn. That rival will look later and no longer see it, so the last of them goes on until it is
+// inside.
 bool HandoverLock::last_try() {
   withdraw();
-  if (poll_twice() && try_enter()) return true;
-  withdraw();
-  // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
-  // [brief-repair]
-  Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
-  if (stuck() && repair(brief) && poll() && try_enter()) return true;
+  for (int round = 0; round < Tuning::kRoundsOfALastTry; ++round) {
+    if (poll_twice() && try_enter()) return true;
+    withdraw();
+    if (accounted_for(view_, record_, attempt_.obstacle)) break;
+    // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
+    // [brief-repair]
+    Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
+    if (view_.read_record() == record_) repair(brief);
+  }
   view_.mark("lock.gave_up");
   return false;
 }

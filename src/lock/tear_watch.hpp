@@ -14,6 +14,7 @@ namespace fablock::detail {
 class TearWatch {
  public:
   // `version` tells one torn value from another. Sightings are counted, so a pause of the caller is one.
+  // Any revocation may be the writer's, which a repair is about to answer, so the count then starts again.
   bool lasted(const Member& member, std::uint64_t version) {
     if (std::exchange(version_, version) != version) sightings_ = 0;
     const Time now = member.platform.now();
@@ -22,6 +23,9 @@ class TearWatch {
       if (++sightings_ > kSightings) leases_outlasted_ = sightings_ * gap > 2 * member.longest_lease();
       last_sighting_ = now;
     }
+    const std::uint64_t revoked =
+        member.roster.lives_revoked();  // After the leases, which leave out the dead.
+    if (std::exchange(lives_revoked_, revoked) != revoked) sightings_ = 1;
     return sightings_ > kSightings && leases_outlasted_;
   }
   // That value has been read whole, so the next tear of it is another write's.
@@ -34,6 +38,7 @@ class TearWatch {
   static constexpr std::chrono::milliseconds kShortestGap{50};
 
   std::uint64_t version_ = 0;
+  std::uint64_t lives_revoked_ = 0;
   Time last_sighting_{};
   unsigned sightings_ = 0;
   bool leases_outlasted_ = false;

@@ -39,6 +39,8 @@ class Tuning {
   static constexpr int kClaimersQuestions = 3;
   // Past this many dead seats, their slots are read only where the hints show no dead holder.
   static constexpr std::size_t kFewDead = 8;
+  // A round that leaves a caller with no rival in sight and no lock is rare, unless the domain is damaged.
+  static constexpr int kRoundsOfALastTry = 16;
   // What the other repairers need to see a lower flag and give way.
   Duration brief_repair(std::uint32_t peers) const {
     return 8 * costs_.access + 2 * peers * costs_.next_line;
