@@ -20,6 +20,7 @@ inherit it, and those that started earlier do not. The functions of `aio` are no
 Otherwise `wait_for(aio.flush(table))` would flush as a stranger, and could miss a loss that a neighbour had been told of.
 
 A guard from a blocking call stays with the thread. Nothing marks where its section ends unless it is used in a `with`, and fencing too many tasks is the safe mistake.
+The same goes for a block whose task has ended inside it, as `wait_for(helper())` does if the helper enters `aio.lock` on its parent's `AsyncExitStack`.
 
 A task is recognised by its context object, and not by `asyncio.current_task()`. That is Python code before 3.12, and a KeyboardInterrupt inside it could come between
 the start of an unlock and the unlock.

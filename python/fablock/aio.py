@@ -8,8 +8,8 @@ from __future__ import annotations
 
 import asyncio
 import sys
-from collections.abc import AsyncIterator, Coroutine, Iterable
-from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager, suppress
 from typing import Any
 
 from fablock import _native
@@ -115,13 +115,31 @@ async def _result_of(errand: Errand, block: Block | None = None) -> tuple[Guard,
             errand.discard()
 
 
+@contextmanager
+def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | None) -> Iterator[None]:
+    """If the task ends inside its block, it has locked for some other task. So then they are all fenced."""
+    def inherit(_: object) -> None:
+        _native.fence_thread(guards)
+
+    if task is not None:
+        task.add_done_callback(inherit)
+    try:
+        yield
+    finally:
+        if task is not None:
+            task.remove_done_callback(inherit)
+
+
 @asynccontextmanager
-async def _holding(caller: Caller, block: Block, domains: list[Domain]) -> AsyncIterator[tuple[Guard, ...]]:
+async def _holding(
+    caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain]
+) -> AsyncIterator[tuple[Guard, ...]]:
     block.enter()
     with listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block)
         try:
-            yield guards
+            with _inherited_by_thread(guards, task):
+                yield guards
         except BaseException:
             with suppress(Error):  # It must not hide the block's own exception.
                 await _result_of(_native.unlocking(caller, guards, True))
@@ -131,9 +149,11 @@ async def _holding(caller: Caller, block: Block, domains: list[Domain]) -> Async
 
 def lock_all(domains: Iterable[Domain]) -> AbstractAsyncContextManager[tuple[Guard, ...]]:
     """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
-    caller, block = Caller(), Block()
+    caller, task, block = Caller(), None, Block()
+    with suppress(RuntimeError):  # With no loop the caller is the thread.
+        task = asyncio.current_task()
     block.enter()
-    return _holding(caller, block, list(domains))
+    return _holding(caller, task, block, list(domains))
 
 
 @asynccontextmanager

@@ -134,6 +134,11 @@ Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty)
   });
 }
 
+// With no Acting, the caller is the thread.
+void fence_thread(const py::tuple& guards) {
+  for (const py::handle guard : guards) detail::Access::use(guard.cast<SharedGuard&>().get());
+}
+
 // The first look is made here, so that no flush that ends before the errand starts can hide a loss.
 Owned flushing(const SharedCaller& caller, const Table& table) {
   const Acting acting(caller);
@@ -169,6 +174,7 @@ void bind_errand(py::module_& module) {
       .def("discard", &Errand::discard);
   module.def("locking", locking);
   module.def("unlocking", unlocking);
+  module.def("fence_thread", fence_thread);
   module.def("flushing", flushing);
   module.def("waiting", waiting<DatasetReader>);
   module.def("waiting", waiting<Dataset>);

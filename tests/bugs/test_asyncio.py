@@ -93,6 +93,25 @@ def test_a_blocking_guard_fences_every_task_of_its_thread(scene, region, table):
     assert len(column.read()) == 0
 
 
+def test_a_guard_that_outlives_its_task_fences_every_task_of_its_thread(scene, region, table):
+    column = table.column("events")
+
+    async def take_office(stack):
+        await stack.enter_async_context(aio.lock(table.domain("leader")))
+
+    async def lead():
+        async with contextlib.AsyncExitStack() as stack:
+            await asyncio.wait([asyncio.ensure_future(take_office(stack))])
+            scene.fablock("revoke", region, table.identity.seat)
+            for _ in range(3):
+                assert await outcome(aio.append(column, b"late")) is fablock.Revoked
+
+    assert run(outcome(lead())) is fablock.Revoked
+    with contextlib.suppress(fablock.Revoked):
+        table.flush()
+    assert len(column.read()) == 0
+
+
 def test_aio_guard_fails_other_tasks(scene, region, table, other):
     column, revoked = table.column("clicks"), asyncio.Event()
 
@@ -111,6 +130,25 @@ def test_aio_guard_fails_other_tasks(scene, region, table, other):
         return outcomes
 
     promised(fablock.Revoked not in run(main()), "a task that held nothing had its rows refused")
+
+
+def test_flush_confirms_lost_rows(table):
+    column = table.column("small", 4096)
+
+    async def main():
+        await aio.append(column, bytes(3000))
+        await outcome(aio.append(column, bytes(3000)))
+        neighbours = await asyncio.ensure_future(outcome_of_own_flush())
+        cancelled = await started(aio.flush(table))
+        await cancel(cancelled)
+        return [neighbours, *[await outcome(asyncio.wait_for(aio.flush(table), PATIENCE)) for _ in range(2)]]
+
+    async def outcome_of_own_flush():
+        return await outcome(aio.flush(table))
+
+    neighbours, first, second = run(main())
+    assert neighbours is fablock.errors.ColumnFull and second is None
+    promised(first is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
 
 
 def test_timed_out_awaits_use_up_descriptors(table, other):
