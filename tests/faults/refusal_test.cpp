@@ -12,6 +12,7 @@ TEST(Refusals, TryLockRefusesEverybody) {
     const std::vector<Peer*> peers = cluster.join_many(2 + seed % 3);
     for (int round = 0; round < 10; ++round) {
       std::vector<Asking> tries;
+      tries.reserve(peers.size());
       for (Peer* peer : peers) {
         tries.push_back(peer->process.async([peer, lag = Duration(cluster.world.random(3000))] {
           peer->process.sleep_for(lag);
@@ -19,6 +20,7 @@ TEST(Refusals, TryLockRefusesEverybody) {
         }));
       }
       std::vector<Result<Guard>> answers;
+      answers.reserve(tries.size());
       for (Asking& asking : tries) answers.push_back(asking.get());
       ASSERT_EQ(std::ranges::count_if(answers, [](const auto& answer) { return bool(answer); }), 1);
     }
