@@ -97,13 +97,18 @@ ExtentAllocator::Node ExtentAllocator::find_gap(std::uint64_t pages) {
   return alike;
 }
 
-Address ExtentAllocator::take(Node host, std::uint64_t pages) { return place(take_index(), host, pages); }
+Address ExtentAllocator::take(Node host, std::uint64_t pages) {
+  const Address address = links(host).gap_address;
+  insert(take_index(), host, address, pages);
+  return address;
+}
 
 std::uint64_t ExtentAllocator::gap_pages(Node node) { return links(node).gap_pages; }
 
-Address ExtentAllocator::place(Node node, Node host, std::uint64_t pages) {
-  const Address address = links(host).gap_address;
-  insert(node, host, address, pages);
+Address ExtentAllocator::place_offers(Node host, std::uint64_t pages) {
+  const std::uint64_t skipped = host == kOrigin ? 0 : gap_pages(host) - pages;
+  const Address address = links(host).gap_address + skipped * Layout::kPageBytes;
+  insert(kOffers, host, address, pages);
   return address;
 }
 

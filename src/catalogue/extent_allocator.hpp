@@ -29,9 +29,13 @@ class ExtentAllocator {
   Node find_gap(std::uint64_t pages);
   // Gives next_index() the start of that gap, and returns its address.
   Address take(Node host, std::uint64_t pages);
-  // The same for any node.
-  Address place(Node node, Node host, std::uint64_t pages);
+  // The same for kOffers. They take the end of a gap that follows a domain, which can then still grow.
+  Address place_offers(Node host, std::uint64_t pages);
   std::uint64_t gap_pages(Node node);
+  // What place_offers() has left of their gap.
+  std::uint64_t pages_beside_offers() {
+    return std::max(gap_pages(kOffers), gap_pages(links(kOffers).before));
+  }
   void give_back(const DomainEntry& entry);
   // Gives the domain that many pages in place of its own, and returns their address. They start where its own
   // do, if they may and can, and otherwise overlap none of them. Empty if there is no room.

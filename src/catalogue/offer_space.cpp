@@ -139,12 +139,13 @@ void reserve_offer_space(Fabric& fabric, const Layout& layout) {
         done ? ExtentAllocator::kOffers : allocator.find_gap(pages_for(gap_needed_for_offers(layout)));
     if (host == 0) return;
     if (!done) hosts[stripe] = host;
-    share = std::min(share, share_after_offers(layout, allocator.gap_pages(host) + (done ? pages : 0)));
+    const std::uint64_t gap = done ? allocator.pages_beside_offers() + pages : allocator.gap_pages(host);
+    share = std::min(share, share_after_offers(layout, gap));
   }
   if (share == 0) return;
 
   for (const auto& [stripe, host] : hosts) {
-    const Address address = ExtentAllocator(change, stripe).place(ExtentAllocator::kOffers, host, pages);
+    const Address address = ExtentAllocator(change, stripe).place_offers(host, pages);
     const Address line = offers_line(layout, stripe);
     change.put_line(line, {pages_in(layout, line).encode(address / Layout::kPageBytes)});
   }

@@ -9,6 +9,21 @@
 
 namespace fablock {
 namespace detail {
+namespace {
+
+// Whether the last dropped row is still there, and nothing else can settle its token. Format 1 left such
+// rows. They wait for the next truncation.
+bool settles_tokens(const Ring& ring, const Bounds& bounds) {
+  if (bounds.head == ring.entry.origin) return false;
+  std::array<std::byte, kLineBytes> last;
+  ring.read(bounds.head - 1, last);
+  const std::uint64_t lines = frame_lines(decode_trailer(last).size);
+  if (lines > bounds.head - ring.entry.origin) return false;
+  const auto header = read_header(ring, bounds.head - lines);
+  return header && !end_of_hold(ring, ring.read_head_line(), header->epoch, bounds.tail).sure;
+}
+
+}  // namespace
 
 Holding& holding_of(const Guard& guard) {
   Holding* const holding = Access::use(guard);
@@ -63,7 +78,7 @@ void Owner::note_cut() {
     const HeadLine line = ring.read_head_line();
     log_cut(ring, line, {grant().epoch, tail()});
     const Position head = ring.read_head();
-    if (line.erasing || head > line.head) drop_and_erase(head);
+    if (head > line.head || (line.erasing && !settles_tokens(ring, {head, tail()}))) drop_and_erase(head);
   });
   if (!noted.is(Errc::corrupt)) noted.value();
 }

@@ -3,6 +3,7 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
+#include "lock/slot.hpp"
 #include "migrate/steps.hpp"
 
 namespace fablock::detail {
@@ -17,6 +18,7 @@ struct OldState {
   DomainIndex next = 0;
   std::uint64_t generation = 0;
 
+  bool operator==(const OldState&) const = default;
   static void fields(auto& self, auto&& field) {
     field(self.live, 1);
     field(self.next, kIndexBits);
@@ -47,11 +49,12 @@ DomainIndex old_highest_index(Change& change) {
 // A checked word is never this small, so a line that was half converted can be told apart word by word.
 bool is_bare(std::uint64_t word) { return word <= low_bits(kPositionBits); }
 
+// Version 1 erased no dropped row, and logged no cut.
 void convert_column(Change& change, const DomainEntry& entry, Epoch horizon) {
   const Layout& layout = change.layout();
   Line& head = change.edit_line(head_line(layout, entry.index));
   const std::uint64_t old_head = head[0];
-  head = encode_head_line(layout, entry, {.head = old_head, .erasing = true, .horizon = horizon});
+  head = encode_head_line(layout, entry, {.head = old_head, .erasing = old_head != 0, .horizon = horizon});
   if (!is_bare(old_head)) head[0] = old_head;
 
   Line& deliveries = change.edit_line(delivery_line(layout, entry.index));
@@ -62,22 +65,69 @@ void convert_column(Change& change, const DomainEntry& entry, Epoch horizon) {
   put_fingerprint(layout, entry, deliveries);
 }
 
-Epoch last_epoch(Change& change, DomainIndex index, Epoch if_damaged) {
+std::optional<Record> record_if_intact(Change& change, DomainIndex index) {
   const Address address = change.layout().domain(index).record();
   Cell cell(address, change.layout().salt());
-  const Result<Epoch> epoch = attempt([&] {
+  const Result<Record> record = attempt([&] {
     auto bits = cell.look_at(change.line(address));
     while (!bits) bits = cell.look_at(change.line(address));
-    return unpack<Record>(*bits).epoch;
+    return unpack<Record>(*bits);
   });
-  return epoch.is(Errc::corrupt) ? if_damaged : *epoch;
+  return record.is(Errc::corrupt) ? std::nullopt : std::optional(*record);
+}
+
+// Whether its last holder has finished, and left it clean.
+bool is_at_rest(Change& change, DomainIndex index) {
+  const Layout& layout = change.layout();
+  const std::optional<Record> record = record_if_intact(change, index);
+  if (!record || record->owned || record->dirty) return false;
+  change.fabric().invalidate(layout.domain(index).slot(0), layout.seats() * kLineBytes);
+  change.fabric().fence();
+  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+    const Result<Slot> slot = attempt([&] { return load_slot(change.fabric(), layout, index, seat, 0); });
+    if (slot.is(Errc::corrupt) || slot->may_hold(seat, *record) || slot->reports_death(*record)) return false;
+  }
+  return true;
+}
+
+// In either format, a bucket's word starts with the first index of its chain.
+bool is_chained(Change& change, DomainIndex index, DomainIndex highest) {
+  for (DomainIndex other = 1; other <= highest; ++other) {
+    if (const OldState state = old_state(change, other); state.live && state.next == index) return true;
+  }
+  for (std::size_t line = 0; line < change.layout().bucket_lines(); ++line) {
+    for (const std::uint64_t word : change.line(change.layout().bucket(line))) {
+      if ((word & low_bits(kIndexBits)) == index) return true;
+    }
+  }
+  return false;
+}
+
+// A bare state has no check, but the name, the record's stamp and the chains can contradict it.
+OldState true_state(Change& change, DomainIndex index, DomainIndex highest) {
+  const Layout& layout = change.layout();
+  OldState state = old_state(change, index);
+  const auto name_for = [&](std::uint64_t generation) {
+    return decode_name(layout, index, generation, change.line(name_line(layout, index)));
+  };
+  std::optional<DomainEntry> entry = name_for(state.generation);
+  for (unsigned bit = 0; state.live && !entry && bit < kGenerationBits; ++bit)
+    entry = name_for(state.generation ^ std::uint64_t{1} << bit);
+  const std::optional<Record> record = record_if_intact(change, index);
+  if (!entry || !record) return state;
+  state.generation = entry->generation;
+  if (record->cargo.stamp == entry->vacant_stamp()) state.live = false;
+  // A deleter that died leaves the stamp as it was, and may leave the chain so too.
+  if (!state.live && record->cargo.stamp == entry->stamp()) {
+    state.live = is_at_rest(change, index) ||
+                 (is_at_rest(change, kCatalogueIndex) && is_chained(change, index, highest));
+  }
+  return state;
 }
 
 }  // namespace
 
 void migrate_catalogue(Fabric& fabric, const Layout& layout) {
-  constexpr Epoch kEpochsInDoubt =
-      2;  // A holder may have the next epoch, and a torn record may hide one more.
   Change change(fabric, layout);
   const DomainIndex highest = old_highest_index(change);
   change.prefetch_entries(highest);
@@ -90,17 +140,20 @@ void migrate_catalogue(Fabric& fabric, const Layout& layout) {
   // A deleter may have died before it raised the floor. The domain's epochs are then still in its record.
   Root root{.epoch_floor = change.line(kOldRootLine)[0] & low_bits(kEpochBits), .version = 1};
   for (DomainIndex index = 1; index <= highest; ++index) {
-    const OldState state = old_state(change, index);
-    const std::optional<DomainEntry> entry = old_name(change, index);
+    const OldState state = true_state(change, index, highest);
+    const auto entry = decode_name(layout, index, state.generation, change.line(name_line(layout, index)));
+    const std::optional<Record> record = record_if_intact(change, index);
+    const bool intact = state == old_state(change, index);
     Line& line = change.edit_line(state_line(layout, index));
-    put_state(layout, index, {.live = state.live, .generation = state.generation}, line);
+    // With no state, `check` names the entry, and a restore goes by the stamp.
+    if (intact) put_state(layout, index, {.live = state.live, .generation = state.generation}, line);
     put_link(layout, index, {.bucket = bucket_count(layout)}, line);
-    if (!state.live) root.epoch_floor = std::max(root.epoch_floor, last_epoch(change, index, 0));
+    if (!state.live && record) root.epoch_floor = std::max(root.epoch_floor, record->epoch);
     if (!state.live || !entry) continue;
     put_origin(layout, *entry, line);
-    convert_column(
-        change, *entry,
-        std::min(last_epoch(change, index, low_bits(kEpochBits)) + kEpochsInDoubt + 1, low_bits(kEpochBits)));
+    // A hold that the record does not show has yet to be repaired, which logs its cut.
+    convert_column(change, *entry,
+                   record ? std::min(record->epoch + 1, low_bits(kEpochBits)) : low_bits(kEpochBits));
   }
   change.write();
   post_no_offer_space(fabric, layout);

@@ -67,13 +67,19 @@ void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from) {
 
 class Migration {
  public:
-  Migration(Platform& platform, Pool& pool, const Occupant& me, Time deadline)
+  Migration(Platform& platform, Pool& pool, const Occupant& me, std::chrono::milliseconds lease,
+            Time deadline)
       : platform_(platform),
         pool_(pool),
         deadline_(deadline),
         observer_(pool.observe()),
         layout_(read_header(*observer_, pool.spec()).layout),
-        applicant_{.platform = platform, .pool = pool, .layout = layout_, .who = me, .migrator = true},
+        applicant_{.platform = platform,
+                   .pool = pool,
+                   .layout = layout_,
+                   .who = me,
+                   .lease = lease,
+                   .migrator = true},
         evictor_(platform, pool, layout_, *observer_, me) {}
 
   void run() {
@@ -189,8 +195,9 @@ class Migration {
 
 }  // namespace
 
-void migrate(Platform& platform, Pool& pool, const Occupant& me, Time deadline) {
-  Migration(platform, pool, me, deadline).run();
+void migrate(Platform& platform, Pool& pool, const Occupant& me, std::chrono::milliseconds lease,
+             Time deadline) {
+  Migration(platform, pool, me, lease, deadline).run();
 }
 
 void migrate_alone(Pool& pool) {

@@ -7,8 +7,9 @@ namespace fablock::detail {
 
 // Returns once the region has the current format, whether this call or another's did the work. It revokes old
 // peers that are dead, and fails with Errc::bad_region, naming one, if any is alive. It waits for a silent
-// peer, an unconfirmed fence or another migrator only until `deadline`.
-void migrate(Platform& platform, Pool& pool, const Occupant& me, Time deadline);
+// peer, an unconfirmed fence or another migrator only until `deadline`. The migrator has the peer's `lease`.
+void migrate(Platform& platform, Pool& pool, const Occupant& me, std::chrono::milliseconds lease,
+             Time deadline);
 
 // The same, for a caller that has already shut every peer out, as a restore has.
 void migrate_alone(Pool& pool);

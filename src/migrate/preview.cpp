@@ -3,7 +3,7 @@
 #include <cstring>
 #include <map>
 
-#include "fabric/access.hpp"
+#include "catalogue/change.hpp"
 #include "fabric/lines.hpp"
 #include "migrate/steps.hpp"
 #include "migrate/users.hpp"
@@ -12,23 +12,35 @@
 namespace fablock::detail {
 namespace {
 
+[[noreturn]] void fail_being_migrated(Format format) {
+  fail(Errc::unavailable, "the region is being migrated from format version ", version_of(format),
+       "; try again shortly");
+}
+
 // The migration's steps have run on it, and it has kept what they stored. It shows that over the region,
 // until the region itself has been migrated.
 class Preview final : public Fabric {
  public:
   Preview(std::unique_ptr<Fabric> region, const PoolSpec& spec, const Header& header)
-      : region_(std::move(region)), spec_(spec), bell_(read_word(*region_, Layout::roster_bell())) {
-    run_steps(*this, header.layout, header.format,
-              [&](Format next) { write_header(*this, header.layout.geometry(), next); });
+      : region_(std::move(region)),
+        spec_(spec),
+        layout_(header.layout),
+        bell_(read_word(*region_, Layout::roster_bell())) {
+    run_steps(*this, layout_, header.format,
+              [&](Format next) { write_header(*this, layout_.geometry(), next); });
+    remember_unread_lines();
     ready_ = true;
   }
 
   void load(Address address, std::span<std::byte> into) override {
     region_->load(address, into);
-    if (outdated_) return;
+    if (!ready_) remember(address, into);
     const Address end = address + into.size();
-    for (auto kept = kept_.lower_bound(LineRange(address, 0).first); kept != kept_.end() && kept->first < end;
-         ++kept) {
+    const auto first = kept_.lower_bound(LineRange(address, 0).first), last = kept_.lower_bound(end);
+    if (ready_)
+      std::for_each(first, last, [&](const auto& kept) { require_current(kept.first, kept.second); });
+    if (outdated_) return;
+    for (auto kept = first; kept != last; ++kept) {
       const Address from = std::max(address, kept->first);
       const Address to = std::min(end, kept->first + kLineBytes);
       std::memcpy(&into[from - address], &std::as_bytes(std::span(kept->second))[from - kept->first],
@@ -53,21 +65,56 @@ class Preview final : public Fabric {
 
   void fence() override {
     if (!ready_ || outdated_) return region_->fence();
-    const bool rung = read_word(*region_, Layout::roster_bell()) != bell_;
+    look_at_header(read_word(*region_, Layout::roster_bell()) != bell_);
+  }
+
+ private:
+  void remember(Address address, std::span<const std::byte> bytes) {
+    for_each_part<kLineBytes>(address, bytes, [&](Address line, std::size_t, auto part) {
+      if (part.size() == kLineBytes && !seen_.contains(line))
+        std::memcpy(&seen_[line], part.data(), kLineBytes);
+    });
+  }
+
+  void remember_unread_lines() {
+    std::erase_if(seen_, [&](const auto& seen) { return !kept_.contains(seen.first); });
+    std::vector<Address> unread;
+    for (const auto& [address, line] : kept_) {
+      if (!seen_.contains(address)) unread.push_back(address);
+    }
+    Change view(*region_, layout_);
+    view.prefetch(unread);
+    for (const Address address : unread) seen_[address] = view.line(address);
+  }
+
+  // An old peer that was paused has not rung, and may go on at any time. A migrator stores what is kept.
+  void require_current(Address address, const Line& kept) {
+    const bool of_a_seat = Layout::seat(0).base <= address && address < layout_.bucket(0);
+    if (outdated_ || of_a_seat || address == Layout::header()) return;
+    const Line now = load_line(*region_, address), &then = seen_.at(address);
+    for (std::size_t word = 0; word < now.size(); ++word) {
+      if (now[word] != then[word] && now[word] != kept[word]) return look_at_header(/*changed=*/true);
+    }
+  }
+
+  void look_at_header(bool changed) {
     const Format format = read_header(*region_, spec_).format;
     if (format == Format::current) {
       outdated_ = true;
-    } else if (rung) {
+    } else if (changed && format == leaving(format)) {
+      fail_being_migrated(format);
+    } else if (changed) {
       fail(Errc::bad_region, "the region has format version ", version_of(format),
            ", and its peers changed while it was being read");
     }
   }
 
- private:
   const std::unique_ptr<Fabric> region_;
   const PoolSpec spec_;
+  const Layout layout_;
   const std::uint64_t bell_;  // Old peers ring as they join, and migrators do not.
   std::map<Address, Line> kept_;
+  std::map<Address, Line> seen_;  // What they were made from.
   bool ready_ = false;
   std::atomic<bool> outdated_{false};
 };
@@ -93,10 +140,7 @@ std::unique_ptr<Fabric> observe_as_current(Platform& platform, Pool& pool) {
   std::unique_ptr<Fabric> observer = pool.observe();
   const Header header = read_header(*observer, pool.spec());
   if (header.format == Format::current) return observer;
-  if (is_being_migrated(platform, pool, *observer, header.layout)) {
-    fail(Errc::unavailable, "the region is being migrated from format version ", version_of(header.format),
-         "; try again shortly");
-  }
+  if (is_being_migrated(platform, pool, *observer, header.layout)) fail_being_migrated(header.format);
   return std::make_unique<Preview>(std::move(observer), pool.spec(), header);
 }
 

@@ -80,7 +80,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
 Layout Peer::current_layout(Deadline timeout) {
   const Header header = read_header(*pool_->observe(), pool_->spec());
   if (header.format != Format::current) {
-    migrate(platform_, *pool_, {.process = platform_.process(), .host = host_},
+    migrate(platform_, *pool_, {.process = platform_.process(), .host = host_}, lease_,
             join_deadline(platform_, header.layout, timeout));
   }
   return header.layout;

@@ -3,13 +3,18 @@
 #include <gmock/gmock.h>
 
 #include "catalogue/catalogue.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
+#include "column/scan.hpp"
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "membership/check.hpp"
+#include "membership/join.hpp"
 #include "membership/seats.hpp"
 #include "migrate/preview.hpp"
 #include "region/header.hpp"
+#include "restore/restore.hpp"
 #include "sim/world.hpp"
 #include "tests/support/every_step.hpp"
 
@@ -254,6 +259,120 @@ TEST_P(Migration, IsNotBegunByALookWhichLastsThroughIt) {
 
   world.start_process().open()->domain("later", Layout::kPageBytes).value();
   EXPECT_TRUE(find_domain(*looking, layout, "later"));
+}
+
+TEST_P(Migration, GivesEachDomainTheCopyOfItsExtent) {
+  OldWorld world(image, 1);
+  world.start_process().open().value();
+  for (const DomainEntry& entry : list_domains(world.memory(), world.old)) {
+    const Line line = read_line(world.memory(), delivery_line(world.old, entry.index));
+    EXPECT_EQ(decode_extent_copy(world.old, entry.index, entry.generation, line).value().extent,
+              entry.extent);
+  }
+}
+
+TEST_P(Migration, DirectMigratorKilledWithinLease) {
+  OldWorld world(image, 1);
+  sim::Process& first = world.start_process();
+  auto joining = first.async([&] { return first.open({.lease = 10s}); });
+  first.before_write(Layout::header(), [&] { first.pause_for(500ms); });
+  ASSERT_TRUE(world.run_until([&] { return first.paused(); }));
+  const Identity migrator = first.identity();
+  sim::Process& second = world.start_process();
+  auto waiting = second.async([&] { return second.open({.lease = 10s}); });
+  world.run_for(490ms);
+  EXPECT_LT(world.revoked_through(migrator.seat), migrator.life);
+  EXPECT_TRUE(joining.get());
+  world.expect_whole(waiting.get().value());
+}
+
+class FromVersion1 : public testing::Test {
+ protected:
+  DomainEntry entry(std::string_view name) {
+    const auto pool = world.onlooker.pool();
+    return find_domain(*observe_as_current(world.onlooker.platform(), *pool), world.old, name).value();
+  }
+  // As its truncations did, which erased nothing.
+  void drop_first_row(const DomainEntry& column) {
+    write_word(world.memory(), head_line(world.old, column.index), 1);
+  }
+
+  const Image image{"v1"};
+  OldWorld world{image, 1};
+};
+
+TEST_F(FromVersion1, UpgradeLosesTokens) {
+  const DomainEntry owned = entry("owned");
+  drop_first_row(owned);
+  const Table table = world.start_process().open().value();
+  const Epoch epoch = read_header(Ring{world.memory(), world.old, owned}, 0).value().epoch;
+  const Token old{world.old.salt(), owned.index, owned.generation, epoch, 0};
+  for (int asked = 0; asked < 2; ++asked) EXPECT_EQ(settle(table, old).value(), Outcome::committed);
+  for (const char* name : {"clean", "owned"}) {
+    const Column column(table.find(name).value());
+    const Token first = column.append(std::as_bytes(std::span("row"))).token;
+    truncate_all({&column, 1}).value();
+    EXPECT_EQ(settle(table, first).value(), Outcome::committed);
+  }
+  EXPECT_EQ(read_line(world.memory(), owned.extent.address), Line{});
+}
+
+TEST_F(FromVersion1, NeverConfirmsTheAppendOfAHolderThatDiedBeforeTheUpgrade) {
+  const DomainEntry owned = entry("owned");
+  const Record record = read_record(world.memory(), world.old, owned.index);
+  const Token unfinished{world.old.salt(), owned.index, owned.generation, record.holder_epoch(),
+                         tail_of(record.cargo)};
+  const Table table = world.start_process().open().value();
+  const Column column(table.find("owned").value());
+  column.append(std::as_bytes(std::span("row"))).value();
+  truncate_all({&column, 1}).value();
+  const Result<Outcome> outcome = settle(table, unfinished);
+  EXPECT_TRUE(outcome.is(Errc::truncated) || *outcome == Outcome::not_committed);
+}
+
+TEST_F(FromVersion1, MigratedColumnCannotGrow) {
+  const Table table = world.start_process().open().value();
+  EXPECT_TRUE(has_reserved_space(world.memory(), world.old));
+  const Extent last = entry("owned").extent;
+  table.find("owned")->grow(last.size + Layout::kPageBytes).value();
+  EXPECT_EQ(entry("owned").extent.address, last.address);
+}
+
+TEST_F(FromVersion1, ReaderMissesPausedOldPeer) {
+  const DomainEntry clean = entry("clean");
+  const auto pool = world.onlooker.pool();
+  const auto looking = observe_as_current(world.onlooker.platform(), *pool);
+  const auto read = [&] { return attempt([&] { return read_unlocked({*looking, world.old, clean}, {}); }); };
+  EXPECT_EQ(read()->rows.size(), 2U);
+  drop_first_row(clean);
+  EXPECT_TRUE(read().is(Errc::bad_region));
+}
+
+struct NoNotes final : RestoreNotes {
+  Recalled recall(std::uint64_t) override { return {.complete = true}; }
+  void keep(std::uint64_t, const Floors&) override {}
+};
+
+TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
+  // The bit that says that the domain exists, and the lowest of its generation.
+  for (const unsigned bit : {0, 22}) {
+    for (const char* name : {"clean", "dirty", "owned"}) {
+      SCOPED_TRACE(text(name, ", bit ", bit));
+      const Address state = state_line(world.old, entry(name).index);
+      OldWorld damaged(image, 1);
+      write_word(damaged.memory(), state, read_word(damaged.memory(), state) ^ std::uint64_t{1} << bit);
+      const auto pool = damaged.onlooker.pool();
+      EXPECT_THAT(check_catalogue(*observe_as_current(damaged.onlooker.platform(), *pool), damaged.old),
+                  testing::Contains(HasSubstr("state of catalogue entry")));
+      for (Seat seat = 0; seat < damaged.old.seats(); ++seat)
+        damaged.revoke(seat, next_life(damaged.revoked_through(seat)).value());
+      damaged.run_for(1ms);
+      NoNotes notes;
+      EXPECT_TRUE(restore_table(damaged.onlooker.platform(), *pool, notes, {}).losses.empty());
+      const Table table = damaged.start_process().open().value();
+      EXPECT_FALSE(Column(table.find(name).value()).read()->rows.empty());
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped", "v2", "v2-striped"));

@@ -101,6 +101,15 @@ TEST(Redo, DamageToTheBytesOfAnAreaNeverReachesTheExtent) {
   EXPECT_EQ(rig.text("decider", true).value(), "new");
 }
 
+TEST(Redo, MendedRecordDropsTransaction) {
+  Interrupted rig;
+  rig.flip(rig.layout.domain(rig.entry("follower").index).record(), 2);
+  EXPECT_EQ(rig.text("decider", true).value(), "new");
+  EXPECT_TRUE(rig.restore().losses.empty());
+  EXPECT_THAT(rig.faults(), ElementsAre());
+  rig.expect_whole(true);
+}
+
 TEST(Redo, DamageToADeliveredPromiseIsNamedByCheckAndByRestore) {
   Interrupted rig;
   EXPECT_EQ(rig.text("decider", true).value(), "new");
