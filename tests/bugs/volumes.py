@@ -73,3 +73,21 @@ class Volume:
         folder = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", NOLOGFLUSH))
         os.close(folder)
+
+
+def small_disk(scene, size):
+    """Mounts a tmpfs on the scene's folder `disk`, for this process and its children alone."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    run("mount", "--make-rprivate", "/")
+    disk = scene.folder / "disk"
+    disk.mkdir()
+    run("mount", "-t", "tmpfs", "-o", f"size={size}", "disk", disk)
+    scene.callback(run, "umount", "--lazy", disk)
+    return disk
+
+
+def fill(disk):
+    """Leaves no room. Gives the file that has taken it."""
+    room = os.statvfs(disk)
+    run("fallocate", "--length", room.f_bavail * room.f_frsize, disk / "ballast")
+    return disk / "ballast"

@@ -1,0 +1,70 @@
+"""Peers in interpreters of their own, which run what a test tells them to. So any call may hang."""
+import json
+import sys
+import textwrap
+import time
+
+from scene import PATIENCE
+
+STUCK = 5  # Seconds that an open bug's test waits for what should happen at once.
+
+OBEYING = """
+import fablock, json, os, sys, threading, time
+for order in sys.stdin:
+    source, began = json.loads(order), time.monotonic()
+    try:
+        code = compile(source, "order", "eval")
+    except SyntaxError:
+        code = compile(source, "order", "exec")
+    try:
+        outcome, value = "done", eval(code)
+    except fablock.Error as error:
+        outcome, value = type(error).__name__, str(error)
+    print(json.dumps([outcome, value, began, time.monotonic()], default=repr), flush=True)
+"""
+
+
+class Peer:
+    """Its `table` is opened with the options, if there is a region. `inside` is a command to run it under."""
+
+    def __init__(self, scene, region=None, *, inside=(), **options):
+        self.process = scene.start(*inside, sys.executable, "-c", OBEYING, stderr=None)
+        self.value = self.began = self.ended = None  # Of its last order.
+        self.run(f"table = fablock.Table({str(region)!r}, **{options})" if region else "pass")
+
+    def begin(self, code):
+        self.process.say(json.dumps(textwrap.dedent(code)))
+        return self
+
+    def outcome(self, seconds=PATIENCE):
+        """Of what it began: "done", the name of an error, "hung" or "dead"."""
+        if (line := self.process.hear(seconds)) is None:
+            return "hung" if self.process.poll() is None else "dead"
+        outcome, self.value, self.began, self.ended = json.loads(line)
+        return outcome
+
+    def attempt(self, code, seconds=PATIENCE):
+        return self.begin(code).outcome(seconds)
+
+    def run(self, code):
+        """It must succeed. Gives an expression's value."""
+        outcome = self.attempt(code)
+        assert outcome == "done", (code, outcome, self.value)
+        return self.value
+
+    def can_lock(self, name, seconds=STUCK):
+        return self.attempt(f"table.lock({name!r}, {seconds}).unlock()") == "done"
+
+    def holding(self, name):
+        self.run(f"guard = table.lock({name!r})")
+        return self
+
+    @property
+    def seat(self):
+        return self.run("table.identity.seat")
+
+
+def outcomes(peers, seconds=PATIENCE):
+    """Of what they all began."""
+    deadline = time.monotonic() + seconds
+    return [peer.outcome(max(0, deadline - time.monotonic())) for peer in peers]
