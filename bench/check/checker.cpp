@@ -21,10 +21,7 @@ void Checker::add(const Event& event) {
                    "a read with no lock missed a row or got a wrong one");
     verdict.reads_verified += event.answer == Answer::done && !event.misread ? 1 : 0;
   }
-  if (event.op == Op::revoked) revoked_at_.try_emplace({event.seat, event.life}, event.called);
-  if (event.error == Errc::truncated && event.answer == Answer::unknown) {
-    past_settling_.push_back(event);
-  } else if (event.error != Errc{}) {
+  if (event.error != Errc{}) {
     verdict.expect(faults_explain(event.error), Promise::errors, event, "a call failed: ", name(event.error));
   }
   if (event.op == Op::submit || event.op == Op::peek) return;
@@ -46,14 +43,6 @@ const Verdict& Checker::finish() {
   judge_before(Duration::max());
   for (DomainCheck& domain : domains_) domain.contents.finish(findings_);
   recovery_.finish(findings_.rules, findings_.verdict);
-  for (const Event& row : past_settling_) {
-    const auto deaths = std::ranges::count_if(revoked_at_, [&](const auto& life) {
-      return life.second >= row.intended && life.second <= row.ended;
-    });
-    findings_.verdict.expect(deaths > kDeathsThatAColumnRemembers, Promise::errors, row,
-                             "a row in doubt was truncated and not settled, after only ", deaths,
-                             " revocations");
-  }
   return findings_.verdict;
 }
 

@@ -39,9 +39,6 @@ class Checker {
   Findings findings_;
   std::vector<DomainCheck> domains_;
   RecoveryCheck recovery_;
-  static constexpr int kDeathsThatAColumnRemembers = 3;
-  std::vector<Event> past_settling_;  // Rows in doubt whose column dropped what could settle them.
-  std::map<std::pair<std::uint16_t, std::uint32_t>, Duration> revoked_at_;  // By seat and life.
 };
 
 }  // namespace fablock::bench

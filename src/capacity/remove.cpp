@@ -16,6 +16,17 @@ using namespace detail;
 
 namespace {
 
+// A writer that died, or dropped a draft, may have left bytes far past the tail. A later row overwrites only
+// their start.
+bool may_have_leftovers(const Ring& ring, Position end) {
+  const HeadLine head = ring.read_head_line();
+  if (head.horizon != 0 || std::ranges::any_of(head.cuts, &Cut::epoch)) return true;
+  if (end == ring.entry.origin) return false;
+  Line next;
+  ring.read(end, std::as_writable_bytes(std::span(next)));
+  return next != Line{};
+}
+
 std::uint64_t bytes_ever_written(Holding& holding) {
   const Owner owner(holding);
   const Ring& ring = owner.ring;
@@ -23,6 +34,7 @@ std::uint64_t bytes_ever_written(Holding& holding) {
     return ring.entry.extent.size;
   Position end = owner.tail();
   while (const auto abandoned = read_header(ring, end)) end += frame_lines(abandoned->size);
+  if (may_have_leftovers(ring, end)) return ring.entry.extent.size;
   return std::max((end - ring.entry.origin) * kLineBytes, holding.blank().in_use(ring.entry.extent.size));
 }
 

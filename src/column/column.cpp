@@ -83,11 +83,11 @@ std::uint64_t Column::footprint(std::size_t row_bytes) noexcept {
 }
 
 Result<Bounds> Column::bounds(Deadline deadline) const {
-  return without_lock(domain_, deadline, bounds_unlocked);
+  return without_lock(domain_, deadline, column_bounds);
 }
 
 Result<Rows> Column::read(const Range& range, Deadline deadline) const {
-  return without_lock(domain_, deadline, [&](const Ring& ring) { return read_unlocked(ring, range); });
+  return without_lock(domain_, deadline, [&](const Ring& ring) { return read_column(ring, range); });
 }
 
 Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline deadline) {
@@ -97,6 +97,7 @@ Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline
       Owner owner(holding_of(guard));
       require_no_dataset(owner.ring.entry);
       owner.repair(until);
+      owner.require_no_plain_data();
       all.push_back(without_leading_gap(owner.ring, owner.bounds()));
     }
   });

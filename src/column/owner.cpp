@@ -85,8 +85,7 @@ void Owner::note_cut() {
 
 void Owner::require_no_plain_data() {
   if (tail() == ring.entry.origin && holding_.blank().was_written(grant().epoch)) {
-    fail(Errc::invalid_argument, "domain '", ring.entry.name,
-         "' holds plain data, which a row would overwrite");
+    fail(Errc::invalid_argument, "domain '", ring.entry.name, "' holds plain data, and so can have no rows");
   }
 }
 
@@ -169,7 +168,7 @@ template <class Read>
 auto read_as_owner(Guard& guard, Read&& read) {
   return as_owner(guard, [&](Owner& owner) {
     require_no_dataset(owner.ring.entry);
-    auto result = attempt([&] { return read(owner); });
+    auto result = attempt([&] { return owner.require_no_plain_data(), read(owner); });
     owner.ring.fabric.complete();
     return std::move(result).value();
   });

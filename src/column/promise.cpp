@@ -27,20 +27,6 @@ std::optional<std::vector<Promise>> read_list(const Ring& decider, Position tail
   fail(Errc::corrupt, "the column '", decider.entry.name, "' has damaged promises to other columns");
 }
 
-// `cargo` is one that the decider's record has held.
-std::vector<Promise> read_promises(const Ring& decider, const Cargo& cargo) {
-  if (phase_of(cargo) == Phase::redo) return standing_redo(decider).value_or(Redo{}).promises;
-  if (phase_of(cargo) != Phase::promising) return {};
-  const auto promises = read_list(decider, tail_of(cargo));
-  // Otherwise the record may have been a later domain's, and this list one that was never committed.
-  if (!decider.exists()) return {};
-  if (promises) return *promises;
-  const Cargo now = decider.read_cargo();
-  if (phase_of(now) == Phase::promising && tail_of(now) == tail_of(cargo) && decider.exists())
-    fail_damaged(decider);
-  return {};
-}
-
 void deliver(const Ring& ring, std::uint64_t Deliveries::*word, std::uint64_t value) {
   const Address address = delivery_line(ring.layout, ring.entry.index);
   Line line = read_line(ring.fabric, address);
@@ -106,6 +92,19 @@ Position promised_behind(const Ring& ring, Position at, const Line& line, const 
 }
 
 }  // namespace
+
+std::vector<Promise> read_promises(const Ring& decider, const Cargo& cargo) {
+  if (phase_of(cargo) == Phase::redo) return standing_redo(decider).value_or(Redo{}).promises;
+  if (phase_of(cargo) != Phase::promising) return {};
+  const auto promises = read_list(decider, tail_of(cargo));
+  // Otherwise the record may have been a later domain's, and this list one that was never committed.
+  if (!decider.exists()) return {};
+  if (promises) return *promises;
+  const Cargo now = decider.read_cargo();
+  if (phase_of(now) == Phase::promising && tail_of(now) == tail_of(cargo) && decider.exists())
+    fail_damaged(decider);
+  return {};
+}
 
 std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::Kind kind) {
   const auto entry = domain_at(ring.fabric, ring.layout, decider);

@@ -27,6 +27,10 @@ struct Promise {
   std::uint64_t value;  // A new tail, or the epoch of the hold that prepared a redo.
 };
 
+// Those of a decider whose record has held this cargo. It needs no lock, and fails with Errc::corrupt if they
+// are damaged.
+std::vector<Promise> read_promises(const Ring& decider, const Cargo& cargo);
+
 // What the domain at index `decider` is promising this one, or 0. It needs no lock.
 std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::Kind kind);
 

@@ -48,10 +48,10 @@ Result<ColumnReader> ColumnReader::open(const std::string& region, std::string_v
   });
 }
 
-Result<Bounds> ColumnReader::bounds() const { return column_->call(bounds_unlocked); }
+Result<Bounds> ColumnReader::bounds() const { return column_->call(column_bounds); }
 
 Result<Rows> ColumnReader::read(const Range& range) const {
-  return column_->call([&](const Ring& ring) { return read_unlocked(ring, range); });
+  return column_->call([&](const Ring& ring) { return read_column(ring, range); });
 }
 
 }  // namespace fablock

@@ -108,6 +108,16 @@ void require_exists(const Ring& ring) {
   if (!ring.exists()) fail(Errc::deleted, "the domain '", ring.entry.name, "' has been deleted");
 }
 
+void require_no_plain_bytes(const Ring& ring, Position end) {
+  if (end != ring.entry.origin) return;
+  const Line line = read_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
+  const auto written = attempt([&] { return decode_blank_start(ring.layout, ring.entry, line); });
+  if (written && written->value_or(0) == 0) return;
+  require_exists(ring);  // The line may be a later domain's.
+  written.value();
+  fail(Errc::invalid_argument, "domain '", ring.entry.name, "' holds plain data, and so can have no rows");
+}
+
 // Whatever was read from a deleted domain's lines, a value or an error, means nothing.
 template <class Read>
 auto unless_deleted(const Ring& ring, Read&& read) {
@@ -228,6 +238,18 @@ Rows read_unlocked(const Ring& ring, const Range& range) {
     if (!rows || rows->next != from) require_kept(ring, from, ring.read_head());
     return std::move(rows).value();
   });
+}
+
+Bounds column_bounds(const Ring& ring) {
+  const Bounds bounds = bounds_unlocked(ring);
+  require_no_plain_bytes(ring, bounds.tail);
+  return bounds;
+}
+
+Rows read_column(const Ring& ring, const Range& range) {
+  Rows rows = read_unlocked(ring, range);
+  require_no_plain_bytes(ring, rows.next);
+  return rows;
 }
 
 }  // namespace fablock::detail

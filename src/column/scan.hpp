@@ -20,5 +20,9 @@ std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std
 // These need no lock and no seat.
 Bounds bounds_unlocked(const Ring& ring);
 Rows read_unlocked(const Ring& ring, const Range& range);
+// The same for the public calls. A domain of plain bytes would pass for a column that has never had a row, so
+// they fail for it with Errc::invalid_argument.
+Bounds column_bounds(const Ring& ring);
+Rows read_column(const Ring& ring, const Range& range);
 
 }  // namespace fablock::detail

@@ -23,10 +23,12 @@ class Spill {
  public:
   explicit Spill(const Ring& ring) : ring_(ring) {
     const Extent area = redo_area(ring.fabric, ring.layout, ring.entry.index);
-    const std::uint64_t taken = most_redo_bytes(ring.layout) + kLineBytes;
-    if (area.size <= taken) return;
-    start_ = area.address + taken - kLineBytes;
-    capacity_ = (area.size - taken) / kLineBytes;
+    if (area.size == 0) return;
+    const std::uint64_t left_free =
+        std::min(most_redo_bytes(ring.layout), area.size / 2 / kLineBytes * kLineBytes);
+    within_a_redos_reach_ = left_free < most_redo_bytes(ring.layout);
+    start_ = area.address + left_free;
+    capacity_ = (area.size - left_free) / kLineBytes - 1;
     count_ = count_word().get(read_line(ring.fabric, start_)).value_or(0);
   }
 
@@ -36,7 +38,8 @@ class Spill {
   }
 
   void add(const SpilledCut& spilled) const {
-    if (capacity_ == 0) return;
+    // Only a restore logs a cut while a redo is in force.
+    if (capacity_ == 0 || (within_a_redos_reach_ && phase_of(ring_.read_cargo()) == Phase::redo)) return;
     write_line(ring_.fabric, start_ + (1 + count_ % capacity_) * kLineBytes, encode(spilled));
     write_word(ring_.fabric, start_, count_word().encode(count_ + 1));
   }
@@ -58,6 +61,7 @@ class Spill {
   }
 
   const Ring& ring_;
+  bool within_a_redos_reach_ = false;
   Address start_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint64_t count_ = 0;

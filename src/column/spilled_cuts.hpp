@@ -1,8 +1,9 @@
 // The cuts that have left a column's head line. They lie in its redo area, past all that a column's redo can
-// take: a line with their count, and then a line for each, of which the newest overwrites the oldest.
+// take, or in the second half of a small area: a line with their count, and then a line for each, of which
+// the newest overwrites the oldest.
 //
 // Nothing here is formatted. Each line is checked and says what span of epochs it answers for, so a wrong
-// count, or a line that is torn or lost, leaves a hole that shows.
+// count, or a line that is torn, lost or overwritten by a redo, leaves a hole that shows.
 #pragma once
 
 #include "column/ring.hpp"

@@ -9,6 +9,7 @@ namespace detail {
 
 bool Owner::has_rows_before(Position position) {
   require_no_dataset(ring.entry);
+  require_no_plain_data();
   if (position > tail()) {
     fail(Errc::out_of_range, "position ", position, " is past the tail of the column '", ring.entry.name,
          "', ", tail());
@@ -23,6 +24,7 @@ bool Owner::has_rows_before(Position position) {
 
 void Owner::truncate(Position head) {
   require_no_dataset(ring.entry);
+  require_no_plain_data();
   if (head == tail() || has_rows_before(head)) drop_and_erase(head);
   ring.fabric.complete();  // Only this tells whether the writes have landed.
 }

@@ -2,7 +2,7 @@
 
 #include "catalogue/latest_entry.hpp"
 #include "column/gaps.hpp"
-#include "column/redo.hpp"
+#include "column/promise.hpp"
 #include "column/scan.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
@@ -40,7 +40,7 @@ std::optional<Bounds> short_bounds(const Ring& ring, const Cargo& cargo) {
   const Result<Position> promised =
       attempt([&] { return ring.read_head_line(), ring.read_deliveries().tail; });
   if (ring.entry.dataset || !bounds || !promised || *promised > bounds->tail ||
-      phase_of(cargo) >= Phase::promising)
+      phase_of(cargo) >= Phase::promising || (cargo.value & Cargo::kCutShort) != 0)
     return std::nullopt;
   const bool is_short = bounds->tail - bounds->head <= std::min(kShortColumnLines, ring.capacity());
   return is_short ? std::optional(*bounds) : std::nullopt;
@@ -58,7 +58,7 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
 void read_to_tail(const Ring& ring, Verdict& verdict) {
   ring.read_head_line();
   ring.read_deliveries();
-  standing_redo(ring);
+  read_promises(ring, ring.read_cargo());  // Or its redo.
   if (ring.entry.dataset) {
     const DatasetTotals totals = verify_dataset(ring);
     verdict.rows += totals.rows;
@@ -79,7 +79,7 @@ void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdi
   const Result<> read = attempt([&] {
     latest.use(*region.fabric, region.layout, [&, before = verdict](const DomainEntry& now) {
       verdict = before;
-      read_to_tail({*region.fabric, region.layout, now}, verdict);
+      read_to_tail({*region.fabric, region.layout, now, &*region.pool}, verdict);
     });
   });
   if (read.is(Errc::corrupt) || read.is(Errc::out_of_range)) {

@@ -98,6 +98,8 @@ struct Returned {
   Jobs jobs;
   std::optional<Token> doubt{};  // If they may have been committed.
   bool offered = false;
+  std::optional<Error>
+      refusal{};  // What they end with if they were not, since another try would only meet it again.
 };
 
 // The backlog's lock guards it. Whoever has it in its stage moves it on with Submitter::dispatch().

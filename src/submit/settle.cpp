@@ -38,7 +38,13 @@ void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std:
   }
   if (token) backlog.doubt(lock, ended, error);
   if (!token) backlog.refuse(lock, ended, error);
-  if (!jobs.empty()) column.returned.push_back({std::move(jobs), token});
+  if (!jobs.empty()) {
+    // A serving hold shares its writes with other columns, so the full disk may not have been its own
+    // trouble.
+    const bool lasts = error.code() == Errc::no_space && column.stage != Stage::served;
+    column.returned.push_back(
+        {.jobs = std::move(jobs), .doubt = token, .refusal = lasts ? std::optional(error) : std::nullopt});
+  }
   recover(lock, column, now);
 }
 
@@ -74,6 +80,8 @@ void Submitter::settle_returned(ColumnQueue& column) {
       if (returned.offered)
         place_jobs(returned.jobs, token, **position, returned.jobs.front()->receipt.dirty);
       backlog.commit(lock, returned.jobs);
+    } else if (returned.refusal) {
+      backlog.refuse(lock, returned.jobs, *returned.refusal);
     }
   }
   const Time now = platform_.now();
@@ -132,6 +140,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
                             ? Outcome::committed
                             : Outcome::not_committed;
       if (receipt) return receipt.error.reset();
+      if (receipt.is(Errc::no_space)) return;
     }
     std::vector<Guard> guards = [&] {
       const Interruption unlocking(job->unlocking, kGuardUnlocked);

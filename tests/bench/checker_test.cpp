@@ -291,15 +291,11 @@ TEST_F(History, WithAnErrorThatNoFaultExplainsFails) {
   EXPECT_THAT(broken(), ElementsAre("errors"));
 }
 
-TEST_F(History, MayHaveARowTruncatedOnlyIfItWasInDoubtThroughFourRevocations) {
+TEST_F(History, MayHaveNoRowTruncatedWhileItIsInDoubt) {
   others.push_back(
       {.op = Op::submit, .answer = Answer::unknown, .error = Errc::truncated, .intended = 2ms, .ended = 9ms});
-  for (std::uint32_t life = 1; life <= 5; ++life) {
-    EXPECT_THAT(broken(), ElementsAre("errors")) << life;
+  for (std::uint32_t life = 1; life <= 5; ++life)
     others.push_back({.op = Op::revoked, .seat = 7, .life = life, .called = life * 1ms});
-  }
-  EXPECT_THAT(broken(), IsEmpty());
-  others.front().answer = Answer::refused;
   EXPECT_THAT(broken(), ElementsAre("errors"));
 }
 

@@ -136,6 +136,23 @@ TEST_F(Check, NamesAColumnWhoseHeadIsPastItsTail) {
   EXPECT_THAT(faults(), ElementsAre(fault("column", "first", "past its tail")));
 }
 
+TEST_F(Check, CheckMissesDamagedPromises) {
+  const Table table = Table::open(file.path()).value();
+  const std::array columns{Column(table.domain("first").value()), Column(table.domain("second").value())};
+  const Receipt receipt = append_all(columns, std::as_bytes(std::span("row")));
+  const DomainEntry decider = entry(receipt.token.domain == entry("first").index ? "first" : "second");
+  // As its writer would have left it, had it died before the last write.
+  Cell cell(layout.domain(decider.index).record(), layout.salt());
+  const auto fabric = region.pool->administer();
+  auto record = unpack<Record>(cell.read(*fabric));
+  record.cargo = with_phase(record.cargo, Phase::promising);
+  cell.post(*fabric, pack(record));
+  fabric->complete();
+  EXPECT_THAT(faults(), IsEmpty());
+  scribble(decider.extent.address + tail_of(record.cargo) * kLineBytes);
+  EXPECT_THAT(faults(), ElementsAre(fault("column", decider.name, "damaged promises")));
+}
+
 TEST_F(Check, TakesPlainDataForNoColumn) {
   const Table table = Table::open(file.path()).value();
   table.domain("plain").value().lock().value().write(0, std::as_bytes(std::span("no row"))).value();

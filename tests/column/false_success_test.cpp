@@ -22,6 +22,39 @@ TEST(FalseSuccess, RevokedTruncateReportsSuccess) {
   });
 }
 
+TEST(FalseSuccess, PlainDomainPassesForEmptyColumn) {
+  Scene scene;
+  const Column plain = scene.join().column("plain");
+  EXPECT_TRUE(plain.read());
+  plain.domain().lock()->write(0, bytes("plain")).value();
+  EXPECT_TRUE(plain.read().is(Errc::invalid_argument));
+  EXPECT_TRUE(plain.bounds().is(Errc::invalid_argument));
+  EXPECT_TRUE(read_all({&plain, 1}).is(Errc::invalid_argument));
+  EXPECT_TRUE(truncate_all(std::span(&plain, 1)).is(Errc::invalid_argument));
+  Guard guard = plain.domain().lock().value();
+  EXPECT_FALSE(guard.dirty());
+  EXPECT_TRUE(read_rows(guard).is(Errc::invalid_argument));
+  EXPECT_TRUE(truncate(guard).is(Errc::invalid_argument));
+}
+
+TEST(FalseSuccess, RmLeavesKilledWritersBytes) {
+  for (const bool killed : {false, true}) {
+    Scene scene;
+    Peer &writer = scene.join(), &other = scene.join();
+    // The dead writer's row has a blank line where the next row ends.
+    const std::string row = (killed ? std::string(200, '\0') : "") + pattern(3 * kPage);
+    Guard guard = writer.column("x", 4 * kPage).domain().lock().value();
+    EXPECT_FALSE(Draft(guard, bytes(row)).error());
+    killed ? writer.process.kill() : guard.unlock().value();
+    Column(other.column("x").domain(), OnDirty::mark_clean).append(bytes("small")).value();
+    const detail::Extent extent = scene.entry("x").extent;
+    other.table.remove("x").value();
+    std::vector<std::byte> left(extent.size);
+    scene.world.memory().load(extent.address, left);
+    EXPECT_EQ(std::ranges::count(left, std::byte{0}), std::ssize(left));
+  }
+}
+
 TEST(FalseSuccess, DamagedRecordHidesRowFromReaders) {
   Scene scene;
   Peer& writer = scene.join();

@@ -106,6 +106,13 @@ TEST(Cuts, ALostLineOfThemLeadsToNoGuess) {
   two.expect_both_known();
 }
 
+TEST(Cuts, HaveHalfOfASmallRedoArea) {
+  TwoTokens two({.peers = 4, .domains = 256, .size = 16 << 20, .dead_after = 20ms});
+  crash_holders(two.scene, 20);
+  consume(two.column);
+  two.expect_both_known();
+}
+
 TEST(Cuts, PastTheHorizonThereIsNoGuess) {
   TwoTokens two({.peers = 4, .domains = 20, .size = 1 << 20, .dead_after = 20ms});
   for (int round = 0; round < 10; ++round) {
