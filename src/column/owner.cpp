@@ -102,8 +102,10 @@ void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_line
          " even when it is empty: grow it, or send less at once");
   }
   if (end - std::max(memory.known_head, ring.entry.origin) <= ring.capacity()) return;
-  const Position head = memory.known_head = tail() - lines_used(ring, bounds());
+  if (!found_full_) memory.known_head = tail() - lines_used(ring, bounds());
+  const Position head = memory.known_head;
   if (end - head <= ring.capacity()) return;
+  found_full_ = true;
   fail(Errc::column_full, "the column '", ring.entry.name, "' is full: the row needs ",
        (end - at) * kLineBytes, " bytes, and ", (ring.capacity() - (at - head)) * kLineBytes, " of its ",
        ring.entry.extent.size, " are free");

@@ -82,6 +82,7 @@ class Owner {
   void finish_redo(Time deadline);
 
   Holding& holding_;
+  bool found_full_ = false;  // The rest of a batch need not read the head again.
 };
 
 // Fails with Errc::not_held if the guard is empty.

@@ -130,6 +130,8 @@ struct ColumnQueue {
   std::uint32_t undecided = 0;  // Parcels.
   bool listed = false;          // The exchange knows that it has jobs to offer.
   std::vector<Returned> returned;
+  std::optional<std::pair<Epoch, Error>>
+      damage;     // That hold cannot be made to end, since its lock is damaged.
   Packer packer;  // For a dataset. The holder of its lock uses it.
 };
 

@@ -233,6 +233,8 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
       place_jobs(offer.jobs, token_for(column, 0), verdict.position, route.dirty);
     if (verdict.kind != Verdict::intended) leave_jobs_unplaced(offer.jobs, route.dirty);
     column.returned.push_back({std::move(offer.jobs), doubt, true});
+  } else if (column.damage && column.damage->first == route.epoch) {
+    return give_up_on_damage(lock, member, column, std::exchange(column.damage, {})->second, now);
   } else {
     // An ended life's parcel may never have reached the holder.
     const bool orphan = !mailbox.outbox.belongs_to(member.seat, member.life);
@@ -252,10 +254,8 @@ void Sender::check_route(Member& member, ColumnQueue& column, Time now) {
   Route& route = *column.route;
   const auto bits = attempt([&] { return record_of(member, column).try_load(member.fabric); });
   if (bits.is(Errc::corrupt)) {
-    lost_a_verdict_ |= mailboxes_[route.holder]->outbox.belongs_to(member.seat, member.life);
     Lock lock(submitter_.backlog);
-    give_up_on(lock, column, bits.error(), now);
-    return;
+    return give_up_on_damage(lock, member, column, bits.error(), now);
   }
   // A record that stays torn is mended by whoever waits for the lock.
   if (!*bits) return;
@@ -307,6 +307,13 @@ void Sender::give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Tim
   column.undecided = 0;
   column.route->ended = true;
   let_go(lock, column, now);
+}
+
+// Their verdicts may yet be written, and be overwritten with no copy.
+void Sender::give_up_on_damage(Lock& lock, const Member& member, ColumnQueue& column, const Error& error,
+                               Time now) {
+  lost_a_verdict_ |= mailboxes_[column.route->holder]->outbox.belongs_to(member.seat, member.life);
+  give_up_on(lock, column, error, now);
 }
 
 void Sender::give_up(const Error& error, Time now) {

@@ -65,6 +65,7 @@ class Sender {
   void read_route(Member& member, ColumnQueue& column, Time now);
   void check_route(Member& member, ColumnQueue& column, Time now);
   void give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Time now);
+  void give_up_on_damage(Lock& lock, const Member& member, ColumnQueue& column, const Error& error, Time now);
   Token token_for(const ColumnQueue& column, Position position) const;
   void let_go(Lock& lock, ColumnQueue& column, Time now);
 

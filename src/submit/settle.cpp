@@ -97,12 +97,14 @@ void Submitter::give_up_returned(Lock& lock, ColumnQueue& column, const Error& e
 }
 
 void Submitter::start_interruption(Lock& lock, ColumnQueue& column) {
-  const auto interrupt = [this, open = column.open] {
+  const auto interrupt = [this, &column, open = column.open, hold = column.route->epoch] {
     platform_.mark("offer.interrupts", open->entry().index);
-    std::ignore = through_lives([&](const std::shared_ptr<Tenure>& tenure) {
+    const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>& tenure) {
       const std::shared_ptr<Holding> holding = open->bind(tenure, kNever);
       if (holding->visit({Manner::wait, kNever, &stopping_}).grant) holding->give_back(kNever);
     });
+    const Lock lock(backlog);
+    if (ended.is(Errc::corrupt)) column.damage.emplace(hold, ended.error());
   };
   start_task(lock, interrupt, [](Lock&, const Error&) {});
 }

@@ -12,9 +12,9 @@
 #include <deque>
 #include <map>
 
+#include "platform/task_set.hpp"
 #include "submit/burst.hpp"
 #include "submit/exchange.hpp"
-#include "submit/task_set.hpp"
 
 namespace fablock::detail {
 

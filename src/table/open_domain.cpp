@@ -103,7 +103,8 @@ void Holding::release(Grant outcome) {
   Chore rest = std::exchange(chore, nullptr);
   outcome = as_left(outcome);
   take_hold().release(outcome);
-  if (rest) work_in_turns(std::move(rest));
+  if (!rest || !work_in_turns(rest)) return;
+  peer_->chores.adopt([self = shared_from_this(), rest]() mutable { return self->work_in_turns(rest); });
 }
 
 // Submitters only look at a held domain, and do not ring. So on a shared one it also stops unasked.
@@ -131,7 +132,7 @@ void Holding::finish_chore(Cargo cargo) {
 
 // The release has succeeded, so a failure here is not its caller's. After a long wait it does more, so that a
 // slow queue cannot keep it for long.
-void Holding::work_in_turns(Chore rest) {
+bool Holding::work_in_turns(Chore& rest) {
   Platform& platform = peer_->platform();
   const OwnDeadline seen_through(fabric());
   const Result<> done = attempt([&] {
@@ -146,6 +147,7 @@ void Holding::work_in_turns(Chore rest) {
     }
   });
   if (done.is(Errc::revoked)) tenure_->member->over = true;
+  return done && rest;
 }
 
 void Holding::post_release(Grant outcome) {

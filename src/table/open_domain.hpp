@@ -15,7 +15,7 @@
 namespace fablock::detail {
 
 // A domain in one life. It is reused by every grant, and belongs to the thread that owns the domain.
-class Holding {
+class Holding : public std::enable_shared_from_this<Holding> {
  public:
   // Fails with Errc::deleted if the domain is gone.
   Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, std::shared_ptr<LatestEntry> latest);
@@ -61,7 +61,7 @@ class Holding {
 
   // Long work that needs the lock but can be done in steps, each of which says whether there is more. What is
   // left at the release is done in further grants, between those of the waiters. If one of them keeps the
-  // lock for kChoresPatience, the chore is dropped.
+  // lock for kChoresPatience, the chore goes on without its caller.
   using Chore = std::function<bool(Holding&)>;
   static constexpr std::chrono::milliseconds kChoresPatience{250};
   Chore chore;
@@ -77,7 +77,8 @@ class Holding {
  private:
   bool keep(Hold hold, Time deadline);
   void finish_chore(Cargo cargo);
-  void work_in_turns(Chore rest);
+  // False unless some of it is left, which it has waited for in vain.
+  bool work_in_turns(Chore& rest);
   Grant as_left(Grant outcome) const;
   bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;

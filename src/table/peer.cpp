@@ -45,7 +45,8 @@ Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
 
 Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
            const OpenOptions& options, Settled settled)
-    : platform_(platform),
+    : chores(platform),
+      platform_(platform),
       maker_(platform),
       pool_(std::move(pool)),
       protocol_(protocol),
@@ -71,6 +72,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   first.value();
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
     if (!peer->forked() && peer->on_close) peer->on_close();
+    if (!peer->forked()) peer->chores.close();
     peer.reset();
   });
   peer->handle_ = handle;

@@ -10,6 +10,7 @@
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "table/attachment.hpp"
+#include "table/chores.hpp"
 #include "table/tenure.hpp"
 
 namespace fablock::detail {
@@ -57,6 +58,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::shared_ptr<OpenDomain> open(const DomainEntry& entry);
 
   Tally tally;
+  Chores chores;
   Attachment attachment;
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
   // a higher layer can keep some until then.

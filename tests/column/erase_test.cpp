@@ -1,4 +1,6 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
+#include <gtest/gtest-spi.h>
+
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -131,6 +133,48 @@ TEST_F(ContendedTruncation, DoesNotWaitForAHolderThatStaysAndIsFinishedByTheNext
   ASSERT_TRUE(has_secret());
   truncate(kept).value();
   EXPECT_FALSE(has_secret());
+}
+
+TEST_F(ContendedTruncation, TruncationLeavesDroppedBytes) {
+  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
+  truncate(guard).value();
+  guard.unlock().value();
+  Guard kept = staying.get();
+  scene.world.run_for(1s);
+  ASSERT_TRUE(has_secret());
+  Draft(kept, bytes("later")).commit_and_unlock().value();
+  scene.world.run_for(100ms);
+  EXPECT_FALSE(has_secret());
+  EXPECT_THAT(rows_locked(column), ElementsAre("later"));
+}
+
+// Whether dropped rows are left, if a hold of that length begins as a program truncates and closes its table.
+class ClosingTruncator : public ContendedTruncation {
+ protected:
+  bool leaves_rows_behind(std::chrono::seconds hold) {
+    guard.unlock().value();
+    sim::Process& process = scene.world.start_process();
+    auto program = process.async([&] {
+      const Table table = process.open().value();
+      Guard mine = table.domain("x")->lock().value();
+      other.process.spawn("holder", [this, hold] {
+        const Guard kept = theirs.domain().lock().value();
+        other.process.sleep_for(hold);
+      });
+      process.sleep_for(100us);
+      truncate(mine).value();
+    });
+    scene.world.run_for(hold + 1s);
+    EXPECT_TRUE(program.done());
+    return has_secret();
+  }
+};
+
+TEST_F(ClosingTruncator, WaitsForTheErasing) { EXPECT_FALSE(leaves_rows_behind(2s)); }
+
+TEST_F(ClosingTruncator, TruncationLeavesDroppedBytesBehindAVeryLongHold) {
+  const bool left = leaves_rows_behind(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(left), "left");
 }
 
 TEST_F(ContendedTruncation, LetsInAnAppendThatDoesNotQueue) {

@@ -313,6 +313,19 @@ TEST(Parcels, OldVerdictPassesForNew) {
   EXPECT_EQ(outbox.verdict(first_parcel(outbox)).kind, detail::Verdict::untouched);
 }
 
+TEST(Tokens, SettleKeepsLock) {
+  sim::World world({.servers = {{.round_trip = 4ms, .memory = true}}});
+  world.format({.peers = 4, .domains = 8, .size = 8 << 20, .dead_after = 10s});
+  const Table table = world.start_process().open().value();
+  const Column column(table.domain("x", 1 << 20).value());
+  const Receipt receipt = column.submit(std::vector(5000, bytes("row")))->wait().value();
+  // An offer to that hold which it never took, so that every row is looked at.
+  const Token token = detail::token_of_offer(receipt.token, {.name = 1});
+  const auto began = world.now();
+  EXPECT_EQ(settle(table, token).value(), Outcome::not_committed);
+  EXPECT_LT(world.now() - began, 100ms);
+}
+
 TEST(Tokens, OfAnOfferKeepEveryFieldAtItsLargest) {
   const Token hold{~0ULL, kMaxDomains, (1ULL << 42) - 1, (1ULL << 48) - 1, detail::kMaxPosition};
   const detail::Trail trail{kMaxPeers - 1, (1ULL << detail::Trail::kCountBits) - 2};

@@ -97,6 +97,20 @@ TEST_F(Offers, ADamagedParcelIsNeverCommittedAndItsRowGoesAnotherWay) {
   EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
 }
 
+TEST_F(Offers, DamagedRecordStrandsOffer) {
+  const Submission submission = cast.offer("offered");
+  const detail::Address record = scene.world.layout().domain(scene.entry("x").index).record();
+  detail::Line line = detail::read_line(scene.world.memory(), record);
+  line[1] ^= 4;
+  detail::write_line(scene.world.memory(), record, line);
+  cast.holder.process.kill();
+  scene.revoke(cast.holder);
+  const Receipt receipt = submission.wait(5s).value();
+  EXPECT_EQ(receipt.outcome, Outcome::unknown);
+  EXPECT_TRUE(receipt.is(Errc::corrupt));
+  EXPECT_FALSE(flush(cast.sender.table));
+}
+
 TEST(DamagedVerdicts, NeverMakeARowLandTwice) {
   for (const std::uint64_t damaged_words : {0b01, 0b10, 0b11}) {
     Scene scene(1, table_with_offers());

@@ -43,6 +43,23 @@ TEST(Refusals, OversizedRowSaysFull) {
   EXPECT_FALSE(flush(ann.table));
 }
 
+TEST(Refusals, FullColumnKeepsLock) {
+  Scene scene(1, table_with_offers());
+  Peer &ann = scene.join(), &bob = scene.join();
+  const Column column = ann.column("x");
+  column.append(bytes(pattern(kPage - 32))).value();
+  Guard blocker = bob.column("x").domain().lock().value();
+  for (int row = 0; row < 500; ++row) column.submit(bytes("row")).value();
+  const detail::Address head = scene.world.layout().domain(scene.entry("x").index).column(0);
+  const auto reads = std::make_shared<int>(0);
+  scene.world.on_step([=](sim::Process&, const sim::Step& step) {
+    if (step.kind == sim::Step::read && step.address == head) ++*reads;
+  });
+  blocker.unlock().value();
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_EQ(*reads, 1);
+}
+
 // A visit is held up just after it has asked for a life, and has got the last one or none.
 TEST(Refusals, NewLifesRowRefusedAsRevoked) {
   for (const bool between_lives : {false, true}) {

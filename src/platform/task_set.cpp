@@ -1,4 +1,4 @@
-#include "submit/task_set.hpp"
+#include "platform/task_set.hpp"
 
 #include <algorithm>
 
