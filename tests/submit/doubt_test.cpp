@@ -187,11 +187,12 @@ class Verdicts : public testing::TestWithParam<bool> {
   static bool lands() { return GetParam(); }
   static Outcome outcome() { return lands() ? Outcome::committed : Outcome::not_committed; }
 
+  // It is never cut short, so only the verdict can tell. A parcel that is spoilt gets none.
   void end_the_hold() {
-    if (!lands()) scene.revoke(cast.holder);
+    if (!lands())
+      detail::write_line(scene.world.memory(), map().ring(cast.holder.table.identity().seat, seat), {});
     cast.resume();
     scene.world.run_for(5ms);
-    while (!cast.held.domain().lock()) scene.world.run_for(1ms);  // It hears of its revocation.
   }
 
   // The holder commits a row that this peer offers.
@@ -274,8 +275,7 @@ TEST_P(Verdicts, ThatHaveBeenWipedLeadToNoGuess) {
   end_the_hold();
   reuse_the_slot(cast.sender);
   scene.world.memory().discard(map().ring(seat, seat), map().ring_bytes());
-  const Result<Outcome> settled = settle_after_a_truncation(token);
-  EXPECT_TRUE(settled.is(Errc::truncated) || (!lands() && *settled == Outcome::not_committed));
+  EXPECT_TRUE(settle_after_a_truncation(token).is(Errc::truncated));
 }
 
 TEST(NewLives, LeaveAMailboxAloneWhileItsHolderMayAnswerTheLastOne) {
