@@ -57,8 +57,12 @@ def test_settle_names_another_row(scene):
         promised(printed == receipt.position, f"the row at {receipt.position} settles at {printed}")
 
 
-def test_append_prints_position_zero(scene):
-    """The command's time runs out while its row lies in the mailbox of a holder that is paused."""
+@pytest.mark.parametrize("attempt", range(6))
+def test_append_prints_position_zero(scene, attempt):
+    """The command's time runs out while its row lies in the mailbox of a holder that is paused.
+
+    About one attempt in three goes just so. The position must be right however it goes.
+    """
     url = Server(scene, scene.region(), "--memory").start().url
     scene.fablock("append", url, "orders", stdin="first")
     writer = """
