@@ -14,7 +14,8 @@ namespace mirror = detail::server::mirror;
 namespace word = detail::word;
 using Answer = Result<mirror::Status>;
 
-constexpr std::chrono::milliseconds kPatience{500};
+// The first silence lasts for two round trips.
+constexpr std::chrono::seconds kPatience{1};
 
 MirrorReport describe(MirrorReport report, const Answer& answer) {
   if (!answer) {

@@ -28,7 +28,8 @@ class Mirrors:
         return "tcp://" + ",".join("+".join(stripe) for stripe in self.addresses)
 
     def init(self, **shape):
-        self.scene.region("--mirrors", 3, "--stripes", len(self.addresses), name="mirror0", size="64M", **shape)
+        stripes = len(self.addresses)
+        self.scene.region("--mirrors", 3, "--stripes", stripes, name="mirror0", size="64M", **shape)
         return self
 
     def start(self, *numbers, options=(), url=None):

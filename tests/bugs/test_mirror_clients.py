@@ -1,10 +1,14 @@
 """Whom a client of mirrors believes, and what it shows of them."""
+import contextlib
 import signal
+import socket
+import threading
+import time
 
 from files import copy
 from known import promised
 from mirrors import Mirrors
-from scene import eventually
+from scene import PATIENCE, eventually, within
 from servers import Server, reserve_port
 
 
@@ -56,7 +60,10 @@ def test_misplaced_mirror_stops_stripe(scene):
 
 
 def test_revoked_peer_hangs_after_move(scene):
-    mirrors = Mirrors(scene).init(dead_after_ms=2000).start().settle()
+    mirrors = Mirrors(scene).init(dead_after_ms=500).start().settle()
+    neighbour = scene.python("table = fablock.Table(sys.argv[1], join_timeout=60); print('joined'); input()",
+                             mirrors.url)
+    neighbour.expect("joined")
     peer = scene.python("""
         table = fablock.Table(sys.argv[1], join_timeout=60)
         domain, guard = table.domain("work"), table.lock("held")
@@ -79,6 +86,39 @@ def test_revoked_peer_hangs_after_move(scene):
     peer.resume()
     peer.say()
     promised(peer.hear(30) == "rejoined", "the peer has not heard of its revocation")
+
+
+class Dawdler:
+    """Passes a mirror's answers on a few bytes at a time: slowly, but with no long silence."""
+
+    def __init__(self, scene, address):
+        self.door = scene.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.address = f"127.0.0.1:{self.door.getsockname()[1]}"
+        self.port = int(address.split(":")[1])
+        scene.callback(self.door.shutdown, socket.SHUT_RDWR)
+        threading.Thread(target=self._serve, daemon=True).start()
+
+    def _serve(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._pass_on, args=(self.door.accept()[0],), daemon=True).start()
+
+    def _pass_on(self, near):
+        with contextlib.suppress(OSError), near, socket.create_connection(("127.0.0.1", self.port)) as far:
+            far.sendall(near.recv(4096))
+            while data := far.recv(8):
+                near.sendall(data)
+                time.sleep(0.03)
+
+
+def test_distant_mirrors_reported_down(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    mirrors.addresses[0][2] = Dawdler(scene, mirrors.addresses[0][2]).address
+
+    def answers_there():
+        return any(one["address"] == mirrors.addresses[0][2] and one["applied"] for one in mirrors.look())
+
+    promised(within(PATIENCE, answers_there), "a mirror that answers slowly is not shown at its address")
 
 
 def test_metrics_miss_dead_stripe(scene):

@@ -97,7 +97,7 @@ def test_cluster_retires_old_mirror(scene):
 
     def run():
         return scene.attempt("cluster", region, "--servers", 1, "--peers", 1, "--", "sh", "-c",
-                             'for try in 1 2 3 4 5; do "$0" ls "$FABLOCK_REGION" && exit; done; exit 1', FABLOCK)
+                             'echo row | "$0" append -w 20 "$FABLOCK_REGION" c', FABLOCK)
 
     assert run()[0] == 0
     copy(f"{region}.mirror1", old)

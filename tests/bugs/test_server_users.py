@@ -2,7 +2,7 @@
 import os
 import textwrap
 
-from known import needs_root, promised
+from known import known_bug, needs_root, promised
 from mirrors import Mirrors
 from servers import Server
 
@@ -36,7 +36,7 @@ def test_read_only_user_voids_writes(scene):
         link.sendall(GREETING), replies.read(len(GREETING))
         print(status_of(struct.pack("<B32xQ4IB7x", 1, 77, 0, 1, 0, 0, 2)))  # It attaches as an observer.
         print(status_of(bytes([2, 0, 0, 8 << 2 | 0, 0])))  # A plain read.
-        print(status_of(bytes([2, 1, 1, 8 << 2 | 2, 0])))  # A pinned one, which would take a number in stream 77.
+        print(status_of(bytes([2, 1, 1, 8 << 2 | 2, 0])))  # A pinned one, which would count in stream 77.
         """, server.port)
     reader.expect("0")
     reader.expect("0")
@@ -55,3 +55,16 @@ def test_mirror_dials_other_user(scene):
     mirrors.addresses[0][2] = f"127.0.0.1:{listener.hear()}"
     mirrors.start(0)
     promised(listener.hear() == "0", "the mirror told another user more than its greeting")
+
+
+@known_bug
+def test_replaced_mirror_forgets_file_mode(scene):
+    """With no secret a mirror admits those whom its file's mode admits, so a new file needs that mode."""
+    mirrors = Mirrors(scene).init().start().settle()
+    for file in mirrors.files:
+        file.chmod(0o666)
+    mirrors.stop(0)
+    mirrors.files[0].unlink()
+    mirrors.start(0).settle()
+    mode = mirrors.files[0].stat().st_mode & 0o777
+    promised(mode == 0o666, f"the new file has mode {mode:o}")

@@ -31,6 +31,12 @@ class Puppet : private Network::Handler {
     say(report_);
   }
 
+  void report_a_loss() {
+    Report empty = report_;
+    empty.lost = 1;
+    say(empty);
+  }
+
   void report_to_an_earlier_start() {
     Report old = report_;
     old.starts[0] = {};
@@ -131,6 +137,31 @@ TEST_F(Rules, AMirrorTakesNoReportThatWasNotMadeToThisStart) {
 TEST_F(Rules, AMirrorFollowsNoLeaderOfATermThatAnotherHasLeft) {
   EXPECT_FALSE(one_->is_followed(kTerm - 1));
   EXPECT_TRUE(one_->is_followed(kTerm));
+}
+
+// The candidate may not have heard of the other loss.
+TEST_F(Rules, AMirrorThatHasLostItsDiskVotesForNobodyWhileTheThirdHasToo) {
+  stripe_.kill(0);
+  stripe_.empty_disk(0);
+  stripe_.start(0);
+  Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
+  one.report_a_loss();
+  two.report(kTerm);
+  EXPECT_FALSE(two.gets_a_vote(kTerm + 5));
+  one.report(kTerm);
+  EXPECT_TRUE(two.gets_a_vote(kTerm + 6));
+}
+
+// The two may have elected another since, and lost what it committed.
+TEST_F(Rules, TwoMirrorsThatHaveLostTheirDisksDoNotFollowTheLeaderThatTheyFind) {
+  stripe_.kill(0);
+  stripe_.empty_disk(0);
+  stripe_.start(0);
+  Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
+  one.report_a_loss();
+  two.report(kTerm);
+  ASSERT_NE(stripe_.host(0).report().standing, Standing::starting);
+  EXPECT_FALSE(two.is_followed(kTerm));
 }
 
 TEST_F(Rules, AMirrorThatHasBeenReplacedIsNotHeard) {

@@ -92,6 +92,17 @@ TEST_F(Scenario, ALeaderThatOnlyTheClientsCannotReachHandsOver) {
   expect_recovery();
 }
 
+TEST_F(Scenario, LocalReaderKeepsCutOffLeader) {
+  begin();
+  const std::vector<Machine> machines = stripe_->machines();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) world_.cut(client, host(0).machine, 1h);
+  run_until([&] {
+    if (host(0).mirror->status().numbers.serving != 0) host(0).mirror->confirm([] {});
+    return stripe_->leader().value_or(0) != 0;
+  });
+  EXPECT_TRUE(writes_within(2s));
+}
+
 TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
   begin();
   host(0).disk.set_capacity(host(0).disk.stored_bytes() + (1 << 20));

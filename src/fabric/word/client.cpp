@@ -40,9 +40,9 @@ void restore_pool(const std::string& region, const OpenOptions& options,
   pool.end_restore();
 }
 
-Bytes ask(const std::string& address, View request, const Secret& secret, Duration timeout) {
+Bytes ask(const std::string& address, View request, const Secret& secret, Duration patience) {
   Platform& platform = system_platform();
-  const Time deadline = platform.now() + timeout;
+  Time deadline = platform.now() + patience;
   const auto converse = [&] {
     Signal ready(platform);
     Connection connection(system_network(), address, 0, secret, ready);
@@ -54,6 +54,7 @@ Bytes ask(const std::string& address, View request, const Secret& secret, Durati
           fail(Errc::unavailable, Redirect::from(Reader(reply->rest)).reason);
         if (reply->status != Status::working) throw error_of(reply->status, reply->rest);
       }
+      if (connection.heard()) deadline = platform.now() + patience;
       connection.flush();
       ready.wait(ticket, deadline);
     }

@@ -64,10 +64,8 @@ Index Leader::propose(Bytes payload, Time now) {
   return append(Entry::kCommands, std::move(payload));
 }
 
-void Leader::confirm(Step confirmed) {
-  used_at_ = ticks_;
-  reads_.push_back({round_ + 1, std::move(confirmed)});
-}
+// A read is no sign that peers reach this leader: it may be an observer's. Their heartbeats are writes.
+void Leader::confirm(Step confirmed) { reads_.push_back({round_ + 1, std::move(confirmed)}); }
 
 std::optional<Time> Leader::next_round() const {
   if (reads_.empty() || reads_.back().round <= round_ || round_ - answered_ >= tuning_.depth) {

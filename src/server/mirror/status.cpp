@@ -13,8 +13,8 @@ Bytes Status::reply() const {
   return reply;
 }
 
-Status Status::ask(const std::string& address, const word::Secret& secret, Duration timeout) {
-  const Bytes answer = word::ask(address, word::message(word::Verb::status), secret, timeout);
+Status Status::ask(const std::string& address, const word::Secret& secret, Duration patience) {
+  const Bytes answer = word::ask(address, word::message(word::Verb::status), secret, patience);
   word::Reader reader(answer);
   Status status{.numbers = reader.take<Numbers>(), .label = {}, .note = {}};
   status.label.id = reader.take<std::uint64_t>();

@@ -24,7 +24,7 @@ struct Status {
   std::array<std::string, kMirrors> addresses{};  // As each last gave its own.
 
   Bytes reply() const;
-  static Status ask(const std::string& address, const word::Secret& secret, Duration timeout);
+  static Status ask(const std::string& address, const word::Secret& secret, Duration patience);
 };
 
 std::string_view name_of(Standing standing);

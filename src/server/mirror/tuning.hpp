@@ -24,12 +24,11 @@ struct Tuning {
   Ticks patience = 20;       // A leader that hears from nobody steps down.
   Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each try doubles it.
   Ticks proven = 500;        // Once it has led for so long, the wait is short again.
-  Ticks shunned =
-      14;  // A leader that no client has reached for so long hands over to a mirror that they try.
+  Ticks shunned = 14;  // A leader that gets no write for so long hands over to a mirror that clients try.
   // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
   Ticks calm = 200;
   Ticks slow_disk = 8;      // It does not ask after a write has taken this long.
-  Ticks scrub = 8'640'000;  // A day. A follower begins to read its file again.
+  Ticks scrub = 8'640'000;  // A day. A mirror begins to read its file again.
 
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
   // Each costs all three mirrors some packets and wake-ups, however little it carries.

@@ -20,7 +20,8 @@ Client::Client(World& world, Judge& judge, Machine machine, const std::vector<Ma
 void Client::open_stream(word::Role role, Seat seat, Life life) {
   hang_up();
   requests_.clear();
-  attach_ = {.region = {}, .stream = world_.below(~0ULL) + 1, .seat = seat, .life = life, .role = role};
+  attach_ = {
+      .region = {}, .seen = {}, .stream = world_.below(~0ULL) + 1, .seat = seat, .life = life, .role = role};
 }
 
 void Client::request(Bytes message, Answer answer) {

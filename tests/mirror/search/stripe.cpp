@@ -51,9 +51,17 @@ std::unique_ptr<Host> Stripe::new_host(bool blank) {
 }
 
 void Stripe::format(Host& host, bool blank) {
+  if (!blank && setup_.was_lone) return format_with_pages(host, blank_state(kLabel), /*entries=*/1);
   host.disk = MemoryDisk(world_.below(~0ULL));
   Store::create(host.disk, store_options(host), kMinLogBytes, blank_state(kLabel),
-                blank ? std::optional(Fault::Kind::empty) : std::nullopt, !blank && setup_.was_lone ? 1 : 0);
+                blank ? std::optional(Fault::Kind::empty) : std::nullopt);
+}
+
+// They lie before the board, and make a copy take some time.
+void Stripe::format_with_pages(Host& host, const State& state, Index entries) {
+  host.disk = MemoryDisk(world_.below(~0ULL));
+  host.disk.write_through(Area(kLabel, 0).page_at(1), Bytes(kBoard - kPageBytes, std::byte{1}));
+  Store::create(host.disk, store_options(host), kMinLogBytes, state, std::nullopt, entries);
 }
 
 std::vector<Machine> Stripe::machines() const {
@@ -128,11 +136,9 @@ void Stripe::empty_disk(Number number) {
 }
 
 void Stripe::put_backup(Number number, std::uint64_t restore) {
-  Host& it = host(number);
   State state = blank_state(kLabel);
   state.access.restore = restore;
-  it.disk = MemoryDisk(world_.below(~0ULL));
-  Store::create(it.disk, store_options(it), kMinLogBytes, state, std::nullopt);
+  format_with_pages(host(number), state, /*entries=*/0);
 }
 
 void Stripe::damage_disk(Number number) {

@@ -73,6 +73,7 @@ class Stripe {
   StoreOptions store_options(const Host& host) const;
   std::unique_ptr<Host> new_host(bool blank);
   void format(Host& host, bool blank);
+  void format_with_pages(Host& host, const State& state, Index entries);
 
   World& world_;
   Setup setup_;

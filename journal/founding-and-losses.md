@@ -1,0 +1,82 @@
+# Founding, and the loss of two disks
+
+Ten bugs lost acknowledged rows under mirrors. None was in Raft. All were in the moments around it: the first election, the first copy, a restore, and a second
+lost disk. Each time a mirror read a right from something that was missing.
+
+| It saw | It concluded | What it needs now |
+|---|---|---|
+| No write in its own log | Nothing was ever acknowledged, so it may found the stripe | It has not stored "founded", without which nobody is served |
+| No `mirrored` bit in its label | It was a lone server, and may commit alone | The ledger says that clients wrote to this file |
+| No route to the third mirror | The second may be wiped | The third was last known to have a log |
+| No loss in the reports that it had | It may be elected | The voter counts the losses too |
+| No fault in its own file | Its disk is not old | Neither of the others knows a start that the disk does not |
+
+`src/server/mirror/census.hpp` and `roster.hpp` have the rules.
+
+## Founding
+
+| Option | Verdict |
+|---|---|
+| Look at what is left of the other two logs | It helps only if their files survive. With both simply gone, the idle mirror still founds |
+| Store "founded" as soon as all three have answered | The one mirror with a file restarts before its first copy, finds two empty ones, and demands a restore of a stripe that never served |
+| A second stage, "all three are founded", so that a file with neither is known to be old | Designed and dropped. Such a file has also forgotten a start, which is caught anyway |
+| A follower stores it before it takes anything from a leader, a leader once another has its log, and nobody is served until all three have | Chosen |
+
+A mirror reports that it is *not* founded. So one of format 2, whose spare bits are zero, holds nobody up, and the wire needs no second dialect. Format 2's hard state
+is converted by the old test, whether the log has a write. In one trial, which is not in the suite, two stripes were upgraded one mirror at a time under a client of format 2, with a restart of an old mirror
+and a new mirror's empty disk in between. Every row was kept.
+
+Before the founding, files have no common log, and their positions mean nothing to each other. A file that nobody wrote to steps aside for one that somebody did: it counts
+as empty, and stays untouched until its copy begins. An extra entry that would rank such logs for Raft was considered. It needed a third kind of term.
+
+## Two old disks
+
+Both others write down each start before it takes part. So a mirror whose disk has gone back past a start is told of one that it does not know. It used to shrug, and
+start again with a higher number. Now it also stores that it is lost, until it is whole. It keeps its log and may still lead, since it may have the best one. But two lost mirrors close the stripe.
+
+That needed three changes, and the search for two losses found the need for the last.
+
+1. A start is on its own disk before anybody hears of it. Otherwise a crash would look like an old disk.
+2. Starts of equal count no longer compete by their random numbers. The first stands. Otherwise half of all old disks would overwrite the evidence.
+3. A mirror makes no start until both others have said which they last knew. In the first version it counted up at every launch. Seeds 2075 and 3173 restarted an old disk twice
+   before the witness was in reach, and its count passed the forgotten one. That was 3 wrong answers in 1,500 seeds, and one more seed made no progress, which was not traced. After the change there was neither in 3,000.
+
+A blank mirror is lost in the same way, until it is whole and not just until its copy ends.
+
+Two blank mirrors could also follow a leader that they had deposed before they lost their disks, if it had been paused all the while. No vote is needed for that. So a lost mirror that finds another just starting as
+lost adopts the next term, which deposes whoever leads. This was found by reading.
+
+**What cannot be told.** Let A and B go back, with their marks, to a moment after C's last contact with them, or within the same start. All three disks are then exactly as they would be had
+the three been switched off at that moment, and that cluster must be served. Only a client that saw more can object, and it does.
+`Losses.TwoMachinesThatGoBackWithinOneStartLoseRows` shows the loss, as an expected failure.
+
+## Eras
+
+A restore by path did not begin a new era, so a disk from before could outrank it. The founder now takes its era from the file's restore number.
+
+Eras counted minutes, in the upper 32 bits of a term. Seconds would fit there, but a test can go back to a backup twice in one. So a term now has 42 bits of milliseconds and 22 of elections. Each restore number is at least a
+millisecond above the highest that the marks know, so on one machine the order does not rest on the clock. Between machines that share no mark, it does. Old terms keep their order and their eras.
+
+The old disk also recalls starts of the history that was given up, with higher counts. Taken at its word, it would have both sound mirrors call themselves old. So a report from an earlier era accuses nobody, and is not
+believed about the third mirror.
+
+## The search
+
+`fablock-mirror-search --losses` goes beyond the promise. From the very first start, up to two disks at once are emptied or go back past a start, among cuts, pauses and power losses. The stripe may close, but only after two
+losses, and the judge must see nothing wrong. A "lone" file in both searches now has pages. It had none, so its copy ended at once and nothing was ever committed alone.
+
+| Search | Seeds | Writes | Violations |
+|---|---|---:|---:|
+| Two losses | 1,000 to 3,999 | 1.9 million | 0. The stripe closed in 2,031 |
+| One loss | 5,000 to 5,599 | 1.1 million | 0 |
+
+Each of the nine new or changed rules was removed in turn by `tests/mirror/remove_rules.py`. "The voter's own census" survived at first, since the deposing term hides it in the one scenario that had been written. It has a
+test of its own now. `spec/mirror.pml` still models only the four rules for one old disk.
+
+## Costs
+
+- A start takes one more exchange of reports, and a sync before anybody hears of it.
+- A new stripe is not served if one mirror dies between starting and hearing the first leader, until it is back.
+- Two old disks need a restore even if the third has everything, since it cannot know that.
+- A follower that needs a copy waits while the third is empty and away.
+- The hard state has 8 more bytes, and a report four more bits.
