@@ -14,7 +14,11 @@ struct Floors {
   }
 };
 
-// From the root and the records up to that index, leaving out what is damaged.
-Floors read_floors(Fabric& fabric, const Layout& layout, DomainIndex highest);
+struct FoundFloors : Floors {
+  bool damaged = false;  // Something was left out for that, so the table may have gone higher.
+};
+
+// From the root and the records up to that index.
+FoundFloors read_floors(Fabric& fabric, const Layout& layout, DomainIndex highest);
 
 }  // namespace fablock::detail

@@ -29,9 +29,12 @@ struct RestoreArguments {
 
 // It is added to, since an earlier restore may have written there. A line that one left unfinished stays
 // apart.
-void add_durably(const std::string& path, const std::vector<Json>& objects) {
-  const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (file.get() < 0) fail_errno("cannot save to " + path + ", so restore again with --save-to");
+void add_durably(const std::string& path, const FileAccess& region, const std::vector<Json>& objects) {
+  const Result<Descriptor> opened =
+      attempt([&] { return region.open_companion(path, O_RDWR | O_CREAT | O_APPEND); });
+  if (!opened)
+    fail(opened.error().code(), "cannot save to ", opened.error().what(), "; or restore with --save-to");
+  const Descriptor& file = *opened;
   const auto add = [&](std::string_view rest) {
     while (!rest.empty()) {
       const ssize_t written = write(file.get(), rest.data(), rest.size());
@@ -46,7 +49,7 @@ void add_durably(const std::string& path, const std::vector<Json>& objects) {
   sync_folder_of(path);
 }
 
-void save_rows(const std::string& path, std::span<const TakenRow> rows) {
+void save_rows(const std::string& path, const FileAccess& region, std::span<const TakenRow> rows) {
   std::vector<Json> objects;
   for (const TakenRow& row : rows) {
     Json& saved = objects.emplace_back(Json{{"domain", row.domain},
@@ -55,7 +58,7 @@ void save_rows(const std::string& path, std::span<const TakenRow> rows) {
                                             {"base64", base64(row.contents)}});
     if (row.block) saved["block"] = true;
   }
-  add_durably(path, objects);
+  add_durably(path, region, objects);
 }
 
 // Keeps the losses until a restore has printed them.
@@ -63,14 +66,15 @@ std::string losses_file(const std::string& rows_file, std::uint64_t table_id) {
   return fmt::format("{}.losses-{:x}", rows_file, table_id);
 }
 
-void note_losses(const std::string& path, std::span<const Loss> losses) {
+void note_losses(const std::string& path, const FileAccess& region, std::span<const Loss> losses) {
   std::vector<Json> objects;
   for (const Loss& loss : losses) objects.push_back(Json::array({loss.domain, loss.what}));
-  add_durably(path, objects);
+  add_durably(path, region, objects);
 }
 
 // Adds those of any restore that was cut short.
-void recall_losses(const std::string& path, std::vector<Loss>& losses) {
+void recall_losses(const std::string& path, const FileAccess& region, std::vector<Loss>& losses) {
+  if (!attempt([&] { return region.open_companion(path, O_RDWR); })) return;
   std::set<Loss> known(losses.begin(), losses.end());
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
@@ -133,18 +137,22 @@ void report(const RestoreArguments& arguments, const Restored& restored,
 int restore(const RestoreArguments& arguments) {
   const std::string& region = arguments.region.path;
   std::string path = arguments.save_to;
+  // The operator's own name for the file may be a link.
+  if (std::error_code unknown; std::filesystem::is_symlink(path, unknown))
+    path = std::filesystem::weakly_canonical(path, unknown);
   if (path.empty())
     path = word::is_remote(region) ? (state_folder() / "taken-rows.jsonl").string()
                                    : region + ".taken-rows.jsonl";
+  const FileAccess writers(region);
   std::optional<std::string> saved_to;
-  const auto save = [&](std::span<const TakenRow> rows) { save_rows(saved_to.emplace(path), rows); };
+  const auto save = [&](std::span<const TakenRow> rows) { save_rows(saved_to.emplace(path), writers, rows); };
   const auto note = [&](std::uint64_t table_id, std::span<const Loss> losses) {
-    note_losses(losses_file(path, table_id), losses);
+    note_losses(losses_file(path, table_id), writers, losses);
   };
   Restored restored = restore_region(arguments.region, {arguments.above, save, note});
   const std::string noted = losses_file(path, restored.table_id);
   const std::size_t own = restored.losses.size();
-  recall_losses(noted, restored.losses);
+  recall_losses(noted, writers, restored.losses);
   if (restored.losses.size() > own && access(path.c_str(), F_OK) == 0) saved_to = path;
   report(arguments, restored, saved_to);
   unlink(noted.c_str());

@@ -1,5 +1,7 @@
 #include "fabric/locate.hpp"
 
+#include <fcntl.h>
+
 #include "fabric/direct/direct_pool.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/create.hpp"
@@ -183,10 +185,13 @@ bool is_half_formatted(const std::string& region) {
   return unready();
 }
 
-RestoresAt restores_at(const std::string& path) {
-  const Result<std::optional<Mark>> found = attempt([&] { return read_mark(Marks::path_for(path)); });
+RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
+  const Result<std::optional<Mark>> found = attempt([&] { return read_mark(Marks::path_for(path), asker); });
   const Mark mark = found ? found->value_or(Mark{}) : Mark{};
-  const Result<RestoredTo> file = attempt([&] { return restored_to(Medium(path, Intent::read)); });
+  const Result<RestoredTo> file = attempt([&] {
+    asker.open_companion(path, O_RDONLY);
+    return restored_to(Medium(path, Intent::read));
+  });
   return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged};
 }
 

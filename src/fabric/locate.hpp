@@ -47,12 +47,13 @@ bool has_had_a_table(const std::string& region);
 // Whether a format of this file or device was cut short. It waits for one that is under way.
 bool is_half_formatted(const std::string& region);
 
-// What the file at a path and the mark beside it know of restores. Whatever cannot be read is left out.
+// What the file at a path and the mark beside it know of restores. Whatever cannot be read is left out,
+// and so is what may not be believed beside the region of `asker`.
 struct RestoresAt {
   RestoredTo floors;    // The highest of that file and of all that have been used there.
   bool staged = false;  // As in Mark.
 };
-RestoresAt restores_at(const std::string& path);
+RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 // Has the file carry its floors wherever it is moved.
 void note_restore_in(const std::string& path, const RestoredTo& floors);
 

@@ -1,5 +1,6 @@
 #include "restore/format.hpp"
 
+#include "catalogue/erase.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
 #include "platform/system.hpp"
@@ -31,13 +32,22 @@ Floors past_table_in_use(const Floors& found, const FormatOptions& options) {
   return past_live_table(found.raised_to({1, 1}), options.epochs_above);
 }
 
+void erase_data(Pool& pool, const Layout& layout) {
+  const std::unique_ptr<Fabric> fabric = pool.administer();
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Extent data = layout.data(stripe);
+    erase(pool, *fabric, {data.address, data.address + data.size});
+  }
+  fabric->complete();
+}
+
 // A note that cannot be written fails the format here, while the region still works.
 Recalled recall(const std::string& region, NoteFiles& here, std::uint64_t table_id) {
   if (!is_url(region)) return here.recall(table_id);
   const std::shared_ptr<Pool> pool = open_pool(region, {});
   RegionNotes notes(here, *pool);
   const Recalled noted = notes.recall(table_id);
-  if (noted.complete) notes.keep(table_id, noted.floors);
+  noted.complete ? notes.keep(table_id, noted.floors) : here.keep(table_id, noted.floors);
   return noted;
 }
 
@@ -49,7 +59,10 @@ Floors past_old_table(const std::string& region, const FormatOptions& options, N
   }
   const Recalled noted = recall(region, notes, old->id);
   const Floors known = old->floors.raised_to(noted.floors);
-  if (old->latest && old->floors.epoch >= noted.floors.epoch) return past_table_in_use(known, options);
+  if (old->latest && old->floors.epoch >= noted.floors.epoch) {
+    return old->floors.damaged ? past_lost_writes(known, options.epochs_above)
+                               : past_table_in_use(known, options);
+  }
   if (!noted.complete) require_above(region, options, "it may be an older copy, and its note is gone");
   return past_lost_writes(known, options.epochs_above);
 }
@@ -95,6 +108,8 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (options.overwrite) RegionNotes(notes, pool).begin(layout.salt(), floors, replaced);
     // Before the new file takes the old one's name, and the old table is gone.
     notes.begin(layout.salt(), floors);
+    // A file is replaced whole.
+    if (is_url(region)) erase_data(pool, layout);
     format_table(pool, layout, default_protocol(), floors);
   };
   create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look);

@@ -7,7 +7,7 @@ namespace fablock::detail {
 
 struct OldTable {
   std::uint64_t id = 0;
-  Floors floors{};
+  FoundFloors floors{};
   bool latest = false;  // It is no older copy, and has lost nothing in a restart.
 };
 

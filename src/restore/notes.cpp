@@ -44,17 +44,17 @@ std::uint64_t inode_of(const Descriptor& file) {
 
 fs::path region_of(fs::path note) { return note.replace_extension(); }
 
-Floors floors_beside(const fs::path& note) {
-  const RestoredTo floors = restores_at(region_of(note)).floors;
+Floors floors_beside(const fs::path& note, const FileAccess& asker) {
+  const RestoredTo floors = restores_at(region_of(note), asker).floors;
   return {floors.epoch, floors.position};
 }
 
-// A damaged note is as good as none.
-std::optional<Found> read_note(const fs::path& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
+// A damaged note is as good as none, and so is a stranger's.
+std::optional<Found> read_note(const fs::path& path, const FileAccess& asker) {
+  const Result<Descriptor> file = attempt([&] { return asker.open_companion(path, O_RDONLY); });
   Note note;
-  if (!file || read(file.get(), &note, sizeof note) != sizeof note || note.checksum != note.sum()) return {};
-  return Found{note, note.inode == inode_of(file)};
+  if (!file || read(file->get(), &note, sizeof note) != sizeof note || note.checksum != note.sum()) return {};
+  return Found{note, note.inode == inode_of(*file)};
 }
 
 bool sync_folder(const fs::path& folder) {
@@ -62,21 +62,12 @@ bool sync_folder(const fs::path& folder) {
   return opened && fsync(opened.get()) == 0;
 }
 
-// It gets the owner and the mode of its region's file, as far as this process may give them.
-void share_like_region(const fs::path& note, const Descriptor& file) {
-  struct stat region {};
-  if (stat(region_of(note).c_str(), &region) != 0) return;
-  if (fchown(file.get(), region.st_uid, region.st_gid) != 0)
-    std::ignore = fchown(file.get(), -1, region.st_gid);
-  fchmod(file.get(), region.st_mode & DEFFILEMODE);
-}
-
 // Each version gets a new inode, so an older one that is written over it is known for a copy.
 bool write_note(const fs::path& path, Note note, bool original) {
   std::string fresh = path.string() + ".XXXXXX";
   const Descriptor file(mkostemp(fresh.data(), O_CLOEXEC));
   if (!file) return false;
-  share_like_region(path, file);
+  FileAccess(region_of(path)).give_to(file.get());
   note.inode = original ? inode_of(file) : 0;
   note.checksum = note.sum();
   if (write(file.get(), &note, sizeof note) == sizeof note && fsync(file.get()) == 0 &&
@@ -87,8 +78,8 @@ bool write_note(const fs::path& path, Note note, bool original) {
   return false;
 }
 
-void raise_note(const fs::path& path, const Floors& floors, bool original) {
-  const std::optional<Found> found = read_note(path);
+void raise_note(const fs::path& path, const FileAccess& asker, const Floors& floors, bool original) {
+  const std::optional<Found> found = read_note(path, asker);
   if (found && !write_note(path, {found->note.table_id, found->note.floors.raised_to(floors)}, original))
     fail(Errc::system, "cannot replace ", path.string(),
          ", which later restores would trust: free some space, run this as its owner, or delete it");
@@ -117,6 +108,7 @@ NoteFiles::NoteFiles(const std::string& region, Vouch vouch) : vouch_(vouch) {
   if (region.starts_with("tcp://") || fs::is_character_file(region, unknown)) return;
   file_ = fs::weakly_canonical(fs::absolute(region, unknown), unknown);
   if (!file_.empty()) beside_ = fs::path(file_) += kSuffix;
+  access_ = FileAccess(file_);
 }
 
 NoteFiles::~NoteFiles() = default;
@@ -135,30 +127,31 @@ std::vector<fs::path> NoteFiles::search() const {
 std::vector<fs::path> NoteFiles::originals(std::uint64_t table_id) const {
   std::vector<fs::path> paths = search();
   std::erase_if(paths, [&](const fs::path& path) {
-    const std::optional<Found> found = read_note(path);
+    const std::optional<Found> found = read_note(path, access_);
     return !found || !found->original || found->note.table_id != table_id;
   });
   return paths;
 }
 
 std::optional<Floors> NoteFiles::left_beside() const {
-  const std::optional<Found> found = read_note(beside_);
-  return found ? std::optional(found->note.floors.raised_to(floors_beside(beside_))) : std::nullopt;
+  const std::optional<Found> found = read_note(beside_, access_);
+  return found ? std::optional(found->note.floors.raised_to(floors_beside(beside_, access_))) : std::nullopt;
 }
 
 Recalled NoteFiles::recall(std::uint64_t table_id) const {
-  Recalled recalled{.floors = left_beside().value_or(beside_.empty() ? Floors{} : floors_beside(beside_))};
+  Recalled recalled{.floors =
+                        left_beside().value_or(beside_.empty() ? Floors{} : floors_beside(beside_, access_))};
   const fs::path own = own_note(table_id);
   std::vector<fs::path> paths = search();
   paths.push_back(own);
   for (const fs::path& path : paths) {
-    const std::optional<Found> found = read_note(path);
+    const std::optional<Found> found = read_note(path, access_);
     if (!found || found->note.table_id != table_id) continue;
     recalled.floors = recalled.floors.raised_to(found->note.floors);
     if (path == own) continue;
-    recalled.floors = recalled.floors.raised_to(floors_beside(path));
+    recalled.floors = recalled.floors.raised_to(floors_beside(path, access_));
     // Where copies are only restored, nothing tells of the restores that are made where they are used.
-    const bool staged = restores_at(region_of(path)).staged;
+    const bool staged = restores_at(region_of(path), access_).staged;
     if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
   }
   return recalled;
@@ -166,9 +159,9 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
 
 void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
   const std::vector<fs::path> paths = originals(table_id);
-  for (const fs::path& path : paths) raise_note(path, floors, vouch_ == Vouch::yes);
+  for (const fs::path& path : paths) raise_note(path, access_, floors, vouch_ == Vouch::yes);
   if (std::ranges::count(paths, beside_) == 0) {
-    const std::optional<Found> other = read_note(beside_);
+    const std::optional<Found> other = read_note(beside_, access_);
     if (other && other->note.table_id != table_id) outdate(other->note.table_id);
     begin(table_id, floors);
   }
@@ -182,9 +175,9 @@ void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
 }
 
 void NoteFiles::outdate(std::uint64_t table_id) const {
-  const std::optional<Found> beside = read_note(beside_);
+  const std::optional<Found> beside = read_note(beside_, access_);
   for (const std::uint64_t id : {table_id, beside ? beside->note.table_id : table_id}) {
-    for (const fs::path& path : originals(id)) raise_note(path, {}, /*original=*/false);
+    for (const fs::path& path : originals(id)) raise_note(path, access_, {}, /*original=*/false);
   }
 }
 

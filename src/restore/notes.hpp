@@ -13,6 +13,7 @@
 
 #include <filesystem>
 
+#include "platform/file_access.hpp"
 #include "platform/state_folder.hpp"
 #include "restore/restore.hpp"
 
@@ -48,6 +49,7 @@ class NoteFiles {
 
   std::filesystem::path file_;    // Empty for a URL or a device.
   std::filesystem::path beside_;  // The same.
+  FileAccess access_;             // Of the file. Only the notes of those who may write it are believed.
   Vouch vouch_;
 };
 

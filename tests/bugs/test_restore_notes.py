@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from files import copy
-from known import promised
+from known import needs_root, promised
 from scene import FABLOCK
 from servers import Server, url_of
 
@@ -123,3 +123,19 @@ def test_second_return_reuses_positions(scene):
         scene.fablock("restore", "--above", highest[0], scene.folder / day / "region", **machine)
         earlier, highest = highest, append(scene, scene.folder / day / "region")
         promised(highest[1] > earlier[1], f"position {highest[1]} follows {earlier[1]}")
+
+
+@needs_root
+def test_failed_forced_init_closes_served_region(scene):
+    (scene.folder / "operator").mkdir()
+    made = scene.region(name="operator/region", peers=4, domains=8, size="16M")
+    copy(made, scene.folder / "served")
+    machine = dict(env=os.environ | {"XDG_STATE_HOME": str(scene.folder / "machine")})
+    url = Server(scene, scene.folder / "served").start(**machine).url
+    # Nobody but root may replace the note that `init` left.
+    os.chmod(made + ".fablock-restores", 0o644)
+    os.chmod(scene.folder / "served", 0o666)
+    command = scene.shared_build() / "bin/fablock", "init", "--force", url, *SHAPE
+    status, said = scene.start(*command, user=61201, group=61201, extra_groups=[]).finish()
+    assert status != 0 and "cannot replace" in said
+    promised(scene.attempt("append", url, "events", stdin="row")[0] == 0, "the region is closed")

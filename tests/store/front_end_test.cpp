@@ -146,6 +146,29 @@ TEST_F(Leader, LogsNoWriteBehindItsRevocationAndTellsNobodyBeforeThatIsCommitted
   for (const ConnectionId connection : {first, second}) EXPECT_THAT(heard(connection), ElementsAre(IsOk()));
 }
 
+TEST_F(Leader, BusyReaderShutsOutOperators) {
+  word::Attach reader = identity(Role::observer);
+  reader.read_only = 1;
+  const std::vector<ConnectionId> readers{attach(reader), attach(reader), attach(reader)};
+  const ConnectionId peer = attach(identity(Role::peer));
+  const Bytes many_reads = run(1, std::vector<Access>(40'000, {Operation::read, kData, 1}));
+  for (const ConnectionId connection : readers) say(connection, many_reads);
+  say(peer, run(1, {look}));
+  const auto answers_in_a_round = [&] {
+    consensus.confirm_all();
+    loop.run_until_idle();
+    return std::ranges::count_if(readers,
+                                 [&](ConnectionId connection) { return !heard(connection).empty(); });
+  };
+
+  EXPECT_EQ(answers_in_a_round(), 1);
+  EXPECT_THAT(heard(peer), ElementsAre(Gives(zeros)));
+  EXPECT_TRUE(network.line(readers.back()).paused);
+  EXPECT_EQ(answers_in_a_round(), 1);
+  EXPECT_EQ(answers_in_a_round(), 1);
+  EXPECT_FALSE(network.line(readers.back()).paused);
+}
+
 TEST_F(Leader, ThatIsDeposedRedirectsAndLaterForgetsWhatItHadProposed) {
   const ConnectionId writer = attach(identity(Role::peer)), waiting = network.dial();
   say(writer, run(1, {writing(kData, ones)}));

@@ -1,4 +1,5 @@
 // Full disks, discarded bytes and load past capacity.
+#include "server/core/log.hpp"
 #include "tests/store/rig.hpp"
 
 namespace fablock::test {
@@ -38,6 +39,54 @@ TEST(DiscardedBytes, LeaveThePagesAndTheLogWithinASecondOrAtAStop) {
     rig.restart();
     EXPECT_THAT(rig.read(kData, 64), Gives(filled(64, 1)));
   }
+}
+
+// As on a mirror, the next entry is always there before the last has reached the disk.
+TEST(DiscardedBytes, BusyLogKeepsDeletedRows) {
+  Rig rig;
+  const Area area = rig.area();
+  TwinRecord hard_state(rig.disk, area.hard_state_at(), area.seed());
+  ManualLoop loop;
+  struct Idle : Log::Listener {
+    void on_flushed(std::optional<Position> /*last*/) override {}
+    void on_flush_failed(const Error& error) override { ADD_FAILURE() << error.what(); }
+  } listener;
+  Log log(loop, rig.disk, area, hard_state, {.blocks = kMinLogBytes / kBlockBytes}, listener, 0, 0, {});
+  Index last = 0;
+  const auto append = [&](unsigned value) {
+    log.append({{++last, 1}, Entry::kCommands, std::make_shared<Bytes>(filled(128, value))});
+  };
+  append(0x5E);
+  loop.run_until_idle();
+  ASSERT_TRUE(holds(rig.disk, area, filled(16, 0x5E)));
+
+  append(1);
+  log.trim(1);
+  log.erase_below(1);
+  for (int flushes = 0; flushes < 10; ++flushes) {
+    append(1);
+    ASSERT_TRUE(loop.run_job(Worker::log) && loop.run_step());
+  }
+  EXPECT_FALSE(holds(rig.disk, area, filled(16, 0x5E)));
+}
+
+TEST(DiscardedBytes, CopiedMirrorKeepsDeletedRows) {
+  Rig rig;
+  rig.restart();
+  rig.write(kData, filled(128, 0x5E));
+  rig.kill();
+  ManualLoop loop;
+  struct Idle : Store::Listener {
+    void on_durable(Position /*last*/) override {}
+    void on_checkpoint() override {}
+    void on_fault() override { ADD_FAILURE(); }
+  } listener;
+  Store store(loop, rig.disk, rig.options, listener);
+  store.start();
+  store.wipe([&] { store.finish_copy({100, 2}, store.save_state(), [] {}); });
+  loop.run_until_idle();
+  ASSERT_FALSE(store.fault());
+  EXPECT_FALSE(holds(rig.disk, rig.area(), filled(16, 0x5E)));
 }
 
 TEST(DiscardedBytes, GiveTheirSpaceBackEvenPieceByPiece) {

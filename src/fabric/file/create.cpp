@@ -125,12 +125,11 @@ class Format {
   // The new file takes the old one's name before any peer is revoked, and is opened only after.
   void over_file(const Medium& medium, OldPool* old) const {
     const std::string target = fs::canonical(medium.path());
-    const std::string draft_path = target + ".fablock-new";
-    unlink(draft_path.c_str());
-    const Medium draft(draft_path, O_CREAT | O_EXCL);
+    const Medium draft = make_draft(target, ".fablock-new");
+    const std::string& draft_path = draft.path();
     const ByteLock formatting(draft, kFormatLockByte);
     const Result<> replaced = attempt([&] {
-      copy_access(medium.status(), draft.descriptor());
+      medium.access().give_to(draft.descriptor());
       write_table(draft);
       if (rename(draft_path.c_str(), target.c_str()) != 0) fail_errno("cannot replace " + medium.path());
     });
@@ -178,6 +177,21 @@ class Format {
 
 }  // namespace
 
+Medium open_to_replace(const std::string& path) {
+  struct stat name {};
+  if (lstat(path.c_str(), &name) != 0 || !S_ISLNK(name.st_mode)) return Medium(path, O_CREAT | O_NOFOLLOW);
+  if (!is_stranger(name.st_uid)) return Medium(path, O_CREAT);
+  Result<Medium> target = attempt([&] { return Medium(path); });
+  if (target && attempt([&] { return read_label(*target); })) return *std::move(target);
+  fail(Errc::already_exists, path, " is a link of user ", name.st_uid, " that leads to no region: remove it");
+}
+
+Medium make_draft(const std::string& path, std::string_view suffix) {
+  const std::string name = text(path, suffix);
+  unlink(name.c_str());
+  return Medium(name, O_CREAT | O_EXCL);
+}
+
 void refuse_served(const Medium& medium) {
   if (locked_from(medium, kRegionOffset))
     fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
@@ -190,7 +204,7 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
   for (;;) {
     const auto seen = attempt([&] { return edition_of(Medium(path)); });
     steps.look();
-    const Medium medium(path, O_CREAT);
+    const Medium medium = open_to_replace(path);
     check_fit(medium, format.label());
     // Every start of many programs comes this way, and one that is stopped here must hold no lock.
     if (!overwrite && holds_a_table(medium)) fail_occupied(medium);
@@ -198,10 +212,13 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
     if (!medium.still_named()) continue;  // Another format has replaced it meanwhile.
     const bool blank = is_blank(medium);
     if (!blank && !overwrite) fail_occupied(medium);
+    if (const uid_t owner = medium.status().st_uid; !overwrite && !medium.is_device() && is_stranger(owner))
+      fail(Errc::already_exists, path, " belongs to user ", owner, ", and overwriting was not asked for");
     if (!blank && !medium.is_device()) refuse_served(medium);
     const std::unique_ptr<OldPool> old = blank && !medium.is_device() ? nullptr : format.open_old(medium);
     if (edition_of(medium) != (seen ? *seen : Edition{})) continue;
     if (medium.is_device()) return format.over_device(medium, old.get());
+    Marks(medium, format.label().id).make_room();
     return blank ? format.in_place(medium) : format.over_file(medium, old.get());
   }
 }

@@ -26,6 +26,12 @@ struct FormatSteps {
   std::function<void(Medium, const Label&)> fill;
 };
 
+// Opens what a new region is to replace, and makes an empty file if there is nothing. Fails with
+// Errc::already_exists for a stranger's link, unless it leads to a region.
+Medium open_to_replace(const std::string& path);
+// A new, empty file beside `path`, which is to take its name. Whatever had the draft's name is deleted.
+Medium make_draft(const std::string& path, std::string_view suffix);
+
 // Fails with Errc::already_exists while a word server has the file.
 void refuse_served(const Medium& medium);
 

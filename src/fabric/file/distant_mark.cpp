@@ -45,14 +45,14 @@ DistantMark::DistantMark(std::string beside, std::uint64_t place) : beside_(std:
 }
 
 std::optional<Mark> DistantMark::read() const {
-  const Result<std::optional<Mark>> mark = attempt([&] { return read_mark(path_); });
+  const Result<std::optional<Mark>> mark = attempt([&] { return read_mark(path_, {}); });
   return mark ? *mark : std::nullopt;
 }
 
 Descriptor DistantMark::write(const Mark& mark) const {
   if (path_.empty()) return Descriptor();
   Result<Descriptor> file =
-      attempt([&] { return access(path_.c_str(), F_OK) == 0 ? open_mark(path_) : create(); });
+      attempt([&] { return access(path_.c_str(), F_OK) == 0 ? open_mark(path_, {}) : create(); });
   return file && put_mark(*file, mark) ? *std::move(file) : Descriptor();
 }
 
@@ -64,7 +64,7 @@ Descriptor DistantMark::create() const {
     if (mark.is_regular_file(another_was_first) && region_is_deleted(mark))
       fs::remove(mark, another_was_first);
   }
-  Descriptor file = open_mark(path_);
+  Descriptor file = open_mark(path_, {});
   const std::string subject = std::to_string(device_at(beside_)) + ' ' + beside_;
   if (pwrite(file.get(), subject.data(), subject.size(), kSubjectAt) < 0) fail_errno(path_);
   return file;

@@ -1,5 +1,7 @@
 #include "fabric/file/latest.hpp"
 
+#include <fcntl.h>
+
 #include "fabric/fabric.hpp"
 #include "fabric/file/distant_mark.hpp"
 #include "platform/fail.hpp"
@@ -17,8 +19,9 @@ std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
 }
 
 // What is counted in the rest of the mark's page says nothing of another file.
-void clear_if_another_files(const std::string& path, const Descriptor& file, const Mark& next) {
-  const Result<std::optional<Mark>> last = attempt([&] { return read_mark(path); });
+void clear_if_another_files(const std::string& path, const FileAccess& region, const Descriptor& file,
+                            const Mark& next) {
+  const Result<std::optional<Mark>> last = attempt([&] { return read_mark(path, region); });
   if (last && *last && (*last)->pool_id == next.pool_id && (*last)->rank.restore == next.rank.restore) return;
   constexpr std::array<std::byte, kMarkBytes - kLineBytes> kZeros{};
   if (pwrite(file.get(), kZeros.data(), kZeros.size(), kLineBytes) < 0) fail_errno(path);
@@ -54,10 +57,24 @@ std::string Marks::path_for(const std::string& file, std::optional<std::uint32_t
   return text(fs::weakly_canonical(file).string(), ".fablock-mark", stripe ? text(".stripe", *stripe) : "");
 }
 
+void Marks::make_room() const {
+  const FileAccess access = medium_.access();
+  if (attempt([&] { open_mark(path_, access); }).is(Errc::system)) unlink(path_.c_str());
+  const Result<Descriptor> mark = attempt([&] { return open_mark(path_, access); });
+  if (!mark) fail_unusable(mark.error());
+  access.give_to(mark->get());
+}
+
 void Marks::require_writable() const {
-  if (euidaccess(path_.c_str(), R_OK | W_OK) == 0) return;
-  if (errno == ENOENT && euidaccess(fs::path(path_).parent_path().c_str(), W_OK) == 0) return;
-  fail_unusable(attempt([&] { fail_errno(path_); }).error());
+  const Result<> usable = attempt([&] {
+    const Result<Descriptor> mark = attempt([&] { return medium_.access().open_companion(path_, O_RDWR); });
+    if (!mark.is(Errc::not_found)) {
+      mark.value();
+    } else if (euidaccess(fs::path(path_).parent_path().c_str(), W_OK) != 0) {
+      fail_errno(path_);
+    }
+  });
+  if (!usable) fail_unusable(usable.error());
 }
 
 void Marks::fail_unusable(const Error& why) const {
@@ -77,7 +94,7 @@ Testimony Marks::read(Reach reach) const {
     said.highest = rank;
     said.highest_mark = path;
   };
-  const Result<std::optional<Mark>> beside = attempt([&] { return read_mark(path_); });
+  const Result<std::optional<Mark>> beside = attempt([&] { return read_mark(path_, medium_.access()); });
   said.damaged = beside.is(Errc::corrupt);
   if (!beside && !said.damaged) fail_unusable(beside.error());
   if (beside) said.beside = *beside;
@@ -93,11 +110,12 @@ OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   // First, since it is the one that can be written when the file's disk has gone.
   OpenMarks open{.beside = Descriptor(),
                  .distant = reach == Reach::both ? DistantMark(path_, place_).write(mark) : Descriptor()};
-  Result<Descriptor> beside = attempt([&] { return open_mark(path_); });
+  const FileAccess access = medium_.access();
+  Result<Descriptor> beside = attempt([&] { return open_mark(path_, access); });
   if (!beside) fail_unusable(beside.error());
   open.beside = *std::move(beside);
-  copy_access(medium_.status(), open.beside.get());
-  clear_if_another_files(path_, open.beside, mark);
+  access.give_to(open.beside.get());
+  clear_if_another_files(path_, access, open.beside, mark);
   if (!put_mark(open.beside, mark)) fail_errno(path_);
   if (sync == Sync::no) return open;
   if (fdatasync(open.beside.get()) != 0) fail_errno(path_);

@@ -79,10 +79,13 @@ class Marks {
   // Stands for this very file under this name in this folder, wherever the folder is. Never 0.
   std::uint64_t place() const { return place_; }
 
+  // Sees to it that the mark beside the file can be written later. One that this user may not use is
+  // replaced.
+  void make_room() const;
   // These fail, and say how to get the right, if this user may not use the mark beside the file.
   void require_writable() const;
   Testimony read(Reach reach = Reach::both) const;
-  // The one beside the file gets the file's owner and mode.
+  // The one beside the file gets the file's access.
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::both) const;
 
  private:

@@ -8,8 +8,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
-
 enum Word : std::uint8_t { kPool, kRestore, kCount, kEpoch, kPosition, kStaged, kChecksum = 7, kWords };
 using Record = std::array<std::uint64_t, kWords>;
 
@@ -30,10 +28,10 @@ std::optional<Mark> decode(const Record& record) {
 
 }  // namespace
 
-std::optional<Mark> read_mark(const std::string& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | kOpenFlags));
-  if (!file && errno == ENOENT) return std::nullopt;
-  if (!file) fail_errno(path);
+std::optional<Mark> read_mark(const std::string& path, const FileAccess& region) {
+  const Result<Descriptor> opened = attempt([&] { return region.open_companion(path, O_RDONLY); });
+  if (opened.is(Errc::not_found)) return std::nullopt;
+  const Descriptor& file = opened.value();
   // A read can meet a write half way, so only what stands still is damage.
   for (Record earlier{};;) {
     Record record{};
@@ -44,13 +42,10 @@ std::optional<Mark> read_mark(const std::string& path) {
   }
 }
 
-Descriptor open_mark(const std::string& path) {
-  // In a sticky folder, the kernel may refuse O_CREAT on another user's file.
-  Descriptor file(open(path.c_str(), O_RDWR | kOpenFlags));
-  if (!file && errno == ENOENT)
-    file = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | kOpenFlags, kNewFileMode));
+Descriptor open_mark(const std::string& path, const FileAccess& region) {
+  Descriptor file = region.open_companion(path, O_RDWR | O_CREAT);
   struct stat found {};
-  if (!file || fstat(file.get(), &found) != 0) fail_errno(path);
+  if (fstat(file.get(), &found) != 0) fail_errno(path);
   if (std::cmp_greater_equal(found.st_size, kMarkBytes)) return file;
   errno = posix_fallocate(file.get(), 0, kMarkBytes);
   // A power loss must not leave a record of this format in a file of the length that format 2 gave it.

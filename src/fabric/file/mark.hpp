@@ -38,11 +38,12 @@ struct Mark {
 // The first line of the file is the record. The rest of its page is for whoever keeps the mark.
 inline constexpr std::size_t kMarkBytes = 4096;
 
-// Empty if there is none. Fails with Errc::corrupt if it is damaged.
-std::optional<Mark> read_mark(const std::string& path);
+// `region` is the access to the file that the mark is for. See FileAccess::open_companion().
 
+// Empty if there is none. Fails with Errc::corrupt if it is damaged.
+std::optional<Mark> read_mark(const std::string& path, const FileAccess& region);
 // Makes the file if need be, with room for a whole mark.
-Descriptor open_mark(const std::string& path);
+Descriptor open_mark(const std::string& path, const FileAccess& region);
 // False, with errno set, if it fails.
 bool put_mark(const Descriptor& file, const Mark& mark);
 

@@ -20,7 +20,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr mode_t kPermissionBits = 0777;
 constexpr std::chrono::milliseconds kRetryPause{1};
 
 struct flock byte_range(int type, std::int64_t first, std::int64_t count) {
@@ -170,11 +169,6 @@ void Medium::write_start(std::span<const std::byte> bytes) const {
   std::memcpy(start.data(), bytes.data(), bytes.size());
   processor_flush({start.data(), bytes.size()});
   processor_fence();
-}
-
-void copy_access(const struct stat& from, int descriptor) {
-  if (fchown(descriptor, from.st_uid, from.st_gid) != 0) std::ignore = fchown(descriptor, -1, from.st_gid);
-  fchmod(descriptor, from.st_mode & kPermissionBits);
 }
 
 void sync_folder_of(const std::string& path) {

@@ -9,12 +9,10 @@
 #include <span>
 #include <string>
 
-#include "platform/descriptor.hpp"
+#include "platform/file_access.hpp"
 #include "platform/platform.hpp"
 
 namespace fablock::detail {
-
-inline constexpr mode_t kNewFileMode = 0600;
 
 struct DaxGeometry {
   std::uint64_t size = 0;
@@ -43,6 +41,7 @@ class Medium {
   Intent intent() const { return intent_; }
   bool in_memory() const;
   struct stat status() const;
+  FileAccess access() const { return FileAccess(descriptor()); }
   // A rename or a new mount leaves it as it is. A copy has another.
   std::uint64_t identity() const;
   // Tells the file from its snapshots, which have its identity. Never 0. It may change at a restart.
@@ -79,8 +78,6 @@ class Medium {
 // As Medium::identity(), of any file or folder.
 std::uint64_t identity_of(const std::string& path);
 
-// Gives a file the owner and mode of another, as far as this process may.
-void copy_access(const struct stat& from, int descriptor);
 // Puts the file's name on the disk.
 void sync_folder_of(const std::string& path);
 

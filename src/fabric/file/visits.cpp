@@ -64,10 +64,10 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
 bool Visits::lacks_writes(const Mark& mark) const {
   if (mark.pool_id != label_.id || mark.rank.restore != restore_number(medium_)) return false;
   std::array<Line, kLines> lines{};
-  const Descriptor file(open(marks_.path().c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  const Descriptor file = medium_.access().open_companion(marks_.path(), O_RDONLY);
   const std::uint64_t tag = tag_of(mark.pool_id, mark.rank.restore);
   const auto any_ahead = [&] {
-    if (!file || pread(file.get(), lines.data(), sizeof lines, 0) < 0) fail_errno(marks_.path());
+    if (pread(file.get(), lines.data(), sizeof lines, 0) < 0) fail_errno(marks_.path());
     for (std::size_t line = 1; line < kLines; ++line) {
       if (is_ahead(lines[line][0], tagged(counts_[line].count, tag))) return true;
     }

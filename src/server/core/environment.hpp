@@ -71,6 +71,8 @@ class Network {
     virtual void on_message(ConnectionId connection, View message) = 0;
     // What the connection could not take at once has now gone.
     virtual void on_drained(ConnectionId /*connection*/) {}
+    // For the listener: no connection can be taken in until another has been closed.
+    virtual void on_shortage() {}
     // The last call for a connection that broke or could not be made. None follows close().
     virtual void on_closed(ConnectionId connection, const Error& why) = 0;
   };

@@ -15,6 +15,8 @@ bool needs_turn(const word::Attach& client, const Request& request) {
   return request.control || !request.recorded.empty() || (request.verb == Verb::run && client.urgent != 0);
 }
 
+bool only_reads(const std::optional<word::Attach>& client) { return client && client->read_only != 0; }
+
 Bytes not_now(std::string reason) { return word::Redirect{0, "", std::move(reason)}.reply(); }
 
 }  // namespace
@@ -35,7 +37,26 @@ void FrontEnd::on_message(ConnectionId connection, View message) {
   if (client == nullptr) client = admit(connection, message);
   if (client == nullptr || client->failed) return;
   client->heard = loop_.now();
-  if (const Result<> taken = attempt([&] { take(*client, message); }); !taken) refuse(*client, taken.error());
+  if (!only_reads(client->attach) || (readers_line_.empty() && readers_weight_ < kMaxBufferedBytes))
+    return take_or_refuse(*client, message);
+  ++client->held;
+  readers_line_.emplace_back(connection, Bytes(message.begin(), message.end()));
+  pace(*client);
+}
+
+void FrontEnd::take_or_refuse(Client& client, View message) {
+  if (const Result<> taken = attempt([&] { take(client, message); }); !taken) refuse(client, taken.error());
+}
+
+void FrontEnd::take_from_readers() {
+  while (!readers_line_.empty() && readers_weight_ < kMaxBufferedBytes) {
+    const auto [connection, message] = std::move(readers_line_.front());
+    readers_line_.pop_front();
+    if (Client* const client = find(connection)) {
+      --client->held;
+      take_or_refuse(*client, message);
+    }
+  }
 }
 
 FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
@@ -80,6 +101,7 @@ void FrontEnd::take(Client& client, View message) {
 
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
+  if (only_reads(client.attach)) readers_weight_ += request.weight();
   client.pending.push_back({std::move(request), asked_ + 1});
   // A run that is sent again needs the round too, and only judging it will tell.
   if (!needs_turn(*client.attach, client.pending.back().request)) awaiting_round_.push_back(client.id);
@@ -94,7 +116,7 @@ void FrontEnd::turn_away(Client& client) {
   const bool restores = store_for(client) != nullptr;
   const Bytes reply =
       restores ? not_now("it has found a fault, which the restore will take up") : consensus_.turn_away();
-  if (client.welcomed || client.pending.size() > 1 ||
+  if (client.welcomed || client.held > 0 || client.pending.size() > 1 ||
       static_cast<word::Status>(reply[0]) != word::Status::redirect) {
     return dismiss(client, reply);
   }
@@ -118,6 +140,12 @@ void FrontEnd::dismiss(Client& client, View reply) {
 
 void FrontEnd::on_drained(ConnectionId connection) { answer_ready(connection); }
 
+// A newcomer needs descriptors for the look at its user too.
+void FrontEnd::on_shortage() {
+  constexpr int kWanted = 4;
+  for (int freed = 0; freed < kWanted && make_room(); ++freed) continue;
+}
+
 void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { clients_.erase(connection); }
 
 void FrontEnd::on_leading(Store& store) {
@@ -134,6 +162,8 @@ void FrontEnd::on_deposed() {
   ++depositions_;
   urgent_line_ = ordinary_line_ = authors_ = {};
   awaiting_round_ = awaiting_commands_ = {};
+  readers_line_.clear();
+  readers_weight_ = 0;
   std::vector<ConnectionId> attached;
   for (const auto& [id, client] : clients_) {
     if (client.attach) attached.push_back(id);
@@ -238,6 +268,8 @@ void FrontEnd::confirm() {
         if (deposed != depositions_) return;
         confirmed_ = round;
         for (const ConnectionId connection : waiting) answer_ready(connection);
+        readers_weight_ = 0;
+        if (!readers_line_.empty()) loop_.post([this] { take_from_readers(); });
       });
 }
 
@@ -294,7 +326,7 @@ void FrontEnd::make_reply(const Client& client) {
 }
 
 void FrontEnd::pace(Client& client) {
-  const bool full = client.weight + network_.unsent_bytes(client.id) >= kMaxBufferedBytes;
+  const bool full = client.held > 0 || client.weight + network_.unsent_bytes(client.id) >= kMaxBufferedBytes;
   if (std::exchange(client.paused, full) != full) network_.set_paused(client.id, full);
 }
 

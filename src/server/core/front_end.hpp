@@ -5,6 +5,8 @@
 //   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
 //   An urgent one also waits for the urgent writes that arrived before it.
 //
+// Users who may only read take turns, and all together get no more at a time than one connection does.
+//
 // Whatever is wrong with a request ends its connection, so no later one overtakes it.
 #pragma once
 
@@ -46,6 +48,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
     std::deque<Pending> pending{};
     std::size_t judged = 0;  // So many of them, from the front.
     std::size_t weight = 0;
+    std::size_t held = 0;  // Its messages in readers_line_.
     bool welcomed = false;
     bool in_line = false;
     bool paused = false;
@@ -55,6 +58,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
 
   void on_message(ConnectionId connection, View message) override;
   void on_drained(ConnectionId connection) override;
+  void on_shortage() override;
   void on_closed(ConnectionId connection, const Error& why) override;
 
   void on_leading(Store& store) override;
@@ -66,7 +70,9 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   Client* admit(ConnectionId connection, View message);
   bool make_room();
   const Store* store_for(const Client& client) const;
+  void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
+  void take_from_readers();
   void turn_away(Client& client);
   void refuse(Client& client, const Error& error);
   void dismiss(Client& client, View reply);
@@ -100,6 +106,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   std::deque<ConnectionId> urgent_line_, ordinary_line_;  // They have requests to log.
   std::deque<ConnectionId> authors_;                      // Of the commands that are not applied yet.
   std::vector<ConnectionId> awaiting_round_, awaiting_commands_;
+  std::deque<std::pair<ConnectionId, Bytes>> readers_line_;
+  std::size_t readers_weight_ = 0;  // Of what they have asked since the last confirmation.
 
   Round asked_ = 0, confirmed_ = 0;
   std::uint64_t depositions_ = 0;

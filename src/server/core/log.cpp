@@ -105,11 +105,11 @@ void Log::pump() {
   const auto job = std::make_shared<Job>();
   job->hard_state = std::exchange(next_hard_state_, std::nullopt);
   job->saved = std::exchange(hard_state_waiters_, {});
-  if (flushable) {
-    take_entries(*job);
-  } else if (!job->hard_state) {
-    job->erase_first = erased_;
-    job->erase_end = std::min(erasable, erased_ + kBlocksErasedAtOnce);
+  if (flushable) take_entries(*job);
+  // A busy log is never idle, so each flush takes a slice along.
+  if (flushable || !job->hard_state) {
+    job->erase_first = erased();
+    job->erase_end = std::min(erasable, job->erase_first + kBlocksErasedAtOnce);
   }
   busy_ = true;
   launch(job);
@@ -144,7 +144,8 @@ void Log::launch(const std::shared_ptr<Job>& job) {
 
 void Log::work(const Job& job) {
   if (job.hard_state) hard_state_.save(*job.hard_state);
-  if (job.erase_first < job.erase_end) ring_.erase(job.erase_first, job.erase_end);
+  if (job.erase_first < job.erase_end)
+    ring_.erase(job.erase_first, job.erase_end, /*through=*/job.flush.entries.empty());
   if (job.flush.entries.empty()) return;
   ring_.write(job.flush, job.through);
   if (options_.witness != nullptr)

@@ -50,7 +50,8 @@ class Log {
   BlockNumber first_block_after(Index index) const;
   // A checkpoint that says so is on disk.
   void trim(BlockNumber first);
-  // Zeroes the blocks below that one as they become free, when there is nothing else to do.
+  // Zeroes the blocks below that one as they become free. Zeros that go with a flush are not synced: the
+  // checkpoint that forgets them does that.
   void erase_below(BlockNumber block);
   bool erasing() const { return erased() < erase_below_; }
 

@@ -104,9 +104,14 @@ void Ring::write(const Flush& flush, bool through) {
   write_buffer(flush.first, through);
 }
 
-void Ring::erase(BlockNumber first, BlockNumber end) {
+void Ring::erase(BlockNumber first, BlockNumber end, bool through) {
+  const auto is_hole = [&](BlockNumber block) {
+    return disk_.next_data(offset_of(block)) >= offset_of(block) + kBlockBytes;
+  };
+  while (first < end && is_hole(first)) ++first;
+  while (first < end && is_hole(end - 1)) --end;
   buffer_.assign((end - first) * kBlockBytes, std::byte{0});
-  write_buffer(first, true);
+  write_buffer(first, through);
 }
 
 void Ring::allocate() {

@@ -31,7 +31,8 @@ class Ring {
   std::uint64_t blocks() const { return blocks_; }
 
   void write(const Flush& flush, bool through);
-  void erase(BlockNumber first, BlockNumber end);
+  // Holes stay holes.
+  void erase(BlockNumber first, BlockNumber end, bool through);
   // Gives every block its space, so that a flush changes no metadata and does not find the disk full.
   void allocate();
 

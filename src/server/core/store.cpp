@@ -332,6 +332,8 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
   under_way->checkpoint.midway.fault = stored(fault_midway);
   under_way->checkpoint.after.fault = stored(fault_after);
   under_way->checkpoint.after.log_first = first;
+  // What the old log has may have been discarded in entries that this store never saw.
+  under_way->checkpoint.after.erase_below = first;
   launch_checkpoint();
 }
 

@@ -1,11 +1,9 @@
 #include "server/io/local_user.hpp"
 
-#include <grp.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
-#include <pwd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -56,27 +54,12 @@ uid_t owner_of_other_end(const tcp::socket& socket) {
   return reply.body.idiag_uid;
 }
 
-bool is_member(uid_t user, gid_t group) {
-  passwd entry{};
-  passwd* found = nullptr;
-  std::vector<char> strings(16 << 10);
-  if (getpwuid_r(user, &entry, strings.data(), strings.size(), &found) != 0 || found == nullptr) return false;
-  std::vector<gid_t> groups(NGROUPS_MAX);
-  int count = static_cast<int>(groups.size());
-  if (getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) < 0) return false;
-  groups.resize(count);
-  return std::ranges::find(groups, group) != groups.end();
-}
-
 }  // namespace
 
 Intent local_access(const tcp::socket& socket, const Medium& file) {
   const uid_t user = owner_of_other_end(socket);
-  const struct stat status = file.status();
-  if (user == 0 || user == geteuid() || user == status.st_uid) return Intent::write;
-  const bool in_group = is_member(user, status.st_gid);
-  if ((status.st_mode & (in_group ? S_IRGRP : S_IROTH)) != 0)
-    return (status.st_mode & (in_group ? S_IWGRP : S_IWOTH)) != 0 ? Intent::write : Intent::read;
+  if (const FileAccess::Rights rights = file.access().rights_of(user); rights.read)
+    return rights.write ? Intent::write : Intent::read;
   fail(Errc::refused, "user ", user,
        " may not read and write its file: share a secret with --secret-file, or widen the file's mode");
 }

@@ -9,7 +9,7 @@
 namespace fablock::detail::server {
 
 // What the user at the other end of a connection on this machine may do: anything for root and the server's
-// own user, and else what the file's mode says. Fails with Errc::refused if that is nothing.
+// own user, and else what the file's mode and access list say. Fails with Errc::refused if that is nothing.
 Intent local_access(const asio::ip::tcp::socket& socket, const Medium& file);
 
 // A message from a user who may only read, as the core must see it. Fails with Errc::refused if it is a

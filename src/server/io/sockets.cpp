@@ -86,6 +86,7 @@ void Sockets::accept() {
       if (!code) return take_in(std::move(*accepted));
       // The usual cause is a lack of descriptors.
       drop_strangers(loop_.now() - kPatrolEvery);
+      if (code.value() == EMFILE || code.value() == ENFILE) listener_->on_shortage();
       loop_.post_at(loop_.now() + kAcceptRetry, [this] { accept(); });
     });
   });

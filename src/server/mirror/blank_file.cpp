@@ -1,9 +1,8 @@
 #include "server/mirror/blank_file.hpp"
 
-#include <fcntl.h>
-
 #include <filesystem>
 
+#include "fabric/file/create.hpp"
 #include "server/core/recovery.hpp"
 #include "server/io/stripe_file.hpp"
 
@@ -21,13 +20,13 @@ bool needs_filling(const std::string& path) {
 
 // It is made under another name, so that a crash leaves nothing that could pass for an unused region.
 void create_blank_file(const word::ServerOptions& options, const Label& label) {
-  const Medium old(options.region, O_CREAT);
+  const Medium old = open_to_replace(options.region);
   const ByteLock alone(old, kFormatLockByte);
   if (!old.still_named() || !needs_filling(old.path())) return;
 
   const std::string path = std::filesystem::canonical(old.path());
-  const Medium blank(path + ".blank", O_CREAT | O_TRUNC);
-  copy_access(old.status(), blank.descriptor());
+  const Medium blank = make_draft(path, ".blank");
+  if (!is_stranger(old.status().st_uid)) old.access().give_to(blank.descriptor());
   FileDisk disk(blank);
   disk.resize(Area(label, 0).file_bytes());
   write_label(blank, label);
