@@ -47,6 +47,7 @@ about 8,000 deaths in one column, or 2,000 kept verdicts of one seat, with the d
 
 One guess is left, and a larger verdict could remove it. A verdict word is checked only against its parcel's name, so garbage looks like another parcel's verdict. If damage spoils both words (or a lone intent by more than a bit),
 the sending life has ended, and the rows have been dropped, the token settles as not committed. A sender that is still alive sees the damage, and leaves a hole in the log.
+`DamagedVerdicts.OfADeadSenderLookLikeNoneOnceTheRowsAreDropped` shows it, as an expected failure.
 
 ## Costs
 

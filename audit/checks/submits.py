@@ -9,7 +9,7 @@ from itertools import accumulate, pairwise
 
 from audit.checks.columns import Archive, lines, reads
 from audit.checks.verdict import HighWater, Verdict
-from audit.record import SECOND, Call, Client, History
+from audit.record import Call, Client, History
 from audit.workload import COLUMN_BYTES, COLUMNS
 
 ROOM_FOR_A_JOINT_COMMIT = 2  # In lines, for up to four columns.

@@ -1,4 +1,6 @@
 // Narrow races around a row that its decider has committed and its other column has not.
+#include <gtest/gtest-spi.h>
+
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -173,6 +175,17 @@ TEST(Promises, DamagedPromisedRowVanishes) {
       EXPECT_TRUE(other.read().is(Errc::corrupt));
     }
   }
+}
+
+// A known issue.
+TEST(Promises, APromisedRowWhoseHeaderIsZeroedBeforeItsDeliveryVanishes) {
+  Scene scene;
+  const Peer& ann = scene.join();
+  die_after_deciding(scene, "decider", "other", "row");
+  detail::write_line(scene.world.memory(), scene.entry("other").extent.address, {});
+  const Receipt next = ann.column("other").append(bytes("next"));
+  const bool vanished = next && next.position == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vanished), "vanished");
 }
 
 TEST(Promises, DamagedPromisesAreNamedAndTheirColumnCanStillBeDeleted) {

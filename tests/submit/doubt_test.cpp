@@ -1,4 +1,6 @@
 // What became of a row is still known after it has been dropped, whatever has happened since.
+#include <gtest/gtest-spi.h>
+
 #include "catalogue/offer_space.hpp"
 #include "column/spilled_cuts.hpp"
 #include "column/token.hpp"
@@ -294,6 +296,34 @@ TEST(NewLives, LeaveAMailboxAloneWhileItsHolderMayAnswerTheLastOne) {
   const bool landed = std::ranges::count(consume(cast.other), "row") == 1;
   EXPECT_EQ(settle(cast.bystander.table, token).value(),
             landed ? Outcome::committed : Outcome::not_committed);
+}
+
+// A known issue.
+TEST(DamagedVerdicts, OfADeadSenderLookLikeNoneOnceTheRowsAreDropped) {
+  Scene scene(1, table_with_offers());
+  Serving cast(scene, kColumnBytes);
+  cast.start();
+  const detail::Seat holder = cast.holder.table.identity().seat;
+  const Token token = cast.sent.append(bytes("row"), 1ms).token;
+  cast.sender.process.kill();
+  cast.resume();
+  ASSERT_THAT(consume(cast.other), ElementsAre("first", "row"));
+  detail::Fabric& memory = scene.world.memory();
+  const detail::MailboxMap map(scene.world.layout(), detail::offer_space(memory, scene.world.layout(), 0),
+                               {});
+  const detail::Line whole = detail::read_line(memory, map.verdicts(holder));
+  const auto denied_after = [&](std::uint64_t intents, std::uint64_t seals) {
+    detail::Line line = whole;
+    for (std::size_t word = 0; word < line.size(); ++word) line[word] ^= word % 2 == 0 ? intents : seals;
+    detail::write_line(memory, map.verdicts(holder), line);
+    const Result<Outcome> outcome = settle(cast.bystander.table, token);
+    return outcome && *outcome == Outcome::not_committed;
+  };
+  EXPECT_FALSE(denied_after(~0ULL, 0));
+  EXPECT_FALSE(denied_after(0, ~0ULL));
+  EXPECT_FALSE(denied_after(1, ~0ULL));
+  const bool denied = denied_after(~0ULL, ~0ULL);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(denied), "denied");
 }
 
 TEST(Parcels, OldVerdictPassesForNew) {
