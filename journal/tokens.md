@@ -37,7 +37,7 @@ Three things were not obvious.
 - A successor may take the seat before its predecessor is swept, and the holder may still answer the old parcel after the copy. The copy would say no, and the true verdict would then be overwritten.
   So a mailbox is taken over only after the holder's farewell. Until then the successor takes the lock. Waiting instead would have stalled, since only a posted parcel makes a sender check its route.
 - Copying a whole window of 64 slots for each of 63 holders would use up the log in two deaths. The mailbox's head bounds the undecided parcels, usually to a few.
-- Heads and verdicts lay in the same bytes on memory and over a network, but in different layouts. A region that was served and then opened by path would have lost verdicts with no trace. Each now has its own,
+- Heads and verdicts lay in the same bytes on memory and over a network, but in different layouts. A region that was opened by path and later served would have lost verdicts with no trace. Each now has its own,
   which takes 136 to 1,088 bytes from each ring.
 
 ## What cannot be fixed
