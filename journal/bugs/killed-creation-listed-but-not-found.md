@@ -8,10 +8,12 @@ Found by a model that tested the core.
 
 **Cause.** An entry is made live before it is linked into its chain. `list` reads entries and `find` reads chains, and nothing mended the gap until the next change.
 
-**Fix.** After a miss, `find_domain` reads the root. If a change is under way or was cut short it searches every entry. Otherwise it walks again, since the change may
-have ended between the walk and that read. Opening a name that may be created keeps the single walk: a miss there is checked under the catalogue's lock anyway, and
+**Fix.** `find_domain` reads the root ahead of its walk, in the same round trip. If a change was under way or cut short then, a miss searches every entry.
+Opening a name that may be created keeps the single walk: a miss there is checked under the catalogue's lock anyway, and
 a crowd of starting peers would each list the whole table for each name.
+
+The first version read the root only after a miss, and so had to walk again. That broke the limit of four accesses that an existing test sets for a miss.
 
 **Test.** `CatalogueCrash.KilledCreationListedButNotFound`, at every step and fate.
 
-**Cost.** A `find` that misses takes about three times the reads, and during a change, one listing.
+**Cost.** One more read for each `find`, and for a miss during a change, one listing.

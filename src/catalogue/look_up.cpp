@@ -115,10 +115,11 @@ void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainI
 // An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
 // if no change was under way when the walk began.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name) {
+  const LateLine root_line = fabric.read_later(kRootLine);
   if (auto found = find_in_chain(fabric, layout, name)) return found;
-  const Result<Root> root = attempt([&] { return read_root(fabric, layout); });
+  const Result<Root> root = attempt([&] { return decode_root(layout, root_line()); });
   const bool chained = !root.is(Errc::corrupt) && !root->changing();
-  return chained ? find_in_chain(fabric, layout, name) : search_every_entry(fabric, layout, name);
+  return chained ? std::nullopt : search_every_entry(fabric, layout, name);
 }
 
 std::optional<DomainEntry> find_in_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
