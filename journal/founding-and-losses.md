@@ -47,7 +47,7 @@ Two blank mirrors could also follow a leader that they had deposed before they l
 lost adopts the next term, which deposes whoever leads. This was found by reading.
 
 **What cannot be told.** Let A and B go back, with their marks, to a moment after C's last contact with them, or within the same start. All three disks are then exactly as they would be had
-the three been switched off at that moment, and that cluster must be served. Only a client that saw more can object, and it does.
+the three been switched off at that moment, and that cluster must be served. If just one of them has forgotten a start, the three look like a cluster with one old disk, which must be served too. Only a client that saw more can object, and it does.
 `Losses.TwoMachinesThatGoBackWithinOneStartLoseRows` shows the loss, as an expected failure.
 
 ## Eras
@@ -62,7 +62,7 @@ believed about the third mirror.
 
 ## The search
 
-`fablock-mirror-search --losses` goes beyond the promise. From the very first start, up to two disks at once are emptied or go back past a start, among cuts, pauses and power losses. The stripe may close, but only after two
+`fablock-mirror-search --losses` goes beyond the promise. From the very first start, up to two disks at once are emptied, go back past a start or lose their power under `--memory`, among cuts, pauses and power losses. The stripe may close, but only after two
 losses, and the judge must see nothing wrong. A "lone" file in both searches now has pages. It had none, so its copy ended at once and nothing was ever committed alone.
 
 | Search | Seeds | Writes | Violations |

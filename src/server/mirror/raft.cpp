@@ -2,7 +2,6 @@
 
 #include <cstdio>
 #include <cstring>
-#include <vector>
 
 // The header's own checks declare types inside sizeof, which C++ forbids.
 #define static_assert(...) static_assert(true)
@@ -77,17 +76,21 @@ Raft::Raft(Number self, Ballot ballot, const Tail& log, unsigned patience)
   // With any tracer, it formats each event into a static buffer that all threads share.
   raft_->tracer = nullptr;
   raft_set_election_timeout(raft_.get(), patience);
-  std::vector<raft_entry> entries;
-  for (Index index = log.base().index + 1; index <= log.last().index; ++index) {
-    entries.push_back(entry_of(log.position(index).term));
-  }
   // The library needs a start. A mirror with no log gives it no entries, and lets it only vote.
   raft_snapshot_metadata snapshot = snapshot_at(newer(log.base(), kFirstPosition));
   raft_event start = event_of(RAFT_START);
-  start.start = {ballot.term,    ballot.vote == kNobody ? 0 : id_of(ballot.vote),
-                 &snapshot,      snapshot.index + 1,
-                 entries.data(), static_cast<unsigned>(entries.size())};
+  start.start = {ballot.term, ballot.vote == kNobody ? 0 : id_of(ballot.vote),
+                 &snapshot,   snapshot.index + 1,
+                 nullptr,     0};
   step(start);
+  // It describes the entries of a start in 64 bytes, which long terms and indexes overflow. So they come as
+  // if from a leader, which commits nothing and changes no ballot.
+  for (Index index = log.base().index + 1; index <= log.last().index; ++index) {
+    append(
+        others(self)[0],
+        {.term = ballot.term, .previous = log.position(index - 1), .entry_term = log.position(index).term});
+  }
+  if (log.last() != log.base()) stored(log.last().index);
 }
 
 Raft::~Raft() { raft_close(raft_.get(), nullptr); }

@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 Setup draw_setup(World& world, bool trace) {
-  Setup setup{.one_file = world.percent(40), .trace = trace};
+  Setup setup{.memory = world.percent(15), .one_file = world.percent(40), .trace = trace};
   setup.was_lone = setup.one_file && world.percent(50);
   setup.tuning.tail_bytes = world.one_of<std::size_t>({16 << 10, 16 << 20});
   setup.tuning.copy_part_bytes = setup.tuning.copy_window_bytes =
@@ -87,13 +87,18 @@ class Losses {
   }
 
   void stop(Number number) {
-    if (stripe_.host(number).up()) world_.percent(50) ? stripe_.kill(number) : stripe_.cut_power(number);
+    if (!stripe_.host(number).up()) return;
+    setup_.memory || world_.percent(50) ? stripe_.kill(number) : stripe_.cut_power(number);
   }
 
   void spoil(Number number) {
     if (spoilt_.size() == 2 && !spoilt_.contains(number)) return;
     spoilt_.insert(number);
     two_spoilt_ |= spoilt_.size() == 2;
+    if (setup_.memory && stripe_.host(number).up()) {
+      ++tally_["power lost under --memory"];
+      return stripe_.cut_power(number);
+    }
     stop(number);
     const std::vector<MemoryDisk>& old = old_disks_[number];
     const bool empty = old.empty() || world_.percent(50);

@@ -1,0 +1,42 @@
+#include "server/mirror/raft.hpp"
+
+#include <gtest/gtest.h>
+
+namespace fablock::detail::server::mirror {
+namespace {
+
+// As long as they can be written.
+constexpr Term kTerm = 9'000'000'000'000'000'000U;
+constexpr Index kBase = 1'000'000'000'000'000'000U;
+constexpr Position kLast{kBase + 1000, kTerm + 1};
+
+Tail long_log() {
+  Tail log({kBase, kTerm});
+  for (Index index = kBase + 1; index <= kLast.index; ++index) {
+    log.put({{index, index < kLast.index ? kTerm : kLast.term},
+             Entry::kCommands,
+             std::make_shared<const Bytes>()});
+  }
+  return log;
+}
+
+TEST(Raft, RestartedMirrorOverflowsBuffer) {
+  const Ballot ballot{kTerm + 2, 2};
+  Raft raft(0, ballot, long_log(), 20);
+  EXPECT_EQ(raft.ballot(), ballot);
+  EXPECT_EQ(raft.committed(), kBase);
+  EXPECT_EQ(raft.campaign(true).value_or(VoteRequest{}).last, kLast);
+}
+
+TEST(Raft, TheLogThatItStartsWithDecidesItsVoteAndCanBeOverwritten) {
+  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  const Position shorter{kLast.index - 1, kTerm};
+  EXPECT_FALSE(raft.vote(2, {.term = kTerm + 2, .last = shorter}).granted);
+  EXPECT_TRUE(raft.vote(2, {.term = kTerm + 2, .last = kLast}).granted);
+  EXPECT_EQ(raft.append(2, {.term = kTerm + 2, .previous = shorter, .entry_term = kTerm + 2}),
+            Raft::Match::taken);
+  EXPECT_EQ(raft.committed(), kBase);
+}
+
+}  // namespace
+}  // namespace fablock::detail::server::mirror
