@@ -7,6 +7,7 @@ import time
 from scene import PATIENCE
 
 STUCK = 5  # Seconds that an open bug's test waits for what should happen at once.
+CONTAINER = "unshare", "--pid", "--fork", "--kill-child", "--mount-proc"
 
 OBEYING = """
 import fablock, json, os, sys, threading, time
@@ -49,7 +50,7 @@ class Peer:
     def run(self, code):
         """It must succeed. Gives an expression's value."""
         outcome = self.attempt(code)
-        assert outcome == "done", (code, outcome, self.value)
+        assert outcome == "done", (outcome, self.value, code)
         return self.value
 
     def can_lock(self, name, seconds=STUCK):

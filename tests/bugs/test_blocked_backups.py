@@ -1,0 +1,79 @@
+"""A live region can be backed up, and the backup put into service."""
+import os
+
+from files import flip
+from known import known_bug, needs_namespaces, promised
+from peers import Peer
+from records import LINE, record_of
+from scene import FABLOCK
+from servers import Server
+
+
+def backs_up(scene, region, *options, **how):
+    backup = scene.folder / "backup"
+    ending = scene.attempt("backup", *options, region, backup, seconds=30, **how)
+    promised(backup.exists() and ending[0] is not None, ending)
+    return backup
+
+
+@known_bug
+def test_backup_needs_hard_links(scene):
+    region = scene.region()
+    scene.fablock("append", region, "events", stdin="a row")
+    backup = backs_up(scene, region, env=os.environ | {"LD_PRELOAD": str(scene.program("no_hard_links"))})
+    assert scene.fablock("cat", backup, "events") == "a row"
+
+
+@known_bug(steady=False)
+def test_leader_blocks_every_backup(scene):
+    """Leaders hold their domains for good, and keep moving a cursor there."""
+    server = Server(scene, scene.region(), "--memory").start()
+    for number in range(3):
+        leader = Peer(scene, server.url).holding(f"leader{number}")
+        leader.begin("while True: guard.write_all([(0, os.urandom(8))])")
+    backs_up(scene, server.url)
+
+
+@known_bug(steady=False)
+def test_backup_blocks_its_own_obstacle(scene):
+    """Each leader's term is short, but needs a column that the backup takes first."""
+    region = scene.region()
+    for _ in range(2):
+        leader = Peer(scene, region)
+        leader.run("plans = table.column('plans'); table.domain('leader')")
+        leader.begin("""
+            while True:
+                with table.lock('leader') as guard:
+                    for _ in range(100):
+                        plans.append(b'step', under=guard)
+                        time.sleep(0.001)
+        """)
+    backs_up(scene, region)
+
+
+@known_bug
+def test_damaged_domain_blocks_backup(scene):
+    """Damage to one column's head costs that column alone."""
+    region = scene.region(peers=2, domains=8)
+    writer = Peer(scene, region).holding("scratch")
+    head = record_of(region, writer) + 4 * LINE
+    writer.run("guard.unlock()")
+    flip(region, head, 3)
+    scene.fablock("append", region, "orders", stdin="a row")
+    assert "scratch" in scene.attempt("check", region)[1]
+    assert scene.fablock("cat", backs_up(scene, region), "orders") == "a row"
+
+
+@known_bug
+@needs_namespaces
+def test_backup_forgets_hosts(scene):
+    """The hosts that had seats in a `direct` region have them in its backup, whoever made that."""
+    def on(host, *arguments):
+        renaming = "sh", "-c", 'hostname "$0" && exec "$@"', host
+        return scene.start("unshare", "--uts", *renaming, FABLOCK, *arguments).finish()
+
+    region, backup = scene.region("--fabric", "direct", "--hosts", "alpha,beta"), scene.folder / "backup"
+    assert on("alpha", "run", region, "job", "--", "true")[0] == 0
+    assert on("vault", "backup", "--no-locks", region, backup)[0] == 0
+    assert on("alpha", "restore", backup)[0] == 0
+    promised((ending := on("beta", "run", backup, "job", "--", "true"))[0] == 0, ending)

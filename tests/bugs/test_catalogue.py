@@ -1,0 +1,49 @@
+"""Creating, removing and growing domains."""
+import time
+
+import pytest
+
+from known import known_bug, promised
+from peers import STUCK, Peer
+
+
+@known_bug
+def test_deleted_name_waits_for_stranger(scene):
+    """A removed domain's handle fails with Deleted, whoever holds the domain that was made next."""
+    region = scene.region()
+    worker, other = Peer(scene, region), Peer(scene, region)
+    worker.run("job = table.domain('job'); job.lock().unlock()")
+    other.run("table.remove('job')")
+    other.holding("unrelated")
+    promised(worker.attempt("job.lock(1)") == "Deleted" and worker.can_lock("job"), worker.value)
+
+
+@known_bug(steady=False)
+def test_paused_waiter_blocks_all_creations(scene):
+    """Others wait for a paused peer only for what it holds. This one waits for a domain that is removed."""
+    region = scene.region()
+    holder, remover, standby = sorted((Peer(scene, region) for _ in range(3)), key=lambda peer: peer.seat)
+    holder.holding("job")
+    remover.begin("table.remove('job')")  # The next seat after the holder's is served first.
+    standby.begin("table.lock('job')")
+    time.sleep(1)
+    standby.process.pause()
+    holder.run("guard.unlock()")
+    assert remover.outcome(STUCK) == "done"
+    promised(holder.attempt(f"table.domain('unrelated', timeout={STUCK})") == "done", holder.value)
+
+
+@known_bug
+@pytest.mark.parametrize("kind", ["dataset", "restored column"])
+def test_grow_refuses_free_space_behind(scene, kind):
+    """A domain whose rows have not wrapped grows into the free space after it, with no copy."""
+    region = scene.region(domains=8, size="64M")
+    maker = Peer(scene, region)
+    if kind == "dataset":
+        maker.run("table.dataset('one', {'n': 'int64'}, 20 << 20).append((1,))")
+    else:
+        maker.run("table.column('one', 20 << 20).append(b'row')")
+    assert maker.process.finish()[0] == 0
+    if kind == "restored column":
+        scene.fablock("restore", region)
+    promised((ending := scene.attempt("grow", region, "one", "40M"))[0] == 0, ending)

@@ -1,0 +1,60 @@
+"""A shortage of disk space or of descriptors costs only the calls that meet it."""
+import time
+
+import pytest
+
+from known import known_bug, needs_namespaces, promised
+from peers import STUCK, Peer
+from scene import eventually, within
+from servers import Server
+from volumes import fill, small_disk
+
+
+@known_bug
+@needs_namespaces
+def test_full_disk_transaction_blocks_domain(scene):
+    """After a transaction has met a full disk, the domain's old bytes can still be read."""
+    disk = small_disk(scene, "16M")
+    peer = Peer(scene, scene.region(name="disk/region", domains=16, peers=4, size="1G")).holding("index")
+    peer.run("guard.write_all([(0, b'old' * 4000)])")
+    fill(disk)
+    peer.attempt("guard.write_all([(12288, b'new' * 3000)])")
+    peer.run("guard.held and guard.unlock()")
+    promised(peer.attempt("with table.lock('index') as guard: guard.read(0, 3)") == "done", peer.value)
+
+
+@known_bug(steady=False)
+@needs_namespaces
+def test_full_disk_kills_table_for_good(scene):
+    """A table rejoins by itself once its server has room again."""
+    disk = small_disk(scene, "16M")
+    region = scene.region("--profile", "free", name="disk/region", domains=4, size="32M", dead_after_ms=500)
+    url = Server(scene, region).start().url
+    peer = Peer(scene, url)
+    peer.run("table.column('events').append(b'x' * 100_000)")
+    ballast = fill(disk)
+    assert peer.attempt("while True: table.lock('events', 2).unlock()") != "hung"
+    time.sleep(1)  # So that it tries to rejoin.
+    ballast.unlink()
+    eventually(lambda: scene.attempt("run", "-w", 2, url, "other", "--", "true")[0] == 0)
+    promised(within(STUCK, lambda: peer.can_lock("events", 1)), peer.value)
+
+
+@known_bug(steady=False)
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_descriptor_shortage_kills_table(scene, fabric):
+    """A peer keeps its locks if a neighbour dies while it is at its limit of open files."""
+    region = scene.region("--fabric", fabric)
+    neighbour, survivor = Peer(scene, region).holding("theirs"), Peer(scene, region).holding("mine")
+    survivor.run("""
+        import contextlib, resource
+        time.sleep(0.2)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+        files = []
+        with contextlib.suppress(OSError):
+            while True:
+                files.append(open(os.devnull))
+    """)
+    neighbour.process.end()
+    survivor.run("time.sleep(0.5); files.clear()")
+    promised(survivor.attempt("guard.unlock()") == "done" and survivor.can_lock("theirs"), survivor.value)

@@ -1,0 +1,79 @@
+"""`fablock run` ends when it should, and gets a dead holder's lock."""
+import os
+import signal
+import sys
+import textwrap
+import time
+
+from known import known_bug, needs_namespaces, needs_root, promised
+from peers import CONTAINER, STUCK
+from scene import within
+from servers import Server
+
+STRANGER = 61201  # A user who owns nothing.
+PR_SET_DUMPABLE = 4
+
+
+@known_bug(steady=False)
+def test_run_never_exits_under_kill_loop(scene):
+    """A stop script sends SIGTERM until the process is gone. The command dies at the first."""
+    job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")
+    job.expect("held")
+    promised(within(STUCK, lambda: job.terminate() or job.poll() is not None), "it is still there")
+
+
+@known_bug
+@needs_root
+def test_refused_run_waits_for_ever(scene):
+    """A user who may only read a served file is refused a seat, with status 77."""
+    region = scene.region()
+    os.chmod(region, 0o644)
+    url = Server(scene, region).start().url
+    job = scene.start(scene.shared_build() / "bin/fablock", "run", url, "job", "--", "true",
+                      user=STRANGER, group=STRANGER, extra_groups=[], cwd=scene.folder)
+    promised((ending := job.finish(STUCK))[0] == 77, ending)
+
+
+@known_bug
+@needs_root
+@needs_namespaces
+def test_run_misses_hidden_processes(scene):
+    """It kills what its command leaves running, even where /proc hides a process that is not dumpable."""
+    region = scene.region()
+    for path in scene.folder, *scene.folder.glob("region*"):
+        os.chown(path, STRANGER, STRANGER)
+    hiding = "sh", "-c", 'mount -t proc -o hidepid=invisible proc /proc && "$@"; exit', "sh"
+    stranger = "setpriv", "--reuid", STRANGER, "--regid", STRANGER, "--clear-groups"
+    agent = f"""
+        import ctypes, os, signal
+        ctypes.CDLL(None).prctl({PR_SET_DUMPABLE}, 0)
+        print("left") if os.fork() else signal.pause()
+    """
+    job = scene.start(*CONTAINER, *hiding, *stranger, scene.shared_build() / "bin/fablock", "run", region,
+                      "job", "--", sys.executable, "-c", textwrap.dedent(agent), cwd=scene.folder)
+    job.expect("left")
+    promised(job.finish(STUCK)[0] is not None, "it waits for the hidden process, and keeps the lock")
+
+
+def family(pid):
+    with open(f"/proc/{pid}/task/{pid}/children") as children:
+        return [member for child in children.read().split() for member in family(int(child))] + [pid]
+
+
+@known_bug(steady=False)
+def test_run_n_leaves_dead_neighbours_lock(scene):
+    """A joiner acts on a crash on its own host, even if it does not wait for the lock."""
+    region = scene.region()
+    scene.start("sh", "-c", "for _ in $(seq 300); do sleep 600 & done; echo busy; wait").expect("busy")
+    job = scene.spawn("run", region, "nightly", "--", "sh", "-c", "echo held; read line")
+    job.expect("held")
+    victims = family(job.pid)
+    for sign in signal.SIGSTOP, signal.SIGKILL:  # All at once, as when a control group is killed.
+        for pid in victims:
+            os.kill(pid, sign)
+    job.wait()
+    endings = []
+    for _ in range(3):
+        time.sleep(0.5)
+        endings.append(scene.attempt("run", "-n", region, "nightly", "--", "true"))
+    promised(endings[-1][0] == 0, endings)

@@ -1,0 +1,151 @@
+"""A waiter gets its turn, and a dead holder's lock, whatever the other peers do."""
+import time
+
+from files import flip, peek
+from known import known_bug, needs_namespaces, promised
+from peers import CONTAINER, STUCK, Peer
+from records import LINE, record_of, tag_changes
+from scene import BUILD, FABLOCK, eventually, within
+from servers import Server
+
+
+def queue_up(scene, region, name, *peers):
+    for peer in peers:
+        peer.begin(f"guard = table.lock({name!r})")
+    eventually(lambda: len(scene.domain(region, name)["waiters"]) == len(peers))
+
+
+def by_seat(scene, region, count, **options):
+    return sorted((Peer(scene, region, **options) for _ in range(count)), key=lambda peer: peer.seat)
+
+
+@known_bug
+def test_damaged_seat_closes_region(scene):
+    """A damaged revocation closes its own seat, and no other."""
+    region = scene.region()
+    flip(region, 4096 + 1024 * LINE, 4)  # Seat 0's, by docs/fabric.md.
+    assert "revocation" in scene.attempt("check", region)[1]
+    promised((ending := scene.attempt("run", "-w", STUCK, region, "job", "--", "true"))[0] == 0, ending)
+
+
+@known_bug(steady=False)
+def test_paused_neighbour_hides_crash(scene):
+    """A crash is acted on at once if any peer runs on that host."""
+    region = scene.region()
+    standby, idle, leader = by_seat(scene, region, 3)
+    leader.holding("leader")
+    queue_up(scene, region, "leader", standby)
+    time.sleep(0.5)
+    idle.process.pause()
+    leader.process.end()
+    promised(standby.outcome(STUCK) == "done", "the standby waits for the dead leader's lease")
+
+
+@known_bug(steady=False)
+def test_killed_standby_never_swept(scene):
+    """The standby dies one request into lock(), behind a leader that lasts."""
+    server = Server(scene, scene.region(dead_after_ms=500), "--memory").start()
+    standby = Peer(scene, server.url, lease=10)
+    assert standby.can_lock("leader")
+    Peer(scene, server.url, lease=10).holding("leader")
+    server.process.pause()
+    standby.begin("table.lock('leader')")
+    time.sleep(0.06)
+    standby.process.end()
+    server.process.resume()
+
+    def report():
+        lines = scene.fablock("status", server.url).splitlines()
+        return next((line for line in lines if f" {standby.process.pid} " in line and "exited" in line), None)
+
+    eventually(report)
+    promised(within(STUCK, lambda: "not yet" not in report()), report())
+
+
+@known_bug(steady=False)
+def test_paused_waiter_blocks_torn_reclaim(scene):
+    """The holder dies with its record half written. The first waiter does not wait for a paused second."""
+    region = scene.region("--profile", "free", peers=4, domains=4, size="64M")
+    holder, first, second = by_seat(scene, region, 3)
+    record = record_of(region, holder.holding("events"))
+    whole, seat = peek(region, record, LINE), holder.seat
+    queue_up(scene, region, "events", first, second)
+    holder.begin("""
+        while True:
+            for _ in range(10_000):
+                guard.append(b'')
+            guard.truncate()
+    """)
+
+    def paused_in_a_write():
+        holder.process.resume()
+        time.sleep(0.0001)
+        holder.process.pause()
+        return len(tag_changes(whole, peek(region, record, LINE))) > 1
+
+    assert within(15, lambda: any(paused_in_a_write() for _ in range(100)))
+    second.process.pause()
+    holder.process.end()
+    scene.attempt("revoke", region, seat)  # Only the paused waiter may have watched for its exit.
+    promised(first.outcome(STUCK) == "done", "the first waiter is still waiting")
+
+
+@known_bug(steady=False)
+def test_direct_paused_repairer_holds_domain(scene):
+    """A survivor that is paused in its sweep keeps none of a dead holder's domains from the others."""
+    region = scene.region("--fabric", "direct", domains=4096)
+    names, delay = [f"job{number}" for number in range(4000)], 0.004
+    for _ in range(20):
+        victim, sweeper = Peer(scene, region), Peer(scene, region)
+        victim.run(f"guards = table.lock_all({names}); time.sleep(0.15)")
+        victim.process.end()
+        time.sleep(delay)
+        sweeper.process.pause()
+        left = scene.status(region)["totals"]["held"]
+        if 0 < left < len(names):
+            asker = Peer(scene, region)
+            promised(asker.attempt(f"table.lock_all({names}, {STUCK})") == "done", asker.value)
+            asker.process.end()
+        else:
+            delay *= 1.5 if left else 0.7
+        sweeper.process.end()
+
+
+@known_bug(steady=False)
+@needs_namespaces
+def test_cron_job_never_frees_dead_holder(scene):
+    """A holder dies with its container. Only jobs that wait for less than its lease come after it."""
+    url, lease = Server(scene, scene.region(dead_after_ms=500), "--memory").start().url, 2
+    container = scene.start(*CONTAINER, FABLOCK, "run", "--lease", lease, url, "nightly", "--",
+                            "sh", "-c", "echo held; read line")
+    container.expect("held")
+    container.end()
+    job = "run", "-w", lease / 4, url, "nightly", "--", "true"
+    promised(within(4 * lease, lambda: scene.attempt(*job)[0] == 0), "every job finds the lock held")
+
+
+@known_bug(steady=False)
+def test_standby_of_many_takes_over_late(scene):
+    """A standby takes over within 100 ms of a release, however many domains it waits for."""
+    region, names = scene.region(domains=128), [f"shard{number}" for number in range(128)]
+    leader, standby = Peer(scene, region, lease=10), Peer(scene, region, lease=10)
+    leader.run(f"guards = table.lock_all({names})")
+    standby.run(f"""
+        from concurrent.futures import ThreadPoolExecutor
+        pool = ThreadPoolExecutor({len(names)})
+        grants = [pool.submit(lambda name: (table.lock(name), time.monotonic()), name) for name in {names}]
+        time.sleep(4)
+    """)
+    waits = []
+    for shard in range(0, len(names), 10):
+        leader.run(f"guards[{shard}].unlock()")
+        waits.append(standby.run(f"grants[{shard}].result()[1]") - leader.ended)
+    promised(sum(wait > 0.2 for wait in waits) < 3, waits)
+
+
+@known_bug(steady=False)
+def test_search_passes_waiter_17_times(scene):
+    """A waiter is passed at most once for each peer. Any change of timing may hide this trial's fault."""
+    status, said = scene.start(BUILD / "bin/fablock-search", "replay", "swarm/raw/110944/16/1000").finish()
+    assert status in (0, 1), said
+    promised(status == 0, said.splitlines()[-2:])
