@@ -25,3 +25,5 @@ foreach(module IN LISTS modules)
   add_test(NAME bugs.${name} COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider ${module})
   set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
 endforeach()
+# Its real-time thread would stall other tests' peers.
+set_tests_properties(bugs.test_neighbours PROPERTIES RUN_SERIAL ON)
