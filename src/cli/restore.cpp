@@ -75,12 +75,14 @@ void note_losses(const std::string& path, const FileAccess& region, std::span<co
 // Adds those of any restore that was cut short.
 void recall_losses(const std::string& path, const FileAccess& region, std::vector<Loss>& losses) {
   if (!attempt([&] { return region.open_companion(path, O_RDWR); })) return;
-  std::set<Loss> known(losses.begin(), losses.end());
+  std::set<std::pair<std::string, std::string>> known;
+  for (const Loss& loss : losses) known.emplace(loss.domain, loss.what);
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
     const Json noted = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!noted.is_array() || noted.size() != 2 || !noted[0].is_string() || !noted[1].is_string()) continue;
-    if (Loss loss{noted[0], noted[1]}; known.insert(loss).second) losses.push_back(std::move(loss));
+    if (Loss loss{noted[0], noted[1]}; known.emplace(loss.domain, loss.what).second)
+      losses.push_back(std::move(loss));
   }
 }
 

@@ -64,8 +64,10 @@ bool never_started_a_row(const Ring& ring, const Bounds& bounds, Position at) {
 // that one or a later hold's. Once it has been erased, the log of cuts tells.
 bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
   const Ring& ring = owner.ring;
-  if (const auto header = read_header(ring, token.position))
+  if (const auto header = read_header(ring, token.position)) {
+    if (header->epoch == 0) fail_dropped(ring);  // A restore has covered damage there.
     return header->epoch == token.epoch && !is_withdrawn(ring, token.position, *header);
+  }
   const Bounds bounds = owner.bounds();
   if (token.position < bounds.head) {
     if (!end.sure) fail_dropped(ring);

@@ -116,7 +116,8 @@ OldState true_state(Change& change, DomainIndex index, DomainIndex highest) {
   const std::optional<Record> record = record_if_intact(change, index);
   if (!entry || !record) return state;
   state.generation = entry->generation;
-  if (record->cargo.stamp == entry->vacant_stamp()) state.live = false;
+  if (state.live && record->cargo.stamp == entry->vacant_stamp())
+    state.live = is_chained(change, index, highest);
   // A deleter that died leaves the stamp as it was, and may leave the chain so too.
   if (!state.live && record->cargo.stamp == entry->stamp()) {
     state.live = is_at_rest(change, index) ||

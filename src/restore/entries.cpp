@@ -163,11 +163,25 @@ class Salvager {
     losses_.name(entry.name, why);
   }
 
-  // False if the pages are outside the stripe's data, or already taken.
-  bool take_pages(const Extent& extent, std::uint32_t stripe) {
+  // Had it been deleted, they would have been erased.
+  void save_rows(const SalvagedDomain& domain) {
+    if (!is_in_stripe(domain.entry.extent, layout_.stripe_of(domain.entry.index))) return;
+    const Ring ring{fabric_, layout_, domain.entry};
+    const Position tail = domain.record ? tail_of(domain.record->cargo) : 0;
+    for_each_row(pool_, ring, std::max(tail, ring.entry.origin), ring.capacity(),
+                 [&](const FoundFrame& row, const FrameBody& body) { losses_.take(ring.entry, row, body); });
+  }
+
+  bool is_in_stripe(const Extent& extent, std::uint32_t stripe) const {
     const AddressRange pages = first_pages(extent, extent.size);
     const Extent data = layout_.data(stripe);
-    if (pages.begin < data.address || pages.end > data.address + data.size) return false;
+    return data.address <= pages.begin && pages.end <= data.address + data.size;
+  }
+
+  // False if the pages are outside the stripe's data, or already taken.
+  bool take_pages(const Extent& extent, std::uint32_t stripe) {
+    if (!is_in_stripe(extent, stripe)) return false;
+    const AddressRange pages = first_pages(extent, extent.size);
     const auto next = starts_by_end_.upper_bound(pages.begin);
     if (next != starts_by_end_.end() && next->second < pages.end) return false;
     starts_by_end_.emplace(pages.end, pages.begin);
@@ -185,6 +199,7 @@ class Salvager {
     for (SalvagedDomain& domain : domains) {
       const DomainEntry& entry = domain.entry;
       if (names.contains(entry.name) || !take_pages(entry.extent, layout_.stripe_of(entry.index))) {
+        save_rows(domain);
         drop(entry, "an older domain of this name is dropped, since a newer one has its name or its space");
         continue;
       }

@@ -44,17 +44,31 @@ bool is_still_in_old_extent(Pool& pool, Fabric& fabric, const Layout& layout, co
 
 void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<SalvagedDomain> domains,
                     Losses& losses) {
+  // Each with the extent that its entry has.
+  std::vector<std::pair<SalvagedDomain*, Extent>> outgrown;
   for (SalvagedDomain& domain : domains) {
     DomainEntry& entry = domain.entry;
     if (!domain.copied || domain.copied == entry.extent) continue;
     // Extents only grow, so the larger is the newer.
-    if (domain.copied->size > entry.extent.size) {
-      entry.extent = *domain.copied;
-      continue;
+    const bool newer = domain.copied->size > entry.extent.size;
+    if (!newer) outgrown.emplace_back(&domain, entry.extent);
+    if (newer || is_still_in_old_extent(pool, fabric, layout, domain, domains)) entry.extent = *domain.copied;
+  }
+  // Another may have moved into an old extent, and have rows there too.
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (auto& [domain, grown] : outgrown) {
+      const auto is_in_the_way = [&, domain = domain](const SalvagedDomain& other) {
+        return &other != domain && other.copied && overlap(other.entry.extent, domain->entry.extent);
+      };
+      if (domain->entry.extent == grown || std::ranges::none_of(domains, is_in_the_way)) continue;
+      domain->entry.extent = grown;
+      moved = true;
     }
-    if (is_still_in_old_extent(pool, fabric, layout, domain, domains)) entry.extent = *domain.copied;
-    losses.name(entry.name, "its own lines are from before it grew, so later writes may be lost; it has ",
-                entry.extent.size, " bytes");
+  }
+  for (const auto& [domain, grown] : outgrown) {
+    losses.name(domain->entry.name,
+                "its own lines are from before it grew, so later writes may be lost; it has ",
+                domain->entry.extent.size, " bytes");
   }
 }
 

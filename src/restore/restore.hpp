@@ -10,8 +10,6 @@ namespace fablock::detail {
 struct Loss {
   std::string domain;  // Empty if its name is lost too.
   std::string what;
-
-  auto operator<=>(const Loss&) const = default;
 };
 
 // An intact row that the restore takes out of its column.

@@ -224,8 +224,10 @@ void RestoredColumn::take_rows_out_of_bounds(std::span<const Bounds> damaged) {
     });
   };
   take_from(line_.head, bounds().tail, free_lines());
-  for (const auto& [from, to] : damaged)
-    take_from(bounds().tail, from, std::min(distance_without_gaps(ring_, from, to), ring_.capacity()));
+  for (const auto& [from, to] : damaged) {
+    const Position near_tail = bounds().tail - distance_without_gaps(ring_, from, bounds().tail);
+    take_from(bounds().tail, near_tail, std::min(distance_without_gaps(ring_, from, to), ring_.capacity()));
+  }
   if (count != 0) {
     losses_.name(entry().name, "took out ", count_of(count, "row"),
                  " that its record does not show as committed");

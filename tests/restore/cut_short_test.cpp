@@ -280,8 +280,8 @@ void damaged_lines(Site& site) {
 Address line_with(Site& site, sim::SampleId id) {
   const detail::Extent extent = site.entry("events").extent;
   const Image image = site.copy(extent.address, extent.size);
-  const auto found = std::ranges::find_end(image, std::as_bytes(std::span(&id, 1)));
-  return extent.address + (found.begin() - image.begin()) / kLineBytes * kLineBytes;
+  const std::size_t found = as_text(image).rfind(as_text(std::as_bytes(std::span(&id, 1))));
+  return extent.address + found / kLineBytes * kLineBytes;
 }
 
 void damaged_dataset(Site& site) {

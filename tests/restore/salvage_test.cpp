@@ -1,6 +1,9 @@
 // What a restore makes of damaged lines, and of pages and stripes of different ages.
 #include <sys/stat.h>
 
+#include <random>
+#include <set>
+
 #include "tests/restore/rig.hpp"
 
 namespace fablock::test {
@@ -203,6 +206,66 @@ TEST(Salvage, EmptyColumnCursorRefusedAfterRestore) {
   EXPECT_EQ(settle(rig.open(), lost.token).value(), Outcome::not_committed);
   write(rig, "undecided", "mine");
   EXPECT_EQ(read(rig, "undecided"), "mine");
+}
+
+// Appends, truncates, grows and makes columns, and keeps the region as it is after each step.
+struct History {
+  History(const Rig& rig, std::mt19937& random) : ages{rig.copy_stripe().second} {
+    const Table table = rig.open();
+    for (int step = 0; step < 25; ++step) {
+      const std::string name = text("column", random() % 4);
+      Guard guard = table.domain(name, Rig::kPage)->lock().value();
+      if (const auto choice = random() % 8; choice == 0) {
+        guard.grow(table.find(name)->size() + Rig::kPage).value();
+      } else if (choice == 1) {
+        truncate(guard).value();
+        rows[name].clear();
+      } else {
+        for (int count = 0; count < 30; ++count) {
+          const std::string row = text('<', random(), ' ', count, '>');
+          if (append(guard, bytes(row))) rows[name].push_back(row);
+        }
+      }
+      ages.push_back(rig.copy_stripe().second);
+    }
+  }
+
+  std::vector<std::vector<std::byte>> ages;
+  std::map<std::string, Texts> rows;
+};
+
+TEST(Salvage, KeepsOrSavesEveryIntactRowOfAnExtentWhicheverPagesAPowerLossLeaves) {
+  for (unsigned seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Rig rig;
+    fill(rig, "column0", {"early"});
+    for (const char* name : {"column1", "column2", "column3"}) rig.column(name);
+    if (seed % 2 == 0) rig.restore();
+    const History history(rig, random);
+    Rig::Copy left{0, history.ages.back()};
+    for (std::uint64_t page = 0; page < left.second.size(); page += Rig::kPage) {
+      if (random() % 3 == 0)
+        std::copy_n(&history.ages[random() % history.ages.size()][page], Rig::kPage, &left.second[page]);
+    }
+    rig.put_back(left);
+    rig.restore();
+
+    const std::string_view stored(reinterpret_cast<const char*>(left.second.data()), left.second.size());
+    std::set<std::string> found(rig.saved.begin(), rig.saved.end());
+    for (const std::vector<DomainInfo> domains = rig.open().list().value();
+         const DomainInfo& domain : domains) {
+      for (const std::string& row : texts_of(rig.column(domain.name), {.skip_damage = true}))
+        found.insert(row);
+    }
+    for (const auto& [name, rows] : history.rows) {
+      const detail::Extent extent = rig.entry(name).extent;
+      for (const std::string& row : rows) {
+        const bool intact = stored.substr(extent.address, extent.size).find(row) != std::string_view::npos;
+        EXPECT_TRUE(!intact || found.contains(row)) << row << " of " << name;
+      }
+    }
+  }
 }
 
 std::uint64_t stored_bytes(const Rig& rig) {
