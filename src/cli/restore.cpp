@@ -9,9 +9,11 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/system.hpp"
+#include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
 #include "server/server.hpp"
 
@@ -86,30 +88,34 @@ void recall_losses(const std::string& path, const FileAccess& region, std::vecto
   }
 }
 
-// A region that refuses to be looked at is out of service already.
-void refuse_early(const std::string& region, const OpenOptions& open, NoteFiles& here,
+// A region that refuses to be looked at is out of service already, and then this gives false.
+bool refuse_early(const std::string& region, const OpenOptions& open, NoteFiles& here,
                   const RestoreOptions& options) {
   const auto pool = attempt([&] { return open_pool(region, open); });
-  if (!pool) return;
+  if (!pool) return false;
   RegionNotes notes(here, **pool);
   const Result<> restorable = attempt([&] { require_restorable(system_platform(), **pool, notes, options); });
   if (!restorable.is(Errc::refused) && !restorable.is(Errc::bad_region)) restorable.value();
+  return static_cast<bool>(restorable);
 }
 
 Restored restore_region(const RegionArguments& region, const RestoreOptions& options) {
   const bool remote = word::is_remote(region.path);
   NoteFiles here(region.path);
   Restored restored;
-  const auto rewrite = [&](Pool& pool, auto...) {
-    RegionNotes notes(here, pool);
-    restored = restore_table(system_platform(), pool, notes, options);
-  };
+  const bool copy = !remote && is_copy(Medium(region.path));
   std::optional<word::LocalServers> servers;
   if (!remote && !opens_by_path(region.path))
     servers.emplace(
         word::ServerOptions{.region = region.path, .secret_file = region.options.secret_file, .threads = 1});
   const std::string name = servers ? servers->url() : region.path;
-  refuse_early(name, region.options, here, options);
+  const bool in_service = refuse_early(name, region.options, here, options);
+  const auto rewrite = [&](Pool& pool, auto...) {
+    // Servers that are out of service may have a copy.
+    if (remote ? in_service : !copy) end_old_jobs(system_platform(), pool);
+    RegionNotes notes(here, pool);
+    restored = restore_table(system_platform(), pool, notes, options);
+  };
   word::is_remote(name) ? word::restore_pool(name, region.options, rewrite)
                         : restore_file(name, region.options, rewrite);
   return restored;

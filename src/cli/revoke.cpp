@@ -37,6 +37,16 @@ bool matches(const RevokeArguments& wanted, const Who& who) {
          (!wanted.pid || (who.occupant && wanted.pid == who.occupant->process.number));
 }
 
+// A holder that may still commit a row that the seat's ended lives offered.
+std::optional<Seat> holder_of_old_offers(const Region& region, const SeatView& seat) {
+  if (!seat.state.needs_sweep()) return std::nullopt;
+  const std::unique_ptr<Fabric> fabric = region.pool->observe();
+  if (version_of(read_header(*fabric, region.pool->spec()).format) == 1) return std::nullopt;  // It has none.
+  return holder_of_offers(*region.pool, *fabric, region.layout, seat.seat, seat.state.swept,
+                          last_ended(seat.state.revoked));
+}
+
+// A life that has ended counts while a row of its own may still land.
 std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wanted) {
   if (wanted.seat >= region.layout.seats()) {
     fail(Errc::invalid_argument, "the region's seats are 0 to ", region.layout.seats() - 1);
@@ -44,7 +54,8 @@ std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wan
   std::vector<Who> victims;
   for (const SeatView& seat : view_seats(region)) {
     const Who who = seat.who(seat.state.life);
-    if (seat.state.live() && matches(wanted, who)) victims.push_back(who);
+    if (matches(wanted, who) && (seat.state.live() || holder_of_old_offers(region, seat)))
+      victims.push_back(who);
   }
   if (victims.empty()) fail(Errc::not_found, "no live peer matches; `fablock status` lists them");
   const auto host = [](const Who& who) { return who.occupant.value_or(Occupant{}).host; };
@@ -73,7 +84,8 @@ void end_job_if_here(const Who& victim) {
 void evict_keepers(const Region& region, std::span<const Who> victims) {
   const std::unique_ptr<Fabric> fabric = region.pool->administer();
   for (const Who& victim : victims) {
-    if (runs_a_command(victim)) post_eviction(*fabric, region.layout, victim.seat, victim.life);
+    if (runs_a_command(victim) && !is_revoked(*region.pool, victim))
+      post_eviction(*fabric, region.layout, victim.seat, victim.life);
   }
   fabric->complete();
 }
@@ -103,34 +115,47 @@ void tell_the_survivors(const Region& region) {
   std::ignore = attempt([&] { ring_roster_bell(system_platform(), *region.pool->administer()); });
 }
 
-// Waits until no holder can commit a row that the revoked victim offered. Empty, or else why one still can.
+// A program that has rejoined may have left rows behind in any seat, and a seat remembers only its last
+// occupant.
+bool may_have_sat_in(const SeatView& seat, const Who& victim) {
+  if (seat.seat == victim.seat) return true;
+  if (!victim.occupant) return false;
+  return !seat.occupant || seat.occupant->process == victim.occupant->process ||
+         seat.occupant->life > seat.state.swept + kLifeStep;
+}
+
+// Waits until no holder can commit a row that the revoked victim offered, in this life or an earlier one.
+// Empty, or else why one still can.
 std::string drain_offers(const Region& region, const Who& victim, Time deadline) {
-  const std::unique_ptr<Fabric> fabric = region.pool->observe();
-  if (version_of(read_header(*fabric, region.pool->spec()).format) == 1) return {};  // It has no offers.
-  for (;; std::this_thread::sleep_for(kPollPause)) {
-    const auto holder =
-        holder_of_offers(*region.pool, *fabric, region.layout, victim.seat, victim.life - 1, victim.life);
-    if (!holder) return {};
-    if (Time::clock::now() >= deadline)
-      return text("the peer in seat ", *holder, " may still commit rows that it offered");
+  for (const SeatView& seat : view_seats(region)) {
+    if (!may_have_sat_in(seat, victim)) continue;
+    while (const std::optional<Seat> holder = holder_of_old_offers(region, seat)) {
+      if (Time::clock::now() >= deadline)
+        return text("the peer in seat ", *holder, " may still commit rows that it offered");
+      std::this_thread::sleep_for(kPollPause);
+    }
   }
+  return {};
 }
 
 int revoke(const RevokeArguments& arguments) {
   if (!arguments.seat && !arguments.host && !arguments.pid)
     fail(Errc::invalid_argument, "say whom to revoke: SEAT, --of-host or --pid");
   const Region region(arguments.region.path, arguments.region.options, Intent::write);
+  refuse_copy(*region.pool);
   const std::vector<Who> victims = choose_victims(region, arguments);
   revoke_all(region, victims, arguments.grace, arguments.patience);
   tell_the_survivors(region);
 
+  // A view of an earlier format does not outlast a revocation.
+  const Region afterwards(region.pool);
   const Time deadline = Time::clock::now() + arguments.patience;
   int status = EX_OK;
   Json report = Json::array();
   for (const Who& victim : victims) {
     const bool revoked = is_revoked(*region.pool, victim);
     const std::string obstacle =
-        revoked ? drain_offers(region, victim, deadline) : region.pool->revocation_obstacle(victim.seat);
+        revoked ? drain_offers(afterwards, victim, deadline) : region.pool->revocation_obstacle(victim.seat);
     const bool complete = revoked && obstacle.empty();
     if (!complete) status = EX_TEMPFAIL;
     report.push_back(to_json(victim));

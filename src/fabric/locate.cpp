@@ -27,7 +27,10 @@ std::shared_ptr<FilePool> pool_in(Medium medium, const Label& label, const OpenO
 
 class Overwritten final : public OldPool {
  public:
-  explicit Overwritten(std::shared_ptr<FilePool> pool) : pool_(std::move(pool)) {}
+  Overwritten(std::shared_ptr<FilePool> pool, std::function<void(Pool&)> revoked)
+      : pool_(std::move(pool)), revoked_(std::move(revoked)) {
+    pool_->file().stop_looking();
+  }
 
   void empty() override {
     std::vector<Life> lives(pool_->spec().seats);
@@ -55,20 +58,24 @@ class Overwritten final : public OldPool {
       return obstacle.empty();
     };
     const Medium& medium = pool_->file().medium();
-    if (!try_for(medium.is_device() ? kDevicePatience : kFilePatience, all_revoked))
-      fail(Errc::already_exists, "cannot revoke a peer of ", medium.path(), ": ", obstacle);
+    const bool complete = try_for(medium.is_device() ? kDevicePatience : kFilePatience, all_revoked);
+    // A file goes even so.
+    if ((complete || !medium.is_device()) && !is_copy(medium)) revoked_(*pool_);
+    if (!complete) fail(Errc::already_exists, "cannot revoke a peer of ", medium.path(), ": ", obstacle);
   }
 
   const std::shared_ptr<FilePool> pool_;
+  const std::function<void(Pool&)> revoked_;
 };
 
-std::unique_ptr<OldPool> open_old(Medium medium, const Label& label) {
+std::unique_ptr<OldPool> open_old(Medium medium, const Label& label,
+                                  const std::function<void(Pool&)>& revoked) {
   if (label.version == 1 && !medium.is_device()) {
     const OldProgramsLockedOut nobody_has_it(medium, label.version);
     return nullptr;
   }
   auto old = attempt([&] {
-    auto pool = std::make_unique<Overwritten>(pool_in(std::move(medium), label, {}));
+    auto pool = std::make_unique<Overwritten>(pool_in(std::move(medium), label, {}), revoked);
     pool->require_sound_revocations();
     return pool;
   });
@@ -113,7 +120,7 @@ std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const
 
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill, const std::vector<std::string>& hosts,
-                 const std::function<void()>& look) {
+                 const std::function<void()>& look, const std::function<void(Pool&)>& revoked) {
   check_hosts(spec, hosts);
   if (word::is_remote(region)) {
     look();
@@ -128,7 +135,10 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
     }
     fill(*pool_in(std::move(medium), label, {}));
   };
-  create_medium(region, spec, overwrite, {look, open_old, format_and_fill});
+  const auto open = [&](Medium medium, const Label& label) {
+    return open_old(std::move(medium), label, revoked);
+  };
+  create_medium(region, spec, overwrite, {look, open, format_and_fill});
 }
 
 void create_backup_file(const std::string& path, const PoolSpec& spec,
@@ -157,6 +167,11 @@ void require_latest_copy(const Pool& pool) {
   const Result<> latest = attempt([&] { mapped->file().visits()->require_latest(); });
   // A reader need not be allowed to read the mark.
   if (!latest.is(Errc::system)) latest.value();
+}
+
+void refuse_copy(const Pool& pool) {
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  if (mapped != nullptr && may_be_backup(mapped->file().medium())) mapped->file().require_sound();
 }
 
 bool has_every_write(const Pool& pool) {

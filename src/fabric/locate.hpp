@@ -24,10 +24,12 @@ std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const
 // Makes a pool, whose memory may hold anything, and has `fill` write its table. Nobody can open it before
 // `fill` has returned. Without `overwrite` it fails with Errc::already_exists rather than destroy anything.
 // `look` comes before anything is changed. For a file or a device it is run again if another format or a
-// restore has come between. Servers can be read by `fill` itself.
+// restore has come between. Servers can be read by `fill` itself. `revoked` gets the file or device that is
+// replaced, unless it is a copy, once its peers have been revoked.
 void create_pool(
     const std::string& region, const PoolSpec& spec, bool overwrite, const std::function<void(Pool&)>& fill,
-    const std::vector<std::string>& hosts = {}, const std::function<void()>& look = [] {});
+    const std::vector<std::string>& hosts = {}, const std::function<void()>& look = [] {},
+    const std::function<void(Pool&)>& revoked = [](Pool&) {});
 
 // The same for a file that is refused until it has been restored. It takes its name, which must be free, only
 // once it is whole and on disk.
@@ -36,6 +38,10 @@ void create_backup_file(const std::string& path, const PoolSpec& spec,
 
 // Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes.
 void require_latest_copy(const Pool& pool);
+
+// Fails with Errc::bad_region if the pool is a copy of a file that was in use. The processes that its seats
+// name are the original's.
+void refuse_copy(const Pool& pool);
 
 // False for a copy, and for a file that was in use when its machine restarted.
 bool has_every_write(const Pool& pool);

@@ -13,7 +13,9 @@ using namespace detail;
 
 struct Region {
   explicit Region(const std::string& name, const OpenOptions& options = {}, Intent intent = Intent::read)
-      : pool(open_pool(name, options, intent)),
+      : Region(open_pool(name, options, intent)) {}
+  explicit Region(std::shared_ptr<Pool> opened)
+      : pool(std::move(opened)),
         fabric(observe_as_current(system_platform(), *pool)),
         layout(read_layout(*fabric, pool->spec())) {}
 

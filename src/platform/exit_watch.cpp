@@ -84,7 +84,8 @@ class ProcessWatch : public Activity {
     std::array<pollfd, 2> events{{{process_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
     while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
     if (process_ && events[0].revents == 0) return;
-    if (job_) job_->end(stopping_);
+    // What this process cannot end is left to the job's front, and failing that to the lease.
+    if (job_ && !job_->end(stopping_)) return;
     if (!stopping_) on_exit();
   }
 

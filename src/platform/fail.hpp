@@ -9,9 +9,11 @@
 
 namespace fablock::detail {
 
+// The same in every locale, since names and paths are made with it too.
 template <class... Parts>
 std::string text(const Parts&... parts) {
   std::ostringstream out;
+  out.imbue(std::locale::classic());
   (out << ... << parts);
   return out.str();
 }

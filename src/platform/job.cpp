@@ -63,39 +63,60 @@ void JobName::enlist(pid_t process) const {
 }
 
 // A scan can miss a process that is being forked, so it takes two in a row that find nobody.
-void JobName::end(const std::atomic<bool>& stop) const {
-  if (!has_own_proc()) return;
+bool JobName::end(const std::atomic<bool>& stop) const {
+  if (!has_own_proc()) return false;
   bool inside = false;
+  bool out_of_reach = false;
   auto pause = kFirstPause;
   for (int empty_scans = 0; empty_scans < 2 && !stop;) {
-    ++empty_scans;
-    for (const pid_t process : processes()) {
-      inside |= process == getpid();
-      if (process != getpid() && kill(process, SIGKILL) == 0) empty_scans = 0;
+    const Scan found = scan();
+    empty_scans = found.whole ? empty_scans + 1 : 0;
+    out_of_reach = false;
+    // Descendants count too, since a job inside this one has a mark of its own.
+    for (const auto& [id, stat] : family_of(found.marked)) {
+      inside |= id == getpid();
+      if (id == getpid() || stat.has_exited()) continue;
+      if (kill(id, SIGKILL) == 0) {
+        empty_scans = 0;
+      } else {
+        out_of_reach |= errno == EPERM;
+      }
     }
     if (empty_scans != 0) continue;
     std::this_thread::sleep_for(pause);
     pause = std::min(2 * pause, kLongestPause);
   }
   if (inside) raise(SIGKILL);
+  return !stop && !out_of_reach && sees_every_process();
 }
 
+// No ordinary limit has the job's bit beneath a process's number, so no seat can name a process of no job.
 bool JobName::marks(pid_t process) const {
-  rlimit limit{};
-  return prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0 &&
-         static_cast<std::uint32_t>(limit.rlim_cur) == lifeline_ &&
-         (front_ == 0 || limit.rlim_cur >> 32 == front_);
+  const std::uint64_t limit = soft_limit_of_locks(process).value_or(0);
+  const std::uint64_t front = limit >> 32;
+  return static_cast<std::uint32_t>(limit) == lifeline_ && front != 0 && front >> kNumberBits == 0 &&
+         (front_ == 0 || front == front_);
 }
 
-// Descendants count too, since a job inside this one has a mark of its own.
-std::vector<pid_t> JobName::processes() const {
-  std::vector<pid_t> marked = every_process();
-  std::erase_if(marked, [&](pid_t process) { return !marks(process); });
-  std::vector<pid_t> living;
-  for (const auto& [id, stat] : family_of(marked)) {
-    if (!stat.has_exited()) living.push_back(id);
+// A script that starts itself again and exits has a new number every millisecond, and so would be in no
+// listing. The scan goes on through the numbers given out since it began, until it has caught up. It stops
+// what it finds at once, and kills nothing yet, which would hide the descendants.
+JobName::Scan JobName::scan() const {
+  Scan found;
+  const auto look_at = [&](pid_t process) {
+    if (!marks(process)) return;
+    found.marked.push_back(process);
+    if (tgkill(getpid(), process, 0) == 0) return;
+    const std::optional<ProcessStat> stat = read_stat(process);
+    if (!stat || (!stat->has_exited() && kill(process, SIGSTOP) == 0)) found.whole = false;
+  };
+  pid_t reached = newest_process();
+  std::ranges::for_each(every_process(), look_at);
+  for (pid_t newest = 0; (newest = newest_process()) != reached;) {
+    if (newest < reached) return {found.marked, false};  // The numbers have wrapped.
+    while (reached < newest) look_at(++reached);
   }
-  return living;
+  return found;
 }
 
 std::unique_ptr<Activity> start_ending_job(Platform& platform, ProcessId process, std::uint32_t lifeline,

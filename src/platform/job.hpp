@@ -27,15 +27,21 @@ class JobName {
 
   // Makes that process, and all that it starts, part of the job.
   void enlist(pid_t process) const;
-  // Kills the job, and returns once it has gone or `stop` is set. What this user may not signal is left. If
-  // this process is part of the job, it dies last.
-  void end(const std::atomic<bool>& stop = false) const;
+  // Kills what it can of the job, and returns once that has gone or `stop` is set. False unless the whole job
+  // is known to have gone: this user may not be allowed to signal it, or to see it. If this process is part
+  // of the job, it dies last.
+  bool end(const std::atomic<bool>& stop = false) const;
 
  private:
+  struct Scan {
+    std::vector<pid_t> marked;
+    bool whole = true;  // It stopped nobody, and passed over no number.
+  };
+
   JobName(std::uint32_t front, std::uint32_t lifeline) : front_(front), lifeline_(lifeline) {}
 
   bool marks(pid_t process) const;
-  std::vector<pid_t> processes() const;
+  Scan scan() const;
 
   std::uint32_t front_;
   std::uint32_t lifeline_;

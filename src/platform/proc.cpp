@@ -1,6 +1,7 @@
 #include "platform/proc.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -12,12 +13,38 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// The entries of a folder that are numbers.
+std::vector<pid_t> numbers_in(const std::string& folder) {
+  std::vector<pid_t> all;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (pid_t id = 0; std::from_chars(name.data(), name.data() + name.size(), id).ec == std::errc())
+      all.push_back(id);
+  }
+  return all;
+}
+
+// The number that follows `at` and any spaces.
+template <class Number>
+std::optional<Number> number_at(std::string_view line, std::size_t at) {
+  line.remove_prefix(std::min(line.find_first_not_of(' ', at), line.size()));
+  Number number = 0;
+  const bool found = std::from_chars(line.data(), line.data() + line.size(), number).ec == std::errc();
+  return found ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
 
 // NSpid has a number for each namespace, from that of /proc inward.
 bool has_own_proc() {
   return file_contents("/proc/self/status").find("\nNSpid:\t" + std::to_string(getpid()) + "\n") !=
          std::string::npos;
 }
+
+bool sees_every_process() { return has_own_proc() && read_stat(1); }
 
 void require_own_proc(std::string_view who) {
   if (!has_own_proc()) {
@@ -53,15 +80,39 @@ std::optional<ProcessStat> read_stat(pid_t id) {
   return stat;
 }
 
-std::vector<pid_t> every_process() {
-  std::vector<pid_t> all;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (pid_t id = 0; std::from_chars(name.data(), name.data() + name.size(), id).ec == std::errc())
-      all.push_back(id);
+bool has_thread_named(pid_t process, const std::string& name) {
+  const std::string threads = text("/proc/", process, "/task/");
+  return std::ranges::any_of(numbers_in(threads), [&](pid_t thread) {
+    return file_contents(text(threads, thread, "/comm")) == name + '\n';
+  });
+}
+
+// The call is far quicker than the file, but needs the same user and group.
+std::optional<std::uint64_t> soft_limit_of_locks(pid_t process) {
+  if (rlimit limit{}; prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0)
+    return limit.rlim_cur == RLIM_INFINITY ? std::nullopt : std::optional(limit.rlim_cur);
+  if (errno == ESRCH) return std::nullopt;
+  constexpr std::string_view kHeading = "Max file locks";
+  const std::string limits = file_contents(text("/proc/", process, "/limits"));
+  const std::size_t line = limits.find(kHeading);
+  return line == std::string::npos ? std::nullopt : number_at<std::uint64_t>(limits, line + kHeading.size());
+}
+
+std::vector<pid_t> every_process() { return numbers_in("/proc"); }
+
+pid_t newest_process() {
+  const std::string load = file_contents("/proc/loadavg");
+  return number_at<pid_t>(load, load.rfind(' ')).value_or(0);
+}
+
+std::vector<pid_t> own_children() {
+  std::vector<pid_t> children;
+  for (const pid_t thread : numbers_in("/proc/self/task")) {
+    const std::string list = file_contents(text("/proc/self/task/", thread, "/children"));
+    for (std::size_t at = 0; const auto child = number_at<pid_t>(list, at); at = list.find(' ', at + 1))
+      children.push_back(*child);
   }
-  return all;
+  return children;
 }
 
 std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared) {

@@ -13,7 +13,9 @@ namespace fablock::detail {
 
 // Whether /proc numbers processes as this one does.
 bool has_own_proc();
-// Fails with Errc::system if not. `who` is what needs it.
+// Whether it is also mounted without hidepid, or this process is exempt.
+bool sees_every_process();
+// Fails with Errc::system unless it has its own. `who` is what needs it.
 void require_own_proc(std::string_view who);
 
 // Empty if it cannot be read.
@@ -38,7 +40,15 @@ struct Process {
   ProcessStat stat;
 };
 
+bool has_thread_named(pid_t process, const std::string& name);
+// Any user may read it. Empty if there is no such process, or it has no limit.
+std::optional<std::uint64_t> soft_limit_of_locks(pid_t process);
+
 std::vector<pid_t> every_process();
+// The number that the kernel last gave to a process or thread.
+pid_t newest_process();
+// Those of this process, hidden or not. It may miss one that is being adopted.
+std::vector<pid_t> own_children();
 // The `roots` and their descendants, the descendants after their parents. The `spared` and their own are left
 // out.
 std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared = {});

@@ -6,6 +6,7 @@
 #include "platform/system.hpp"
 #include "region/header.hpp"
 #include "restore/margins.hpp"
+#include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
 #include "table/assemble.hpp"
 
@@ -95,7 +96,10 @@ void format_region(const std::string& region, const FormatOptions& options,
       floors = floors.raised_to(past_vanished_table(region, options, notes));
     }
   };
+  const auto end_jobs = [](Pool& old) { end_old_jobs(system_platform(), old); };
   const auto fill = [&](Pool& pool) {
+    // Servers that would not show their table may have a copy.
+    if (is_url(region) && replaced != 0) end_jobs(pool);
     // Another format or a restore may have come since the look. None can now.
     if (is_url(region)) {
       const Result<OldTable> last = attempt([&] { return table_in(pool); });
@@ -112,7 +116,7 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (is_url(region)) erase_data(pool, layout);
     format_table(pool, layout, default_protocol(), floors);
   };
-  create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look);
+  create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look, end_jobs);
 }
 
 }  // namespace detail

@@ -2,6 +2,7 @@
 
 #include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
+#include "fabric/locate.hpp"
 #include "offer/drain.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
@@ -44,6 +45,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, co
 
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                  const OpenOptions& options) {
+  refuse_copy(*pool);  // A joiner that finds no seat ends the jobs of those who are silent in it.
   return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_and_erase));
 }
 

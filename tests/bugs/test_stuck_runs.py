@@ -34,7 +34,6 @@ def test_refused_run_waits_for_ever(scene):
     promised((ending := job.finish(STUCK))[0] == 77, ending)
 
 
-@known_bug
 @needs_root
 @needs_namespaces
 def test_run_misses_hidden_processes(scene):

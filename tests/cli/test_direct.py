@@ -68,14 +68,13 @@ def test_a_wait_is_bounded_while_an_unfenced_peer_holds_the_domain(regions):
     script = "echo $PPID; exec cat"
     holder = region.start("run", "--host", "beta", "--lease", 1, region, "events", "--", "sh", "-c", script)
     keeper = int(holder.stdout.readline())
-    for pid in holder.pid, keeper:  # The front goes first, or it would continue the keeper.
-        os.kill(pid, signal.SIGSTOP)
-        eventually(lambda: state(pid) == "T")
+    holder.send_signal(signal.SIGSTOP)  # Or it would revoke the keeper.
+    eventually(lambda: state(holder.pid) == "T")
+    os.kill(keeper, signal.SIGKILL)
     words = ["--host", "alpha", "-w", "2", region, "events"]
     waiters = [region.start(*command) for command in
                [["run", *words, "--", "true"], ["truncate", *words], ["rm", *words]]]
     assert [waiter.wait(PATIENCE) for waiter in waiters] == [1, EX_TEMPFAIL, EX_TEMPFAIL]
-    os.kill(keeper, signal.SIGCONT)  # It ends the command once the front is gone.
 
 
 def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why(regions):

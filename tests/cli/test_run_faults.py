@@ -36,11 +36,11 @@ def stop_run(holder):
 
 
 def stop_both(holder):
-    """The front goes first, or it would continue the keeper."""
+    """The front goes first, or it would continue the keeper. On a short lease that soon wakes and exits."""
     keeper = keeper_of(holder)
     for pid in holder.pid, keeper:
         os.kill(pid, signal.SIGSTOP)
-        eventually(lambda: state(pid) == "T")
+        eventually(lambda: state(pid) == "T" or gone(pid))
     return keeper
 
 

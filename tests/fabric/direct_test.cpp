@@ -67,7 +67,7 @@ TEST_F(Direct, ABadListOfHostsIsRefusedBeforeAnythingIsLost) {
   EXPECT_EQ(open()->spec().backend, Backend::direct);
 }
 
-TEST_F(Direct, TheHostLocalLockPicksOneOfManyJoiners) {
+TEST_F(Direct, TheLatchPicksOneOfManyJoiners) {
   const auto pool = open({.host = "east"});
   for (Seat seat = 0; seat < kWestSeat; ++seat) {
     std::vector<std::unique_ptr<Fabric>> fabrics(4);

@@ -6,8 +6,9 @@
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
-// keeper is killed, the front ends the command and only then revokes the keeper's life. If both are struck, a
-// revoker on this host ends it: see platform/job.hpp. One on another host asks the keeper: see eviction.hpp.
+// keeper is killed, the front ends the command and only then revokes the keeper's life. If both are stopped,
+// the keeper continues itself. If both are killed, a revoker on this host ends it: see platform/job.hpp. One
+// on another host asks the keeper: see eviction.hpp.
 #pragma once
 
 #include <csignal>

@@ -13,7 +13,7 @@
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
-#include "table/open_domain.hpp"
+#include "table/guard_call.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -147,12 +147,25 @@ class Keeper {
     } else if (ending.executed) {
       guard.mark_dirty();
     }
-    if (const Result<> unlocked = guard.unlock(); !unlocked) return lost(guard, unlocked.error());
+    if (const Result<> unlocked = unlock(guard); !unlocked) return lost(guard, unlocked.error());
     if (ending.cut_short) {
       complain(
           fmt::format("killed the processes that the command left running, so {} is dirty", job_.domain));
     }
     return ending.status;
+  }
+
+  // Guard::unlock() gives a silent server two seconds, and then the life may end. That would fail a finished
+  // job for a pause which its lease allows.
+  Result<> unlock(Guard& guard) const {
+    const detail::Grant outcome{guard.epoch(), guard.dirty(),
+                                detail::Access::holding(guard)->hold().grant().cargo};
+    const std::shared_ptr<detail::Holding> holding = detail::Access::take(guard);
+    return holding->call([&] {
+      const detail::OwnDeadline bounded(holding->fabric(),
+                                        Clock::now() + job_.lease() + detail::kGuardsPatience);
+      holding->release(outcome);
+    });
   }
 
   int lost(Guard& guard, const Error& error) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "platform/fail.hpp"
 #include "platform/proc.hpp"
@@ -18,6 +19,13 @@ using detail::Process;
 bool has_children() {
   siginfo_t ignored;
   return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+// Far quicker than a scan, and it has those that /proc hides.
+std::vector<pid_t> children(const std::set<pid_t>& spared) {
+  std::vector<pid_t> found = detail::own_children();
+  std::erase_if(found, [&](pid_t child) { return spared.contains(child); });
+  return found;
 }
 
 // Parents come before their children.
@@ -48,32 +56,49 @@ ProcessTree ProcessTree::of_future_children() {
   return tree;
 }
 
-// Parents stop first and continue last, so that a shell in the tree never sees its jobs stopped.
+// Parents stop first and continue last, so that a shell in the tree never sees its jobs stopped. A process
+// that keeps replacing itself leaves new zombies, which count as stopped, so there are more rounds until it
+// is caught.
 void ProcessTree::freeze() {
-  for (const Process& process : descendants(spared_)) {
-    if (process.stat.state != 'T' && ::kill(process.id, SIGSTOP) == 0) frozen_.insert(process.id);
+  constexpr int kMostRounds = 100;
+  const auto stop = [&](pid_t process) {
+    if (!is_stopped(process) && ::kill(process, SIGSTOP) == 0) frozen_.insert(process);
+  };
+  for (int round = 0; round < kMostRounds; ++round) {
+    const std::size_t before = frozen_.size();
+    std::ranges::for_each(children(spared_), stop);
+    std::ranges::for_each(descendants(spared_), stop, &Process::id);
+    if (frozen_.size() == before) return;
   }
 }
 
 void ProcessTree::thaw() {
   if (!frozen()) return;
+  const auto resume = [&](pid_t process) {
+    if (frozen_.erase(process) != 0) ::kill(process, SIGCONT);
+  };
   std::vector<Process> processes = descendants(spared_);
   std::ranges::reverse(processes);
-  for (const Process& process : processes) {
-    if (frozen_.contains(process.id)) ::kill(process.id, SIGCONT);
-  }
+  std::ranges::for_each(processes, resume, &Process::id);
+  std::ranges::for_each(children(spared_), resume);
   frozen_.clear();
 }
 
-// A scan can miss a process that is being forked, but its ancestor stays in the tree until it is reaped here,
-// and by then the newcomer is this process's own child. So an empty scan means an empty tree.
+// A process that keeps replacing itself is in no scan, and nor is a hidden one. But each becomes this
+// process's own child once its ancestors have gone, so the tree is empty when no child is left.
 void ProcessTree::kill() {
-  for (std::chrono::microseconds pause(100);;
-       pause = std::min<decltype(pause)>(2 * pause, std::chrono::milliseconds(50))) {
-    const std::vector<Process> processes = descendants(spared_);
-    if (processes.empty() && (!spared_.empty() || !has_children())) break;
-    for (const Process& process : processes) ::kill(process.id, SIGKILL);
-    std::this_thread::sleep_for(pause);
+  std::vector<pid_t> earlier;
+  for (std::chrono::microseconds pause(100);;) {
+    const std::vector<pid_t> present = children(spared_);
+    for (const pid_t child : present) ::kill(child, SIGKILL);
+    // The slow way is for what lies beneath a child that lingers, or that may not be signalled.
+    if (std::exchange(earlier, present) == present) {
+      const std::vector<Process> processes = descendants(spared_);
+      if (present.empty() && processes.empty() && (!spared_.empty() || !has_children())) break;
+      for (const Process& process : processes) ::kill(process.id, SIGKILL);
+      std::this_thread::sleep_for(pause);
+      pause = std::min<decltype(pause)>(2 * pause, std::chrono::milliseconds(50));
+    }
     while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
   }
   frozen_.clear();

@@ -19,7 +19,7 @@ class ProcessTree {
   // Descendants that exist already, and their own, are no part of the tree.
   static ProcessTree of_future_children();
 
-  // Stops every process that is running. Call it again to catch one that was being forked.
+  // Stops every process that is running.
   void freeze();
   // Continues those that freeze() stopped, and not those that somebody else did.
   void thaw();

@@ -69,6 +69,7 @@ bool Supervisor::start(const Child::Start& start) {
   front_ran_ = BootClock::now();
   if (front_ran_ >= freeze_at_) return false;
   started_ = true;
+  postpone_revival();
   child_.start(start);
   wake();
   return true;
@@ -92,6 +93,7 @@ void Supervisor::watch() {
     check_command(now);
     if (ending_) break;
     if (started_) {
+      postpone_revival();
       check_lease(now);
       check_front(now);
     }
@@ -107,6 +109,9 @@ void Supervisor::watch() {
 }
 
 void Supervisor::wake() const { kill(getpid(), SIGCHLD); }
+
+// Later than the next look, and well before the command is due to be frozen.
+void Supervisor::postpone_revival() const { reviver_.postpone(2 * job_.lease() / kLooksInALease); }
 
 Supervisor::Time Supervisor::next_look(Time now) const {
   Time next = now + job_.lease() / kLooksInALease;
@@ -168,7 +173,6 @@ void Supervisor::check_lease(Time now) {
   if (now < freeze_at_) return tree_.thaw();
   const bool told = tree_.frozen();
   tree_.freeze();
-  if (!told) tree_.freeze();
   if (!told && tree_.frozen())
     complain(fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed",
                          job_.domain));

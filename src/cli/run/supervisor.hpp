@@ -9,6 +9,7 @@
 #include "cli/run/job.hpp"
 #include "cli/run/lease.hpp"
 #include "cli/run/process_tree.hpp"
+#include "cli/run/reviver.hpp"
 #include "platform/signal.hpp"
 #include "platform/system.hpp"
 
@@ -47,6 +48,7 @@ class Supervisor {
 
   void watch();
   void wake() const;
+  void postpone_revival() const;
   Time next_look(Time now) const;
   void wait_for_event(std::optional<Time> until) const;
   void read_notices();
@@ -63,6 +65,8 @@ class Supervisor {
   ProcessTree tree_;
   detail::Descriptor exits_;
   detail::Descriptor timer_;
+  Reviver
+      reviver_;  // Or a keeper that is stopped with its front would lose the lock under a running command.
   bool suspended_ = false;  // By the terminal's job control, which keeps the lock as it would with flock(1).
   Time front_ran_;
   std::optional<Time> command_ended_;

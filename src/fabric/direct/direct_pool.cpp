@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "fabric/direct/seat_latch.hpp"
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/lines.hpp"
@@ -9,6 +10,7 @@
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
+#include "platform/proc.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
@@ -53,11 +55,17 @@ std::string fence_command(const OpenOptions& options) {
   return options.fence_command.empty() && inherited != nullptr ? inherited : options.fence_command;
 }
 
+// Every node of a device has the same number.
+std::string badge_of(const Medium& medium) {
+  return badge_for(medium.is_device() ? medium.status().st_rdev : medium.identity());
+}
+
 }  // namespace
 
 DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use)
     : FilePool(std::move(medium), label, use),
       board_(file_, options.host),
+      badge_(badge_of(file_.medium())),
       host_fence_(std::make_unique<HostFence>(board_, fence_command(options))) {
   require_small_cache_lines();
 }
@@ -82,11 +90,14 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   file_.admit(life, board_.read(Stage::requested, seat).life);
   if (board_.owner(seat) != here) return nullptr;
   require_neighbours_in_reach();
+  require_only_machine_of_host();
   start_fencer();
   if (!take_seat(seat, life)) return nullptr;
   auto fabric = std::make_unique<SeatedFabric>(file_, board_, seat, life);
   // A revoker posts its request and then reads the occupant. This is the reverse, so one sees the other.
   if (board_.read(Stage::requested, seat).life >= life) return nullptr;
+  // In the same way, of two joiners that could not fence each other, one sees the other.
+  require_neighbours_in_reach();
   return fabric;
 }
 
@@ -104,18 +115,24 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
     if (revocation.cause == Cause::reformatted) return;
     fail_copied(file_.medium());
   }
-  // A machine that is none of the hosts may still replace a pool that nobody is using.
-  if (!board_.here() && revocation.cause == Cause::reformatted &&
-      vacated(seat, board_.occupant(seat), kRetiredLife)) {
+  const bool stands_in = !board_.here() && board_.speaks_for_owner(revocation);
+  // A machine that is none of the hosts may still replace a device that nobody is using.
+  if (!board_.here() && !stands_in && revocation.cause == Cause::reformatted &&
+      vacated(seat, board_.occupant(seat), kRetiredLife) && !SeatLatch(file_, seat).taken()) {
     return;
   }
-  const bool own_seat = board_.owner(seat) == board_.require_here();
+  const bool own_seat = stands_in || board_.owner(seat) == board_.require_here();
   const Revocation earlier = board_.read(Stage::requested, seat);
   const Revocation standing = earlier.life == revocation.life ? earlier : revocation;
   board_.post(Stage::requested, seat, standing);
+  // A device goes on granting until the format has revoked every peer.
+  if (own_seat && revocation.cause == Cause::reformatted) end_job_in(seat, revocation);
+  // A joiner that has not seen the request would write its seat over the next pool's control plane.
+  const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
   const Attachment occupant = board_.occupant(seat);
-  if (vacated(seat, occupant, revocation.life) ||
-      (own_seat && fence_process(seat, occupant, revocation.cause))) {
+  const bool no_occupant = vacated(seat, occupant, revocation.life) ||
+                           (own_seat && fence_process(seat, occupant, revocation.cause));
+  if (no_joiner && no_occupant) {
     board_.post(Stage::completed, seat, standing);
   } else if (!own_seat) {
     host_fence_->press(seat, revocation);
@@ -132,13 +149,18 @@ std::string DirectPool::revocation_obstacle(Seat seat) {
   if (board_.read(Stage::requested, seat).life <= completed) return {};
   const Host host = board_.owner(seat);
   const ProcessName process = board_.occupant(seat).process;
+  if (SeatLatch(file_, seat).taken())
+    return text("no confirmed fence: a process on host ", board_.name(host), " is taking the seat");
   const std::string who = text("process ", process.number, " on host ", board_.name(host));
   if (host != board_.here()) {
     return text("no confirmed fence: nobody on that host has ended ", who, "; ", host_fence_->progress(host));
   }
   if (const ProcessFate fate = fate_of(process); fate != ProcessFate::running && !has_exited(fate))
     return text("no confirmed fence: ", who, kOutOfReach);
-  return text("no confirmed fence: ", who, " has not been seen to exit");
+  return text("no confirmed fence: ", who, " has not been seen to exit",
+              has_thread_named(static_cast<pid_t>(process.number), badge_)
+                  ? ""
+                  : ", and is not killed, since nothing shows that it has the region open");
 }
 
 void DirectPool::end_every_life() {
@@ -150,22 +172,37 @@ void DirectPool::upgrade() {
   file_.upgrade([&] { board_.add_checks(); });
 }
 
-// Peers of one host must be able to end each other. Those that are there can, so one stands for them all.
-void DirectPool::require_neighbours_in_reach() {
-  if (neighbours_in_reach_) return;
+// Peers of one host must be able to end each other. Those of one namespace that are there can, so one stands
+// for them all.
+void DirectPool::require_neighbours_in_reach() const {
   const Host here = board_.require_here();
   const auto [first, end] = board_.seats_of(here);
+  const ProcessName self = this_process();
+  bool reached_one = false;
+  for (Seat seat = first; seat < end; ++seat) {
+    const Attachment occupant = board_.occupant(seat);
+    const ProcessName& other = occupant.process;
+    const bool vouched_for = reached_one && other.kernel == self.kernel && other.clock == self.clock;
+    if (other == self || vouched_for || vacated(seat, occupant, kRetiredLife)) continue;
+    const ProcessFate fate = fate_of(other);
+    reached_one |= fate == ProcessFate::running;
+    if (fate != ProcessFate::running && !has_exited(fate)) {
+      fail(Errc::invalid_argument, "process ", other.number, " on host ", board_.name(here), kOutOfReach,
+           ", so this one could not fence it: give each a host name of its own");
+    }
+  }
+}
+
+// A peer of another boot is taken for dead, unless its host's pulse goes on.
+void DirectPool::require_only_machine_of_host() {
+  if (only_machine_of_host_) return;
+  const Host here = board_.require_here();
+  const auto [first, end] = board_.seats_of(here);
+  const std::uint64_t boot = this_process().boot;
   bool restarted = false;
   for (Seat seat = first; seat < end; ++seat) {
     const Attachment occupant = board_.occupant(seat);
-    if (vacated(seat, occupant, kRetiredLife)) continue;
-    const ProcessFate fate = fate_of(occupant.process);
-    if (fate == ProcessFate::running) break;
-    restarted |= fate == ProcessFate::other_boot;
-    if (!has_exited(fate)) {
-      fail(Errc::invalid_argument, "process ", occupant.process.number, " on host ", board_.name(here),
-           kOutOfReach, ", so this one could not fence it: give each a host name of its own");
-    }
+    restarted |= occupant.process.boot != boot && !vacated(seat, occupant, kRetiredLife);
   }
   if (restarted && try_for(kPulsePatience, [&, before = board_.pulse()] {
         const Pulse now = board_.pulse();
@@ -173,7 +210,7 @@ void DirectPool::require_neighbours_in_reach() {
       })) {
     fail(Errc::invalid_argument, "another machine is running as host ", board_.name(here));
   }
-  neighbours_in_reach_ = true;
+  only_machine_of_host_ = true;
 }
 
 // No file is used across a restart. There, another boot is a container that has made one up.
@@ -181,11 +218,10 @@ bool DirectPool::has_exited(ProcessFate fate) const {
   return fate == ProcessFate::exited || (fate == ProcessFate::other_boot && file_.medium().is_device());
 }
 
-// The host-local lock picks one joiner, and makes it the only writer of the seat's occupant.
+// A format posts its requests and then looks at the latch. This is the reverse, so one sees the other.
 bool DirectPool::take_seat(Seat seat, Life life) {
-  const Descriptor own = file_.medium().reopen();
-  const ByteLock picked(own.get(), kFirstSeatLockByte + seat);
-  if (!picked) return false;
+  SeatLatch latch(file_, seat);
+  if (!latch.try_take() || board_.read(Stage::requested, seat).life == kRetiredLife) return false;
   const Attachment last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
   if (last.life > revoked) {
@@ -205,12 +241,21 @@ bool DirectPool::vacated(Seat seat, const Attachment& occupant, Life through) co
          board_.read(Stage::completed, seat).life >= occupant.life;
 }
 
-// A copy of a file names the processes that use the original, which a revocation would kill. A joiner stamps
-// the file before it takes a seat, so the stamp is read after the seat.
+// A copy of a file names the processes and hosts that use the original, which a revocation would fence. A
+// joiner stamps the file before it takes a seat, so the stamp is read after the seat. Format 1 stamped
+// nothing, and its files are taken for copies only while the process may live.
 bool DirectPool::taken_in_original(Seat seat) const {
   const Attachment occupant = board_.occupant(seat);
-  return !vacated(seat, occupant, kRetiredLife) && is_copy(file_.medium()) &&
-         fate_of(occupant.process) != ProcessFate::exited;
+  if (vacated(seat, occupant, kRetiredLife) && !SeatLatch(file_, seat).taken()) return false;
+  return may_be_backup(file_.medium()) ||
+         (is_copy(file_.medium()) && fate_of(occupant.process) != ProcessFate::exited);
+}
+
+// Whether nobody is taking the seat any more.
+bool DirectPool::fence_joiner(Seat seat, bool own_seat) const {
+  SeatLatch latch(file_, seat);
+  if (own_seat) latch.end_holder(badge_);
+  return !latch.taken();
 }
 
 bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause cause) const {
@@ -219,7 +264,8 @@ bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause caus
     return true;
   }
   // A peer that is leaving completes its own revocation.
-  const ProcessFate fate = cause == Cause::left ? fate_of(occupant.process) : end_process(occupant.process);
+  const ProcessFate fate =
+      cause == Cause::left ? fate_of(occupant.process) : end_process(occupant.process, badge_);
   if (!has_exited(fate)) return false;
   board_.open_stores(seat).write_back(file_);
   return true;
@@ -228,7 +274,7 @@ bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause caus
 void DirectPool::start_fencer() {
   if (fork_check_.forked()) return;
   std::call_once(fencer_started_, [this] {
-    fencer_ = system_platform().start_thread("fablock-fencer", [this] {
+    fencer_ = system_platform().start_thread(badge_, [this] {
       while (stopping_ == 0) {
         // What fails now is tried again in the next round.
         static_cast<void>(attempt([this] { serve_requests(); }));

@@ -25,21 +25,25 @@ class DirectPool final : public FilePool {
 
  private:
   void upgrade();
-  void require_neighbours_in_reach();
+  void require_neighbours_in_reach() const;
+  void require_only_machine_of_host();
   bool has_exited(ProcessFate fate) const;
   bool take_seat(Seat seat, Life life);
   bool vacated(Seat seat, const Attachment& occupant, Life through) const;
   bool taken_in_original(Seat seat) const;
+  bool fence_joiner(Seat seat, bool own_seat) const;
   bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
   void start_fencer();
   void end_job_in(Seat seat, const Revocation& request) const;
   void serve_requests();
 
   HostBoard board_;
+  const std::string badge_;
   const ForkCheck fork_check_;
   std::unique_ptr<HostFence> host_fence_;
-  std::atomic<bool> neighbours_in_reach_ = false;
-  // While this process has a seat, a thread carries out what other hosts ask of this one.
+  std::atomic<bool> only_machine_of_host_ = false;
+  // While this process has a seat, a thread carries out what other hosts ask of this one. Its name is
+  // the badge.
   std::once_flag fencer_started_;
   std::atomic<std::uint32_t> stopping_{0};
   std::unique_ptr<Activity> fencer_;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "fabric/direct/seat_latch.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
@@ -104,7 +105,7 @@ HostBoard::HostBoard(const PoolFile& file, const std::string& host)
   static_assert(kControlOffset + sizeof(Roll) + kMaxHosts * sizeof(PulseLine) +
                     kMaxPeers *
                         (sizeof(AttachmentLine) + sizeof(Word) * 2 * kMaxHosts + sizeof(OpenStores)) <=
-                kPunchesOffset);
+                SeatLatch::kOffset);
   const Host count = roll_.hosts.count;
   if (roll_.checksum != roll_.sum() || roll_.pool_id != file.label().id || count == 0 || count > kMaxHosts) {
     fail(Errc::bad_region, file.medium().path(), " has a damaged list of hosts");
@@ -140,9 +141,13 @@ std::pair<Seat, Seat> HostBoard::seats_of(Host host) const {
   return {first_of(host), first_of(host + 1)};
 }
 
+bool HostBoard::speaks_for_owner(const Revocation& revocation) const {
+  return revocation.cause == Cause::reformatted && !file_.medium().is_device();
+}
+
 void HostBoard::post(Stage stage, Seat seat, const Revocation& revocation) const {
   if (refreshed(roll_.pool_id) != file_.label().id) return;
-  Word& word = row(require_here(), stage)[seat];
+  Word& word = row(speaks_for_owner(revocation) ? owner(seat) : require_here(), stage)[seat];
   file_.advance(word, revocation);
   publish(word);
 }
@@ -247,6 +252,7 @@ void HostBoard::reset(const Revocation& revocation) const {
     line.detached = pack({});
     publish(line);
   }
+  for (Seat seat = 0; seat < occupants_.size(); ++seat) SeatLatch(file_, seat).reset();
 }
 
 std::span<HostBoard::Word> HostBoard::row(Host host, Stage stage) const {

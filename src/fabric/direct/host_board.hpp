@@ -50,6 +50,9 @@ class HostBoard {
   // The first of its seats, and one past the last.
   std::pair<Seat, Seat> seats_of(Host host) const;
 
+  // A file's hosts share their caches. So its format, which is on no host in particular, writes the row that
+  // the seat's own process looks at before every store.
+  bool speaks_for_owner(const Revocation& revocation) const;
   void post(Stage stage, Seat seat, const Revocation& revocation) const;
   void read(Stage stage, Seat first, std::span<Revocation> into) const;
   Revocation read(Stage stage, Seat seat) const;
@@ -57,7 +60,7 @@ class HostBoard {
   bool closed_here(Seat seat, Life life) const;
 
   Attachment occupant(Seat seat) const;
-  // For the holder of the seat's host-local lock.
+  // For the holder of the seat's latch.
   void occupy(Seat seat, Life life, const ProcessName& process) const;
   void detach(Seat seat, Life life) const;
   OpenStores& open_stores(Seat seat) const { return open_stores_[seat]; }

@@ -31,8 +31,16 @@ bool exits_within(const Descriptor& handle, int milliseconds) {
   return poll(&exit, 1, milliseconds) == 1;
 }
 
-// The handle is opened before the start time is compared, so a signal cannot reach a successor.
-ProcessFate examine(const ProcessName& process, int signal) {
+// The stack is listed after the mappings, so a list that has it is whole.
+bool writes_no_shared_memory(pid_t process) {
+  const std::string maps = file_contents(text("/proc/", process, "/maps"));
+  const auto lists = [&](std::string_view word) { return maps.find(word) != std::string::npos; };
+  return lists(" [stack]\n") && !lists(" rw-s ") && !lists(" rwxs ");
+}
+
+// The handle is opened before the process is looked at, so a signal cannot reach a successor. With no badge
+// to look for, it sends none.
+ProcessFate examine(const ProcessName& process, const std::string& badge) {
   const ProcessName self = this_process();
   if (process.boot != self.boot)
     return process.machine == self.machine ? ProcessFate::other_boot : ProcessFate::out_of_reach;
@@ -42,12 +50,15 @@ ProcessFate examine(const ProcessName& process, int signal) {
   // Format 1 kept no clock.
   if (process.clock != 0 && process.clock != self.clock) return ProcessFate::out_of_reach;
   // The number may have gone to a thread, which has a start time but no handle.
-  const auto stat = read_stat(static_cast<pid_t>(process.number));
+  const auto id = static_cast<pid_t>(process.number);
+  const auto stat = read_stat(id);
   if (stat && stat->started != process.started) return ProcessFate::exited;
   if (!handle) return ProcessFate::out_of_reach;
+  const int signal = !badge.empty() && has_thread_named(id, badge) ? SIGKILL : 0;
+  if (!badge.empty() && signal == 0 && writes_no_shared_memory(id)) return ProcessFate::exited;
   const bool reached =
       stat && (syscall(SYS_pidfd_send_signal, handle.get(), signal, nullptr, 0) == 0 || errno == ESRCH);
-  if (exits_within(handle, reached && signal != 0 ? kExitWaitMs : 0)) return ProcessFate::exited;
+  if (exits_within(handle, reached && !badge.empty() ? kExitWaitMs : 0)) return ProcessFate::exited;
   return reached ? ProcessFate::running : ProcessFate::out_of_reach;
 }
 
@@ -67,8 +78,20 @@ ProcessName this_process() {
           stat->started};
 }
 
-ProcessFate fate_of(const ProcessName& process) { return examine(process, 0); }
+ProcessFate fate_of(const ProcessName& process) { return examine(process, ""); }
 
-ProcessFate end_process(const ProcessName& process) { return examine(process, SIGKILL); }
+// A thread's name has room for 15 characters.
+std::string badge_for(std::uint64_t medium) {
+  constexpr unsigned kDigits = 7;
+  constexpr unsigned kBase = 64;
+  std::string badge = "fablock:";
+  for (unsigned digit = 0; digit < kDigits; ++digit, medium /= kBase)
+    badge.push_back(static_cast<char>('0' + medium % kBase));
+  return badge;
+}
+
+ProcessFate end_process(const ProcessName& process, const std::string& badge) {
+  return examine(process, badge);
+}
 
 }  // namespace fablock::detail

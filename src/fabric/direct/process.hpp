@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace fablock::detail {
 
@@ -26,7 +27,13 @@ enum class ProcessFate : std::uint8_t {
 };
 
 ProcessFate fate_of(const ProcessName& process);
-// Sends SIGKILL, and waits a moment for the exit.
-ProcessFate end_process(const ProcessName& process);
+
+// Whoever can write a region can put any name in a seat. So a peer wears a badge, as the name of one of its
+// threads, which only the process itself can set and any user can read. `medium` is the kernel's number for
+// the region.
+std::string badge_for(std::uint64_t medium);
+// Sends SIGKILL if the process wears the badge, and waits a moment for the exit. One that does not has as
+// good as exited if it has no shared memory to write, as after an exec(2).
+ProcessFate end_process(const ProcessName& process, const std::string& badge);
 
 }  // namespace fablock::detail

@@ -47,10 +47,11 @@ struct Label {
 
 // The bytes that are locked. A word server locks others, past kRegionOffset.
 inline constexpr std::int64_t kFormatLockByte = 0;
-inline constexpr std::int64_t kFirstSeatLockByte = 1;
-inline constexpr std::int64_t kFormat2UseLockByte = kFirstSeatLockByte + kMaxPeers;
-inline constexpr std::int64_t kFirstPunchLockByte = kFormat2UseLockByte + 1;
-inline constexpr std::int64_t kUseLockByte = kFirstPunchLockByte + kMaxPeers;
+inline constexpr std::int64_t kFormat2UseLockByte = 1 + kMaxPeers;
+inline constexpr std::int64_t kUseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
+inline constexpr std::int64_t kFirstPunchLockByte = kUseLockByte + 1;
+inline constexpr std::int64_t kPunchLocksOfASeat = 1024;
+static_assert(kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat <= std::int64_t{kRegionOffset});
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);

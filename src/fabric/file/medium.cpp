@@ -200,20 +200,15 @@ void unlock_byte(int descriptor, std::int64_t byte) {
 }
 
 ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode /*mode*/)
-    : descriptor_(medium.descriptor()),
-      byte_(byte),
-      held_(try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, F_WRLCK); })) {
-  if (!held_)
+    : descriptor_(medium.descriptor()), byte_(byte) {
+  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, F_WRLCK); }))
     fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
 }
-
-ByteLock::ByteLock(int descriptor, std::int64_t byte)
-    : descriptor_(descriptor), byte_(byte), held_(try_lock_byte(descriptor, byte, F_WRLCK)) {}
 
 ByteLock::~ByteLock() { unlock_byte(descriptor_, byte_); }
 
 bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count) {
-  auto range = byte_range(F_WRLCK, first, count);
+  auto range = byte_range(F_RDLCK, first, count);
   if (fcntl(medium.descriptor(), F_OFD_GETLK, &range) != 0) fail_errno(medium.path());
   return range.l_type != F_UNLCK;
 }

@@ -96,20 +96,16 @@ class ByteLock {
 
   // Waits for it, and fails with Errc::timeout after kPatience. The medium must outlive the lock.
   ByteLock(const Medium& medium, std::int64_t byte, Mode mode = Mode::exclusive);
-  // Takes it only if it is free.
-  ByteLock(int descriptor, std::int64_t byte);
   ByteLock(const ByteLock&) = delete;
   ~ByteLock();
-
-  explicit operator bool() const { return held_; }
 
  private:
   int descriptor_;
   std::int64_t byte_;
-  bool held_;
 };
 
-// Whether someone else has locked any of `count` bytes from `first` on. 0 counts to the end.
+// Whether someone else has locked any of `count` bytes from `first` on, for writing: any reader could take
+// the other kind. 0 counts to the end.
 bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count = 0);
 
 }  // namespace fablock::detail

@@ -81,6 +81,8 @@ class PoolFile {
   // Fails with `code` once the file has been deleted, moved or overwritten, or its disk has refused a write.
   // It looks a few times a second.
   void require_present(Errc code) const;
+  // For the format that replaces the file, and has yet to read who was in it.
+  void stop_looking() const { next_look_ = Duration::max(); }
   // Syncs the file. False if its disk has refused a write, now or earlier, after which it needs a restore.
   bool save() const;
 

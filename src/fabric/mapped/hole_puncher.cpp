@@ -20,15 +20,25 @@ struct Punch {
   bool done = false;
 };
 
-// The lock is the process's own, so it goes with the process however that ends.
+std::int64_t first_lock_of(Seat seat) { return kFirstPunchLockByte + seat * kPunchLocksOfASeat; }
+
+// The lock is the process's own, so it goes with the process however that ends. It is for writing, so that no
+// reader can feign it. One who denies it has the pages zeroed instead.
+bool take_a_lock(const Punch& punch) {
+  for (std::int64_t index = 0; index < kPunchLocksOfASeat; ++index) {
+    struct flock byte {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first_lock_of(punch.seat) + index, .l_len = 1,
+      .l_pid = 0
+    };
+    if (fcntl(punch.file.medium().descriptor(), F_SETLK, &byte) == 0) return true;
+  }
+  return false;
+}
+
 int punch_and_exit(void* argument) {
   Punch& punch = *static_cast<Punch*>(argument);
-  struct flock byte {
-    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kFirstPunchLockByte + punch.seat, .l_len = 1,
-    .l_pid = 0
-  };
-  punch.done = setpgid(0, 0) == 0 && fcntl(punch.file.medium().descriptor(), F_SETLK, &byte) == 0 &&
-               !punch.gate.closed() && punch.file.punch(punch.pages);
+  punch.done =
+      setpgid(0, 0) == 0 && take_a_lock(punch) && !punch.gate.closed() && punch.file.punch(punch.pages);
   return 0;
 }
 
@@ -47,7 +57,7 @@ bool punch_unless_closed(const PoolFile& file, const WriteGate& gate, Seat seat,
 }
 
 bool may_be_punching(const PoolFile& file, Seat seat) {
-  return locked_from(file.medium(), kFirstPunchLockByte + seat, 1);
+  return locked_from(file.medium(), first_lock_of(seat), kPunchLocksOfASeat);
 }
 
 }  // namespace fablock::detail

@@ -1,0 +1,45 @@
+// Picks one of a host's processes to write a seat's occupant.
+//
+// It is a word of the memory itself, since a kernel's lock belongs to one node of a device, of which a
+// container may have its own, and any reader can deny it. Only the seat's host writes it, so atomics work.
+// The word names its holder. It is taken from none but one that has exited, since a paused one would go on
+// to write.
+//
+// Its place is the same in every pool. So a joiner that was paused during a format does no harm in taking it.
+#pragma once
+
+#include <atomic>
+
+#include "fabric/direct/process.hpp"
+#include "fabric/file/pool_file.hpp"
+
+namespace fablock::detail {
+
+class SeatLatch {
+ public:
+  static constexpr std::uint64_t kOffset = kPunchesOffset - kMaxPeers * kLineBytes;
+
+  SeatLatch(const PoolFile& file, Seat seat);
+  SeatLatch(const SeatLatch&) = delete;
+  ~SeatLatch();
+
+  // Holds it until it is destroyed. False if another has it.
+  bool try_take();
+  // Whether anybody has it. Any host may ask.
+  bool taken() const;
+  // From the seat's own host: frees it if its holder has exited, or does so once it is killed. A holder that
+  // does not wear the badge is not killed, and nor is this process.
+  void end_holder(const std::string& badge);
+  // For a restore, while nobody else has the file open.
+  void reset() { exchange(word_, 0); }
+
+ private:
+  void free_if_abandoned(const std::function<ProcessFate(const ProcessName&)>& fate);
+  bool exchange(std::uint64_t from, std::uint64_t to);
+
+  const bool on_device_;
+  std::atomic<std::uint64_t>& word_;
+  std::uint64_t held_as_ = 0;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,35 @@
+#include "restore/old_jobs.hpp"
+
+#include "membership/job_ender.hpp"
+#include "migrate/preview.hpp"
+#include "region/header.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::milliseconds kPause{1};
+
+void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout) {
+  const std::vector<Seat> seats = every_seat(layout);
+  const std::vector<std::optional<Occupant>> occupants = read_occupants(fabric, layout, seats);
+  const std::vector<std::optional<Life>> swept = read_swept(fabric, layout, seats);
+  JobEnder ender(platform, fabric, layout);
+  for (const Seat seat : seats) {
+    const std::optional<Occupant>& occupant = occupants[seat];
+    if (!occupant || swept[seat] >= occupant->life) continue;
+    const SeatedLife who{seat, occupant->life};
+    while (ender.clear({&who, 1}).empty()) platform.sleep_until(platform.now() + kPause);
+  }
+}
+
+}  // namespace
+
+void end_old_jobs(Platform& platform, Pool& pool) {
+  const Result<> ended = attempt([&] {
+    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+    end_jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()));
+  });
+  if (ended.is(Errc::unavailable)) ended.value();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,209 @@
+"""`fablock run` lets no two commands overlap, and nothing kills a healthy one."""
+import fcntl
+import os
+import signal
+import time
+
+import pytest
+
+from files import copy
+from known import known_bug, needs_root, promised
+from peers import STUCK, Peer
+from scene import FABLOCK, PATIENCE, eventually, within
+from servers import Server
+
+USER, OTHER = 61211, 61212  # They own nothing.
+WAITING = "sleep 600 & echo $PPID; wait"
+# Each step starts the next and exits, until the test takes its file away.
+RESPAWNING = 'echo \'echo >> "$0.log"; sh "$0" &\' > "$0.step"; sh "$0.step"; ' + WAITING
+
+
+class Job:
+    """A `fablock run` whose processes share a kernel lock, so that it shows whether any of them is left."""
+
+    def __init__(self, scene, region, script=WAITING, lease=600, program=FABLOCK, **how):
+        self.token = scene.folder / "token"
+        self.token.touch()
+        self.token.chmod(0o666)
+        self.front = scene.start(program, "run", "--lease", lease, region, "job", "--",
+                                 "flock", "--no-fork", self.token, "sh", "-c", script, self.token, **how)
+        self.keeper = int(self.front.hear())
+        self.keepers_handle = os.pidfd_open(self.keeper)
+        scene.callback(self._end)
+
+    def _end(self):
+        self.token.with_suffix(".step").unlink(missing_ok=True)
+        try:
+            signal.pidfd_send_signal(self.keepers_handle, signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+        os.close(self.keepers_handle)
+
+    def stop_guardians(self):
+        """The front goes first, or it would continue the keeper."""
+        self.front.pause()
+        os.kill(self.keeper, signal.SIGSTOP)
+
+    def kill_guardians(self):
+        self.front.pause()
+        os.kill(self.keeper, signal.SIGKILL)
+        os.kill(self.front.pid, signal.SIGKILL)
+
+    def gone(self):
+        with self.token.open() as token:
+            try:
+                fcntl.flock(token, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+        return True
+
+
+def as_user(scene, user, group):
+    return dict(user=user, group=group, extra_groups=[], cwd=scene.folder)
+
+
+def crowd_the_process_table(scene):
+    scene.start("sh", "-c", "for _ in $(seq 300); do sleep 600 & done; echo busy; wait").expect("busy")
+
+
+def region_for_all(scene):
+    region = scene.region()
+    for path in scene.folder.glob("region*"):
+        path.chmod(0o666)
+    return region
+
+
+@pytest.mark.parametrize("served", [False, True])
+def test_restore_leaves_command_running(scene, served):
+    """A restore wipes the seats, so it ends the jobs that they name."""
+    region = Server(scene, scene.region()).start().url if served else scene.region()
+    job = Job(scene, region)
+    job.stop_guardians() if served else job.kill_guardians()
+    scene.fablock("restore", region)
+    promised(job.gone(), "the command outlives the restore")
+
+
+@pytest.mark.parametrize("kind", ["shim", "direct", "served"])
+def test_forced_format_overlaps_commands(scene, kind):
+    fabric = "--fabric", "direct" if kind == "direct" else "shim"
+    region = scene.region(*fabric)
+    if kind == "served":
+        region = Server(scene, region).start().url
+    job = Job(scene, region)
+    job.stop_guardians()
+    scene.fablock("init", "--force", region, *fabric, "--peers", 8, "--domains", 64, "--size", "256M")
+    promised(job.gone(), "the command outlives the format")
+
+
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_revoke_on_copy_kills_command(scene, fabric):
+    """Nor does any other command on a copy, such as a joiner that finds every seat silent."""
+    region = scene.region("--fabric", fabric, peers=1)
+    job = Job(scene, region, lease=2)
+    for command in (("revoke", "--grace", 0, "--pid", job.front.pid), ("append", "-w", 4), ("restore",),
+                    ("init", "--force", "--above", 9, "--size", "256M")):
+        copy(region, twin := scene.folder / f"copy-for-{command[0]}")
+        ending = scene.attempt(*command, twin, *["rows"] * (command[0] == "append"))
+        promised(not job.gone(), (command, ending))
+
+
+@pytest.mark.parametrize("by", ["keeper", "revoker"])
+def test_respawning_command_survives_revoke(scene, by):
+    region = scene.region()
+    crowd_the_process_table(scene)
+    for _ in range(3):
+        job = Job(scene, region, RESPAWNING)
+        if by == "revoker":
+            job.stop_guardians()
+        scene.fablock("revoke", "--grace", int(by == "keeper"), "--pid", job.front.pid, region)
+        promised(job.gone(), "the script goes on after the revocation")
+
+
+def test_respawning_command_is_frozen_while_the_lock_is_in_doubt(scene):
+    server = Server(scene, scene.region()).start()
+    crowd_the_process_table(scene)
+    job = Job(scene, server.url, RESPAWNING, lease=4)
+    server.process.pause()
+    assert "frozen" in job.front.hear()
+    log, sizes = scene.folder / "token.step.log", []
+    for _ in range(2):
+        time.sleep(0.3)
+        sizes.append(log.stat().st_size)
+    promised(sizes[1] - sizes[0] <= 1, "the script goes on")  # A write may have been under way.
+
+
+def test_stopped_run_overlaps(scene):
+    """With both guardians stopped, the command ends although no peer is there to end it."""
+    job = Job(scene, scene.region(), lease=2)
+    job.stop_guardians()
+    promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
+
+
+def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
+    region = scene.region()
+    job = Job(scene, region, lease=3)
+    debugger = scene.python("""
+        import ctypes
+        ptrace, ATTACH = ctypes.CDLL(None).ptrace, 16
+        print(all(ptrace(ATTACH, int(thread), None, None) == 0 for thread in os.listdir(sys.argv[1])))
+        input()
+    """, f"/proc/{job.keeper}/task")
+    if debugger.hear() != "True":
+        pytest.skip("needs the right to trace a process")
+    scene.grant(region, "job")
+    promised(job.gone(), "the command outlives the next grant")
+
+
+def test_run_fails_after_server_pause(scene):
+    server = Server(scene, scene.region()).start()
+    job = scene.spawn("run", "--lease", 600, server.url, "job", "--", "sh", "-c",
+                      "echo held; read line; echo done")
+    job.expect("held")
+    server.process.pause()
+    job.say()
+    job.expect("done")
+    time.sleep(4)
+    server.process.resume()
+    promised((ending := job.finish())[0] == 0, ending)
+    promised(not scene.grant(server.url, "job")[1], "the domain is dirty")
+
+
+@needs_root
+def test_run_outlives_lock_in_other_group(scene):
+    region, program = region_for_all(scene), scene.shared_build() / "bin/fablock"
+    job = Job(scene, region, program=program, **as_user(scene, USER, USER))
+    job.kill_guardians()
+    heir = scene.start(program, "run", region, "job", "--", "true", **as_user(scene, USER, OTHER))
+    assert (ending := heir.finish())[0] == 0, ending
+    promised(job.gone(), "the command outlives the next grant")
+
+
+@needs_root
+def test_killed_keeper_overlaps_other_user(scene):
+    """A waiter that may not kill the command leaves it to the front, which is slow here."""
+    region, program = region_for_all(scene), scene.shared_build() / "bin/fablock"
+    job = Job(scene, region, program=program, **as_user(scene, USER, USER))
+    heir = scene.start(program, "run", region, "job", "--", "echo", "granted", **as_user(scene, OTHER, OTHER))
+    eventually(lambda: len(scene.status(region)["peers"]) == 2)
+    job.front.pause()
+    os.kill(job.keeper, signal.SIGKILL)
+    promised(heir.hear(2) is None, "the lock was granted beside the command")
+    job.front.resume()
+    heir.expect("granted")
+    promised(job.gone(), "the command outlives the next grant")
+
+
+@known_bug(steady=False)
+def test_run_kills_its_fence_command(scene):
+    """A fence command that outlasts the job is none of the job's leftovers."""
+    region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")
+    dead = Peer(scene, region, host="beta", lease=1).holding("orders")
+    began, done = scene.folder / "began", scene.folder / "done"
+    job = scene.spawn("run", "--host", "alpha", "--lease", 600, "--fence-command",
+                      f"touch {began}; sleep {STUCK}; touch {done}", region, "job", "--", "sh", "-c",
+                      "echo held; read line")
+    job.expect("held")
+    dead.process.end()
+    eventually(began.exists)
+    ending = job.finish(stdin=b"\n")
+    promised(done.exists() and ending == (0, ""), ending)

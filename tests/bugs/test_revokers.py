@@ -1,0 +1,123 @@
+"""A revocation reaches every peer that it should, and no other. A reader cannot hold it up."""
+import fcntl
+import socket
+import time
+
+import pytest
+
+from files import copy, find_all
+from known import known_bug, needs_namespaces, promised
+from peers import Peer, outcomes
+from scene import PATIENCE, within
+from servers import Server
+
+HOSTS = "--fabric", "direct", "--hosts", "alpha,beta"
+
+
+def lock_as_reader(scene, region):
+    fcntl.lockf(scene.enter_context(open(region, "rb")), fcntl.LOCK_SH)
+
+
+def test_read_lock_blocks_reclaim(scene):
+    region = scene.region()
+    holder = Peer(scene, region).holding("job")
+    lock_as_reader(scene, region)
+    holder.process.end()
+    promised(Peer(scene, region).can_lock("job", PATIENCE / 3), "the dead holder keeps its lock")
+
+
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_read_lock_blocks_joins_and_restore(scene, fabric):
+    """A restore may be refused while the reader is there. Deleted rows go all the same."""
+    region = scene.region("--fabric", fabric)
+    with open(region, "rb") as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        ending = scene.attempt("append", "-w", PATIENCE / 3, region, "rows", stdin="row" * 9999)
+        promised(ending[0] == 0, ending)
+        scene.fablock("rm", region, "rows")
+    promised(not find_all(region, b"rowrowrow"), "the deleted row is still in the file")
+    scene.fablock("restore", region)
+
+
+@known_bug
+def test_read_lock_blocks_server_start(scene):
+    """Read permission only lets a user look."""
+    server = Server(scene, region := scene.region()).start()
+    server.process.end()
+    lock_as_reader(scene, region)
+    promised(server.try_start(), server.said())
+
+
+def test_forced_init_spares_named_hosts(scene):
+    """The machine that formats a file need be none of its hosts."""
+    holder = Peer(scene, scene.region(*HOSTS), host="alpha").holding("orders")
+    holder.process.pause()
+    scene.region(*HOSTS, "--force")
+    promised(within(PATIENCE / 3, holder.process.poll), "the old holder was not fenced")
+
+
+@pytest.mark.parametrize("command", [("init", "--force", "--above", 9, "--size", "256M"),
+                                     ("revoke", "-w", 1, "--of-host", "beta")], ids=["init", "revoke"])
+def test_copy_fences_originals_host(scene, monkeypatch, command):
+    """The process that the copy names has gone, and its host has others."""
+    region = scene.region("--fabric", "direct", "--hosts", f"{socket.gethostname()},beta")
+    worker = Peer(scene, region, host="beta").holding("orders")
+    copy(region, twin := scene.folder / "copy")
+    worker.process.end()
+    monkeypatch.setenv("FABLOCK_FENCE_COMMAND", f"touch {scene.folder}/fenced")
+    ending = scene.attempt(*command, twin)
+    promised(not (scene.folder / "fenced").exists(), ending)
+
+
+@known_bug(steady=False)
+def test_failed_fence_revokes_leader(scene):
+    """A pause shorter than the lease costs nothing, even while a fence of the peer's host is failing."""
+    region = scene.region(*HOSTS)
+    leader = Peer(scene, region, host="beta").holding("leader")
+    worker = Peer(scene, region, host="beta", lease=1).holding("orders")
+    Peer(scene, region, host="alpha", fence_command=f"touch {scene.folder}/tried; false")
+    leader.process.pause()
+    worker.process.end()
+    assert within(PATIENCE, (scene.folder / "tried").exists)
+    leader.process.resume()
+    time.sleep(1)
+    promised(leader.attempt("guard.check()") == "done", leader.value)
+
+
+@needs_namespaces
+def test_direct_admits_twin_containers(scene):
+    """Two containers of one name could not fence each other, so they do not both get in, even in a race."""
+    twins = [Peer(scene, inside=("unshare", "--pid", "--kill-child", "--mount-proc")) for _ in range(2)]
+    for attempt in range(60):
+        region = scene.region("--fabric", "direct", name=f"region{attempt}", size="16M", domains=4)
+        scene.grant(region, "job")
+        start = time.time() + 0.02
+        for twin in twins:
+            twin.begin(f"while time.time() < {start}: pass\ntable = fablock.Table({region!r})")
+        promised(outcomes(twins).count("done") < 2, "both joined")
+
+
+def test_second_revoke_misses_offered_row(scene):
+    """While a paused holder may commit a row of an earlier life, no revocation of its program succeeds."""
+    url = Server(scene, scene.region()).start().url
+    for attempt in range(20):
+        sender, *writers = [Peer(scene, url) for _ in range(3)]
+        sender.run(f"column = table.column('events{attempt}'); column.append(b'first')")
+        for writer in writers:
+            writer.begin(f"column = table.column('events{attempt}')\nwhile True: column.append(b'busy')")
+        time.sleep(0.5)
+        for writer in writers:
+            writer.process.pause()
+        sender.run("receipt = column.submit(b'offered')")
+        time.sleep(0.3)
+        revoke = "revoke", "--pid", sender.process.pid, "-w", 0.5, url
+        if "may still commit" in scene.attempt(*revoke)[1]:
+            time.sleep(1)  # The program rejoins.
+            promised((ending := scene.attempt(*revoke))[0] == 75, ending)
+            for writer in writers:
+                writer.process.resume()
+            assert within(PATIENCE, lambda: scene.attempt(*revoke)[0] == 0)
+            return
+        for peer in sender, *writers:
+            peer.process.end()
+    pytest.skip("no row was offered to a paused holder")
