@@ -25,16 +25,18 @@ a copy can get a high number with low epochs, so the mark also has the highest f
 
 ## Counting each write
 
-By path the count rose twice a second, and [a copy made in between](bugs/recent-copy-repeats-epochs.md) passed. A shorter period only shrinks that. The first mark is now mapped, and each write
-that lands is counted in the file and then in the mark, in one of 63 lines by seat. Three things needed care:
+By path the count rose twice a second, and [a copy made in between](bugs/recent-copy-repeats-epochs.md) passed. A shorter period only shrinks that. The marks are now mapped, and each write
+that lands is counted in the file and then in each mark, in one of 63 lines by seat. Three things needed care:
 
 - The peers of a replaced file count on in the mark for up to 250 ms, and would make the new file look old. Each count has a tag of its file, and only like tags are compared.
 - A peer that writes to a copy which was put under it brings the copy's count back up to the mark's. So it reads the mark's first, and condemns the file if its own is not above.
-- The second mark is never mapped. A fault on a full or hung home disk would kill or stall a heartbeat of a region in `/dev/shm`. For the same reason such a region's peers write it only as they join and close.
+- The second mark was at first never mapped, since a fault on a full or hung home disk would kill or stall a peer. That left half a second in which a snapshot, or a disk that dropped out, went unnoticed if the peers then died.
+  A `pwrite` for each write would put the file system's lock and journal into every commit. So it is mapped where a page that has its block needs no other: on ext4, XFS and tmpfs. A region in `/dev/shm` has no disk to lose, and must not wait for one, so
+  its peers write the second mark only as they join and close.
 
 ## Cost
 
-From Python, the best of 60 rounds, twice, on a machine with a load of 37 to 60:
+From Python, in `/dev/shm`, the best of 60 rounds, twice, on a machine with a load of 37 to 60:
 
 | An append, in µs | Before | After |
 |---|---|---|
@@ -54,7 +56,7 @@ Only a witness that did not go back can tell, and no rule can make one exist. A 
 What lies short of that, and is still not noticed:
 
 - No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
-- By path, the second mark has visits and not writes. A snapshot, or a disk that drops out, hides the writes since the last visit if every peer then dies: at most a second's.
+- By path, a second mark that is not mapped has visits and not writes. A snapshot, or a disk that drops out, hides the writes since the last visit if every peer then dies: at most a second's.
 - By path, a disk that drops out in the middle of a write-back, after every peer has died, may have kept the page of counts and lost others. Only a checksum of every page would show that, which is what a word server is for.
   Comparing mount ids would catch it, and would refuse every container that is restarted after a crash.
 - An older copy that is written over a file, which is then renamed without its mark.

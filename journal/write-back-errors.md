@@ -15,6 +15,7 @@ A peer calls it on a descriptor of its own when it looks for its file, four time
 **A restore writes every stored page again.** Otherwise it would read rows from the cache, pronounce the file sound, and lose them later. Dropping the cache instead would be quicker, and would throw away the only copy.
 
 What is left: an error while nobody has the file open is kept only as long as the kernel keeps the inode, and another program's `fsync` can take it. Pages that are dropped in the 250 ms before a peer looks can be read as they were.
+Only ext4 was tried. A stacked file system, such as overlayfs, may not pass the question on.
 
 The tests use ext4 on a loop device, whose image is on a full tmpfs. The first version left all free blocks of the image as holes, and ext4 turned read-only when a block of its own went there.
 Now only the blocks that are reserved for the region's unwritten pages are holes.

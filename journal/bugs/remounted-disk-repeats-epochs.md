@@ -14,4 +14,4 @@ Found by a model that read the manuals of what the code uses.
 
 **Cost.** As for the rule.
 
-**What is left.** By path it shows only if the disk lost a visit: [the limits](../latest-copy.md#what-cannot-be-fixed).
+**What is left.** It needs a state folder on another disk, and by path the disk must have lost the page of counts: [the limits](../latest-copy.md#what-cannot-be-fixed).

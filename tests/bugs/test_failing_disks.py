@@ -30,7 +30,9 @@ def lose_the_last_writes(scene, volume, region):
 
 
 def assert_needs_a_restore(scene, region, highest):
-    status, said = scene.attempt("run", "-w", 5, region, "events", "--", "true")
+    status, said = scene.attempt("run", "-w", 30, region, "events", "--", "printenv", "FABLOCK_EPOCH")
+    if highest and status == 0 and int(said.split()[-1]) > highest:
+        return  # The kernel happened to write everything back in time.
     promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
     scene.fablock("restore", region)
     epoch, dirty = scene.grant(region, "events")

@@ -4,11 +4,12 @@ import glob
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from files import copy
-from known import needs_root, promised
+from known import known_bug, needs_root, promised
 from servers import Server, url_of
 
 SMALL = dict(peers=4, domains=8, size="16M")
@@ -55,10 +56,6 @@ def place(scene, request):
     return Place(scene, request.param == "served")
 
 
-def as_another_user(monkeypatch, scene, name):
-    monkeypatch.setenv("XDG_STATE_HOME", str(scene.folder / name))
-
-
 def test_old_copy_passes_without_mark(scene, place, monkeypatch):
     monkeypatch.delenv("XDG_STATE_HOME")
     monkeypatch.delenv("HOME", raising=False)
@@ -88,6 +85,36 @@ def test_disk_snapshot_repeats_epochs(scene, place):
     assert "state/fablock/marks" in place.refused_until_a_restore(highest, "--above", highest)
 
 
+def test_a_snapshot_from_just_before_its_last_peer_was_killed_is_refused(scene):
+    place = Place(scene, served=False)
+    scene.fablock("append", place.path, "nightly", stdin="first")
+    if subprocess.getoutput(f"stat --file-system --format %T {scene.folder}") not in ("ext2/ext3", "xfs"):
+        pytest.skip("needs ext4 or XFS")
+    peer = scene.python("""
+        column = fablock.Table(sys.argv[1]).column("nightly")
+        os.system(f"cp -r --sparse=always {sys.argv[2]}/live {sys.argv[2]}/snapshot")
+        print(column.append(b"row").epoch)
+        os.kill(os.getpid(), signal.SIGKILL)
+    """, place.path, scene.folder)
+    highest = int(peer.hear())
+    peer.wait()
+    shutil.copytree(scene.folder / "snapshot", scene.folder / "live", copy_function=copy, dirs_exist_ok=True)
+    place.refused_until_a_restore(highest, "--above", highest)
+
+
+@known_bug
+def test_machine_snapshot_repeats_epochs(scene, place):
+    """The state folder goes back too. No fix is possible: see journal/latest-copy.md."""
+    place.grant()
+    for name in "live", "state/fablock/marks":
+        shutil.copytree(scene.folder / name, scene.folder / f"saved-{name}", copy_function=copy)
+    highest = place.grant()[0]
+    for name in "live", "state/fablock/marks":
+        shutil.copytree(scene.folder / f"saved-{name}", scene.folder / name, copy_function=copy,
+                        dirs_exist_ok=True)
+    place.refused_until_a_restore(highest, "--above", highest)
+
+
 def test_set_aside_file_lowers_epochs(scene, place):
     backup, aside = scene.folder / "live/monday", scene.folder / "live/aside"
     place.grant()
@@ -111,7 +138,7 @@ def test_second_return_to_backup_refused(scene, place):
         os.rename(scene.folder / "copy", place.path)
         for _ in range(3):
             with place.open() as region:
-                status, said = scene.attempt("run", region, "nightly", "--", "sh", "-c", "echo $FABLOCK_EPOCH")
+                status, said = scene.attempt("run", region, "nightly", "--", "printenv", "FABLOCK_EPOCH")
             promised(status == 0 and int(said) > highest, said)
             highest = int(said)
 

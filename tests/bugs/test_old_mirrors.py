@@ -1,7 +1,7 @@
 """Mirrors go by the same marks and restore numbers as a lone server."""
 import signal
 
-from files import copy
+from files import copy, flip
 from known import promised
 from mirrors import Mirrors
 from scene import eventually
@@ -75,3 +75,14 @@ def test_old_client_closes_restored_stripe(scene):
     client.expect("refused")
     status, said = scene.attempt("append", mirrors.url, "c", stdin="new")
     promised(status == 0, said)
+
+
+def test_flipped_label_bit_keeps_mirror_down(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    for offset in 0, 17:  # In the magic, and in the version.
+        mirrors.stop(2)
+        flip(mirrors.files[2], offset, 3)
+        mirrors.start(2)
+        eventually(lambda: "serving" in mirrors.said(2) or mirrors.processes[2].poll() is not None)
+        promised(mirrors.processes[2].poll() is None, mirrors.said(2))
+        mirrors.settle()

@@ -72,12 +72,14 @@ def test_killed_forced_init_repeats_epochs(scene, again, note):
 
 
 @pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
-@pytest.mark.parametrize("rival", [["init", "--force", *SHAPE], ["restore"], None], ids=["init", "restore", "peer"])
+@pytest.mark.parametrize("rival", [["init", "--force", *SHAPE], ["restore"], None],
+                         ids=["init", "restore", "peer"])
 def test_racing_forced_inits_repeat_epochs(scene, served, rival):
     region = scene.region(peers=4, domains=8, size="16M")
     if served:
         region = Server(scene, region).start().url
-    slow = os.environ | dict(LD_PRELOAD=str(scene.program("format_faults")), STOP_AT="connect" if served else "note",
+    slow = os.environ | dict(LD_PRELOAD=str(scene.program("format_faults")),
+                             STOP_AT="connect" if served else "note",
                              XDG_STATE_HOME=str(scene.folder / "late"))
     late = scene.start(FABLOCK, "init", "--force", region, *SHAPE, env=slow)
     assert os.waitid(os.P_PID, late.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code == os.CLD_STOPPED

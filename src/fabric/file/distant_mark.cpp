@@ -4,7 +4,6 @@
 
 #include <fstream>
 
-#include "fabric/fabric.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/state_folder.hpp"
@@ -14,8 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// After its record a distant mark has, as text, the device and the path of the mark beside the file.
-constexpr off_t kSubjectAt = kLineBytes;
+// After its page a distant mark has, as text, the device and the path of the mark beside the file.
+constexpr off_t kSubjectAt = kMarkBytes;
 
 // The device of the path, or of the nearest folder above it that exists. 0 if that cannot be told.
 dev_t device_at(fs::path path) {
@@ -51,12 +50,14 @@ std::optional<Mark> DistantMark::read() const {
 
 Descriptor DistantMark::write(const Mark& mark) const {
   if (path_.empty()) return Descriptor();
-  Result<Descriptor> file =
-      attempt([&] { return access(path_.c_str(), F_OK) == 0 ? open_mark(path_, {}) : create(); });
+  Result<Descriptor> file = attempt([&] {
+    if (access(path_.c_str(), F_OK) != 0) create();
+    return open_mark_for(mark, path_, {});
+  });
   return file && put_mark(*file, mark) ? *std::move(file) : Descriptor();
 }
 
-Descriptor DistantMark::create() const {
+void DistantMark::create() const {
   const fs::path folder = fs::path(path_).parent_path();
   fs::create_directories(folder);
   std::error_code another_was_first;
@@ -64,10 +65,9 @@ Descriptor DistantMark::create() const {
     if (mark.is_regular_file(another_was_first) && region_is_deleted(mark))
       fs::remove(mark, another_was_first);
   }
-  Descriptor file = open_mark(path_, {});
+  const Descriptor file = open_mark(path_, {});
   const std::string subject = std::to_string(device_at(beside_)) + ' ' + beside_;
   if (pwrite(file.get(), subject.data(), subject.size(), kSubjectAt) < 0) fail_errno(path_);
-  return file;
 }
 
 }  // namespace fablock::detail

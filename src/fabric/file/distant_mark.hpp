@@ -22,7 +22,7 @@ class DistantMark {
   Descriptor write(const Mark& mark) const;
 
  private:
-  Descriptor create() const;
+  void create() const;
 
   std::string beside_;
   std::string path_;

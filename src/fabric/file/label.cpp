@@ -56,7 +56,14 @@ void check_spec(const PoolSpec& spec, Errc code, const std::string& path) {
 bool has_damaged_label(const Medium& medium) {
   StoredLabel stored{};
   medium.read_start(std::as_writable_bytes(std::span(&stored, 1)));
-  return stored.magic == kMagic && stored.version <= kLabelVersion && stored.checksum != stored.sum();
+  if (stored.checksum == stored.sum()) return false;
+  if (stored.magic == kMagic && stored.version <= kLabelVersion) return true;
+  // The checksum shows if it is the magic or the version that has changed.
+  stored.magic = kMagic;
+  for (stored.version = 1; stored.version <= kLabelVersion; ++stored.version) {
+    if (stored.checksum == stored.sum()) return true;
+  }
+  return false;
 }
 
 Label read_label(const Medium& medium) {

@@ -56,7 +56,7 @@ static_assert(kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat <= std::int64
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);
 
-// Whether it starts as a label does, and the rest is cut short or fails its checksum.
+// Whether it starts as a label does, and the rest is cut short or fails its checksum, or the reverse.
 bool has_damaged_label(const Medium& medium);
 // Gives the label even if it is not ready. Fails with Errc::bad_region if it is missing, damaged or newer.
 Label read_label(const Medium& medium);

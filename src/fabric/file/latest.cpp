@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "fabric/fabric.hpp"
 #include "fabric/file/distant_mark.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
@@ -16,15 +15,6 @@ std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
   const std::array identities{medium.identity(), identity_of(mark.parent_path())};
   const std::string name = mark.filename();
   return hash(std::span(name), hash(std::span(identities))) | 1;
-}
-
-// What is counted in the rest of the mark's page says nothing of another file.
-void clear_if_another_files(const std::string& path, const FileAccess& region, const Descriptor& file,
-                            const Mark& next) {
-  const Result<std::optional<Mark>> last = attempt([&] { return read_mark(path, region); });
-  if (last && *last && (*last)->pool_id == next.pool_id && (*last)->rank.restore == next.rank.restore) return;
-  constexpr std::array<std::byte, kMarkBytes - kLineBytes> kZeros{};
-  if (pwrite(file.get(), kZeros.data(), kZeros.size(), kLineBytes) < 0) fail_errno(path);
 }
 
 }  // namespace
@@ -101,7 +91,9 @@ Testimony Marks::read(Reach reach) const {
   if (said.beside) hear(*said.beside, path_);
   if (reach == Reach::both) {
     const DistantMark distant(path_, place_);
-    if (const std::optional<Mark> mark = distant.read()) hear(*mark, distant.path());
+    said.distant_path = distant.path();
+    said.distant = distant.read();
+    if (said.distant) hear(*said.distant, distant.path());
   }
   return said;
 }
@@ -111,11 +103,10 @@ OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   OpenMarks open{.beside = Descriptor(),
                  .distant = reach == Reach::both ? DistantMark(path_, place_).write(mark) : Descriptor()};
   const FileAccess access = medium_.access();
-  Result<Descriptor> beside = attempt([&] { return open_mark(path_, access); });
+  Result<Descriptor> beside = attempt([&] { return open_mark_for(mark, path_, access); });
   if (!beside) fail_unusable(beside.error());
   open.beside = *std::move(beside);
   access.give_to(open.beside.get());
-  clear_if_another_files(path_, access, open.beside, mark);
   if (!put_mark(open.beside, mark)) fail_errno(path_);
   if (sync == Sync::no) return open;
   if (fdatasync(open.beside.get()) != 0) fail_errno(path_);

@@ -52,6 +52,9 @@ struct Testimony {
   std::optional<Mark> beside{};
   bool damaged = false;
 
+  std::string distant_path{};
+  std::optional<Mark> distant{};
+
   std::optional<Doubt> doubt(const Claim& file) const;
 };
 

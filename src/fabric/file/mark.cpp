@@ -53,6 +53,16 @@ Descriptor open_mark(const std::string& path, const FileAccess& region) {
   return file;
 }
 
+Descriptor open_mark_for(const Mark& next, const std::string& path, const FileAccess& region) {
+  Descriptor file = open_mark(path, region);
+  const Result<std::optional<Mark>> last = attempt([&] { return read_mark(path, region); });
+  if (last && *last && (*last)->pool_id == next.pool_id && (*last)->rank.restore == next.rank.restore)
+    return file;
+  constexpr std::array<std::byte, kMarkBytes - sizeof(Record)> kZeros{};
+  if (pwrite(file.get(), kZeros.data(), kZeros.size(), sizeof(Record)) < 0) fail_errno(path);
+  return file;
+}
+
 bool put_mark(const Descriptor& file, const Mark& mark) {
   Record record{mark.pool_id,      mark.rank.restore,    mark.rank.count,
                 mark.floors.epoch, mark.floors.position, mark.staged ? 1U : 0U};

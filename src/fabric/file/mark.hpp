@@ -14,7 +14,8 @@ struct Rank {
   std::uint64_t restore = 0;  // The restore number. It is 0 in what format 2 left.
   std::uint64_t count = 0;
 
-  auto operator<=>(const Rank&) const = default;
+  auto operator<=>(const Rank&) const =
+      default;  // NOLINT(modernize-use-nullptr): it takes the 0 for a pointer.
 };
 
 // Where a restore left a table's epochs and positions. At this layer they are only carried.
@@ -35,7 +36,7 @@ struct Mark {
   bool format_2 = false;  // It was read from a mark of that format. It is never written so.
 };
 
-// The first line of the file is the record. The rest of its page is for whoever keeps the mark.
+// The first line of the file is the record. The rest of its page is for write_counts.hpp.
 inline constexpr std::size_t kMarkBytes = 4096;
 
 // `region` is the access to the file that the mark is for. See FileAccess::open_companion().
@@ -44,6 +45,8 @@ inline constexpr std::size_t kMarkBytes = 4096;
 std::optional<Mark> read_mark(const std::string& path, const FileAccess& region);
 // Makes the file if need be, with room for a whole mark.
 Descriptor open_mark(const std::string& path, const FileAccess& region);
+// The same, and clears the rest of its page unless that is about the same file as `next`.
+Descriptor open_mark_for(const Mark& next, const std::string& path, const FileAccess& region);
 // False, with errno set, if it fails.
 bool put_mark(const Descriptor& file, const Mark& mark);
 

@@ -37,6 +37,12 @@ Descriptor open_medium(const std::string& path, Intent intent, int flags) {
   return Descriptor(open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
 }
 
+bool is_on(int descriptor, std::initializer_list<std::uint32_t> file_systems) {
+  struct statfs system {};
+  return fstatfs(descriptor, &system) == 0 &&
+         std::ranges::count(file_systems, static_cast<std::uint32_t>(system.f_type)) != 0;
+}
+
 std::uint64_t identity_at(int folder, const char* name, const std::string& path) {
   struct statx found {};
   if (statx(folder, name, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) != 0) fail_errno(path);
@@ -83,10 +89,7 @@ struct stat Medium::status() const {
   return found;
 }
 
-bool Medium::in_memory() const {
-  struct statfs system {};
-  return fstatfs(descriptor(), &system) == 0 && system.f_type == TMPFS_MAGIC;
-}
+bool Medium::in_memory() const { return is_on(descriptor(), {TMPFS_MAGIC}); }
 
 std::uint64_t Medium::identity() const { return identity_at(descriptor(), "", path_); }
 
@@ -130,11 +133,13 @@ std::uint64_t Medium::next_data(std::uint64_t offset) const {
 
 // Others, such as FUSE, may ask a server that has yet to hear of those pages.
 void Medium::reveal_writes() const {
-  constexpr auto kKnown = std::to_array<std::uint32_t>(
-      {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
-  struct statfs system {};
-  if (fstatfs(descriptor(), &system) != 0) fail_errno(path_);
-  if (std::ranges::count(kKnown, static_cast<std::uint32_t>(system.f_type)) == 0) sync();
+  if (is_device() || is_on(descriptor(), {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                          OVERLAYFS_SUPER_MAGIC})) {
+    return;
+  }
+  // One that cannot be written has no sync.
+  if (fdatasync(descriptor()) != 0 && errno != EINVAL && errno != EROFS)
+    fail_errno(text("cannot write to ", path_));
 }
 
 void Medium::rewrite_data() const {
@@ -169,6 +174,10 @@ void Medium::write_start(std::span<const std::byte> bytes) const {
   std::memcpy(start.data(), bytes.data(), bytes.size());
   processor_flush({start.data(), bytes.size()});
   processor_fence();
+}
+
+bool overwrites_in_place(int descriptor) {
+  return is_on(descriptor, {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC});
 }
 
 void sync_folder_of(const std::string& path) {

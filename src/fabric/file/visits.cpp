@@ -1,30 +1,12 @@
 #include "fabric/file/visits.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/fail.hpp"
-#include "platform/hash.hpp"
 
 namespace fablock::detail {
 namespace {
-
-// In a mark, a count of writes has a tag in its low bits that tells whose it is. The peers of a file that has
-// been replaced go on writing there for a moment.
-constexpr unsigned kTagBits = 16;
-constexpr std::uint64_t kTagMask = (1 << kTagBits) - 1;
-
-std::uint64_t tag_of(std::uint64_t pool_id, std::uint64_t restore) {
-  return 1 + hash(std::span(&restore, 1), pool_id) % kTagMask;
-}
-
-std::uint64_t tagged(std::uint64_t count, std::uint64_t tag) { return count << kTagBits | tag; }
-
-// Whether both are one file's, and the first is the later. The counts wrap.
-bool is_ahead(std::uint64_t one, std::uint64_t other) {
-  return ((one ^ other) & kTagMask) == 0 && static_cast<std::int64_t>(one - other) > 0;
-}
 
 std::byte* page_of_counts(const Mapping& mapping) {
   mapping.reserve(kVisitsOffset, kMarkBytes, Intent::write);
@@ -37,11 +19,7 @@ Visits::Visits(const Medium& medium, const Mapping& mapping, const Label& label)
     : medium_(medium),
       label_(label),
       marks_(medium, label.id),
-      counts_(reinterpret_cast<CountLine*>(page_of_counts(mapping)), kLines) {}
-
-Visits::~Visits() {
-  if (marked_ != nullptr) munmap(marked_, kMarkBytes);
-}
+      counts_(reinterpret_cast<CountLine*>(page_of_counts(mapping)), kCountLines) {}
 
 void Visits::require_latest(Vouched vouched) const { testimony_for_latest(vouched, Marks::Reach::both); }
 
@@ -50,7 +28,9 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   Testimony said = marks_.read(reach);
   const Rank rank{restore_number(medium_), count()};
   if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at})) refuse(*doubt);
-  if (said.beside && lacks_writes(*said.beside)) refuse({Doubt::Kind::outranked, said.path});
+  if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
+  const Result<bool> lacks = attempt([&] { return lacks_writes(said.distant, said.distant_path); });
+  if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.distant_path});
   // A restore elsewhere gets a later number whether or not it knew of those that were made here.
   const std::uint64_t floor = restored_to(medium_).epoch;
   if (said.beside && said.beside->rank.restore < rank.restore && floor != 0 &&
@@ -61,20 +41,9 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   return said;
 }
 
-bool Visits::lacks_writes(const Mark& mark) const {
-  if (mark.pool_id != label_.id || mark.rank.restore != restore_number(medium_)) return false;
-  std::array<Line, kLines> lines{};
-  const Descriptor file = medium_.access().open_companion(marks_.path(), O_RDONLY);
-  const std::uint64_t tag = tag_of(mark.pool_id, mark.rank.restore);
-  const auto any_ahead = [&] {
-    if (pread(file.get(), lines.data(), sizeof lines, 0) < 0) fail_errno(marks_.path());
-    for (std::size_t line = 1; line < kLines; ++line) {
-      if (is_ahead(lines[line][0], tagged(counts_[line].count, tag))) return true;
-    }
-    return false;
-  };
-  // The kernel may copy a word in pieces while a peer changes it.
-  return any_ahead() && any_ahead();  // NOLINT(misc-redundant-expression)
+bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& path) const {
+  return mark && mark->pool_id == label_.id && mark->rank.restore == restore_number(medium_) &&
+         has_later_writes(medium_.access().open_companion(path, O_RDONLY), *mark, counts_);
 }
 
 void Visits::require_never_served() const {
@@ -116,34 +85,20 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
     mark.rank.count = count();
     if (!open.put(mark)) fail_errno(marks_.path());
   }
-  follow(open.beside, mark.rank.restore);
+  beside_.follow(open.beside, mark);
+  // A store to it must not cost a file in memory a wait for a disk, nor anybody a signal for lack of space.
+  if (open.distant && !medium_.in_memory() && overwrites_in_place(open.distant.get()))
+    std::ignore = attempt([&] { distant_.follow(open.distant, mark); });
   if (mark_place(medium_) != marks_.place()) stamp_mark_place(medium_, marks_.place());
 }
 
 void Visits::hand_over() const { marks_.write(mark_after(marks_.read()), Marks::Sync::yes); }
 
-// A mark that has been made again is mapped where the last one was, so that writers need no lock.
-void Visits::follow(const Descriptor& mark, std::uint64_t restore) const {
-  struct stat found {};
-  if (fstat(mark.get(), &found) != 0) fail_errno(marks_.path());
-  const std::scoped_lock lock(following_);
-  if (marked_ != nullptr && found.st_ino == marked_inode_) return;
-  void* const page = mmap(marked_, kMarkBytes, PROT_READ | PROT_WRITE,
-                          MAP_SHARED | (marked_ != nullptr ? MAP_FIXED : 0), mark.get(), 0);
-  if (page == MAP_FAILED) fail_errno(marks_.path());
-  tag_ = tag_of(label_.id, restore);
-  marked_inode_ = found.st_ino;
-  marked_ = static_cast<CountLine*>(page);
-}
-
 bool Visits::count_write(Seat seat) const {
-  const std::size_t line = 1 + seat % (kLines - 1);
-  std::atomic<std::uint64_t>& marked = marked_.load()[line].count;
-  std::uint64_t seen = marked.load();
-  const std::uint64_t mine = tagged(++counts_[line].count, tag_);
-  if (seen == mine || is_ahead(seen, mine)) return false;
-  while (!marked.compare_exchange_weak(seen, mine) && !is_ahead(seen, mine)) continue;
-  return true;
+  const std::size_t line = 1 + seat % (kCountLines - 1);
+  const std::uint64_t seen_beside = beside_.peek(line), seen_distant = distant_.peek(line);
+  const std::uint64_t count = ++counts_[line].count;
+  return beside_.raise(line, seen_beside, count) && distant_.raise(line, seen_distant, count);
 }
 
 void Visits::condemn() const {

@@ -2,15 +2,14 @@
 //
 // Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
 // more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
-// the mark, which is mapped. None of this is synced, since such a file is refused after a restart in any
+// the marks, which are mapped. None of this is synced, since such a file is refused after a restart in any
 // case.
 #pragma once
-
-#include <mutex>
 
 #include "fabric/file/label.hpp"
 #include "fabric/file/latest.hpp"
 #include "fabric/file/mapping.hpp"
+#include "fabric/file/write_counts.hpp"
 
 namespace fablock::detail {
 
@@ -21,8 +20,6 @@ class Visits {
 
   // Not for a device. The medium and the mapping must outlive it.
   Visits(const Medium& medium, const Mapping& mapping, const Label& label);
-  Visits(const Visits&) = delete;
-  ~Visits();
 
   std::uint64_t count() const { return counts_[0].count.load(); }
 
@@ -45,26 +42,16 @@ class Visits {
   void start_afresh(bool copy) const;
 
  private:
-  struct alignas(kLineBytes) CountLine {
-    std::atomic<std::uint64_t> count;
-  };
-  static constexpr std::size_t kLines = kMarkBytes / kLineBytes;
-
   Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
-  bool lacks_writes(const Mark& mark) const;
+  bool lacks_writes(const std::optional<Mark>& mark, const std::string& path) const;
   Mark mark_after(const Testimony& said) const;
-  void follow(const Descriptor& mark, std::uint64_t restore) const;
   [[noreturn]] void refuse(const Doubt& doubt) const;
 
   const Medium& medium_;
   const Label label_;
   const Marks marks_;
-  const std::span<CountLine, kLines> counts_;
-
-  mutable std::mutex following_;
-  mutable std::atomic<CountLine*> marked_ = nullptr;  // The mark's page.
-  mutable ino_t marked_inode_ = 0;
-  mutable std::atomic<std::uint64_t> tag_ = 0;
+  const CountPage counts_;
+  mutable MarkedWrites beside_, distant_;
 };
 
 }  // namespace fablock::detail

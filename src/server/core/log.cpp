@@ -28,7 +28,7 @@ Log::Log(EventLoop& loop, Disk& disk, const Area& area, TwinRecord& hard_state, 
          Listener& listener, BlockNumber first, Index base, const std::vector<Flush>& flushes)
     : loop_(loop),
       hard_state_(hard_state),
-      options_(std::move(options)),
+      options_(options),
       listener_(listener),
       ring_(disk, area, options_.blocks),
       first_(first),

@@ -80,7 +80,7 @@ void Lone::refuse(const Fault& fault) {
 std::string Lone::explanation() const {
   if (fault_->kind == Kind::disk_failed)
     return fault_->cause() + ", so it serves nobody until it is restarted";
-  const std::string refusal = fault_->cause() + ", so it serves nobody until `fablock restore` has run";
+  std::string refusal = fault_->cause() + ", so it serves nobody until `fablock restore` has run";
   if (fault_->kind == Kind::copied)
     return refusal + "; if the copy was made after the server last stopped, serve it with --moved";
   if (fault_->kind == Kind::unmarked)
