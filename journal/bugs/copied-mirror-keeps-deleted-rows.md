@@ -8,7 +8,7 @@ Found by a model whose part was not recorded.
 
 **Cause.** Only a discard that a store applies itself had its log erased.
 
-**Fix.** Starting a log afresh has the whole ring erased, after a restore too. Holes are passed over, so that a server with `--memory` takes no more space for it.
+**Fix.** Starting a log afresh has the whole ring erased, after a restore too. Holes are passed over, so that a server with `--memory` takes no more space for it, and a new file has nothing to erase.
 
 **Test.** `DiscardedBytes.CopiedMirrorKeepsDeletedRows`.
 

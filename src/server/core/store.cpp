@@ -134,6 +134,7 @@ class Store::Parts : public Log::Listener {
   std::optional<Time> discarded;  // First, since the last checkpoint began.
   bool unsummed = ledger.unsummed != 0;
   bool written = found.written;
+  bool ever_logged = found.unused_block != 0;
   bool filling = false;  // A copy is coming in.
   bool salvaging = false;
   bool stopping = false;
@@ -333,7 +334,7 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
   under_way->checkpoint.after.fault = stored(fault_after);
   under_way->checkpoint.after.log_first = first;
   // What the old log has may have been discarded in entries that this store never saw.
-  under_way->checkpoint.after.erase_below = first;
+  if (ever_logged) under_way->checkpoint.after.erase_below = first;
   launch_checkpoint();
 }
 
@@ -417,6 +418,7 @@ void Store::close(std::function<void(Result<>)> done) {
 
 void Store::append(Entry entry) {
   parts_->written |= entry.has_commands();
+  parts_->ever_logged = true;
   parts_->log->append(std::move(entry));
 }
 

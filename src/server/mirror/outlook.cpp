@@ -50,6 +50,8 @@ Number Mirror::restorer() const { return hopeless_ > 4 * options_.tuning.report 
 Number Mirror::best_remains() const {
   const auto stale = [this](Number other) { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; };
   if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return kNobody;
+  // A leader's entries may come before its report does.
+  if (follower_ && !timer_.leader_silent()) return kNobody;
   const Census all = census();
   return all.needs_restore() ? all.best_remains() : kNobody;
 }
