@@ -107,12 +107,9 @@ def test_direct_close_waits_for_other_region(scene):
     """Closing a table does not wait for writes to another region, from a seat of the same number."""
     busy, idle = (direct(scene, name=name, peers=2, domains=8) for name in ("busy", "idle"))
     peer = Peer(scene, busy)
-    peer.run(f"""
-        while (idle := fablock.Table({idle!r})).identity.seat != table.identity.seat:
-            idle.close()
-    """)
     peer.run(writing(6) + "time.sleep(1)")
-    promised(peer.attempt("idle.close()", STUCK) == "done", "the idle table does not close")
+    closings = peer.attempt(f"for _ in range(40): fablock.Table({idle!r}).close()", 2 * STUCK)
+    promised(closings == "done", "the idle tables do not close")
 
 
 @known_bug(steady=False)

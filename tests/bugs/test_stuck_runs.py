@@ -17,9 +17,11 @@ PR_SET_DUMPABLE = 4
 @known_bug(steady=False)
 def test_run_never_exits_under_kill_loop(scene):
     """A stop script sends SIGTERM until the process is gone. The command dies at the first."""
-    job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")
-    job.expect("held")
-    promised(within(STUCK, lambda: job.terminate() or job.poll() is not None), "it is still there")
+    region = scene.region()
+    for _ in range(5):
+        job = scene.spawn("run", region, "job", "--", "sh", "-c", "echo held; read line")
+        job.expect("held")
+        promised(within(STUCK / 2, lambda: job.terminate() or job.poll() is not None), "it is still there")
 
 
 @known_bug
