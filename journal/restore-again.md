@@ -62,10 +62,7 @@ A search over random power losses, with appends, truncations and growths, then a
 |---|---|
 | Rows both past a gap and several laps on, where the record's own rows should be | The laps are counted from the tail's side of the gap |
 | A column went back to its old extent, which another had moved into, and one of them was dropped | It takes its new extent. A domain that is dropped has its rows saved |
-| Rows of a column that grew since the last sync, which lie in another extent than the one that was chosen, or were placed for another size | **Not fixed.** With the first two, it showed in 41 columns of 400 losses that aged a third of all pages. The test exempts the rows of such columns |
-
-Those last rows stay in the file, unless they lie in a column's free space. The column is usually named, for its damaged rows or its old lines, but not always. Nothing says whose they are but a checksum over an index, a generation and a position, so each would have to be tried against every column.
-Saving every whole frame that nobody owns would also hand back what format 1 had deleted, at every restore.
+| Rows of a column that grew since the last sync, which lie in another extent than the one that was chosen, or were placed for another size | **[Partly fixed](bugs/restore-misses-rows-of-lost-growth.md).** With the first two, it showed in 41 columns of 400 losses that aged a third of all pages. The test exempts the rows of such columns |
 
 ## The copy of the extent
 

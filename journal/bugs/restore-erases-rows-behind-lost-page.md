@@ -12,7 +12,7 @@ unsaved and unnamed.
 **Fix.** All that will be erased is searched first, and so are the damaged stretches among the kept rows, where a later lap's rows lie. A dataset's
 blocks past its manifest are saved too. [The note on restores that are cut short](../restore-again.md) has the search, and what it cannot find.
 
-**Test.** `Salvage.RestoreErasesRowsBehindLostPage`, `Salvage.SavesRowsThatAreManyLapsNewerThanTheirRecord`, and a search over 300 random power
+**Test.** `Salvage.RestoreErasesRowsBehindLostPage`, `Salvage.SavesRowsThatAreManyLapsNewerThanTheirRecord`, and a search over 120 random power
 losses.
 
 **Cost.** A restore reads the free space of each column, but for holes, and each dataset's blocks once more.

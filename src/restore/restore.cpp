@@ -148,7 +148,14 @@ class Restorer {
     do {
       for_each_column([&](RestoredColumn& column) { column.scan(split); });
     } while (split.next_round());
-    for (const RestoredColumn& column : columns_) column.take_split_rows();
+    std::vector<DamagedColumn> damaged;
+    std::vector<Extent> owned;
+    for (const RestoredColumn& column : columns_) {
+      column.take_split_rows();
+      if (const auto damage = column.damage()) damaged.push_back(*damage);
+      owned.push_back(column.entry().extent);
+    }
+    take_orphaned_rows(pool_, damaged, std::move(owned), losses_);
     losses_.keep();
   }
 

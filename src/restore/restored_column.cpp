@@ -195,7 +195,8 @@ void RestoredColumn::scan(SplitRows& split) {
     losses_.name(entry().name, "it has damaged rows between positions ", damaged.front().head, " and ",
                  damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest");
   }
-  take_rows_out_of_bounds(damaged);
+  damaged_ = std::move(damaged);
+  take_rows_out_of_bounds();
 }
 
 void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const {
@@ -210,7 +211,7 @@ void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisit
 
 // They may be a crashed writer's, or confirmed rows whose record was lost. Nothing tells which. A later lap's
 // lie where the record's own rows should be.
-void RestoredColumn::take_rows_out_of_bounds(std::span<const Bounds> damaged) {
+void RestoredColumn::take_rows_out_of_bounds() {
   if (!has_had_rows() && blank_start_.value_or(0) != 0) return;
   std::size_t count = 0;
   const auto take_from = [&](Position lowest, Position from, std::uint64_t lines) {
@@ -224,7 +225,7 @@ void RestoredColumn::take_rows_out_of_bounds(std::span<const Bounds> damaged) {
     });
   };
   take_from(line_.head, bounds().tail, free_lines());
-  for (const auto& [from, to] : damaged) {
+  for (const auto& [from, to] : damaged_) {
     const Position near_tail = bounds().tail - distance_without_gaps(ring_, from, bounds().tail);
     take_from(bounds().tail, near_tail, std::min(distance_without_gaps(ring_, from, to), ring_.capacity()));
   }
@@ -239,6 +240,11 @@ void RestoredColumn::take_split_rows() const {
   for (const auto& [at, row] : split_) losses_.take(entry(), {at, row.header}, {row.contents});
   losses_.name(entry().name, "took out ", count_of(split_.size(), "row"),
                " that other columns have lost their part of");
+}
+
+std::optional<DamagedColumn> RestoredColumn::damage() const {
+  if (damaged_.empty()) return {};
+  return DamagedColumn{ring_, bounds(), damaged_};
 }
 
 void RestoredColumn::end_phase(Epoch epoch) {

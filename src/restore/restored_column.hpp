@@ -6,6 +6,7 @@
 
 #include "column/scan.hpp"
 #include "restore/entries.hpp"
+#include "restore/orphans.hpp"
 #include "restore/split_rows.hpp"
 
 namespace fablock::detail {
@@ -29,6 +30,8 @@ class RestoredColumn {
   // One round of the search for split rows. The first also finds damaged rows, and intact ones out of bounds.
   void scan(SplitRows& split);
   void take_split_rows() const;
+  // Empty unless the scan found damage.
+  std::optional<DamagedColumn> damage() const;
   // Also begins to withdraw the split rows.
   void end_phase(Epoch epoch);
   // Logs the cut, withdraws the split rows, and erases every row that a lost position could find.
@@ -48,7 +51,7 @@ class RestoredColumn {
   void salvage_blank_start(const Line& line);
   Bounds replay_redo();
   void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;
-  void take_rows_out_of_bounds(std::span<const Bounds> damaged);
+  void take_rows_out_of_bounds();
 
   Pool& pool_;
   Losses& losses_;
@@ -60,6 +63,7 @@ class RestoredColumn {
   std::optional<std::uint64_t> blank_start_;
 
   bool scanned_ = false;
+  std::vector<Bounds> damaged_;
   std::set<DomainIndex> partners_;
   std::map<Position, SplitRow> split_;
   std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.

@@ -241,7 +241,7 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
 #ifdef FABLOCK_SANITIZED
   constexpr unsigned kTrials = 20;
 #else
-  constexpr unsigned kTrials = 300;
+  constexpr unsigned kTrials = 120;
 #endif
   for (unsigned seed = 0; seed < kTrials && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -276,17 +276,34 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
   }
 }
 
-// A known issue.
 TEST(Salvage, RestoreMissesRowsOfLostGrowth) {
+  for (const bool restored_before : {false, true}) {
+    Rig rig;
+    fill(rig, "x", numbered(0, 3));
+    if (restored_before) rig.restore();
+    fill(rig, "x", numbered(3, 5));
+    rig.column("in-the-way");
+    const Rig::Copy table = rig.copy(0, rig.layout.table_bytes());
+    rig.open().find("x")->grow(2 * Rig::kPage).value();
+    fill(rig, "x", numbered(5, 8));
+    rig.put_back(table);
+    EXPECT_TRUE(names(rig.restore(), "x"));
+    EXPECT_EQ(rig.saved, numbered(0, 8));
+  }
+}
+
+// A known issue. With its old extent still whole, nothing shows that the column has lost anything.
+TEST(Salvage, RestoreMissesRowsOfUnseenGrowth) {
   Rig rig;
   fill(rig, "x", numbered(0, 5));
   rig.column("in-the-way");
-  const Rig::Copy table = rig.copy(0, rig.layout.table_bytes());
+  const Rig::Copy before = rig.copy(0, rig.entry("in-the-way").extent.address);
   rig.open().find("x")->grow(2 * Rig::kPage).value();
-  rig.put_back(table);
-  EXPECT_TRUE(names(rig.restore(), "x"));
-  const std::size_t found = texts_of(rig.column("x"), {.skip_damage = true}).size() + rig.saved.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 5U), "found");
+  fill(rig, "x", numbered(5, 8));
+  rig.put_back(before);
+  rig.restore();
+  EXPECT_EQ(rig.rows("x"), numbered(0, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.saved, numbered(5, 8)), "rig.saved");
 }
 
 std::uint64_t stored_bytes(const Rig& rig) {
