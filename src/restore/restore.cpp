@@ -7,10 +7,9 @@
 //   5. Move each tail past a gap, by one write of its record. A row that lay at the old tail would now count.
 //
 // Invariants:
-//   S1  A pass is durable before the next begins. A second run makes the same of any part of it, down to a
-//   word. S2  A loss is noted, and an intact row saved, before the write that would hide it from a second
-//   run. S3  No origin moves, so lines of different ages never make plain bytes look like a column's free
-//   space.
+//   S1  A pass is durable before the next begins. A second run makes the same of any part of it.
+//   S2  A loss is noted, and an intact row saved, before the write that would hide it from a second run.
+//   S3  No origin moves, so lines of different ages never make plain bytes look like free space.
 #include "restore/restore.hpp"
 
 #include <deque>
@@ -91,8 +90,9 @@ class Restorer {
     for (SalvagedDomain& domain : salvage_.domains)
       columns_.emplace_back(pool_, *fabric_, layout_, std::move(domain), losses_);
     for_each_column([&](RestoredColumn& column) { column.salvage(salvage_.root.value_or(Root{})); });
-    Floors found = read_floors(*fabric_, layout_, salvage_.highest);
+    Floors found;
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
+    found = found.raised_to(read_floors(*fabric_, layout_, salvage_.highest));
     floors_ = noted_floors(notes, layout_, found, options_.above);
     for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
     losses_.keep();
@@ -182,7 +182,7 @@ class Restorer {
 void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
   const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
   const Layout layout = read_layout(*fabric, pool.spec());
-  const Floors found = read_floors(*fabric, layout, salvage_highest_index(*fabric, layout));
+  const FoundFloors found = read_floors(*fabric, layout, salvage_highest_index(*fabric, layout));
   noted_floors(notes, layout, found, options.above, /*rehearsal=*/true);
 }
 
