@@ -68,7 +68,11 @@ losses, and the judge must see nothing wrong. A "lone" file in both searches now
 | Search | Seeds | Writes | Violations |
 |---|---|---:|---:|
 | Two losses | 1,000 to 3,999 | 1.9 million | 0. The stripe closed in 2,031 |
-| One loss | 5,000 to 5,599 | 1.1 million | 0 |
+| Two losses, with pages in the lone file | 10,000 to 12,999 | 1.8 million | 0. It closed in 2,053 |
+| The same, and `--memory` | 30,000 to 31,499, 40,000 to 41,499, 60,000 to 61,999 | 3.3 million | 0. It closed in 3,394 |
+| One loss | 5,000 to 5,599, 20,000 to 21,199, 50,000 to 50,699 | 4.7 million | 0 |
+
+Only the seeds from 50,000 on ran with the fix for [the library's buffer](bugs/restarted-mirror-overflows-buffer.md), which no search could find.
 
 Each of the nine new or changed rules was removed in turn by `tests/mirror/remove_rules.py`. "The voter's own census" survived at first, since the deposing term hides it in the one scenario that had been written. It has a
 test of its own now. `spec/mirror.pml` still models only the four rules for one old disk.
