@@ -10,6 +10,6 @@ Found by a model that was writing the test of [another bug](two-old-mirror-files
 
 **Fix.** A mirror that hears a leader knows of no need for a restore.
 
-**Test.** `test_two_old_mirror_files_lose_rows` in `tests/bugs/test_old_mirrors.py` takes a lock straight after its restore. It shows this only by luck.
+**Test.** `Rules.RestoredMirrorRefusesNextClient` in `tests/mirror/rules_test.cpp` scripts it. `test_two_old_mirror_files_lose_rows` in `tests/bugs/test_old_mirrors.py` takes a lock straight after its restore. That shows it only by luck.
 
 **Cost.** None.

@@ -164,6 +164,19 @@ TEST_F(Rules, TwoMirrorsThatHaveLostTheirDisksDoNotFollowTheLeaderThatTheyFind) 
   EXPECT_FALSE(two.is_followed(kTerm));
 }
 
+TEST_F(Rules, RestoredMirrorRefusesNextClient) {
+  ASSERT_TRUE(two_->is_followed(kTerm));
+  for (int round = 0; round < 50; ++round) {
+    one_->report_a_loss();
+    two_->report_a_loss();
+  }
+  const Mirror& mirror = *stripe_.host(0).mirror;
+  const auto answer = [&] { return static_cast<word::Status>(mirror.turn_away().front()); };
+  ASSERT_EQ(answer(), word::Status::refused);
+  two_->say(Append{.term = kTerm + 1, .previous = kFirstPosition});
+  EXPECT_EQ(answer(), word::Status::redirect);
+}
+
 TEST_F(Rules, AMirrorThatHasBeenReplacedIsNotHeard) {
   Puppet replacement(world_, 1, {.moves = 1, .count = 2, .nonce = 33});
   replacement.report(kTerm);
