@@ -1,4 +1,5 @@
 #include "restore/restore.hpp"
+#include "region/header.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -110,9 +111,13 @@ Restored restore_region(const RegionArguments& region, const RestoreOptions& opt
         word::ServerOptions{.region = region.path, .secret_file = region.options.secret_file, .threads = 1});
   const std::string name = servers ? servers->url() : region.path;
   const bool in_service = refuse_early(name, region.options, here, options);
+  const bool original = remote ? in_service : !copy;  // Servers that are out of service may have a copy.
+  if (original && in_service) {
+    const std::shared_ptr<Pool> pool = open_pool(name, region.options);
+    refuse_own_job(system_platform(), read_header(*pool->observe(), pool->spec()).layout.salt());
+  }
   const auto rewrite = [&](Pool& pool, auto...) {
-    // Servers that are out of service may have a copy.
-    if (remote ? in_service : !copy) end_old_jobs(system_platform(), pool);
+    if (original) end_old_jobs(system_platform(), pool);
     RegionNotes notes(here, pool);
     restored = restore_table(system_platform(), pool, notes, options);
   };

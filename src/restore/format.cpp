@@ -90,6 +90,7 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (options.overwrite && has_had_a_table(region)) {
       const Result<OldTable> old = attempt([&] { return read_old(region); });
       if (old.is(Errc::unavailable)) old.value();
+      if (old && old->latest) refuse_own_job(system_platform(), old->id);
       floors = floors.raised_to(past_old_table(region, options, notes, old));
       replaced = old ? old->id : 0;
     } else if (options.overwrite || is_half_formatted(region)) {

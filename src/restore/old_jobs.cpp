@@ -24,6 +24,13 @@ void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout) {
 
 }  // namespace
 
+void refuse_own_job(Platform& platform, std::uint64_t table_id) {
+  if (std::ranges::count(platform.job_locks(), table_id, &JobLock::table) == 0) return;
+  fail(
+      Errc::invalid_argument,
+      "this process is under a `fablock run` of that region, whose commands would be killed: run it outside");
+}
+
 void end_old_jobs(Platform& platform, Pool& pool) {
   const Result<> ended = attempt([&] {
     const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);

@@ -10,4 +10,8 @@ namespace fablock::detail {
 // name the original's. A table that cannot be read names none.
 void end_old_jobs(Platform& platform, Pool& pool);
 
+// Comes before anything has changed, and is not for a copy either. It fails if this process belongs to one of
+// those jobs, since it would be killed half way.
+void refuse_own_job(Platform& platform, std::uint64_t table_id);
+
 }  // namespace fablock::detail

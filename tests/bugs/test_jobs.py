@@ -12,6 +12,8 @@ from peers import STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
 
+SHAPE = "--peers", 8, "--domains", 64, "--size", "256M"  # A served region keeps its own.
+
 USER, OTHER = 61211, 61212  # They own nothing.
 WAITING = "sleep 600 & echo $PPID; wait"
 # Each step starts the next and exits, until the test takes its file away.
@@ -91,8 +93,24 @@ def test_forced_format_overlaps_commands(scene, kind):
         region = Server(scene, region).start().url
     job = Job(scene, region)
     job.stop_guardians()
-    scene.fablock("init", "--force", region, *fabric, "--peers", 8, "--domains", 64, "--size", "256M")
+    scene.fablock("init", "--force", region, *fabric, *SHAPE)
     promised(job.gone(), "the command outlives the format")
+
+
+@pytest.mark.parametrize("served", [False, True])
+@pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
+def test_restore_under_run_kills_itself(scene, tool, served):
+    region = Server(scene, scene.region()).start().url if served else scene.region()
+    scene.fablock("append", region, "events", stdin="kept")
+    status, said = scene.attempt("run", region, "admin", "--", FABLOCK, *tool, region)
+    promised(status == 64 and "run it outside" in said, (status, said))
+    assert scene.fablock("cat", region, "events") == "kept"
+
+
+def test_a_backup_can_be_restored_under_a_run_of_its_region(scene):
+    region, backup = scene.region(), scene.folder / "backup"
+    scene.fablock("backup", region, backup)
+    scene.fablock("run", region, "admin", "--", FABLOCK, "restore", backup)
 
 
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
