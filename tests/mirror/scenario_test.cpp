@@ -103,6 +103,37 @@ TEST_F(Scenario, LocalReaderKeepsCutOffLeader) {
   EXPECT_TRUE(writes_within(2s));
 }
 
+// A peer that only reads, as a joiner does while it watches the heartbeats of full seats.
+class Watcher : public Client {
+ public:
+  Watcher(World& world, Judge& judge, const std::vector<Machine>& servers)
+      : Client(world, judge, 99, servers) {
+    pace_ = 20ms;
+    open_stream(word::Role::peer, kWriters, 1);
+  }
+
+ private:
+  void act() override {
+    Bytes run = word::message(word::Verb::run);
+    word::RunHead{}.put(run);
+    word::AccessWriter().put(run, {word::Operation::read, kBoard, sizeof(Board)});
+    if (unanswered() == 0)
+      request(std::move(run), [](const Judge::Past& /*before*/, word::Reader /*answer*/) {});
+  }
+  void on_revoked() override { throw Violation("the watcher was revoked"); }
+};
+
+TEST_F(Scenario, ALeaderKeepsTheLeadWhileAPeerReadsFromIt) {
+  begin();
+  const std::vector<Machine> machines = stripe_->machines(), leader{host(0).machine};
+  const Watcher watcher(world_, stripe_->judge(), leader);
+  const Term before = term();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) world_.cut(client, host(0).machine, 1h);
+  world_.run_for(4s);
+  EXPECT_GT(watcher.answers(), 0);
+  EXPECT_EQ(term(), before);
+}
+
 TEST_F(Scenario, ALeaderWhoseDiskIsNearlyFullHandsOver) {
   begin();
   host(0).disk.set_capacity(host(0).disk.stored_bytes() + (1 << 20));
@@ -259,6 +290,8 @@ TEST_F(Scenario, ACopyCarriesOnlyStoredPagesWhileTheOthersServe) {
 
 TEST_F(Scenario, ALoneServerServesWhileItFillsItsFirstMirrors) {
   search::Setup setup{.one_file = true, .was_lone = true};
+  // The copy must outlast the wait for all three to write down the founding.
+  setup.tuning.copy_part_bytes = setup.tuning.copy_window_bytes = 4096;
   stripe_.emplace(world_, setup).start_all();
   run_until([&] { return host(0).mirror->status().numbers.serving != 0; });
   EXPECT_FALSE(host(1).mirror->replica().has_log() && host(1).whole());

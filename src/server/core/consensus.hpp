@@ -49,6 +49,8 @@ class Consensus {
   // Calls `confirmed`, perhaps at once, when no other server can have led between on_leading() and this call.
   // Confirmations come in the order of asking.
   virtual void confirm(Step confirmed) = 0;
+  // A peer, or one that is about to join, has reached this server while it leads.
+  virtual void note_peer() {}
 
   // The whole reply for a client while it does not lead: a redirect, or a refusal.
   virtual Bytes turn_away() const = 0;

@@ -99,6 +99,10 @@ void FrontEnd::take(Client& client, View message) {
   if (store == nullptr || (store_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *store);
 
+  // A joiner may only watch heartbeats for a whole lease, which it does urgently.
+  if (verb == Verb::run && (client.attach->role == Role::peer || client.attach->urgent != 0))
+    consensus_.note_peer();
+
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
   if (only_reads(client.attach)) readers_weight_ += request.weight();

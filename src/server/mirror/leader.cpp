@@ -64,7 +64,6 @@ Index Leader::propose(Bytes payload, Time now) {
   return append(Entry::kCommands, std::move(payload));
 }
 
-// A read is no sign that peers reach this leader: it may be an observer's. Their heartbeats are writes.
 void Leader::confirm(Step confirmed) { reads_.push_back({round_ + 1, std::move(confirmed)}); }
 
 std::optional<Time> Leader::next_round() const {

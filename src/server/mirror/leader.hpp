@@ -38,6 +38,8 @@ class Leader {
   Index propose(Bytes payload, Time now);
   // The leader is not established again until this entry is applied.
   void interpose(Bytes payload, Time now) { first_ = propose(std::move(payload), now); }
+  // An observer's read is no sign that peers can reach this leader.
+  void note_peer() { used_at_ = ticks_; }
   void confirm(Step confirmed);
   // The same for the round that reads are waiting for.
   std::optional<Time> next_round() const;

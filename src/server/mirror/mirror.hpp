@@ -43,6 +43,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   bool gives_way() const override { return leader_->must_give_way(); }
   Index propose(Bytes payload) override;
   void confirm(Step confirmed) override;
+  void note_peer() override { leader_->note_peer(); }
   Bytes turn_away() const override;
   bool take_connection(ConnectionId connection, View first_message) override;
   void disk_is_old(Index seen) override;

@@ -24,7 +24,7 @@ struct Tuning {
   Ticks patience = 20;       // A leader that hears from nobody steps down.
   Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each try doubles it.
   Ticks proven = 500;        // Once it has led for so long, the wait is short again.
-  Ticks shunned = 14;  // A leader that gets no write for so long hands over to a mirror that clients try.
+  Ticks shunned = 14;  // A leader that no peer reaches for so long hands over to a mirror that clients try.
   // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
   Ticks calm = 200;
   Ticks slow_disk = 8;      // It does not ask after a write has taken this long.
