@@ -15,3 +15,4 @@ Found by a model whose part was not recorded.
 **Cost.** A file of one page for each region and stripe in the state folder.
 
 **What is left.** If the state folder goes back too, [nobody can tell](../latest-copy.md#what-cannot-be-fixed).
+`test_machine_snapshot_repeats_epochs` shows that.

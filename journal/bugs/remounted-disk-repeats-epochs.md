@@ -15,3 +15,4 @@ Found by a model that read the manuals of what the code uses.
 **Cost.** As for the rule.
 
 **What is left.** It needs a state folder on another disk, and by path the disk must have lost the page of counts: [the limits](../latest-copy.md#what-cannot-be-fixed).
+`test_half_written_back_disk_repeats_epochs` shows the second.

@@ -1,10 +1,12 @@
 """A disk that refuses writes, or drops out, never costs a confirmed write without a word."""
+import contextlib
+import mmap
 import os
 import signal
 
 import pytest
 
-from known import promised
+from known import known_bug, promised
 from servers import Server
 from volumes import Volume, needs_volumes
 
@@ -44,6 +46,22 @@ def test_remounted_disk_repeats_epochs(scene):
     volume = Volume(scene)
     region = scene.region(**SMALL)
     highest = lose_the_last_writes(scene, volume, region)
+    volume.remount()
+    assert_needs_a_restore(scene, region, highest)
+
+
+@needs_volumes
+@known_bug(steady=False)
+def test_half_written_back_disk_repeats_epochs(scene):
+    """The disk drops out when it has taken the page of counts, which every mark agrees with, and no other."""
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    scene.fablock("append", region, "events", stdin="first")
+    volume.write_back()
+    highest = scene.grant(region, "events")[0]
+    with open(region, "r+b") as file, mmap.mmap(file.fileno(), 4096, offset=(2 << 20) - 8192) as counts:
+        counts.flush()
+    volume.drop_out()
     volume.remount()
     assert_needs_a_restore(scene, region, highest)
 
@@ -104,6 +122,16 @@ def test_failed_write_back_loses_writes(scene, watched):
     assert_needs_a_restore(scene, region, 0)
     volume.remount()
     assert scene.fablock("cat", region, "events") == "first" + ROW
+
+
+@needs_volumes
+@known_bug(steady=False)
+def test_other_programs_sync_hides_failed_write_back(scene):
+    volume, region = region_on_a_failing_disk(scene)
+    with open(region, "rb") as file, contextlib.suppress(OSError):
+        os.fsync(file.fileno())
+    volume.mend()
+    assert_needs_a_restore(scene, region, 0)
 
 
 @needs_volumes
