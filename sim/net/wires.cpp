@@ -116,10 +116,10 @@ void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
          kByteTime * static_cast<Duration::rep>(bytes.size());
-  const Duration way = core_.chance.between(round_trip_ / 2, round_trip_ * 11 / 20);
-  from.leaving_.push_back({kind,
-                           sent + way + (kind == End::Packet::open ? round_trip_ : Duration{}),
-                           {bytes.begin(), bytes.end()}});
+  const Duration trip = round_trip_ + distances_[from.machine_] + distances_[from.other_->machine_];
+  const Duration way = core_.chance.between(trip / 2, trip * 11 / 20);
+  from.leaving_.push_back(
+      {kind, sent + way + (kind == End::Packet::open ? trip : Duration{}), {bytes.begin(), bytes.end()}});
   from.bytes_under_way_ += bytes.size();
   if (from.leaving_.size() == 1)
     at(from.leaving_.front().due, [this, end = from.self_.lock()] { carry(end); });

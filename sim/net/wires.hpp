@@ -70,6 +70,8 @@ class Wires {
   // Holds up what goes one way, as TCP does when its packets are lost.
   void cut(Machine from, Machine to, Duration duration);
   void heal();
+  // Adds so much to every round trip to the machine.
+  void set_distance(Machine machine, Duration distance) { distances_[machine] = distance; }
   // Breaks the machine's connections, and loses what was on them. Quietly, the other ends are not told.
   void reset(Machine machine, bool quietly = false);
   // Tells the machine's ends to look again.
@@ -101,6 +103,7 @@ class Wires {
   std::map<std::string, Listener> listeners_;
   std::map<Machine, std::vector<std::weak_ptr<End>>> ends_;
   std::map<Machine, Time> sending_until_;
+  std::map<Machine, Duration> distances_;
   std::vector<Cut> cuts_;
   std::vector<std::shared_ptr<End>> held_;
 };

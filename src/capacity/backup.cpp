@@ -9,6 +9,7 @@
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
 #include "table/assemble.hpp"
+#include "table/holder.hpp"
 
 namespace fablock {
 namespace detail {
@@ -143,7 +144,7 @@ class Backup {
   }
 
   // Tries every lock, holding no other, until only those that stay with one holder are left.
-  std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, const Member& member) {
+  std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, Member& member) {
     std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
     std::vector<std::optional<Epoch>> holders(grants.size());
     Duration patience{};
@@ -170,7 +171,10 @@ class Backup {
       for_each(suspects(), try_lock);
     }
     long_held_.clear();
-    for (const DomainEntry* entry : suspects()) long_held_.insert(entry->index);
+    // A try also fails for a server that stalls.
+    for (const DomainEntry* entry : suspects()) {
+      if (!name_holder(member, entry->index).empty()) long_held_.insert(entry->index);
+    }
     return grants;
   }
 

@@ -46,7 +46,7 @@ std::vector<Rows> read_wholes(std::span<const Column> columns, std::span<const B
 
 template <class RowOrRows>
 Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time until) try {
-  const TiedCall tied(columns);
+  TiedCall tied(columns);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
@@ -70,6 +70,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time un
     if (columns[i].on_dirty() == OnDirty::mark_clean && !draft.error()) (*guards)[i].mark_clean();
   }
   Receipt receipt = draft.commit_and_unlock();
+  if (receipt.outcome != Outcome::unknown) tied.decided();
   if (receipt) peer.tally.count_commit(peer.platform().now() - began);
   return receipt;
 } catch (const Error& error) {

@@ -138,7 +138,7 @@ void require_no_revoked_guard(std::span<const Guard> taken) {
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
                          const std::function<void(std::span<Guard>, Time)>& body) try {
   if (columns.empty()) return {};
-  const TiedCall tied(columns);
+  TiedCall tied(columns);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
@@ -154,6 +154,7 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
       done = guard.unlock();  // It proves that this life still owned the column when it looked.
     }
   }
+  if (done) tied.decided();
   return done;
 } catch (const Error& error) {
   return error;

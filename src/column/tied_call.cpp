@@ -58,14 +58,19 @@ TiedCall::~TiedCall() {
   if (tie_ != nullptr) tie_->leave();
 }
 
-void TiedCall::writes_under(std::span<const Guard> taken) const {
+void TiedCall::writes_under(std::span<const Guard> taken) {
   if (tie_ == nullptr) return;
   for (const Guard& guard : taken) {
     const Holding& holding = holding_of(guard);
     const Member& member = *holding.tenure().member;
     if (tie_->life != SeatedLife{member.seat, member.life}) throw guard_revoked();
     tie_->outlast(holding.entry().index, guard.epoch());
+    grants_.emplace_back(holding.entry().index, guard.epoch());
   }
+}
+
+void TiedCall::decided() const {
+  for (const auto& [column, epoch] : grants_) tie_->decided(column, epoch);
 }
 
 Error guard_revoked() {

@@ -25,11 +25,14 @@ class TiedCall {
     return attempt_call(body).value();
   }
   // For a call that has locked the columns by itself. Fails with Errc::revoked in another life (T1).
-  void writes_under(std::span<const Guard> taken) const;
+  void writes_under(std::span<const Guard> taken);
+  // Those writes have landed, or never will. So the guard's unlock need not ask about them.
+  void decided() const;
 
  private:
   Tie* tie_ = nullptr;
   std::optional<Interruption> unlocking_;
+  std::vector<std::pair<DomainIndex, Epoch>> grants_;
 };
 
 // What a tied call gives in a later life than its guard's.

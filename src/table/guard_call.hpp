@@ -1,7 +1,7 @@
 // How the calls of a Guard wait, and how they report a revocation.
 #pragma once
 
-#include "fabric/access.hpp"
+#include "fabric/silence_limit.hpp"
 #include "platform/interruption.hpp"
 #include "table/open_domain.hpp"
 
@@ -22,7 +22,7 @@ void patiently(Holding& holding, Body&& body) {
       return interruption->poll(holding.peer().platform().now()) && !holding.fabric().trouble().empty();
     });
   }
-  const OwnDeadline bounded(holding.fabric(), holding.peer().platform().now() + kGuardsPatience);
+  const SilenceLimit bounded(holding.peer().platform(), holding.fabric(), kGuardsPatience);
   const Result<> done = attempt(body);
   if (done.is(Errc::timeout)) fail(Errc::unavailable, done.error().what());
   done.value();

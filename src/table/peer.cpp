@@ -172,9 +172,11 @@ void Peer::keep() {
     const Result<> life = attempt([&] { live_one_life(); });
     // A life that no caller has seen is simply replaced.
     if (life || (life.is(Errc::revoked) && (rejoin_ || identity().life == 0))) continue;
-    // The first join fails where a rejoin would wait, since its caller is there to be told.
-    const bool rejoining = rejoin_ && identity().life != 0;
-    if (!rejoining || !wait_out(life.error()))
+    // A first join fails where a rejoin would wait, since its caller is there to be told. Only a step that
+    // has timed out is tried again, until that caller's own deadline.
+    const bool goes_on =
+        identity().life != 0 ? rejoin_ : life.is(Errc::timeout) && platform_.now() < join_by_;
+    if (!goes_on || !wait_out(life.error()))
       return tell_callers(Error(life.error().code(), life.error().what(), false));
   }
 }

@@ -30,6 +30,12 @@ void Tie::outlast(DomainIndex column, Epoch epoch) {
   grants_[column] = std::max(grants_[column], epoch);
 }
 
+void Tie::decided(DomainIndex column, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  if (const auto grant = grants_.find(column); grant != grants_.end() && grant->second <= epoch)
+    grants_.erase(grant);
+}
+
 void Tie::close(Member& member) {
   Platform& platform = member.platform;
   request_stop(unlocking_);
@@ -38,8 +44,9 @@ void Tie::close(Member& member) {
     const Result<bool> decided = attempt([&] { return all_decided(member); });
     if (decided ? *decided : decided.is(Errc::revoked)) return;
     platform.mark("tie.waits", index);
-    if (member.fabric.trouble().empty()) heard = platform.now();
-    if (platform.now() - heard > patience::kRelease || !(decided || decided.is(Errc::timeout))) {
+    const Time now = platform.now();
+    if (member.fabric.trouble().empty()) heard = now;
+    if (now - heard > patience::kRelease || !(decided || decided.is(Errc::timeout))) {
       member.over = true;
       member.fabric.shut();
     }

@@ -47,6 +47,8 @@ class Tie {
   void add(std::unique_ptr<Pending> work);
   // Makes the unlock wait until that grant has ended, since a write of it may still be on its way.
   void outlast(DomainIndex column, Epoch epoch);
+  // Nothing of that grant is in doubt any more, and so neither is anything of the column's earlier ones.
+  void decided(DomainIndex column, Epoch epoch);
 
   // Before the guard's release (T2). If a server stays silent meanwhile, it ends the life.
   void close(Member& member);

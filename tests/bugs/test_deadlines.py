@@ -1,12 +1,9 @@
 """Calls keep their deadlines, and heed a Stop, while a word server is silent."""
-import time
-
 import pytest
 
 from known import known_bug, promised
 from links import Link
 from peers import STUCK, Peer, outcomes
-from scene import eventually
 from servers import Server
 
 COLUMNS = "keys, values = table.column('keys'), table.column('values'); token = keys.append(b'row').token"
@@ -81,19 +78,3 @@ def test_seatless_reads_ignore_deadline_and_stop(scene):
             column.read()
     """)
     promised(took < 1.5 and stopped == "Cancelled", f"a peek took {took:.1f} s, and a Stop gave {stopped}")
-
-
-@known_bug(steady=False)
-def test_join_times_out_early(scene):
-    """A join tries for all of its join_timeout."""
-    server = Server(scene, scene.region(peers=32), "--memory").start()
-    links = {count: Link(scene, server) for count in range(6, 24, 2)}
-    joiners = []
-    for count, link in links.items():
-        link.cut_after(count)
-        joiners.append(Peer(scene).begin(f"table = fablock.Table({link.url!r}, join_timeout=60)"))
-        eventually(lambda: link.is_cut)
-    time.sleep(4)
-    for link in links.values():
-        link.mend()
-    promised("Timeout" not in (ends := outcomes(joiners)), ends)

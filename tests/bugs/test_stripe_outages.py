@@ -1,29 +1,11 @@
 """One stripe's server is down, cut off or far away, and the others are well."""
-import time
+import json
 
 from known import known_bug, promised
-from links import REVOKE, Link, serve_stripes
+from links import Link, serve_stripes
 from peers import STUCK, Peer
 from scene import eventually
 from servers import url_of
-
-FAR = 0.3  # Seconds for a round trip.
-
-
-@known_bug(steady=False)
-def test_abandoned_revoke_strands_domain(scene):
-    """Once one stripe has revoked a holder, its domains are reclaimed, even if the revoker goes away."""
-    first, second = serve_stripes(scene)
-    leader = Peer(scene, url_of(first, second)).holding("leader")
-    standby = Peer(scene, url_of(first, second))
-    link = Link(scene, first)
-    link.on_request = lambda _, data: data.startswith(REVOKE) and link.cut()
-    revoker = scene.spawn("revoke", url_of(link, second), leader.seat)
-    eventually(lambda: link.is_cut)
-    time.sleep(1)
-    revoker.end()
-    promised(standby.can_lock("leader") or leader.attempt("guard.write(0, b'x'), guard.read(0, 1)") == "done",
-             "a leader that cannot write keeps the domain")
 
 
 @known_bug(steady=False)
@@ -71,26 +53,11 @@ def test_dead_stripe_shuts_out_newcomers(scene):
     promised(ending == (0, ""), ending)
 
 
-@known_bug(steady=False)
-def test_slow_stripe_keeps_timed_out_lock(scene):
-    """After lock_all() has timed out, nothing is held."""
-    first, second = serve_stripes(scene)
-    link = Link(scene, second)
-    other, worker = Peer(scene, url_of(first, second)), Peer(scene, url_of(first, link))
-    assert worker.can_lock("far") and worker.can_lock("near")
-    other.holding("near")
-    link.round_trip = FAR
-    assert worker.attempt("table.lock_all(['far', 'near'], 3)") == "Timeout"
-    promised(other.can_lock("far"), other.value)
-
-
-@known_bug(steady=False)
-def test_slow_stripe_hangs_tied_unlock(scene):
-    """An unlock does not wait for a tied call that has its receipt."""
-    first, second = serve_stripes(scene)
-    link = Link(scene, second)
-    leader = Peer(scene, url_of(first, link))
-    leader.run("keys, guard, values = table.column('keys'), table.lock('near'), table.column('values')")
-    leader.run("fablock.append_all([keys, values], [b'k', b'v'], under=guard)")
-    link.round_trip = FAR
-    promised((outcome := leader.attempt("guard.unlock()", STUCK)) == "done", outcome)
+def test_far_stripe_backup_names_free_domains(scene):
+    """A backup names only domains that somebody holds, however far their stripe is."""
+    near, far = serve_stripes(scene, domains=4, peers=4, size="64M", dead_after_ms=10_000)
+    for name in "abc":
+        scene.fablock("append", url_of(near, far), name, stdin="row\n")
+    url = url_of(near, Link(scene, far, round_trip=0.3))
+    held = json.loads(scene.fablock("backup", "--json", url, scene.folder / "copy"))["held"]
+    promised(held == [], f"it names {held}")

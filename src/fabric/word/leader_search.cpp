@@ -114,8 +114,8 @@ void LeaderSearch::ask(Target& target, Call& call, Time now) {
   call.asked = now;
   call.again = kNever;
   // A server that is slow because everybody calls at once must not get ever more calls.
-  target.next_dial =
-      now + (1 << (target.calls.size() - 1)) * kSilentPause + 4 * remote_.shortest_round_trip();
+  target.next_dial = now + (1 << (target.calls.size() - 1)) * kSilentPause +
+                     4 * remote_.round_trips(attach_.stripe).shortest();
 }
 
 bool LeaderSearch::listen(Target& target, Call& call, Time now) try {

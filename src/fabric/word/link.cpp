@@ -10,9 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A server that owes an answer and has said nothing for this long may be gone. Each move to another
-// connection that brings no answer doubles it, so a run gets through even the slowest network in the end.
-constexpr Duration kSuspectAfter = 100ms;
+// Each move to another connection that brings no answer doubles kSuspectAfter, so a run gets through even the
+// slowest network in the end.
 constexpr unsigned kMostDoublings = 6;
 constexpr int kRunsInARoundTrip = 4;
 // A shorter pause is not worth a timer, so the run waits for the next answer, unless that is very late.
@@ -20,6 +19,9 @@ constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
+// A server that says it is working gets this much more than the usual patience. Then its disk has stalled.
+constexpr Duration kSlowDisk = 1s;
+constexpr Duration kLatePoll = 5ms;  // For a caller that is past its deadline.
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
 
@@ -100,15 +102,20 @@ void Link::send_stray_writes() {
   ready_.raise();
 }
 
-bool Link::wait(const Request& request, Time deadline) {
+bool Link::wait(const Request& request, Time deadline, Duration patience) {
   if (request.finished()) return true;
-  const Time patient_until = deadline == kNever ? kNever : platform_.now() - silence() + remote_.patience();
-  deadline = std::max(deadline, patient_until);
+  const Duration watched_before = deadline == kNever ? 0ns : watched();
+  while (!request.finished() && !platform_.expired(deadline)) platform_.wait(request.done, 0, deadline);
+  // An interruption, like a deadline, does not give up on a server that answers.
+  Interruption* const interruption = Interruption::current();
   while (!request.finished()) {
-    const bool expired = platform_.expired(deadline);
-    // An interruption, like a deadline, does not give up on a server that answers.
-    if (expired && (Interruption::current() == nullptr || platform_.now() >= patient_until)) return false;
-    platform_.wait(request.done, 0, expired ? patient_until : deadline);
+    if (interruption != nullptr && interruption->poll(platform_.now())) patience = {};
+    const bool far_back =
+        patience == 0ns && watched() - watched_before >= round_trips().patience() + kSlowDisk;
+    if (far_back || silent(patience)) return request.finished();
+    std::optional<Interruption> held_off;
+    if (interruption != nullptr) held_off.emplace([] { return false; });
+    platform_.wait(request.done, 0, platform_.now() + kLatePoll);
   }
   return true;
 }
@@ -129,6 +136,11 @@ void Link::stop() {
   lock.unlock();
 }
 
+std::size_t Link::unanswered_write_bytes() const {
+  const Lock lock(mutex_);
+  return stream_.unanswered_write_bytes();
+}
+
 Ticket Link::oldest() const {
   const Lock lock(mutex_);
   return stream_.oldest();
@@ -144,9 +156,21 @@ Welcome Link::welcome() const {
   return welcome_;
 }
 
-Duration Link::silence() const {
+Duration Link::waiting_for() const {
   const Time since = waiting_since_;
   return since == kNever ? 0ns : platform_.now() - since;
+}
+
+bool Link::silent(Duration at_least) const {
+  const Duration patience = round_trips().patience();
+  const Lock lock(mutex_);
+  return waiting_since_.load() != kNever && lull_.unanswered() >= at_least &&
+         (lull_.quiet() >= patience || lull_.unanswered() >= patience + kSlowDisk);
+}
+
+Duration Link::watched() const {
+  const Lock lock(mutex_);
+  return lull_.watched();
 }
 
 std::string Link::trouble() const {
@@ -169,7 +193,9 @@ void Link::want(Time now) {
     task_ = attach_.urgent != 0 ? platform_.start_urgent_task(body) : platform_.start_task(body);
   }
   wanted_ = true;
-  if (waiting_since_.load() == kNever) waiting_since_ = now;
+  if (waiting_since_.load() != kNever) return;
+  waiting_since_ = now;
+  lull_.restart(now);
 }
 
 // kNever if only an answer, or a new connection, can let another request leave.
@@ -183,8 +209,10 @@ Time Link::next_departure() {
 
 Time Link::overdue_at() const {
   if (stream_.in_flight() == 0) return kNever;
-  return last_heard_ + (kSuspectAfter + remote_.shortest_round_trip()) * (1 << fruitless_moves_);
+  return last_heard_ + (kSuspectAfter + round_trips().shortest()) * (1 << fruitless_moves_);
 }
+
+Time Link::next_look() const { return waiting_since_.load() == kNever ? kNever : lull_.next_look(); }
 
 bool Link::transmit() {
   const Lock wire(wire_mutex_);
@@ -192,7 +220,7 @@ bool Link::transmit() {
   const Time now = platform_.now();
   Time departure;
   while ((departure = next_departure()) <= now) {
-    if (stream_.in_flight() == 0) last_heard_ = now;
+    if (stream_.in_flight() == 0) lull_.restart_quiet(last_heard_ = now);
     Request& request = *stream_.next_to_send();
     request.sent = last_sent_ = now;
     connection_->send(stream_.send_next(), request.body);
@@ -200,7 +228,7 @@ bool Link::transmit() {
   }
   const bool stuck = wanted_ && stream_.in_flight() == 0;
   if (pause_for(remote_) < kShortestPause) departure = kNever;
-  const bool wake_task = stuck || std::min(departure, overdue_at()) < task_due_;
+  const bool wake_task = stuck || std::min({departure, overdue_at(), next_look()}) < task_due_;
   lock.unlock();
   if (connection_) connection_->flush();
   return wake_task;
@@ -211,7 +239,7 @@ void Link::run() {
     const std::uint32_t ticket = ready_.ticket();
     if (const Lock lock(mutex_); ended_) break;
     try {
-      receive();
+      look();
       search();
     } catch (const Error& error) {
       search_.reset();
@@ -227,22 +255,29 @@ void Link::run() {
   fail_all(*ended_);
 }
 
-void Link::receive() {
-  if (!connection_) return;
-  const Result<> result = attempt([&] {
+void Link::look() {
+  const Time now = platform_.now();
+  const bool heard = receive();
+  const Lock lock(mutex_);
+  if (heard) last_heard_ = platform_.now();
+  if (waiting_since_.load() != kNever) lull_.look(now, heard);
+}
+
+bool Link::receive() {
+  if (!connection_) return false;
+  const Result<bool> result = attempt([&] {
     const Lock wire(wire_mutex_);
     while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
-    if (!connection_->heard()) return;
-    const Lock lock(mutex_);
-    last_heard_ = platform_.now();
+    return connection_->heard();
   });
   for (const Ticket& request : answered_) finish(*request);
   answered_.clear();
-  if (result) return;
+  if (result) return *result;
   const Error& error = result.error();
   if (error.code() != Errc::unavailable) fail(error.code(), "word server ", address_, ": ", error.what());
   hang_up(error.what());
   platform_.mark("word.reconnect", attach_.seat);
+  return false;
 }
 
 void Link::answered(const Reply& reply) {
@@ -255,10 +290,11 @@ void Link::answered(const Reply& reply) {
   Request& request = *answered_.emplace_back(stream_.take_answered(reply.rest));
   backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
   waiting_since_ = stream_.in_flight() == 0 && !wanted_ ? kNever : now;
+  lull_.answered(now);
   fruitless_moves_ = 0;
   lock.unlock();
   last_search_ = Time::min();
-  remote_.measured(now - request.sent, request.recorded);
+  remote_.measured(attach_.stripe, request.sent, now, request.recorded);
   request.reply.assign(reply.rest.begin(), reply.rest.end());
 }
 
@@ -325,7 +361,7 @@ void Link::hang_up(std::string trouble) {
 Time Link::plan() {
   const Time now = platform_.now();
   const Lock lock(mutex_);
-  Time due = std::min(next_departure(), search_ ? search_->due() : overdue_at());
+  Time due = std::min({next_departure(), next_look(), search_ ? search_->due() : overdue_at()});
   if (attach_.urgent == 0 && now < last_sent_ + kSuspectAfter)
     due = std::min(due, last_sent_ + kSuspectAfter);
   if (wanted_ && !search_ && stream_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);

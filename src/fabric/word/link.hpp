@@ -10,6 +10,7 @@
 #pragma once
 
 #include "fabric/word/leader_search.hpp"
+#include "fabric/word/lull.hpp"
 #include "fabric/word/stream.hpp"
 
 namespace fablock::detail::word {
@@ -35,8 +36,9 @@ class Link {
   void send();
   // The same, but only if writes are queued that nobody waits for. It leaves the work to the link's task.
   void send_stray_writes();
-  // False if the deadline has passed and the server has not answered for longer than the usual patience.
-  bool wait(const Request& request, Time deadline);
+  // False if the deadline has passed, and silent(patience). An interruption ends that patience. With none, it
+  // also gives up on a request that is far back in a slow queue.
+  bool wait(const Request& request, Time deadline, Duration patience = {});
 
   // Fails every request, present and future.
   void end(const Error& error);
@@ -44,29 +46,39 @@ class Link {
   void stop();
 
   std::size_t backlog_bytes() const { return backlog_bytes_.load(std::memory_order_relaxed); }
+  std::size_t unanswered_write_bytes() const;
   Ticket oldest() const;
   Ticket newest_write() const;
   Welcome welcome() const;
-  // How long an answer has been due with none arriving.
-  Duration silence() const;
+  // How long an answer has been due with none arriving, through any pause of this process.
+  Duration waiting_for() const;
+  // Whether the server has been seen to stay away for at least so long, and for longer than its distance or
+  // its disk explains.
+  bool silent(Duration at_least = {}) const;
   // Names the server, and why it has not answered.
   std::string trouble() const;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  const RoundTrips& round_trips() const { return remote_.round_trips(attach_.stripe); }
+  Duration watched() const;
+
   // The caller holds `mutex_`.
   void require_open() const;
   void want(Time now);
   Time next_departure();
   Time overdue_at() const;
+  Time next_look() const;
 
   // Sends what is due. The link's task needs waking if the result is true.
   bool transmit();
 
   // These run on the link's task.
   void run();
-  void receive();
+  // False if no byte has come.
+  bool receive();
+  void look();
   void answered(const Reply& reply);
   void search();
   void adopt(LeaderSearch::Found found);
@@ -88,6 +100,7 @@ class Link {
   std::atomic<std::size_t> backlog_bytes_{0};
   std::atomic<bool> wanted_{false};  // Somebody waits for what is unsent.
   std::atomic<Time> waiting_since_{kNever};
+  Lull lull_;  // It stands still while nobody waits.
   Time last_sent_, last_heard_;
   Time task_due_ = Time::min();  // When the task wakes by itself.
   std::uint64_t term_ = 0;       // The newest that was known when the connection was made.

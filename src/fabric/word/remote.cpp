@@ -2,8 +2,6 @@
 
 namespace fablock::detail::word {
 
-using namespace std::chrono_literals;
-
 Remote::Remote(Platform& platform, Network& network, std::string_view url, const Secret& secret,
                bool restoring)
     : platform_(platform), network_(network), secret_(secret), restoring_(restoring) {
@@ -53,17 +51,9 @@ void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcom
   saw(stripe, position);
 }
 
-// A moving average, in which one stall counts for little.
-void Remote::measured(Duration round_trip, bool wrote) {
-  if (wrote && (shortest_write() == 0ns || round_trip < shortest_write()))
-    shortest_write_.store(round_trip, std::memory_order_relaxed);
-  const Duration usual = this->round_trip();
-  const Duration sample = usual == 0ns ? round_trip : std::min(round_trip, 3 * usual);
-  round_trip_.store(usual == 0ns ? sample : usual + (sample - usual) / 16, std::memory_order_relaxed);
-  if (usual == 0ns || round_trip < shortest_round_trip())
-    shortest_.store(round_trip, std::memory_order_relaxed);
+void Remote::measured(std::uint32_t stripe, Time sent, Time answered, bool wrote) {
+  round_trip_.add(answered - sent);
+  stripes_[stripe].round_trips.add(sent, answered, wrote);
 }
-
-Duration Remote::patience() const { return std::min<Duration>(100ms + 8 * round_trip(), 250ms); }
 
 }  // namespace fablock::detail::word

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "fabric/word/connection.hpp"
+#include "fabric/word/round_trips.hpp"
 
 namespace fablock::detail::word {
 
@@ -46,14 +47,10 @@ class Remote {
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
-  void measured(Duration round_trip, bool wrote);
-  Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
-  // What the network alone takes.
-  Duration shortest_round_trip() const { return shortest_.load(std::memory_order_relaxed); }
-  // With the servers' disks. Zero before the first write.
-  Duration shortest_write() const { return shortest_write_.load(std::memory_order_relaxed); }
-  // How long a server may take before it counts as not answering.
-  Duration patience() const;
+  void measured(std::uint32_t stripe, Time sent, Time answered, bool wrote);
+  // Of all stripes together.
+  Duration round_trip() const { return round_trip_.value(); }
+  const RoundTrips& round_trips(std::uint32_t stripe) const { return stripes_[stripe].round_trips; }
 
  private:
   struct Stripe {
@@ -62,6 +59,7 @@ class Remote {
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};
     std::atomic<std::uint64_t> position{0};
+    RoundTrips round_trips;
   };
 
   Platform& platform_;
@@ -72,8 +70,7 @@ class Remote {
   mutable std::mutex mutex_;  // For the region, the leaders and their terms' names.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
-  std::atomic<Duration> round_trip_{Duration::zero()}, shortest_{Duration::zero()},
-      shortest_write_{Duration::zero()};
+  Average round_trip_;
 };
 
 }  // namespace fablock::detail::word

@@ -35,7 +35,12 @@ std::size_t Stream::add(const Access& access, bool joins) {
   const std::size_t before = run.body.size();
   writer_.put(run.body, access, joins);
   const std::size_t read = access.reads() ? access.size : 0;
-  backlog_bytes_ += run.body.size() - before + read;
+  const std::size_t added = run.body.size() - before;
+  backlog_bytes_ += added + read;
+  if (!access.reads()) {
+    run.write_bytes += added;
+    write_bytes_ += added;
+  }
   run.recorded |= access.operation != Operation::read;
   if (access.operation == Operation::discard) run.discarded_bytes += access.size;
   return std::exchange(run.read_bytes, run.read_bytes + read);
@@ -100,13 +105,14 @@ Ticket Stream::take_answered(View answer) {
   --sent_;
   settled_ = std::max(settled_, request->number);
   backlog_bytes_ -= kRequestBytes + request->body.size() + request->read_bytes;
+  write_bytes_ -= request->write_bytes;
   spare_body_ = std::move(request->body);
   spare_body_.clear();
   return request;
 }
 
 std::deque<Ticket> Stream::take_all() {
-  sent_ = backlog_bytes_ = 0;
+  sent_ = backlog_bytes_ = write_bytes_ = 0;
   open_ = false;
   for (const Ticket& request : requests_) request->after.clear();
   return std::exchange(requests_, {});

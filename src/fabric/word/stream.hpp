@@ -34,6 +34,7 @@ struct Request {
   bool numbered = false;
   std::uint64_t number = 0;
   std::size_t read_bytes = 0;
+  std::size_t write_bytes = 0;  // Of the body.
   std::uint64_t discarded_bytes = 0;
   std::vector<Ticket> after;  // It may leave only once these have succeeded.
   Time sent;
@@ -79,6 +80,7 @@ class Stream {
   Ticket newest_write() const;
   // What the unanswered requests weigh, on the way out and back.
   std::size_t backlog_bytes() const { return backlog_bytes_; }
+  std::size_t unanswered_write_bytes() const { return write_bytes_; }
 
  private:
   std::deque<Ticket> requests_;
@@ -86,7 +88,7 @@ class Stream {
   bool open_ = false;  // The newest request is a run that may still grow.
   AccessWriter writer_;
   std::uint64_t numbered_ = 0, settled_ = 0;
-  std::size_t backlog_bytes_ = 0;
+  std::size_t backlog_bytes_ = 0, write_bytes_ = 0;
   Bytes head_, spare_body_;
 };
 

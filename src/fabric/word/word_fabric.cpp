@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fabric/lines.hpp"
+#include "fabric/silence_limit.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::detail::word {
@@ -45,13 +46,14 @@ void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
 }  // namespace
 
 WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach,
-                       const std::atomic<Life>* revoked)
+                       const std::atomic<Life>* revoked, std::function<void()> with_heartbeats)
     : remote_(remote),
       platform_(remote.platform()),
       maker_(platform_),
       spec_(spec),
       attach_(attach),
-      revoked_(revoked) {
+      revoked_(revoked),
+      with_heartbeats_(std::move(with_heartbeats)) {
   for (std::uint32_t index = 0; index < 2 * spec.stripes; ++index) {
     Attach own = attach;
     own.stripe = index % spec.stripes;
@@ -193,12 +195,11 @@ void WordFabric::expedite() {
 
 bool WordFabric::heartbeat_unanswered() const {
   return std::any_of(links_.begin() + spec_.stripes, links_.end(),
-                     [](const auto& link) { return link->silence() > 0ns; });
+                     [](const auto& link) { return link->waiting_for() > 0ns; });
 }
 
 std::string WordFabric::trouble() const {
-  const auto silent = [&](const auto& link) { return link->silence() >= remote_.patience(); };
-  const auto found = std::ranges::find_if(links_, silent);
+  const auto found = std::ranges::find_if(links_, [](const auto& link) { return link->silent(); });
   return found == links_.end() ? "" : (*found)->trouble();
 }
 
@@ -257,11 +258,11 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
   Accesses& mine = accesses();
   check(mine, address, size);
   if (size > 0) mine.fetched.forget(address, size);
-  const std::size_t allowed = backlog_allowed(size, remote_.shortest_write());
   for (std::uint64_t done = 0; done < size;) {
     const std::uint32_t stripe = stripe_of(address + done);
     Link& link = link_of(mine, stripe);
-    if (!await_room(mine, stripe, allowed) && link.backlog_bytes() > kMaxBacklogBytes) {
+    const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest_write());
+    if (!await_room(mine, stripe, allowed) && link.unanswered_write_bytes() > kMaxBacklogBytes) {
       platform_.mark("word.write_given_up", attach_.seat);
       end({Errc::unavailable, "a write was given up, because " + link.trouble()});
       check(mine);
@@ -284,11 +285,11 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
 
 // Queues reads of the range's words, or of its start. False if it timed out.
 bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
-  const std::size_t allowed = backlog_allowed(size, remote_.shortest_round_trip());
   const Address end =
       (address + std::min(size, kMaxPrefetchBytes) + kWordBytes - 1) / kWordBytes * kWordBytes;
   for (address -= address % kWordBytes; address < end;) {
     const std::uint32_t stripe = stripe_of(address);
+    const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest());
     if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, allowed)) return false;
     // Pieces end at lines, or each would have the last words of the one before forgotten.
     const std::uint64_t piece = piece_size(address, end - address, kPieceBytes - address % kLineBytes);
@@ -351,16 +352,17 @@ void WordFabric::start_trip(Accesses& mine) {
   if (std::exchange(mine.owes_trip, false)) ++this_caller(platform_).round_trips;
   for_each(mine.unsent, [&](std::uint32_t stripe) { link_of(mine, stripe).send(); });
   mine.unsent = 0;
+  if (!mine.urgent) return;
   // Heartbeats also send the writes of a caller that went idle without waiting for them.
-  for (std::uint32_t stripe = 0; mine.urgent && stripe < spec_.stripes; ++stripe)
-    links_[stripe]->send_stray_writes();
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) links_[stripe]->send_stray_writes();
+  if (with_heartbeats_) with_heartbeats_();
 }
 
 bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run) {
   Link& link = link_of(mine, stripe);
   if (const Time deadline = this_caller(platform_).deadline; deadline == kNever) {
     await_without_deadline(mine, link, run);
-  } else if (!link.wait(run, deadline)) {
+  } else if (!link.wait(run, deadline, SilenceLimit::past(platform_, deadline))) {
     return false;
   }
   if (run.error) check(mine);
@@ -374,7 +376,7 @@ void WordFabric::await_without_deadline(Accesses& mine, Link& link, const Reques
   while (!link.wait(run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
     const bool interrupted = interruption != nullptr && interruption->happened();
     if (peer && !interrupted) continue;
-    if (link.silence() < (interrupted ? kSilenceAfterInterrupt : kReachTimeout)) {
+    if (!link.silent(interrupted ? kSilenceAfterInterrupt : kReachTimeout)) {
       platform_.sleep_until(platform_.now() + kPollPause);  // An interrupted wait returns at once.
       continue;
     }
@@ -391,7 +393,7 @@ void WordFabric::time_out(Accesses& mine) {
   mine.owes_timeout = false;
   const Link* slowest = &link_of(mine, mine.last_stripe);
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    if (link_of(mine, stripe).silence() > slowest->silence()) slowest = &link_of(mine, stripe);
+    if (link_of(mine, stripe).waiting_for() > slowest->waiting_for()) slowest = &link_of(mine, stripe);
   }
   platform_.mark("word.timeout", attach_.seat);
   fail(Errc::timeout, slowest->trouble());

@@ -15,7 +15,9 @@ namespace fablock::detail::word {
 class WordFabric final : public Fabric {
  public:
   // `revoked` is the newest life of the seat that the pool knows to be revoked. It is null without a seat.
-  WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach, const std::atomic<Life>* revoked);
+  // `with_heartbeats` is called whenever one leaves, and must not wait.
+  WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach, const std::atomic<Life>* revoked,
+             std::function<void()> with_heartbeats = {});
   ~WordFabric() override;
 
   void load(Address address, std::span<std::byte> into) override;
@@ -63,6 +65,7 @@ class WordFabric final : public Fabric {
   const PoolSpec spec_;
   const Attach attach_;
   const std::atomic<Life>* const revoked_;
+  const std::function<void()> with_heartbeats_;
   const std::shared_ptr<const void> token_ = std::make_shared<bool>();  // Callers know this fabric by it.
 
   std::mutex mutex_;

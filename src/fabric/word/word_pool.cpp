@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+constexpr Duration kInquireEvery = 500ms;
 
 Attach attach_as(Role role) {
   Attach attach;
@@ -66,7 +67,8 @@ std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   Attach attach = attach_as(Role::peer);
   attach.seat = seat;
   attach.life = life;
-  return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat]);
+  return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat],
+                                      [this, seat] { take_up_revocation(seat); });
 }
 
 std::unique_ptr<Fabric> WordPool::observe() {
@@ -115,7 +117,7 @@ void WordPool::revoke(Seat seat, Revocation revocation) {
 }
 
 void WordPool::await_revocation(Seat seat, Duration wait) {
-  for (const auto& link : links_) wait = link->silence() > wait ? 0ns : wait;
+  for (const auto& link : links_) wait = link->waiting_for() > wait ? 0ns : wait;
   const Time until = platform_.now() + wait;
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     std::unique_lock lock(mutex_);
@@ -162,6 +164,32 @@ void WordPool::continue_revoking(Seat seat, const Revocation& revocation) {
                                       [this, seat, life = revocation.life](const Request& request) {
                                         if (!request.error) raise_to(revoked_[seat], life);
                                       });
+}
+
+// A stripe that refuses, or is out, must not cost the seat its life on the others.
+void WordPool::take_up_revocation(Seat seat) {
+  if (spec_.stripes > 1) std::ignore = attempt([&] { start_revoking(seat, inquire(seat)); });
+}
+
+// The newest revocation in the answers that have come, if it is time to ask again. It waits for none.
+Revocation WordPool::inquire(Seat seat) {
+  const Time now = platform_.now();
+  const std::lock_guard lock(mutex_);
+  Inquiry& inquiry = inquiries_[seat];
+  if (now < inquiry.next) return {};
+  inquiry.next = now + kInquireEvery;
+  inquiry.asked.resize(spec_.stripes - 1);
+  Revocation newest;
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+    Ticket& asked = inquiry.asked[stripe - 1];
+    if (pending(asked)) continue;
+    const Ticket last =
+        std::exchange(asked, links_[stripe]->call(message(Verb::read_revocations, seat, Seat{1})));
+    if (!last || last->error) continue;
+    const Revocation found = Reader(last->answer()).take<Ended>().revocation();
+    if (found.life > newest.life) newest = found;
+  }
+  return newest;
 }
 
 void WordPool::read_revocations(Seat first, std::span<Revocation> into) {

@@ -1,7 +1,9 @@
 // The control plane of a region behind word servers.
 //
 // A revocation goes to stripe 0 only after every other stripe has applied it. So stripe 0 alone knows which
-// are complete, and reading them costs one round trip whatever the other servers are doing.
+// are complete, and reading them costs one round trip whatever the other servers are doing. A revoker may
+// stop halfway, so each peer asks the other stripes about its own seat now and then, and finishes what it
+// finds.
 #pragma once
 
 #include <map>
@@ -42,6 +44,11 @@ class WordPool : public Pool {
     std::vector<Ticket> asked;  // For each stripe. Stripe 0's is null until the others have answered.
   };
 
+  struct Inquiry {
+    Time next = Time::min();
+    std::vector<Ticket> asked;  // For each stripe but 0.
+  };
+
   // Each stripe's answer to a request.
   std::vector<Ticket> ask_all(const Bytes& request);
   Ticket ask(std::uint32_t stripe, Bytes request);
@@ -50,6 +57,8 @@ class WordPool : public Pool {
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);
+  void take_up_revocation(Seat seat);
+  Revocation inquire(Seat seat);
 
   Platform& platform_;
   Remote remote_;
@@ -58,6 +67,7 @@ class WordPool : public Pool {
   std::vector<std::atomic<Life>> revoked_;
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;
+  std::map<Seat, Inquiry> inquiries_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

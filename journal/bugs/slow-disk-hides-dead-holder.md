@@ -1,0 +1,17 @@
+# slow-disk-hides-dead-holder
+
+State: fixed.
+
+Found by a model that tested the clients.
+
+**How it showed.** With the server's disk at 600 ms a write, a holder that was killed on the survivor's own host was never revoked, though the
+survivor appended all the while.
+
+**Cause.** Every beat timed out, and a beat that times out looks at no other peer.
+
+**Fix.** A beat waits for a server that is working. See [Slow servers and silent ones](../patience.md). The reported scene now frees the lock in 12 s,
+which is about twenty such writes.
+
+**Test.** `SlowDisk.SlowDiskHidesDeadHolder`. The old code fails it at 600 ms and at 2 s.
+
+**Cost.** Closing a table behind a stalled disk can take up to a second longer for each step.

@@ -1,0 +1,56 @@
+// How long a server has kept a link waiting, as the link's task has seen it. Time in which that task did not
+// run counts for nothing, since the process may have been paused with the answer in its socket, or with the
+// request unsent. Not thread-safe.
+#pragma once
+
+#include <algorithm>
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail::word {
+
+// A server that owes an answer and has said nothing for this long may be gone.
+inline constexpr Duration kSuspectAfter = std::chrono::milliseconds(100);
+
+class Lull {
+ public:
+  void restart(Time now) {
+    unanswered_ = {};
+    restart_quiet(now);
+  }
+  void answered(Time now) {
+    look(now, true);
+    restart(now);
+  }
+  // A request has left on an idle connection.
+  void restart_quiet(Time now) {
+    quiet_ = {};
+    looked_at_ = now;
+  }
+
+  // The task has taken all that had arrived by `now`.
+  void look(Time now, bool heard) {
+    const bool overslept = now > next_look() + kLongestDelay;
+    const Duration seen = overslept ? kLookEvery : std::max(now - looked_at_, Duration::zero());
+    looked_at_ = std::max(looked_at_, now);
+    watched_ += seen;
+    unanswered_ += seen;
+    quiet_ = heard ? Duration::zero() : quiet_ + seen;
+  }
+  Time next_look() const { return looked_at_ + std::max(kSuspectAfter - quiet_, kLookEvery); }
+
+  // With no byte from the server. One that waits for its disk keeps saying so.
+  Duration quiet() const { return quiet_; }
+  Duration unanswered() const { return unanswered_; }
+  // All the lulls so far.
+  Duration watched() const { return watched_; }
+
+ private:
+  static constexpr Duration kLookEvery = std::chrono::milliseconds(10);
+  static constexpr Duration kLongestDelay = std::chrono::milliseconds(50);
+
+  Time looked_at_{};
+  Duration quiet_{}, unanswered_{}, watched_{};
+};
+
+}  // namespace fablock::detail::word
