@@ -7,6 +7,7 @@
 #include "fabric/lines.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/interruption.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock {
 
@@ -61,7 +62,7 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
   return {.size = size, .may_stay = true, .copy = copy};
 }
 
-void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline) {
+void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, Doubt& doubt) {
   const DomainEntry& entry = holding.entry();
 
   if (size <= entry.extent.size) return owner.ring.fabric.complete();
@@ -74,16 +75,22 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
     ++owner.memory.drafts;  // A draft lies past the tail, and is left behind.
     holding.warn_of_growth();
     copy(grown);
+    member.fabric.complete();
+    doubt.begin();
   };
-  with_catalogue(holding.tenure().locks, deadline, [&](Hold& catalogue) {
+  Result<> grown;
+  const auto grow = [&](Hold& catalogue) {
     std::optional<Interruption> held_off;
     if (Interruption::current() != nullptr) held_off.emplace([] { return false; });
-    const Result<> grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
+    grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
     // A life that cannot tell where its domain is must not go on holding it.
     member.or_end([&] { holding.find_extent(); });
     if (grown.is(Errc::no_space)) std::ignore = attempt([&] { make_catalogue_whole(member, catalogue); });
-    grown.value();
-  });
+  };
+  const Result<> ended = attempt([&] { with_catalogue(holding.tenure().locks, deadline, grow); });
+  // A server's refusal ends the life, but a caller that heard only that would try again.
+  if (!grown.is(Errc::no_space)) ended.value();
+  grown.value();
 }
 
 }  // namespace
@@ -91,17 +98,20 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
 Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
   const Time until = deadline.from(holding_->peer().platform().now());
-  return as_owner(
-      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until); }, until);
+  Doubt doubt;
+  return doubt.judge(as_owner(
+      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until));
 }
 
 Result<> Domain::grow(std::uint64_t size, Deadline deadline) const {
-  return with_all_locked(std::array{Column(*this)}, deadline, [&](std::span<Guard> guards, Time until) {
-    Holding& holding = holding_of(guards.front());
-    Owner owner(holding);
-    owner.repair(until);
-    grow_held(holding, owner, size, until);
-  });
+  Doubt doubt;
+  return doubt.judge(
+      with_all_locked(std::array{Column(*this)}, deadline, [&](std::span<Guard> guards, Time until) {
+        Holding& holding = holding_of(guards.front());
+        Owner owner(holding);
+        owner.repair(until);
+        grow_held(holding, owner, size, until, doubt);
+      }));
 }
 
 }  // namespace fablock

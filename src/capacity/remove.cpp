@@ -9,6 +9,7 @@
 #include "column/owner.hpp"
 #include "column/promise.hpp"
 #include "packed/upkeep.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock {
 
@@ -124,9 +125,12 @@ void delete_held(Peer& peer, std::span<Doomed> doomed, Time deadline) {
     std::vector<Deletion> deletions(doomed.size());
     side_by_side(*tenure.member, doomed.size(), [&](std::size_t i) { deletions[i] = doomed[i].prepare(); });
     const Result<> done = attempt([&] { tenure.catalogue.remove(deletions, deadline); });
-    side_by_side(*tenure.member, doomed.size(),
-                 [&](std::size_t i) { doomed[i].release(deletions[i], bool(done)); });
-    done.value();
+    const Result<> released = attempt([&] {
+      side_by_side(*tenure.member, doomed.size(),
+                   [&](std::size_t i) { doomed[i].release(deletions[i], bool(done)); });
+    });
+    if (const Result<>& worst = released ? done : released; !worst)
+      throw std::ranges::any_of(deletions, &Deletion::begun) ? in_doubt(worst.error()) : worst.error();
     for (const Deletion& deletion : deletions) {
       if (deletion.refusal) throw Error(*deletion.refusal);
     }

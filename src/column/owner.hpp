@@ -67,8 +67,7 @@ class Owner {
 
   // Fails unless the column could be truncated at that position.
   bool has_rows_before(Position position);
-  void truncate(Position head);
-  // The same for a position that has been checked. It also finishes an erasure that was cut short.
+  // Truncates at a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
   // Only moves the head, and gives the rest. That must wait until the record is out of Phase::redo.
   Eraser drop(Position head);

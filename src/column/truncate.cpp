@@ -3,6 +3,7 @@
 #include "column/erasure.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock {
 namespace detail {
@@ -20,13 +21,6 @@ bool Owner::has_rows_before(Position position) {
   ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
   fail(Errc::invalid_argument, "no row starts at position ", position, " of the column '", ring.entry.name,
        "'");
-}
-
-void Owner::truncate(Position head) {
-  require_no_dataset(ring.entry);
-  require_no_plain_data();
-  if (head == tail() || has_rows_before(head)) drop_and_erase(head);
-  ring.fabric.complete();  // Only this tells whether the writes have landed.
 }
 
 void Owner::drop_and_erase(Position head) {
@@ -84,7 +78,8 @@ using namespace detail;
 
 namespace {
 
-void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline) {
+void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline,
+                     Doubt& doubt) {
   std::vector<Holding*> affected;
   std::vector<DomainEntry> columns;
   std::vector<Position> heads;
@@ -101,16 +96,28 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
     Tenure& tenure = affected.front()->tenure();
     with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
       make_catalogue_whole(*tenure.member, catalogue);
+      doubt.begin();
       truncate_together(tenure.member->fabric, tenure.member->layout, columns, heads);
     });
   }
+  if (!affected.empty()) doubt.begin();
   for (std::size_t i = 0; i < affected.size(); ++i) Owner(*affected[i]).drop_and_erase(heads[i]);
 }
 
 // With no position it drops every row.
 Result<> truncate_held(Guard& guard, std::optional<Position> position) {
   if (Result<> allowed = attempt([&] { require_no_revoked_guard({&guard, 1}); }); !allowed) return allowed;
-  return as_owner(guard, [&](Owner& owner) { owner.truncate(position.value_or(owner.tail())); });
+  Doubt doubt;
+  return doubt.judge(as_owner(guard, [&](Owner& owner) {
+    require_no_dataset(owner.ring.entry);
+    owner.require_no_plain_data();
+    const Position head = position.value_or(owner.tail());
+    if (head == owner.tail() || owner.has_rows_before(head)) {
+      doubt.begin();
+      owner.drop_and_erase(head);
+    }
+    owner.ring.fabric.complete();  // Only this tells whether the writes have landed.
+  }));
 }
 
 }  // namespace
@@ -125,9 +132,10 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
     return Error(Errc::invalid_argument,
                  text("there are ", positions.size(), " positions for ", columns.size(), " columns"));
   }
-  return with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
-    truncate_locked(guards, positions, until);
-  });
+  Doubt doubt;
+  return doubt.judge(with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+    truncate_locked(guards, positions, until, doubt);
+  }));
 }
 
 }  // namespace fablock

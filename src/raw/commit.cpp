@@ -33,7 +33,7 @@ class Commit {
       require_sound_guards();
       as_guard_call(*shares_.front().guard, [&](Holding& holding) {
         plan();
-        if (!parties_.empty()) write();
+        if (!parties_.empty()) only_truncates() ? truncate() : write();
         holding.fabric().complete();
       }).value();
     });
@@ -46,6 +46,11 @@ class Commit {
  private:
   Party& decider() { return parties_.back(); }
   std::span<Party> followers() { return std::span(parties_).first(parties_.size() - 1); }
+
+  // One write of the head decides that, so it needs no redo, for which a full disk would have no page.
+  bool only_truncates() const {
+    return parties_.size() == 1 && parties_.front().share->head && parties_.front().share->rows.empty();
+  }
 
   void require_sound_guards() const {
     if (shares_.size() > kMaxColumnsPerRow)
@@ -76,7 +81,7 @@ class Commit {
       receipt_.dirty |= party.holding->hold().grant().dirty;
       if (admit(party)) parties_.push_back(std::move(party));
     }
-    if (parties_.empty()) return;
+    if (parties_.empty() || only_truncates()) return;
     choose_decider();
     for (Party& party : parties_) {
       if (!party.share->rows.empty()) columns_.push_back(&party);
@@ -160,6 +165,13 @@ class Commit {
       fail(Errc::out_of_range, "the transaction needs ", party.redo.size(),
            " bytes of the redo area of domain '", party.entry().name, "', which has ", area.size);
     }
+  }
+
+  void truncate() {
+    in_doubt_ = true;
+    note_first_row();
+    receipt_.outcome = Outcome::unknown;
+    decider().owner().drop_and_erase(decider().redo.bounds.head);
   }
 
   void write() {

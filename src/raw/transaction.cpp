@@ -2,6 +2,7 @@
 #include "column/redo.hpp"
 #include "fablock/raw.hpp"
 #include "raw/commit.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock {
 
@@ -46,6 +47,7 @@ Receipt Transaction::commit() {
 Result<> Guard::write_all(std::span<const Write> writes) {
   Share share{this, {writes.begin(), writes.end()}};
   const Receipt receipt = commit_shares({&share, 1});
+  if (receipt.outcome == Outcome::unknown) return in_doubt(*receipt.error);
   return receipt ? Result<>() : *receipt.error;
 }
 

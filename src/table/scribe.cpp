@@ -45,8 +45,16 @@ void Scribe::run() {
   } while (!stopping_);
 }
 
+// A word server whose disk is full ends the attachment that it refuses, and counts are not worth a life.
 void Scribe::write() {
-  Fabric& fabric = member_.fabric;
+  if (!member_.pool.costs().network) return write_through(member_.fabric);
+  if (!own_attachment_) own_attachment_ = member_.pool.attach(member_.seat, member_.life);
+  const Result<> written = attempt([&] { write_through(*own_attachment_); });
+  if (!written && !written.is(Errc::timeout)) own_attachment_.reset();
+  written.value();
+}
+
+void Scribe::write_through(Fabric& fabric) {
   const ScopedDeadline bounded(fabric, member_.platform.now() + patience::kDeparture);
   if (place_ == 0) place_ = find_seat_counts(fabric, member_.layout);
   if (place_ == 0) return;

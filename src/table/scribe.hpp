@@ -22,6 +22,7 @@ class Scribe {
  private:
   void run();
   void write();
+  void write_through(Fabric& fabric);
 
   Member& member_;
   const Tally& tally_;
@@ -33,6 +34,7 @@ class Scribe {
   std::optional<Revocation> predecessor_;  // It is set before the other thread starts.
 
   Address place_ = 0;
+  std::unique_ptr<Fabric> own_attachment_;
   Signal news_{member_.platform};
   std::atomic<bool> stopping_{false};
   std::unique_ptr<Activity> thread_;

@@ -1,0 +1,26 @@
+// The errors of calls that change something and give no receipt. Only Errc::revoked and Errc::unavailable may
+// come from a change that has landed, or still may. A full disk does not show that it has not: it may have
+// refused a later step, or another thread's write that travelled with it.
+#pragma once
+
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+
+// For whatever cuts a change short once it may have passed its commit.
+inline Error in_doubt(const Error& cause) {
+  if (cause.code() == Errc::revoked || cause.code() == Errc::unavailable) return cause;
+  return {Errc::unavailable, text("the call may have taken effect, but was cut short: ", cause.what())};
+}
+
+// Notes whether a call has got that far.
+class Doubt {
+ public:
+  void begin() { begun_ = true; }
+  Result<> judge(Result<> done) const { return begun_ && !done ? in_doubt(done.error()) : done; }
+
+ private:
+  bool begun_ = false;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,93 @@
+// A word server whose disk is nearly full, in the simulator.
+#include <gtest/gtest-spi.h>
+
+#include "fablock/raw.hpp"
+#include "tests/leader/two_stripes.hpp"
+
+namespace fablock::test {
+namespace {
+
+class FullServer : public TwoStripes {
+ protected:
+  void nearly_fill(std::uint32_t stripe) {
+    world.run_for(5s);
+    detail::server::MemoryDisk& disk = server(stripe).disk();
+    disk.set_capacity(disk.stored_bytes() + (2 << 20));
+    world.run_for(5s);
+  }
+
+  // The change reaches the far stripe, and before its answer is back the other refuses a write of this life.
+  Result<> beside_a_refusal(const std::function<Result<>()>& change, detail::Duration landed_after) {
+    Guard refused = near.lock().value();
+    nearly_fill(0);
+    move_stripe_away(200ms);
+    auto call = process.async(change);
+    world.run_for(landed_after);
+    EXPECT_FALSE(refused.write(0, bytes("a new page")));
+    return call.get();
+  }
+};
+
+TEST_F(FullServer, RefusedWriteAllLands) {
+  Guard guard = far.lock().value();
+  const auto write = [&](std::string_view text) {
+    return guard.write_all(std::array{Write{0, bytes(text)}});
+  };
+  write("old").value();
+  const Result<> written = beside_a_refusal([&] { return write("new"); }, 150ms);
+  std::array<std::byte, 3> found{};
+  rival_locks(far)->read(0, found).value();
+  ASSERT_THAT(found, testing::ElementsAreArray(bytes("new")));
+  EXPECT_TRUE(written.is(Errc::unavailable));
+}
+
+TEST_F(FullServer, ATruncationThatHasLandedIsNotCalledRefused) {
+  Column(far).append(bytes("row")).value();
+  Guard guard = far.lock().value();
+  const Result<> truncated = beside_a_refusal([&] { return truncate(guard); }, 350ms);
+  ASSERT_THAT(rows_unlocked(Column(rival.find("far").value())), testing::IsEmpty());
+  EXPECT_TRUE(truncated.is(Errc::unavailable));
+}
+
+TEST_F(FullServer, FullServerCountsKillEveryLife) {
+  const Guard in_the_way = rival_locks(far).value();
+  nearly_fill(0);
+  ASSERT_TRUE(far.lock(50ms).is(Errc::timeout));
+  world.run_for(2s);
+  EXPECT_TRUE(keeps_its_life());
+}
+
+TEST_F(FullServer, FullServerGrowNeverEnds) {
+  Column(farther).append(bytes("row")).value();
+  table.domains(std::array<std::string, 2>{"next", "in-the-way"}, kPage).value();
+  nearly_fill(1);
+  EXPECT_TRUE(farther.grow(1 << 20).is(Errc::no_space));
+  EXPECT_EQ(rival.find("farther")->size(), kPage);
+}
+
+TEST_F(FullServer, FullDiskBlocksTransactionTruncate) {
+  Column(far).append(bytes("row")).value();
+  nearly_fill(1);
+  Guard guard = far.lock().value();
+  EXPECT_TRUE(Transaction().truncate(guard, bounds(guard)->tail).commit());
+  EXPECT_THAT(rows_unlocked(Column(rival.find("far").value())), testing::IsEmpty());
+}
+
+TEST_F(FullServer, FullDiskBlocksATransactionThatTruncatesSeveralColumns) {
+  append_all(std::array{Column(far), Column(farther)}, bytes("row")).value();
+  nearly_fill(1);
+  std::vector<Guard> guards = lock_all(std::array{far, farther}).value();
+  Transaction both;
+  for (Guard& guard : guards) both.truncate(guard, bounds(guard)->tail);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(both.commit()), "both.commit()");
+}
+
+TEST_F(FullServer, RefusedWriteEndsServedLife) {
+  nearly_fill(0);
+  ASSERT_TRUE(near.lock()->write(0, bytes("a new page")).is(Errc::no_space));
+  world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_its_life()), "keeps_its_life()");
+}
+
+}  // namespace
+}  // namespace fablock::test
