@@ -9,6 +9,13 @@ namespace {
 
 using Stage = ColumnQueue::Stage;
 
+// A full disk says nothing of a commit that is in doubt, so the question is asked again.
+auto locate_despite_full_disk(const Domain& column, const Token& token, Time deadline) {
+  auto position = locate_in(column, token, deadline);
+  if (position.is(Errc::no_space)) fail(Errc::unavailable, position.error().what());
+  return position.value();
+}
+
 }  // namespace
 
 template <class Body>
@@ -70,7 +77,7 @@ void Submitter::settle_returned(ColumnQueue& column) {
     platform_.mark("submit.settles", column.entry().index);
     const Token token = *returned.doubt;
     const auto position = through_lives([&](const auto&) {
-      return locate_in(Access::domain(column.open), token, resolve(kCloseTimeout)).value();
+      return locate_despite_full_disk(Access::domain(column.open), token, resolve(kCloseTimeout));
     });
     Lock lock(backlog);
     returned.doubt.reset();
@@ -138,7 +145,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
         return Access::open(domain)->entry().index;
       });
-      receipt.outcome = locate_in(*column, receipt.token, resolve(kCloseTimeout)).value()
+      receipt.outcome = locate_despite_full_disk(*column, receipt.token, resolve(kCloseTimeout))
                             ? Outcome::committed
                             : Outcome::not_committed;
       if (receipt) return receipt.error.reset();
