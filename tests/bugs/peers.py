@@ -4,7 +4,7 @@ import sys
 import textwrap
 import time
 
-from scene import PATIENCE
+from scene import PATIENCE, eventually
 
 STUCK = 5  # Seconds that an open bug's test waits for what should happen at once.
 CONTAINER = "unshare", "--pid", "--fork", "--kill-child", "--mount-proc"
@@ -69,3 +69,14 @@ def outcomes(peers, seconds=PATIENCE):
     """Of what they all began."""
     deadline = time.monotonic() + seconds
     return [peer.outcome(max(0, deadline - time.monotonic())) for peer in peers]
+
+
+def pause_in_a_creation(creator, prober):
+    def holds_the_catalogue():
+        creator.process.pause()
+        if prober.attempt("table.domain('probe', 4096, 0.3); table.remove('probe', 0.3)") == "Timeout":
+            return True
+        creator.process.resume()
+
+    creator.begin("while True: table.domain('passing', 4096); table.remove('passing')")
+    eventually(holds_the_catalogue)

@@ -2,7 +2,7 @@
 import time
 
 from known import known_bug, promised
-from peers import STUCK, Peer
+from peers import STUCK, Peer, pause_in_a_creation
 from scene import eventually
 
 
@@ -40,17 +40,6 @@ def test_killed_peeker_dirties_domain(scene):
     reader.expect("reading")
     reader.end()
     promised(not writer.holding("index").run("guard.dirty"), "the reader's death left the domain dirty")
-
-
-def pause_in_a_creation(creator, prober):
-    def holds_the_catalogue():
-        creator.process.pause()
-        if prober.attempt("table.domain('probe', 4096, 0.3); table.remove('probe', 0.3)") == "Timeout":
-            return True
-        creator.process.resume()
-
-    creator.begin("while True: table.domain('passing', 4096); table.remove('passing')")
-    eventually(holds_the_catalogue)
 
 
 @known_bug(steady=False)

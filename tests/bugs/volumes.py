@@ -75,11 +75,11 @@ class Volume:
         os.close(folder)
 
 
-def small_disk(scene, size):
-    """Mounts a tmpfs on the scene's folder `disk`, for this process and its children alone."""
+def small_disk(scene, size, name="disk"):
+    """Mounts a tmpfs on the scene's folder of that name, for this process and its children alone."""
     assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
     run("mount", "--make-rprivate", "/")
-    disk = scene.folder / "disk"
+    disk = scene.folder / name
     disk.mkdir()
     run("mount", "-t", "tmpfs", "-o", f"size={size}", "disk", disk)
     scene.callback(run, "umount", "--lazy", disk)

@@ -1,0 +1,125 @@
+"""A full disk fails the writes that need room, and nothing else."""
+import signal
+import subprocess
+import time
+
+import pytest
+
+from known import known_bug, needs_namespaces, needs_program, promised
+from peers import STUCK, Peer, outcomes
+from scene import within
+from volumes import fill, needs_volumes, run, small_disk
+
+pytestmark = needs_namespaces
+
+
+@known_bug(steady=False)
+def test_full_disk_ends_serving_leader(scene):
+    """Peers that fill the disk with one column's rows keep their other locks."""
+    small_disk(scene, "24M")
+    region = scene.region(name="disk/region", domains=8, size="4G")
+    leaders = [Peer(scene, region).holding(f"leader{number}") for number in range(4)]
+    for leader in leaders:
+        leader.run("events, refusals = table.column('events'), 0")
+    for leader in leaders:
+        leader.begin("""
+            while refusals < 5000:
+                try:
+                    events.append(bytes(400))
+                except fablock.errors.NoSpace:
+                    refusals += 1
+        """)
+    outcomes(leaders, 15)
+    for leader in leaders:
+        promised(leader.attempt("guard.check()", STUCK) != "Revoked", leader.value)
+
+
+@known_bug
+@pytest.mark.parametrize("command", ["cat", "rm"])
+def test_full_tmpfs_blocks_reads(scene, command):
+    """A column that has filled its tmpfs can be read, and removed to make room."""
+    small_disk(scene, "12M")
+    region = scene.region(name="disk/region", domains=16, peers=4, size="1G")
+    writer = Peer(scene, region)
+    writer.run("events = table.column('events')")
+    for size in 300_000, 1:
+        assert writer.attempt(f"while True: events.append(bytes({size}))") == "NoSpace"
+    writer.run("del events; table.close()")
+    status, said = scene.attempt(command, region, "events")
+    promised(status == 0, said[-200:])
+
+
+@known_bug(steady=False)
+def test_full_tmpfs_revokes_survivors(scene):
+    """An idle holder keeps its lock when a neighbour crashes."""
+    disk = small_disk(scene, "16M")
+    region = scene.region(name="disk/region", peers=64, domains=1024, size="4G")
+    survivor, neighbour = Peer(scene, region).holding("mine"), Peer(scene, region).holding("theirs")
+    ballast = fill(disk)
+    time.sleep(0.5)
+    neighbour.process.end()
+    time.sleep(2)
+    ballast.unlink()
+    promised(survivor.attempt("guard.unlock()") == "done", survivor.value)
+
+
+@known_bug(steady=False)
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_reader_sigbus_on_full_tmpfs(scene, fabric):
+    """A reader survives if its rows are dropped in the middle of a read, and others take their room."""
+    disk = small_disk(scene, "16M")
+    region = scene.region("--fabric", fabric, name="disk/region", domains=16, peers=4, size="1G")
+    writer = Peer(scene, region)
+    for _ in range(8):
+        writer.run("for _ in range(100): table.column('rows').append(bytes(60_000))")
+        reader = Peer(scene)
+        reader.run(f"rows = fablock.ColumnReader({region!r}, 'rows')")
+        reader.begin("while rows.read(): pass")
+        time.sleep(0.05)
+        reader.process.pause()
+        writer.run("fablock.truncate_all([table.column('rows')])")
+        ballast = fill(disk)
+        reader.process.resume()
+        reader.outcome(STUCK)
+        promised(reader.process.end() != -signal.SIGBUS, "the reader died of SIGBUS")
+        ballast.unlink()
+
+
+@known_bug(steady=False)
+@needs_volumes
+@needs_program("mkfs.btrfs")
+def test_full_btrfs_kills_idle_peers(scene):
+    """A program that only has a table open survives when another fills a copy-on-write disk."""
+    store = small_disk(scene, "200M")
+    image, disk = store / "image", store / "btrfs"
+    disk.mkdir()
+    run("truncate", "--size", "200M", image)
+    run("mkfs.btrfs", "-q", image)
+    if subprocess.run(["mount", "-o", "loop", image, disk], capture_output=True).returncode != 0:
+        pytest.skip("needs a kernel with btrfs")
+    idle = Peer(scene, scene.region(name="disk/btrfs/region", domains=8, peers=4, dead_after_ms=5000)).process
+
+    def dies_of_more_ballast():
+        for size in "1M", "4K":
+            subprocess.run(["dd", "if=/dev/zero", f"of={disk}/ballast", f"bs={size}", "oflag=append",
+                            "conv=notrunc"], capture_output=True)
+            subprocess.run(["sync", "--file-system", disk], capture_output=True)
+        return idle.poll() is not None
+
+    promised(not within(STUCK, dies_of_more_ballast), f"it ended with {idle.returncode}")
+
+
+@known_bug(steady=False)
+def test_stripes_overfill_shared_disk(scene):
+    """After stripes that share a disk have filled it, truncation makes room again."""
+    small_disk(scene, "96M")
+    region = scene.region("--stripes", 4, "--profile", "free", name="disk/region", domains=16, size="64G")
+    url = scene.spawn("serve", region, "--listen", "127.0.0.1:0", "--threads", 1).hear().split()[-1]
+    filler = Peer(scene, url)
+    filler.run("columns = [table.column(name) for name in 'abcd']")
+    filler.attempt("while True: [column.append(bytes(512 << 10), 3) for column in columns]")
+    filler.attempt("for _ in range(1500): [column.domain.lock(2).unlock() for column in columns]", 2 * STUCK)
+    for name in "abcd":
+        scene.attempt("truncate", "-w", 1, url, name, seconds=2)
+    append, row = ("append", "-w", 2, url, "a"), "x" * (4 << 20)
+    promised(within(STUCK, lambda: scene.attempt(*append, stdin=row, seconds=3)[0] == 0), "no row fits")

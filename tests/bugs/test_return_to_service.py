@@ -1,0 +1,113 @@
+"""A region's file goes back into service after a restart, an upgrade or a fault of its disk."""
+import os
+import signal
+import subprocess
+import uuid
+
+from files import copy, find_all, overwrite, peek
+from known import known_bug, needs_namespaces, promised
+from mirrors import unpack
+from scene import FABLOCK
+from servers import Server, url_of
+from volumes import BLOCK, Volume, needs_volumes, small_disk
+
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
+
+
+def faulty_reads(scene, **settings):
+    preloaded = dict(settings, LD_PRELOAD=scene.program("faulty_reads"))
+    return os.environ | {name: str(value) for name, value in preloaded.items()}
+
+
+@known_bug
+@needs_namespaces
+def test_restores_use_up_seats(scene):
+    """A restore that succeeds leaves a region that peers can join, however many came before it."""
+    small_disk(scene, "16M")
+    region = scene.region("--profile", "free", name="disk/region", domains=4, peers=2, size="4M")
+    for _ in range(1026):
+        subprocess.run([FABLOCK, "restore", region], check=True, capture_output=True)
+    ending = scene.attempt("append", region, "events", stdin="row")
+    promised(ending[0] == 0, ending)
+
+
+@known_bug
+@needs_volumes
+def test_clean_restart_refuses_region(scene):
+    """A region whose last peer has closed needs no restore after its machine restarts."""
+    volume = Volume(scene)
+    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    scene.fablock("append", region, "events", stdin="row")
+    volume.remount()
+    boot = scene.folder / "boot_id"
+    boot.write_text(f"{uuid.uuid4()}\n")
+    rebooted = "unshare", "--mount", "sh", "-c", f'mount --bind "$0" {BOOT_ID} && "$@"', boot
+    assert scene.start(*rebooted, "true").finish() == (0, "")
+    job = scene.start(*rebooted, FABLOCK, "run", region, "events", "--", "printenv", "FABLOCK_DIRTY")
+    ending = job.finish()
+    promised(ending == (0, "0\n"), ending)
+
+
+@known_bug
+def test_upgrade_refuses_torn_ledger(scene):
+    """Format 1 wrote two copies of its ledger in turn, so a power loss may have torn the spare one."""
+    unpack(scene, "format1.tar.xz")
+    files = [scene.folder / f"stripe{stripe}" for stripe in range(2)]
+
+    def revision(offset):
+        return int.from_bytes(peek(files[0], offset, 8), "little")
+
+    spare, newest = sorted([4 << 20, (4 << 20) + (32 << 10)], key=revision)
+    assert revision(spare) + 1 == revision(newest)
+    overwrite(files[0], spare, (revision(newest) + 1).to_bytes(8, "little") + peek(files[0], newest + 8, 504))
+    url = url_of(*(Server(scene, files[stripe], "--stripe", stripe, "--moved").start() for stripe in (0, 1)))
+    ending = scene.attempt("append", url, "a", stdin="5")
+    promised(ending[0] == 0, ending)
+    assert scene.fablock("cat", url, "a").split() == list("12345")
+
+
+@known_bug
+def test_bad_sector_blocks_start_and_restore(scene):
+    """An unreadable sector of a log that is no longer needed costs a restore at most."""
+    region = scene.region(domains=16, peers=4, size="64M")
+    server = Server(scene, region).start()
+    scene.fablock("append", server.url, "events", stdin="an intact row")
+    server.process.end(signal.SIGTERM)
+    _, *_, logged = find_all(region, b"an intact row")
+    failing = faulty_reads(scene, BAD_SECTOR_AT=logged - logged % BLOCK)
+    if not server.try_start(env=failing):
+        scene.attempt("restore", region, env=failing)
+        promised(server.try_start(env=failing), server.said())
+    if scene.attempt("cat", server.url, "events")[0] != 0:
+        scene.fablock("restore", server.url)
+    assert scene.fablock("cat", server.url, "events") == "an intact row"
+
+
+@known_bug
+def test_slow_scan_blocks_restore(scene):
+    """A restore waits for a server that takes some seconds to read its file."""
+    region = scene.region("--profile", "free", domains=2, peers=4, size="64M")
+    server = Server(scene, region).start()
+    scene.fablock("append", server.url, "events", stdin="x" * (8 << 20))
+    server.process.end(signal.SIGTERM)
+    copy(region, scene.folder / "copy")
+    os.rename(scene.folder / "copy", region)
+    server.start(env=faulty_reads(scene, READ_DELAY_US=3000))
+    ending = scene.attempt("restore", "--above", 100, server.url)
+    promised(ending[0] == 0, ending)
+
+
+@known_bug
+def test_cut_file_crashes_peers(scene):
+    """A program whose file is cut short, as `cp` over it does, gets an error and lives."""
+    region = scene.region()
+    program = scene.python("""
+        events = fablock.Table(sys.argv[1]).column("events")
+        os.truncate(sys.argv[1], 0)
+        try:
+            events.append(b"row", 2)
+        except fablock.Error:
+            print("told")
+    """, region)
+    ending = program.finish()
+    promised(ending == (0, "told\n"), ending)

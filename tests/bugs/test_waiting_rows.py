@@ -1,0 +1,144 @@
+"""Rows that wait for a column's lock, and what waits for them."""
+import time
+
+import pytest
+
+from known import known_bug, promised
+from links import Link
+from peers import STUCK, Peer, outcomes, pause_in_a_creation
+from servers import Server
+
+
+def with_columns(peer, names):
+    """Each column is in a variable of its name. Locks are ordered as the names are."""
+    for name in names:
+        peer.run(f"{name} = table.column({name!r})")
+    return peer
+
+
+@known_bug(steady=False)
+def test_append_passed_more_than_n_times(scene):
+    """An append that waits is passed no more often than there are peers."""
+    region = scene.region(peers=3)
+    for _ in range(2):
+        Peer(scene, region).begin("""
+            while True:
+                with table.lock('events') as guard:
+                    guard.append(str(time.monotonic()).encode())
+                    time.sleep(0.02)
+        """)
+    waiter = with_columns(Peer(scene, region), ["events"])
+    passes = []
+    for _ in range(20):
+        time.sleep(0.05)
+        waiter.run("start = events.bounds()[1]; stop = events.append(b'0').position")
+        announced = waiter.began + 0.01
+        passes.append(waiter.run(f"sum(float(row) > {announced} for row in events.read(start, stop=stop))"))
+    promised(max(passes) <= 3, passes)
+
+
+@known_bug(steady=False)
+def test_close_revokes_held_guard(scene):
+    """A guard outlives its table's close, even if a row for two columns is still waiting."""
+    region = scene.region()
+    leader = with_columns(Peer(scene, region), "ab").holding("leader")
+    Peer(scene, region).holding("b")
+    leader.run("fablock.submit_all([a, b], [b'1', b'2']); time.sleep(3)")
+    leader.run("import warnings; warnings.simplefilter('ignore'); table.close()")
+    promised(leader.attempt("guard.check()") == "done", leader.value)
+
+
+@known_bug
+def test_append_deadlocks_behind_joint_row(scene):
+    """A thread that holds one column can append to a free one, while another thread's row waits for both."""
+    peer = with_columns(Peer(scene, scene.region()), "ab")
+    peer.begin("""
+        with a.domain.lock():
+            submitter = threading.Thread(target=fablock.submit_all, args=([a, b], [b'1', b'2']))
+            submitter.start()
+            submitter.join()
+            b.append(b'audit')
+    """)
+    promised(peer.outcome(STUCK) != "hung", "the append and the row wait for each other")
+
+
+@known_bug(steady=False)
+def test_joint_rows_deadlock_two_peers(scene):
+    """Peers that take their locks in order do not deadlock through rows that they have only queued."""
+    region = scene.region()
+    peers = [with_columns(Peer(scene, region), "abcd") for _ in range(2)]
+    for peer, held, joint, free in zip(peers, "ac", ["b, c", "a, d"], "bd"):
+        peer.holding(held).run(f"joint, free = [{joint}], {free}")
+    for peer in peers:
+        peer.run("fablock.submit_all(joint, [b'1', b'2'])")
+    for peer in peers:
+        peer.begin("with guard: free.append(b'audit')")
+    promised("hung" not in outcomes(peers, STUCK), "each append waits for the other peer's lock")
+
+
+@known_bug
+@pytest.mark.parametrize("wait", ["table.flush()", "submission.wait()"])
+def test_flush_waits_for_own_lock(scene, wait):
+    """A wait for the lock of one's own `with` block is refused."""
+    peer = with_columns(Peer(scene, scene.region()), "a")
+    peer.begin(f"with table.lock('a'): submission = a.submit(b'row'); {wait}")
+    promised(peer.outcome(STUCK) != "hung", "the thread waits for itself")
+
+
+@known_bug(steady=False)
+def test_submit_waits_for_catalogue(scene):
+    """A submit waits for no other peer, even if the column's last writer died in `append_all`."""
+    region = scene.region(domains=80, size="4G")
+    opening = "columns = [table.column(f'c{n}') for n in range(64)]"
+    submitter = Peer(scene, region)
+    submitter.run(opening)
+    pause_in_a_creation(Peer(scene, region), submitter)
+    for _ in range(15):
+        writer = Peer(scene, region)
+        writer.run(opening)
+        writer.begin("while True: fablock.append_all(columns, [b'row'] * 64)")
+        time.sleep(0.05)
+        writer.process.end()
+        scene.attempt("revoke", region, "--pid", writer.process.pid)
+        time.sleep(0.25)
+        submitter.begin("for column in columns: column.submit(b'mine', 0.1); time.sleep(0.001)")
+        promised(submitter.outcome(STUCK) != "hung", "the submit waits for the paused creator")
+        if submitter.attempt("fablock.bounds_all(columns, 1)") == "Timeout":
+            break  # The repair waits, but it has held up no submit.
+
+
+@known_bug(steady=False)
+def test_memory_shortage_keeps_lock(scene):
+    """An append that runs out of memory gives its lock back."""
+    region = scene.region(domains=16, size="16G")
+    other = Peer(scene, region)
+    other.run("table.dataset('source', {'blob': 'binary'}).append((bytes(64 << 20),))")
+    for spare in 80, 110:
+        worker = Peer(scene, region)
+        worker.run(f"""
+            import contextlib, re, resource
+            events, batch = table.dataset('events', dict(blob='binary')), table.dataset('source').snapshot()
+            events.submit((b'first',)).wait()
+            used = int(re.search(r'VmData:\\s*(\\d+)', open('/proc/self/status').read())[1]) << 10
+            usual = resource.getrlimit(resource.RLIMIT_DATA)
+            resource.setrlimit(resource.RLIMIT_DATA, (used + ({spare} << 20), usual[1]))
+            with contextlib.suppress(MemoryError, fablock.Error):
+                events.append(batch)
+            resource.setrlimit(resource.RLIMIT_DATA, usual)
+        """)
+        promised(other.can_lock("events"), other.value)
+        worker.process.end()
+
+
+@known_bug(steady=False)
+def test_idle_column_refuses_tries(scene):
+    """Once every append has returned, a try gets the column."""
+    url = Link(scene, Server(scene, scene.region(), "--memory").start(), round_trip=0.008).url
+    trier, *writers = (with_columns(Peer(scene, url), ["events"]) for _ in range(3))
+    for _ in range(4):
+        for writer in writers:
+            writer.begin("for _ in range(30): events.append(b'row')")
+        assert outcomes(writers) == ["done", "done"]
+        time.sleep(0.15)
+        tries = (trier.attempt("events.domain.try_lock().unlock()") for _ in range(2))
+        promised("done" in tries, trier.value)
