@@ -68,9 +68,9 @@ def test_full_tmpfs_revokes_survivors(scene):
 def test_reader_sigbus_on_full_tmpfs(scene, fabric):
     """A reader survives if its rows are dropped in the middle of a read, and others take their room."""
     disk = small_disk(scene, "16M")
-    region = scene.region("--fabric", fabric, name="disk/region", domains=16, peers=4, size="1G")
-    writer = Peer(scene, region)
     for _ in range(8):
+        region = scene.region("--fabric", fabric, name="disk/region", domains=16, peers=4, size="1G")
+        writer = Peer(scene, region)
         writer.run("for _ in range(100): table.column('rows').append(bytes(60_000))")
         reader = Peer(scene)
         reader.run(f"rows = fablock.ColumnReader({region!r}, 'rows')")
@@ -78,11 +78,13 @@ def test_reader_sigbus_on_full_tmpfs(scene, fabric):
         time.sleep(0.05)
         reader.process.pause()
         writer.run("fablock.truncate_all([table.column('rows')])")
-        ballast = fill(disk)
+        fill(disk)
         reader.process.resume()
         reader.outcome(STUCK)
         promised(reader.process.end() != -signal.SIGBUS, "the reader died of SIGBUS")
-        ballast.unlink()
+        writer.process.end()
+        for file in disk.iterdir():
+            file.unlink()
 
 
 @known_bug(steady=False)

@@ -1,18 +1,33 @@
 """One mirror that is slow or hard to reach does not hold up its stripe."""
+import contextlib
 import os
+import socket
 import time
 import types
 
 from known import known_bug, promised
 from links import Link
 from mirrors import Mirrors
-from peers import Peer
-from scene import within
+from peers import STUCK, Peer
+from scene import eventually, within
+from servers import Relay
 
 
-def links_to(scene, mirrors):
-    ports = (int(address.split(":")[1]) for address in mirrors.addresses[0])
-    return [Link(scene, types.SimpleNamespace(port=port)) for port in ports]
+class OneWayRelay(Relay):
+    """It loses the replies for every connection that is not in `spared`, once that is set."""
+    spared = None
+
+    def _pump(self, source, sink, allowed):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if allowed is self.requests or self.spared is None or sink in self.spared:
+                    sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def server_at(address):
+    return types.SimpleNamespace(port=int(address.split(":")[1]))
 
 
 def url_through(addresses):
@@ -26,21 +41,26 @@ def leader_of(mirrors):
 @known_bug(steady=False)
 def test_lost_replies_stall_stripe(scene):
     """Peers get another leader in about a second, even if the old one still hears their requests."""
-    mirrors = Mirrors(scene).init(peers=16, dead_after_ms=2000).start().settle()
-    links = links_to(scene, mirrors)
-    clients, url = Peer(scene), url_through(link.address for link in links)
+    mirrors = Mirrors(scene).init(peers=16)
+    first, *others = mirrors.addresses[0]
+    relay = OneWayRelay(scene, server_at(first))
+    url = url_through([relay.address, *others])
+    mirrors.start(0, url=url, options=["--listen", first]).start(1, 2, url=url)
+    eventually(lambda: mirrors.settled() and leader_of(mirrors) == 0)
+    between_mirrors, clients = set(relay.sockets), Peer(scene)
     clients.run(f"""
         from concurrent.futures import ThreadPoolExecutor
         columns = [fablock.Table({url!r}).column(f'events{{number}}') for number in range(16)]
 
-        def append_for_a_second(column):
-            for _ in range(10):
-                column.append(b'row')
-                time.sleep(0.1)
+        def time_an_append(number):
+            time.sleep(0.1 * number)
+            began = time.monotonic()
+            columns[number].append(b'row')
+            return time.monotonic() - began
     """)
-    links[leader_of(mirrors)].replies.clear()
-    outcome = clients.attempt("list(ThreadPoolExecutor(16).map(append_for_a_second, columns))", 3)
-    promised(outcome == "done", outcome)
+    relay.spared = between_mirrors
+    outcome = clients.attempt("max(ThreadPoolExecutor(16).map(time_an_append, range(16)))", 2 * STUCK)
+    promised(outcome == "done" and clients.value < 1.2, (outcome, clients.value))
 
 
 @known_bug(steady=False)
@@ -60,7 +80,8 @@ def test_slow_name_blocks_other_mirrors(scene):
 def test_slow_follower_takes_the_lead(scene):
     """A mirror that returns behind a slow link stays a follower, so that no call waits for that link."""
     mirrors = Mirrors(scene).init()
-    links, addresses = links_to(scene, mirrors), mirrors.addresses[0]
+    addresses = mirrors.addresses[0]
+    links = [Link(scene, server_at(address)) for address in addresses]
 
     def start_the_distant_one():
         mirrors.start(0, url=url_through(link.address for link in links), options=["--listen", addresses[0]])

@@ -12,14 +12,14 @@ from volumes import run, small_disk
 
 def on_disks_of(scene, *sizes, region_size="1G"):
     mirrors = Mirrors(scene)
-    mirrors.files = [small_disk(scene, sizes[number], f"disk{number}") / "mirror" for number in range(3)]
-    scene.region("--mirrors", 3, "--profile", "free", name="disk0/mirror", domains=4, peers=4, size=region_size,
+    mirrors.files = [small_disk(scene, sizes[number], f"disk{number}") / "file" for number in range(3)]
+    scene.region("--mirrors", 3, "--profile", "free", name="disk0/file", domains=4, peers=4, size=region_size,
                  dead_after_ms=1000)
     return mirrors.start().settle()
 
 
 def takes_a_row(scene, mirrors):
-    return scene.attempt("append", "-w", 2, mirrors.url, "events", stdin="x" * (512 << 10), seconds=3)[0] == 0
+    return scene.attempt("append", "-w", 2, mirrors.url, "events", stdin="x" * (512 << 10), seconds=5)[0] == 0
 
 
 def fill_up(scene, mirrors):
@@ -40,11 +40,11 @@ def test_uneven_disks_hang_mirrors(scene):
 @needs_namespaces
 def test_full_logs_deadlock_after_restart(scene):
     """Mirrors that lost power while two disks were full go on once there is room."""
-    mirrors = on_disks_of(scene, "256M", "32M", "32M", region_size="64G")
+    mirrors = on_disks_of(scene, "1G", "32M", "32M", region_size="64G")
     fill_up(scene, mirrors)
     mirrors.stop(sign=signal.SIGKILL)
     for file in mirrors.files:
-        run("mount", "-o", "remount,size=256M", file.parent)
+        run("mount", "-o", "remount,size=1G", file.parent)
     mirrors.start()
     promised(within(2 * STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
 

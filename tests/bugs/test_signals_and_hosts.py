@@ -15,7 +15,7 @@ from servers import Server
 def test_signal_in_server_pause_costs_locks(scene):
     """A signal whose handler does nothing costs no lock, even while a commit waits for a paused server."""
     server = Server(scene, scene.region(size="4G"), "--memory").start()
-    leaders = [Peer(scene, server.url).holding(f"leader{number}") for number in range(6)]
+    leaders = [Peer(scene, server.url).holding(f"leader{number}") for number in range(8)]
     for number, leader in enumerate(leaders):
         leader.run(f"columns = table.column('keys{number}'), table.column('values{number}')")
         leader.run("import signal; heard = []; signal.signal(signal.SIGHUP, lambda *_: heard.append(True))")

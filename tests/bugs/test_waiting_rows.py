@@ -43,7 +43,7 @@ def test_close_revokes_held_guard(scene):
     region = scene.region()
     leader = with_columns(Peer(scene, region), "ab").holding("leader")
     Peer(scene, region).holding("b")
-    leader.run("fablock.submit_all([a, b], [b'1', b'2']); time.sleep(3)")
+    leader.run("fablock.submit_all([a, b], [b'1', b'2']); del a, b; time.sleep(3)")
     leader.run("import warnings; warnings.simplefilter('ignore'); table.close()")
     promised(leader.attempt("guard.check()") == "done", leader.value)
 
