@@ -1,17 +1,17 @@
 """A dataset's row numbers, and its space."""
 import contextlib
-import ctypes
 import os
 import shutil
+import time
 
 import fablock
 import pytest
 from fablock.errors import ColumnFull, InvalidArgument, Truncated
 
-from known import needs_namespaces, needs_root, promised
+from known import known_bug, needs_namespaces, needs_root, promised
 from scene import PATIENCE, eventually, within
 from servers import Server
-from volumes import CLONE_NEWNS, run
+from volumes import small_disk
 
 NUMBERS = {"n": "int64"}
 
@@ -143,27 +143,39 @@ def test_dataset_drops_keep_pages(scene):
     promised(kept < 700 << 10, f"an empty dataset keeps {kept} bytes")
 
 
-@needs_root
-@needs_namespaces
-def test_full_disk_blocks_drop(scene):
-    disk = scene.folder / "disk"
-    disk.mkdir()
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
-    run("mount", "--make-rprivate", "/")
-    run("mount", "-t", "tmpfs", "-o", "size=64m", "disk", disk)
-    scene.callback(run, "umount", "--lazy", disk)
+def succeeds(call, argument):
+    with contextlib.suppress(fablock.Error):
+        return call(argument, 5) or True
+
+
+@pytest.fixture
+def events_on_a_full_disk(scene):
+    """A served dataset of 52 rows, of which the last two are still in its log."""
+    disk = small_disk(scene, "64M")
     region = scene.region(name="disk/region", size="1G", domains=8, peers=4)
     with fablock.Table(region) as table:
         for page in *["x" * 300_000] * 50, "dropped from the log", "kept, and packed onto new pages" * 1000:
             table.dataset("events", {"page": "string"}).append((page,))
 
-    def succeeds(call, argument):
-        with contextlib.suppress(fablock.Error):
-            return call(argument, 5) or True
-
     with fablock.Table(Server(scene, region).start().url) as table, open(disk / "ballast", "wb") as ballast:
         events, other = table.dataset("events"), table.column("other")
         os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk).free - (1 << 20))
         eventually(lambda: not succeeds(other.append, bytes(8192)))
-        promised(within(PATIENCE / 2, lambda: succeeds(events.drop_before, 51)), "the drop never makes room")
-        eventually(lambda: succeeds(events.append, ("x" * 300_000,)))
+        yield events
+
+
+@needs_root
+@needs_namespaces
+def test_full_disk_blocks_drop(events_on_a_full_disk):
+    events = events_on_a_full_disk
+    promised(within(PATIENCE / 2, lambda: succeeds(events.drop_before, 51)), "the drop never makes room")
+    eventually(lambda: succeeds(events.append, ("x" * 300_000,)))
+
+
+@known_bug(steady=False)
+@needs_root
+@needs_namespaces
+def test_full_disk_blocks_drop_at_first(events_on_a_full_disk):
+    """The drop that makes room succeeds at its first try."""
+    time.sleep(1)  # The refused append has ended a life, and the next must have begun.
+    promised(succeeds(events_on_a_full_disk.drop_before, 51), "the first try fails")

@@ -39,7 +39,7 @@ def test_busy_dataset_starves_distant_reader(scene):
         promised(outcome == "done", outcome)
 
 
-@known_bug
+@known_bug(steady=False)
 @pytest.mark.parametrize("call", [
     "events.append(snapshot, 0.5)",
     "with fablock.Stop() as stop: threading.Timer(0.5, stop.request).start(); events.append(snapshot)",

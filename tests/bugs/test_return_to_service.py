@@ -97,7 +97,7 @@ def test_slow_scan_blocks_restore(scene):
     promised(ending[0] == 0, ending)
 
 
-@known_bug
+@known_bug(steady=False)
 def test_cut_file_crashes_peers(scene):
     """A program whose file is cut short, as `cp` over it does, gets an error and lives."""
     region = scene.region()

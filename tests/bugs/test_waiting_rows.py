@@ -48,7 +48,7 @@ def test_close_revokes_held_guard(scene):
     promised(leader.attempt("guard.check()") == "done", leader.value)
 
 
-@known_bug
+@known_bug(steady=False)
 def test_append_deadlocks_behind_joint_row(scene):
     """A thread that holds one column can append to a free one, while another thread's row waits for both."""
     peer = with_columns(Peer(scene, scene.region()), "ab")

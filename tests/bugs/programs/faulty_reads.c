@@ -1,4 +1,4 @@
-// A disk whose reads each take $READ_DELAY_US more, and which cannot read the 4 KiB at $BAD_SECTOR_AT of any file.
+// Each read takes $READ_DELAY_US more, and the 4 KiB at $BAD_SECTOR_AT of any file cannot be read.
 #undef _FORTIFY_SOURCE
 #define _GNU_SOURCE
 #include <errno.h>

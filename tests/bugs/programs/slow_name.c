@@ -5,7 +5,8 @@
 #include <string.h>
 #include <unistd.h>
 
-int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** found) {
+int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints,
+                struct addrinfo** found) {
   if (name != NULL && strcmp(name, "gone.test") == 0) {
     sleep(5);
     return EAI_AGAIN;
