@@ -24,6 +24,16 @@ TEST_F(TwoStripes, FarStripeRefusesTries) {
   }
 }
 
+TEST_F(TwoStripes, ADeadHoldersDomainOnAFarStripeIsFreed) {
+  move_stripe_away(700ms);
+  const std::array bystanders{world.start_process().open().value(), world.start_process().open().value()};
+  const Guard held = far.lock().value();
+  const Domain domain = rival.find("far").value();
+  process.kill();
+  world.revoke(identity.seat, identity.life);
+  EXPECT_TRUE(domain.lock(100s));
+}
+
 TEST_F(TwoStripes, SlowStripeKeepsTimedOutLock) {
   move_stripe_away(300ms);
   const Guard in_the_way = rival_locks(near).value();
