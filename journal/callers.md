@@ -12,13 +12,13 @@ callers it acts inside. Guards are counted for callers. Pins stay with the threa
 
 | Who counts a guard | Verdict |
 |---|---|
-| Whoever locked it | The bug. It also refuses the rows of a pool's thread that gave the guard away |
+| Whoever locked it | The bug |
 | Whoever used it last | A thread that lends its guard to a helper for one call is no longer fenced |
-| Everybody who ever touched it | Safe, but the pool's thread is refused for as long as somebody else keeps a dead guard |
+| Its last keeper, and each borrower | Built first: a move changed the keeper. But [a container moves guards](bugs/neighbours-move-unfences-leader.md) that are not its thread's |
 | Every thread of the peer | Breaks the promise that a submitted row outlasts revocations |
-| **Its keeper, and each borrower** | Chosen. Locking, moving and pinning change the keeper, and any other call adds a borrower |
+| **Everybody who has locked, moved or used it** | Chosen. A pool's thread that gave it away is refused while somebody else keeps it dead, which is the lesser harm |
 
-These were weighed on paper, and only the last was built.
+The others were weighed on paper.
 
 A caller's counts used to be in order of age, because it could lock only in the present life. It can now be handed an older guard than
 those that it has, and a peer may change seats between lives. So each life has a serial number in its process.

@@ -10,7 +10,8 @@ with a receipt that said committed.
 **Cause.** A guard counted for the thread that had locked it, wherever it went. The submitting thread seemed to hold nothing, so its row
 was carried into the next life.
 
-**Fix.** [Callers](../callers.md): a move or a pin hands the guard over, and any call through it adds its caller.
+**Fix.** [Callers](../callers.md): a move of the guard, or any call through it, makes it count for that caller too. At first a move also took it from its last keeper, which
+the attempt to break it [showed to be wrong](neighbours-move-unfences-leader.md).
 
 **Tests.** `Callers.MovedGuardRowsLandLate` and the three after it, and `test_moved_guard_rows_land_late` for Python, where a guard
 changes threads with no move.

@@ -64,7 +64,7 @@ class Errand {
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
     py::list guards;
     for (Guard& guard : granted) {
-      detail::Access::hand_over(guard);
+      detail::Access::use(guard);
       for (const SharedCaller& user : {caller_, taker}) {
         const Acting using_it(user);
         detail::Access::use(guard);

@@ -1,5 +1,5 @@
-// Which guards fence a caller's rows. A guard counts for its keeper, who has locked, moved or pinned it last,
-// and for every other caller that has made a call through it.
+// Which guards fence a caller's rows. A guard counts for the caller that locked it, and for every other that
+// has moved it or made a call through it. Nothing shows that one of them has stopped relying on it.
 #pragma once
 
 #include "platform/caller.hpp"
@@ -39,7 +39,7 @@ std::shared_ptr<GuardCount> earliest_guards(const Peer& peer);
 // domains, so none of its rows may land. That is no news of the present life: keep it from Peer::report().
 void require_no_revoked_guard(const Peer& peer, const Member& present);
 
-// The callers other than its keeper that have used one guard.
+// The callers that have used a guard which another locked.
 class Borrowers {
  public:
   void add_present_caller(const Peer& peer, const Tenure& tenure);

@@ -47,11 +47,6 @@ Holding* detail::Access::use(const Guard& guard) {
   return holding;
 }
 
-void detail::Access::hand_over(Guard& guard) {
-  if (!guard.holding_ || !is_anothers(*guard.count_, guard.holding_->peer())) return;
-  --std::exchange(guard.count_, count_guard(guard.holding_->peer(), guard.holding_->tenure()))->held;
-}
-
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
   if (!guard.holding_) return not_held();
   const std::shared_ptr<Holding> holding = take(guard);
@@ -84,7 +79,7 @@ Guard::Guard(Guard&& other) noexcept
       epoch_(other.epoch_),
       dirty_(other.dirty_),
       exceptions_at_lock_(other.exceptions_at_lock_) {
-  detail::Access::hand_over(*this);
+  detail::Access::use(*this);
 }
 
 Guard& Guard::operator=(Guard&& other) noexcept {
@@ -108,7 +103,7 @@ Guard::~Guard() {
 
 void Guard::pin() {
   if (!holding_ || pin_) return;
-  detail::Access::hand_over(*this);
+  detail::Access::use(*this);
   pin_ = detail::add_pin(holding_->peer(), holding_->entry());
 }
 

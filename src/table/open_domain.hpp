@@ -155,10 +155,8 @@ struct Access {
   // The same, as Hold::post_release().
   static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
-  // As holding(), for a call through the guard. From here on the guard fences the present caller too.
+  // As holding(), for a call or a move of the guard. From here on the guard fences the present caller too.
   static Holding* use(const Guard& guard);
-  // Makes the present caller the guard's keeper, in place of the last.
-  static void hand_over(Guard& guard);
   static GuardCount& count(const Guard& guard) { return *guard.count_; }
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);

@@ -60,13 +60,14 @@ TEST_F(Callers, MovedGuardRowsLandLate) {
   EXPECT_FALSE(fenced());
 }
 
-TEST_F(Callers, OneThatHasGivenItsGuardAwayIsNotFenced) {
-  Guard parcel;
-  as(helper, [&] { parcel = lead(); });
-  const Guard leading = std::move(parcel);
+TEST_F(Callers, NeighboursMoveUnfencesLeader) {
+  std::vector<Guard> shared;
+  shared.push_back(lead());
+  as(helper, [&] { shared.reserve(2 * shared.capacity()); });
   depose();
-  EXPECT_FALSE(fenced_as(helper));
   EXPECT_TRUE(fenced());
+  shared.clear();
+  EXPECT_FALSE(fenced() || fenced_as(helper));
 }
 
 TEST_F(Callers, ALentGuardFencesBothUntilItIsLetGo) {
