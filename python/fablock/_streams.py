@@ -10,10 +10,16 @@ from fablock.errors import InvalidArgument
 _used: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
 
+def _holds_its_rows(source: object) -> bool:
+    """A length is not enough: a query has one too, and may read from a stream."""
+    makers = {kind.__module__.partition(".")[0] for kind in type(source).__mro__}
+    return isinstance(source, Sized) and not makers.isdisjoint({"fablock", "pandas", "polars", "pyarrow"})
+
+
 def note_reading(source: object, had_batches: bool) -> bool:
-    """Whether that may have used it up. What has a length, as a table has, gives its rows at each reading."""
+    """Whether that may have used it up."""
     if not isinstance(source, Iterator):
-        return not isinstance(source, Sized)
+        return not _holds_its_rows(source)
     if not had_batches and id(source) in _used:
         raise InvalidArgument(f"an earlier call has used up this {type(source).__name__}: open it anew")
     if had_batches and type(source).__weakrefoffset__:

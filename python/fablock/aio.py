@@ -122,7 +122,13 @@ def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | No
         _native.fence_thread(guards)
 
     if task is not None:
+        # Those that await the task must wake after this. No public call lists them.
+        waking = list(getattr(task, "_callbacks", None) or ())
         task.add_done_callback(inherit)
+        for callback, _ in waking:
+            task.remove_done_callback(callback)
+        for callback, context in waking:
+            task.add_done_callback(callback, context=context)
     try:
         yield
     finally:

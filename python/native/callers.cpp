@@ -33,6 +33,7 @@ class Variable {
 struct Own {
   py::weakref context;
   Caller::Pointer caller;
+  Caller::Pointer principal;  // If the context runs outside the loop.
 };
 
 const Variable<Own>& own() {
@@ -57,7 +58,8 @@ bool loop_is_running() {
 Caller::Pointer present_task() {
   const py::handle context = PyThreadState_Get()->context;
   if (!context) return nullptr;
-  if (const Own* known = own().get(); known != nullptr && known->context().is(context)) return known->caller;
+  const Own* const known = own().get();
+  if (known != nullptr && known->context().is(context)) return known->caller;
   std::vector<Caller::Pointer> outer;
   if (const Keepers* keepers = blocks().get()) {
     for (const auto& keeper : *keepers) {
@@ -67,7 +69,7 @@ Caller::Pointer present_task() {
   if (outer.empty() && !loop_is_running()) return nullptr;
   outer.push_back(Caller::current(detail::system_platform()));
   auto made = std::make_shared<Caller>(std::move(outer));
-  own().set({py::weakref(context), made});
+  own().set({py::weakref(context), made, known != nullptr && !loop_is_running() ? known->caller : nullptr});
   return made;
 }
 
@@ -76,6 +78,13 @@ Caller::Pointer present_task() {
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
   return {task ? task : Caller::current(detail::system_platform())};
+}
+
+SharedCaller SharedCaller::principal() {
+  const py::handle context = PyThreadState_Get()->context;
+  const Own* const known = context && !loop_is_running() ? own().get() : nullptr;
+  if (known == nullptr) return {};
+  return {known->context().is(context) ? known->principal : known->caller};
 }
 
 Acting::Acting() {

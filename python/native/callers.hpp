@@ -1,6 +1,7 @@
 // Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own guards and its
 // own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
-// that it was started in. Context variables carry all this, so it also reaches asyncio.to_thread().
+// that it was started in. Context variables carry that into asyncio.to_thread(), whose flush hears for its
+// task.
 //
 // Everything here needs the interpreter's lock to be made, but runs no Python code.
 #pragma once
@@ -19,6 +20,8 @@ namespace py = pybind11;
 // A caller that Python can name later.
 struct SharedCaller {
   static SharedCaller present();
+  // The task that has sent the present call to another thread, if that is known. Otherwise it is null.
+  static SharedCaller principal();
 
   detail::Caller::Pointer pointer;
 };

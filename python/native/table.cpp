@@ -103,7 +103,7 @@ std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
 
 void report_losses(const Table& table, const SharedCaller& caller) {
   const Acting acting(caller);
-  detail::report_losses(table).value();
+  detail::report_losses(table, SharedCaller::principal().pointer.get()).value();
 }
 
 void flush(const Table& table, Timeout timeout) {

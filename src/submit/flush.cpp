@@ -59,11 +59,14 @@ Result<> wait_for_submissions(const Table& table, Deadline deadline) {
   });
 }
 
-Result<> report_losses(const Table& table) {
+Result<> report_losses(const Table& table, Caller* principal) {
   return with_submitter(table, [&](Submitter& submitter) {
     Caller& caller = *Caller::current(submitter.platform());
-    const Losses losses = submitter.backlog.losses(Lock(submitter.backlog)).take(caller);
-    require_none(losses);
+    const Lock lock(submitter.backlog);
+    LossLog& log = submitter.backlog.losses(lock);
+    const Losses own = log.take(caller);
+    const Losses principals = principal != nullptr ? log.take_for(*principal) : Losses{};
+    require_none(principals.count > own.count ? principals : own);
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fablock/submit.hpp"
+#include "platform/caller.hpp"
 
 namespace fablock::detail {
 
@@ -10,7 +11,8 @@ namespace fablock::detail {
 Result<> wait_for_submissions(const Table& table, Deadline deadline);
 // Fails if there are submissions that were not committed, and of which this caller has not heard. It never
 // waits.
-Result<> report_losses(const Table& table);
+// A thread that works for another caller, as one of asyncio.to_thread() does, gives that as `principal`.
+Result<> report_losses(const Table& table, Caller* principal = nullptr);
 
 // A flush before a close. It fails for the losses of which no caller has heard. Its wait counts towards the
 // close's kCloseTimeout, unless another submission comes in between.

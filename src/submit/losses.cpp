@@ -34,6 +34,16 @@ Losses LossLog::take(Caller& caller) {
   return take_from(std::exchange(cursor_in(cursors), next_));
 }
 
+Losses LossLog::take_for(Caller& principal) {
+  auto& own = principal.get<Cursors>();
+  auto& deputies = principal.get<DeputiesCursors>();
+  const std::scoped_lock lock(own.mutex, deputies.mutex);
+  const Cursor heard = cursor_in(own);
+  const bool known = deputies.by_first_entry.contains(first_);
+  const Cursor told = std::exchange(cursor_in(deputies), next_);
+  return take_from(known && told->number > heard->number ? told : heard);
+}
+
 Losses LossLog::take_from(const Cursor& cursor) {
   Losses losses{next_->number - cursor->number, cursor->error};
   unheard_ = next_;

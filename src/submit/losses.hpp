@@ -29,6 +29,8 @@ class LossLog {
 
   // These hand over the losses of which that caller, or every caller, has yet to hear.
   Losses take(Caller& caller);
+  // For a thread that a binding runs for `principal`. It leaves the principal its own news.
+  Losses take_for(Caller& principal);
   Losses take_unheard() { return take_from(unheard_); }
   // Those of the latter that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
@@ -46,6 +48,9 @@ class LossLog {
     std::mutex mutex;
     std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
   };
+
+  // Those that the threads which work for one caller share.
+  struct DeputiesCursors : Cursors {};
 
   Cursor& cursor_in(Cursors& cursors) const;
   Losses take_from(const Cursor& cursor);

@@ -2,12 +2,13 @@
 import asyncio
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import fablock
 import pytest
 from fablock import aio
 
-from known import promised
+from known import known_bug, promised
 from scene import PATIENCE
 from servers import Server
 
@@ -112,6 +113,29 @@ def test_a_guard_that_outlives_its_task_fences_every_task_of_its_thread(scene, r
     assert len(column.read()) == 0
 
 
+def test_awaited_locker_leaves_leader_unfenced(scene, region, table, other):
+    column, blocker = table.column("events"), other.lock("events")
+
+    async def take_office(stack):
+        await stack.enter_async_context(aio.lock(table.domain("leader")))
+
+    async def lead(stack):
+        await asyncio.ensure_future(take_office(stack))
+        submission = column.submit(b"late")
+        scene.fablock("revoke", region, table.identity.seat)
+        blocker.unlock()
+        promised(await outcome(submission) is fablock.Revoked, "the deposed leader's row landed")
+
+    async def main():
+        stack = contextlib.AsyncExitStack()
+        await lead(stack)
+        await outcome(stack.aclose())
+
+    run(main())
+    with contextlib.suppress(fablock.Revoked):
+        table.flush()
+
+
 def test_aio_guard_fails_other_tasks(scene, region, table, other):
     column, revoked = table.column("clicks"), asyncio.Event()
 
@@ -149,6 +173,48 @@ def test_flush_confirms_lost_rows(table):
     neighbours, first, second = run(main())
     assert neighbours is fablock.errors.ColumnFull and second is None
     promised(first is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+def test_to_thread_flush_confirms_lost_row(table):
+    column, flushed = table.column("small", 4096), asyncio.Event()
+    column.append(bytes(3000))
+
+    async def flush():
+        return await outcome(asyncio.to_thread(table.flush))
+
+    async def store():
+        await outcome(aio.append(column, bytes(3000)))
+        await flushed.wait()
+        return [await flush(), await flush()]
+
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        storing = await started(store())
+        while await flush() is None:
+            pass
+        flushed.set()
+        return await storing
+
+    first, second = run(main())
+    promised(first is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+    assert second is None
+
+
+@known_bug
+def test_stopped_async_append_still_lands(table, other):
+    """After any error but UnknownOutcome, an append's row was not committed."""
+    column, stop = table.column("events"), fablock.Stop()
+
+    async def main():
+        with other.lock("events"), stop:
+            appending = await started(aio.append(column, b"row"))
+            stop.request()
+            return await outcome(appending)
+
+    error = run(main())
+    with contextlib.suppress(fablock.Error):
+        table.flush()
+    promised(error is fablock.UnknownOutcome or len(column.read()) == 0, f"it landed after {error}")
 
 
 def test_timed_out_awaits_use_up_descriptors(table, other):

@@ -28,7 +28,14 @@ class IterableReader(Reader):
         raise StopIteration
 
 
-@pytest.mark.parametrize("kind", [Reader, IterableReader])
+class Relation(Reader):
+    """A query over such a stream, as DuckDB's: retried-relation-commits-nothing."""
+
+    def __len__(self):
+        return 1
+
+
+@pytest.mark.parametrize("kind", [Reader, IterableReader, Relation])
 def test_retried_stream_commits_nothing(scene, kind):
     region = scene.region()
     with fablock.Table(region) as table, fablock.Table(region) as other:
