@@ -112,6 +112,13 @@ TEST_P(Datasets, ABatchThatDoesNotFitLeavesNothingAndHoldsUpNoLaterRow) {
     EXPECT_TRUE(append_samples(dataset, 3, count).is(Errc::invalid_argument));
   append_samples(dataset, 3, 600).value();
   EXPECT_EQ(ids_in(dataset), ids_from(0, 603));
+
+  sim::SampleId end = 603;
+  Receipt receipt;
+  while ((receipt = append_samples(dataset, end, 600))) end += 600;
+  EXPECT_TRUE(receipt.is(Errc::column_full));
+  append_singly(dataset, end, end + 1);
+  EXPECT_EQ(ids_in(dataset), ids_from(0, end + 1));
 }
 
 TEST_P(Datasets, OneThatIsFullGrowsUnderOtherPeersHandlesAndSnapshots) {
