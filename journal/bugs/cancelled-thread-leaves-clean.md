@@ -21,4 +21,6 @@ bit to the count of exceptions, so a guard that is both locked and unlocked insi
 
 **Test.** `MutexTest.CancelledThreadLeavesClean`. It will say if a later glibc moves the bit.
 
-**Cost.** One load in each lock and each destructor. A program that links glibc statically has no such symbol, and behaves as before.
+**Cost.** One load in each lock and each destructor.
+
+**The attempt to break it** found that [a static link](static-program-cancel-leaves-clean.md) was not covered.

@@ -8,7 +8,6 @@ Found by a model that tested the core.
 
 **Cause.** `exit` destroys statics but not the `scoped_lock`, and the default `~Mutex` released its guard as an ordinary unlock.
 
-**Fix.** A `Mutex` that is destroyed while locked marks its guard dirty. A static `Guard` is left as it was: its destructor is its
-documented unlock, and a leader that holds one until it returns from `main` has finished.
+**Fix.** A `Mutex` that is destroyed while locked marks its guard dirty. A static `Guard` was left as it was, which [proved wrong](exit-under-static-guard-leaves-clean.md).
 
 **Test.** `MutexTest.ExitUnderStaticMutexLeavesClean`. It costs nothing.

@@ -4,7 +4,7 @@
 namespace fablock::detail {
 
 // The calling thread's exceptions that are in flight, and one more once it has been cancelled or has called
-// pthread_exit(). Those unwind its stack too, but std::uncaught_exceptions() leaves them out.
+// pthread_exit() or exit(). Those run destructors too, but std::uncaught_exceptions() leaves them out.
 int unwindings();
 
 }  // namespace fablock::detail

@@ -1,4 +1,6 @@
 // append_all() takes its locks itself, but only after the submissions that were called before it.
+#include <ranges>
+
 #include "column/append_locked.hpp"
 #include "column/tied_call.hpp"
 #include "submit/submitter.hpp"
@@ -9,6 +11,18 @@ using namespace detail;
 
 namespace {
 
+// The caller must follow its own rows, and so every row for several columns that is ahead of one.
+void require_no_wait_for_self(Submitter& submitter, const ColumnQueue& queue, const Peer& peer) {
+  const std::uint64_t caller = Caller::current(peer.platform())->serial;
+  const Backlog::Lock lock(submitter.backlog);
+  bool ahead_of_own = false;
+  for (const auto& job : queue.waiting | std::views::reverse) {
+    ahead_of_own |= job->caller == caller;
+    if (ahead_of_own)
+      job->for_each_part([&](const Job::Part& part) { require_not_pinned(peer, part.column->entry()); });
+  }
+}
+
 // A row for several columns may be waiting for a guard of this caller's. So the holder of one waits for such
 // a row only if it must, to stay behind its own.
 void wait_for_earlier_rows(const Column& column, Time deadline) {
@@ -18,6 +32,7 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
   Submitter& submitter = Submitter::of(peer);
   const ColumnQueue& queue = submitter.queue_of(column.domain());
   if (queue.pending == 0) return;
+  require_no_wait_for_self(submitter, queue, peer);
   const Backlog::Flush earlier{
       .column = &queue, .overtaker = earliest_guards(peer) ? Caller::current(peer.platform())->serial : 0};
   if (submitter.wait_for(earlier, deadline) != 0)

@@ -12,6 +12,7 @@ struct Register {
   ProcessId process = system_platform().process();
   std::mutex mutex{};
   std::vector<std::weak_ptr<Submitter>> submitters{};
+  bool hooked = false;
 };
 
 // A forked child starts its own, since it answers for none of its parent's rows and may find the mutex taken.
@@ -33,10 +34,11 @@ void see_all_out() {
 
 void Submitter::enlist() {
   if (&platform_ != &system_platform()) return;
-  static constinit std::atomic<bool> hooked{false};
-  if (!hooked.exchange(true)) call_at_exit(see_all_out);
   Register& all = this_register();
   const std::lock_guard lock(all.mutex);
+  constexpr std::chrono::seconds kTimeToReport{2};
+  if (!all.hooked) call_at_exit(see_all_out, kCloseTimeout + kTimeToReport);
+  all.hooked = true;
   std::erase_if(all.submitters, [](const auto& submitter) { return submitter.expired(); });
   all.submitters.push_back(weak_from_this());
 }

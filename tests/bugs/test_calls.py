@@ -3,7 +3,10 @@ import os
 import signal
 import time
 
+import pytest
+
 from known import promised
+from peers import Peer
 from servers import Server
 
 
@@ -97,3 +100,37 @@ def test_moved_guard_rows_land_late(scene):
     scene.fablock("revoke", region, seat)
     blocker.say()
     promised(leader.hear() == "refused" and scene.fablock("cat", region, "plans") == "", "the row landed")
+
+
+def leaves_dirty(scene, program, how):
+    region = scene.region()
+    ending = scene.start(scene.program(program), region, how).finish()
+    promised(ending[0] is not None, "it never exits")
+    assert ending[0] == 1, ending
+    return scene.grant(region, "pair")[1]
+
+
+@pytest.mark.parametrize("how", ["global", "local-static", "other-thread"])
+def test_exit_under_static_guard_leaves_clean(scene, how):
+    promised(leaves_dirty(scene, "cut_section", how), "the next owner was told clean")
+
+
+def test_static_program_cancel_leaves_clean(scene):
+    promised(leaves_dirty(scene, "static_cut_section", "cancelled"), "the next owner was told clean")
+
+
+def test_exit_from_handler_keeps_locks(scene):
+    assert leaves_dirty(scene, "cut_section", "signalled")
+
+
+def test_append_all_waits_for_own_guard(scene):
+    peer = Peer(scene, scene.region())
+    outcome = peer.attempt("""
+        a, b, c = map(table.column, "abc")
+        with table.lock("a"):
+            joint = threading.Thread(target=fablock.submit_all, args=([a, b], [b"joint", b"joint"]))
+            joint.start(), joint.join()
+            b.submit(b"mine")
+            fablock.append_all([b, c], [b"late", b"late"])
+    """)
+    promised(outcome == "InvalidArgument", outcome)

@@ -1,0 +1,55 @@
+// Stops between two writes to the domain "pair", or exits while it may be inside a submit.
+//
+//   cut_section REGION global|local-static|other-thread|cancelled|signalled
+#include <pthread.h>
+
+#include <csignal>
+#include <iostream>
+#include <thread>
+
+#include "fablock/fablock.hpp"
+#include "submit/submitter.hpp"
+
+namespace {
+
+fablock::Guard global;
+
+fablock::Guard begin_section(const fablock::Table& table) {
+  fablock::Guard guard = table.domain("pair")->lock().value();
+  guard.write(0, std::as_bytes(std::span("first"))).value();
+  return guard;
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe,bugprone-signal-handler): these are what is being tested.
+void stop(const fablock::Table& table, std::string_view how) {
+  if (how == "global" || how == "other-thread") global = begin_section(table);
+  if (how == "other-thread") std::thread([] { std::exit(1); }).join();
+  if (how == "local-static") {
+    static const fablock::Guard guard = begin_section(table);
+  }
+  if (how == "cancelled") {
+    std::thread([&] {
+      const fablock::Guard guard = begin_section(table);
+      pthread_cancel(pthread_self());
+      pthread_testcancel();
+    }).join();
+  }
+  if (how == "signalled") {
+    const fablock::Guard guard = begin_section(table);
+    auto& submitter = fablock::detail::Submitter::of(fablock::detail::Access::peer(table));
+    const fablock::detail::Backlog::Lock as_in_a_submit(submitter.backlog);
+    std::signal(SIGTERM, [](int) { std::exit(1); });
+    std::raise(SIGTERM);
+  }
+  std::exit(1);
+}
+// NOLINTEND(concurrency-mt-unsafe,bugprone-signal-handler)
+
+}  // namespace
+
+int main(int /*count*/, char** words) try {
+  stop(fablock::Table::open(words[1]).value(), words[2]);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 2;
+}
