@@ -226,7 +226,7 @@ active proctype reader() {
   bit committed;
 
   atomic {
-    !record[d].owned || record[d].phase == none || !KEEP(HEEDING_THE_PHASE) ->
+    !record[d].owned || record[d].phase == none || holder[d] == DEAD || !KEEP(HEEDING_THE_PHASE) ->
     seen.epoch = record[d].epoch; seen.owned = record[d].owned; seen.phase = record[d].phase;
     expected.word[0] = left[d].word[0]; expected.word[1] = left[d].word[1]
   }

@@ -1,5 +1,6 @@
 #include "raw/glance.hpp"
 
+#include "lock/slot.hpp"
 #include "raw/plain.hpp"
 
 namespace fablock::detail {
@@ -22,6 +23,21 @@ std::vector<Copy> copies_of(const Ring& ring, std::span<const Read> reads, std::
 // The caller looks again if the domain has only grown.
 void require_current(const Ring& ring) {
   if (!ring.exists()) fail(Errc::deleted, "domain '", ring.entry.name, "' was deleted");
+}
+
+// The record names no life, but the slot that has its request does. A later life of the seat overwrites that
+// slot, and then says that the holder died (I4).
+bool owner_is_revoked(const Ring& ring, const Record& record) {
+  if (ring.pool == nullptr) return false;
+  request_line(ring.fabric, ring.layout.domain(ring.entry.index).slot(record.seat));
+  ring.fabric.fence();
+  const Result<bool> revoked = attempt([&] {
+    const Slot slot = load_slot(ring.fabric, ring.layout, ring.entry.index, record.seat, 0);
+    if (slot.torn) return false;
+    if (!slot.may_hold(record.seat, record)) return slot.reports_death(record);
+    return ring.pool->revoked_through(record.seat) >= slot.life;
+  });
+  return !revoked.is(Errc::corrupt) && !revoked.is(Errc::unavailable) && revoked.value();
 }
 
 void lay_over(const Read& read, const Write& write) {
@@ -59,6 +75,7 @@ bool Glance::read_first(const Ring& ring, const Costs& costs, std::span<const Re
   const std::vector<Copy> bytes = copies_of(ring, reads, ring.entry.extent.size);
   ring.fabric.read_in_order(std::array<Copies, 4>{{{&lines[0], 1}, {&lines[1], 1}, bytes, {&lines[2], 1}}});
   if (last != line_ || !admit_record(ring) || !admit_domain(ring, deliveries)) return false;
+  if (abandoned_) return read_more(ring, reads);  // Those bytes may be from before the revocation.
   return phase_of(record_.cargo) == Phase::none || read_more(ring, {});
 }
 
@@ -71,12 +88,15 @@ bool Glance::read_more(const Ring& ring, std::span<const Read> reads) {
 }
 
 bool Glance::admit_record(const Ring& ring) {
-  const auto bits = Cell(record_line(ring), ring.layout.salt()).look_at(line_);
+  Cell cell(record_line(ring), ring.layout.salt());
+  const auto bits = cell.look_at(line_);
   if (!bits) return false;
   record_ = unpack<Record>(*bits);
   const bool busy =
       phase_of(record_.cargo) != Phase::none || record_.cargo.stamp == ring.entry.growing_stamp();
-  return !record_.owned || !busy;
+  if (!record_.owned || !busy) return true;
+  abandoned_ = !cell.torn() && owner_is_revoked(ring, record_);
+  return abandoned_;
 }
 
 // What it learns counts only if the record still stands afterwards.

@@ -6,7 +6,7 @@
 //
 //   | The first record   | The bytes are                                                               |
 //   | in no phase        | as the last owner left them, for as long as the record stands               |
-//   | owned, in a phase  | changing, or may be                                                         |
+//   | owned, in a phase  | changing, or may be, unless the owner is revoked: then as in the next row   |
 //   | free, in a phase   | as a crash left them, but for a committed redo, which is laid over the copy |
 #pragma once
 
@@ -25,7 +25,7 @@ class Glance {
   // agree. Over a network each call takes one round trip.
   bool read(const Ring& ring, const Costs& costs, std::span<const Read> reads);
   // After a read has succeeded.
-  Seen seen() const { return {record_.holder_epoch() - 1, record_.dirty}; }
+  Seen seen() const { return {record_.holder_epoch() - (abandoned_ ? 0 : 1), record_.dirty || abandoned_}; }
 
  private:
   bool read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads);
@@ -37,6 +37,7 @@ class Glance {
   bool begun_ = false;
   Line line_{};  // The record's, at the start.
   Record record_;
+  bool abandoned_ = false;    // Its owner is revoked, and nobody has reclaimed it yet.
   std::uint64_t in_use_ = 0;  // Where the blank part starts.
   Redo redo_;                 // One that has been committed, and perhaps not applied.
 };

@@ -73,6 +73,62 @@ TEST(PeekRace, WhatACrashLeftHalfDoneIsCalledDirty) {
   });
 }
 
+void stall_sweeper(sim::Process& process) {
+  const auto until_killed = [&process] {
+    while (process.alive()) process.wait(nullptr, detail::kNever);
+  };
+  process.at_step(0, until_killed, "fablock-sweep");
+}
+
+// A writer that has stopped halfway through a hold, among survivors whose sweep never gets to its domain.
+struct Unswept {
+  explicit Unswept(Scene& scene) : world(scene.world), writer(scene.join()), reader(scene.join()) {
+    stall_sweeper(reader.process);
+    guard.write(0, bytes("old")).value();
+  }
+  Unswept(const Unswept&) = delete;
+  ~Unswept() { world.shut_down(); }
+
+  Result<Seen> peek(std::string& text) const { return domain.peek(std::array{into(0, text)}, 0s); }
+
+  sim::World& world;
+  Peer& writer;
+  Peer& reader;
+  Guard guard = writer.table.domain("plain", kPage)->lock().value();
+  DomainReader domain = seatless(reader.process, "plain");
+};
+
+TEST(PeekRace, LoneSurvivorReclaimsLate) {
+  Scene scene;
+  const Unswept unswept(scene);
+  std::string text(3, '?');
+  EXPECT_TRUE(unswept.peek(text).is(Errc::timeout));
+  unswept.writer.process.pause();
+  scene.revoke(unswept.writer);
+  const Seen seen = unswept.peek(text).value();
+  EXPECT_EQ(text, "old");
+  EXPECT_TRUE(seen.dirty);
+  EXPECT_EQ(seen.epoch, unswept.guard.epoch());
+}
+
+// The writer's last write and its revocation come at each step of a reader, on memory and over a network.
+TEST(PeekRace, BusyCoresReclaimLate) {
+  in_every_scene([&](Scene& scene, std::uint64_t step) {
+    Unswept unswept(scene);
+    if (scene.world.seed() % 2 == 0) unswept.reader.process.state_latency(detail::Latency{8us, 30ns});
+    const auto write_and_die = [&] {
+      unswept.writer.process.async([&] { unswept.guard.write(0, bytes("new")).value(); }).get();
+      unswept.writer.process.pause();
+      scene.revoke(unswept.writer);
+    };
+    std::string text(3, '?');
+    const bool struck = scene.interrupt(unswept.reader, step, write_and_die,
+                                        [&] { EXPECT_TRUE(!unswept.peek(text) || text == "new") << text; });
+    EXPECT_EQ(static_cast<bool>(unswept.peek(text)), struck);
+    return struck;
+  });
+}
+
 TEST(PeekRace, AGrowthCutShortAtAnyStepNeverShowsTheOldExtent) {
   at_every_crash([&](Scene& scene, std::uint64_t step, sim::Fate fate) {
     const Race race(scene);
