@@ -158,9 +158,9 @@ doubt and the column was truncated before it could be settled. The search allows
 Three apparent hangs were the simulator's: a killed process waited ten seconds to close its table, a task on a stated
 network never gave way, and a delayed task let its siblings run into the cache that it had locked.
 
-## An open finding on mixed paths
+## A finding on mixed paths
 
 At e4f4fa1, `swarm/raw/110944/16/1000` breaks promise 5: a waiter is passed 17 times among 16 peers. Its peer had begun a new life some
 7 ms before, and one holder passed over its seat twice. In that trial, peers change between the paths for memory and for a network, which
 no real region allows. The search waits out the longer notice of such a mix at a peer's first join, but not at a later one. That is the
-likely cause, but we have not shown it.
+cause: see [search-passes-waiter-17-times](bugs/search-passes-waiter-17-times.md).

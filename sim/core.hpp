@@ -42,6 +42,7 @@ struct WorldOptions {
   Duration longest_revocation = std::chrono::microseconds(50);  // From the request until it is complete.
   // With this, shared memory declares itself a network, so that those paths meet the hazards of caches too.
   std::optional<detail::Latency> stated_latency{};
+  bool mixed_paths = false;                // Some processes may do so, and others not.
   std::optional<ServerOptions> servers{};  // With none, processes share the memory itself.
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.

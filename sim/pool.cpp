@@ -18,6 +18,7 @@ class SimulatedPool final : public detail::Pool {
     detail::Costs costs =
         detail::costs_of(process_.stated_latency().value_or(detail::latency_of(spec().profile)));
     costs.network = process_.stated_latency().has_value();
+    costs.remote_peers = core_.options.mixed_paths;
     return costs;
   }
 

@@ -34,9 +34,6 @@ std::shared_ptr<Client::Session> Client::session() {
   while (!session_) {
     if (!std::exchange(joining_, true)) {
       Result<Table> table = process_.open();
-      // No real region has peers on both kinds of path, so one on memory waits out only memory's notice.
-      if (table && stage_.setting.remote != Remote::none && stage_.setting.remote != Remote::all)
-        process_.sleep_for(3 * detail::beat_interval(stage_.setting.format.dead_after));
       joining_ = false;
       if (succeeded(table, {Errc::no_seat}))
         return session_ = std::make_shared<Session>(Session{*table, {}, ++sessions_});

@@ -27,11 +27,17 @@ FormatOptions sized(const Setting& setting) {
   return format;
 }
 
+WorldOptions world_of(const Setting& setting) {
+  WorldOptions options = setting.world;
+  options.mixed_paths = setting.remote == Remote::odd || setting.remote == Remote::even;
+  return options;
+}
+
 }  // namespace
 
 Stage::Stage(const Setting& setting, Tally& tally)
     : setting(setting),
-      world(setting.world),
+      world(world_of(setting)),
       checker(world, sized(setting)),
       tally_(tally),
       peers_(setting.peers) {

@@ -142,6 +142,8 @@ struct Costs {
   std::uint32_t store_granule = kLineBytes;
   Duration access{600};     // A typical fresh read. Over a network it is measured, and so it drifts.
   Duration next_line{600};  // Each further line of a batch.
+  // Other peers may be on a network though this one is not. Only a simulated region mixes the two.
+  bool remote_peers = false;
 };
 
 enum class Cause : std::uint8_t { none, left, silent, exited, link_lost, by_operator, reformatted, restored };

@@ -36,10 +36,11 @@ bool Member::keep_roster_recent() {
 }
 
 // Over a network it is long enough that a peer's beats keep its roster recent, and no release pays a round
-// trip.
+// trip. Every peer of a region must have the same.
 Duration Member::notice() const {
   const Duration beats = beat_interval(layout.geometry().dead_after) * 2;
-  return pool.costs().network ? beats : std::min<Duration>(beats, milliseconds(2));
+  const Costs costs = pool.costs();
+  return costs.network || costs.remote_peers ? beats : std::min<Duration>(beats, milliseconds(2));
 }
 
 Duration Member::longest_lease() const {

@@ -35,6 +35,32 @@ TEST(Fairness, HoldsForAWaiterThatStallsAtAnyStepAfterItsAnnouncement) {
   EXPECT_GT(most, 0U);
 }
 
+// The holder has heard no news since just before the waiter's life began, and trusts its roster for the
+// notice.
+TEST(Fairness, SearchPassesWaiter17Times) {
+  for (const bool remote_holder : {false, true}) {
+    for (const bool remote_waiter : {false, true}) {
+      Cluster cluster({.world = {.mixed_paths = remote_holder != remote_waiter}});
+      const Peer& holder = cluster.join();
+      if (remote_holder) holder.process.state_latency(kSteadyNetwork.stated_latency);
+      Guard held = holder.lock();
+      cluster.world.run_for(60ms);
+      cluster.stall_heartbeat(holder);
+
+      sim::Process& waiter = cluster.world.start_process();
+      if (remote_waiter) waiter.state_latency(kSteadyNetwork.stated_latency);
+      const Domain domain = waiter.open().value().domain(kDomainName).value();
+      Asking asking = waiter.async([&] { return domain.lock(1s); });
+      cluster.await_mark("lock.announced");
+      waiter.pause();
+      held.unlock().value();
+      EXPECT_TRUE(cluster.record().owned && cluster.record().seat == waiter.identity().seat);
+      waiter.resume();
+      EXPECT_TRUE(asking.get());
+    }
+  }
+}
+
 TEST(Fairness, HoldsWhenEveryHandOverIsARepair) {
   Cluster cluster({.seats = 4});
   std::vector<Peer*> peers = cluster.join_many(4);
