@@ -34,9 +34,6 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
                                knows_roster ? member_.roster.live_count() : member_.peers_at_join);
   grace = std::max(grace, strain_grace_);
   note_idleness(began);
-  if (idle_)
-    grace = std::max(
-        grace, member_.lease + std::chrono::ceil<std::chrono::milliseconds>(beat_interval(member_.lease)));
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
   post_beat(
       fabric, member_.layout, member_.seat,
@@ -45,14 +42,14 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
 
   member_.request_roster_bell();
   member_.lookout.request(fabric);
-  silence_watch_.look(strain_grace_, restful());
+  silence_watch_.look(strain_grace_, restful(), exit_watch_.seats());
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   if (member_.lookout.show(fabric)) member_.roster.changed.raise();
   answer(bell, began);
 
   member_.repair_lives.revoke_given_up();
-  exit_watch_.look();
+  exit_watch_.look(silence_watch_.late_seats());
   return true;
 } catch (const Error& error) {
   if (error.code() != Errc::timeout && error.code() != Errc::unavailable) throw;
@@ -71,8 +68,7 @@ bool Heartbeat::restful() const {
          (member_.lease > member_.layout.geometry().dead_after || member_.runs_a_job || stands_by);
 }
 
-// Over a network a beat is dear. A peer that has held nothing lately makes every second one, and asks for
-// that much more time, which keeps nobody waiting.
+// Over a network a beat is dear. A peer that has held nothing lately makes every second one.
 void Heartbeat::note_idleness(Time now) {
   const std::uint32_t begun = member_.holds_begun;
   if (std::exchange(holds_seen_, begun) != begun || member_.holds_ended != begun) last_busy_ = now;

@@ -24,13 +24,11 @@ class Silence {
       interval_ = beat.interval > Duration::zero() ? beat.interval : beat_interval(lease_);
     }
     const Duration gap = now - last_read_;
-    const Duration beaten = last_beat_ ? (beat.count - last_beat_->count) * beat_interval(lease_) : gap;
-    behind_ = beaten == Duration::zero() ? gap > interval_ / 2 : gap > beaten + 2 * interval_;
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
       length_ = {};
     } else if (now >= recovered_at + kRecoverySpread) {
-      length_ += std::min(gap, 2 * interval());
+      length_ += std::min(gap, std::max(2 * interval(), lease_ / kLeastLooks));
     }
     last_beat_ = beat;
     last_read_ = now;
@@ -46,14 +44,15 @@ class Silence {
   Duration interval() const { return interval_; }
   // Whether it beats as seldom as only a peer with a lease of seconds does.
   bool resting() const { return interval_ > 2 * beat_interval(lease_); }
-  // Whether its beats did not fill the time between the last two reads. It accuses nobody.
-  bool behind() const { return behind_; }
   bool late() const { return length_ >= 2 * interval(); }
   bool beating() const { return heard_ && !late(); }
-  Duration time_left() const { return std::max(lease_, grace_) - length_; }
+  // A pause may begin just before the next beat is due, so the lease runs from then.
+  Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }
   bool dead() const { return time_left() <= Duration::zero(); }
 
  private:
+  static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
+
   Life life_;
   Duration lease_;
   Duration grace_{};
@@ -62,7 +61,6 @@ class Silence {
   Time last_read_{};
   Duration length_{};
   bool heard_ = false;
-  bool behind_ = false;
 };
 
 }  // namespace fablock::detail

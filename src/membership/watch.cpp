@@ -7,6 +7,9 @@ namespace {
 
 // A revocation may take more than one call, and nobody hears of it until one finds it complete.
 constexpr Duration kWhileRevoking = std::chrono::milliseconds(3);
+constexpr Duration kSoon = std::chrono::milliseconds(1);
+// The rest of promise 4's time is for the sweep.
+constexpr Duration kLongestUnasked = std::chrono::milliseconds(100);
 
 // Asks one question about lives in order of seat, and tells every peer of any revocation, a repair life's
 // too.
@@ -61,11 +64,15 @@ void SilenceWatch::add_a_prompt_one(std::vector<Seat>& seats) const {
   }
 }
 
-void SilenceWatch::look(Duration grace, bool restful) {
+void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neighbours) {
   restful_ = restful;
   const std::vector<Seat> next = next_seats();
   std::vector<Seat> seats = next;
   if (!restful) add_a_prompt_one(seats);
+  for (const Seat seat : neighbours) {
+    if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
+      seats.push_back(seat);
+  }
   seats = with_the_silent(std::move(seats));
   const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
   const Time now = member_.platform.now();
@@ -90,13 +97,25 @@ void SilenceWatch::look(Duration grace, bool restful) {
 }
 
 Duration SilenceWatch::next_look() const {
-  Duration soonest = Duration::max();
+  // A newcomer's silence counts only from the first look at it.
+  const auto unseen = [&](Seat seat) {
+    return !silences_.contains(seat) || silences_.at(seat).life() != member_.roster.state(seat).life;
+  };
+  Duration soonest = std::ranges::any_of(next_seats(), unseen) ? kSoon : Duration::max();
   for (const auto& [seat, silence] : silences_) {
     if (restful_ && !silence.late() && !silence.dead()) continue;
     if (silence.late()) soonest = std::min(soonest, silence.interval());
     soonest = std::min(soonest, silence.dead() ? kWhileRevoking : silence.time_left());
   }
   return soonest;
+}
+
+std::vector<Seat> SilenceWatch::late_seats() const {
+  std::vector<Seat> seats;
+  for (const auto& [seat, silence] : silences_) {
+    if (silence.late()) seats.push_back(seat);
+  }
+  return seats;
 }
 
 // Dozens may be dead at once, and this thread must go on beating. So it waits only for the last.
@@ -136,12 +155,12 @@ void SilenceWatch::fence_silent_repairers() {
 }
 
 // Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find
-// it late. A restful one cannot wait for that, so it asks at the first sign, and on memory at every look.
+// it late. Where either of them is restful that would take too long, so they ask sooner.
 void SilenceWatch::ask_about_the_late() {
   std::vector<SeatedLife> late;
   for (const auto& [seat, silence] : silences_) {
-    const bool suspect = restful_ && (silence.behind() || !member_.pool.costs().network);
-    if (silence.late() || suspect) late.push_back({seat, silence.life()});
+    if (restful_ || silence.late() || silence.length() >= kLongestUnasked)
+      late.push_back({seat, silence.life()});
   }
   if (!late.empty()) spread_revocations(member_, late);
 }
@@ -156,24 +175,34 @@ void SilenceWatch::adjust_width(std::span<const Seat> seats) {
   }
 }
 
-bool ExitWatch::revoking() const {
-  return target_ != kNoSeat && !member_.roster.known_revoked(target_, target_life_) &&
-         exited_.ticket() != exits_before_;
+bool ExitWatch::revoking(const Target& target) const {
+  return target.exited && !member_.roster.known_revoked(target.who.seat, target.who.life);
 }
 
-Duration ExitWatch::next_look() const { return revoking() ? kWhileRevoking : Duration::max(); }
+Duration ExitWatch::next_look() const {
+  const bool any = std::ranges::any_of(targets_, [&](const Target& target) { return revoking(target); });
+  return any ? kWhileRevoking : Duration::max();
+}
 
-void ExitWatch::look() {
-  if (revoking()) {
-    member_.platform.mark("watch.saw_exit", target_);
-    member_.platform.mark("watch.revoking", target_);
-    member_.pool.revoke(target_, {target_life_, member_.seat, Cause::exited});
-    spread_revocations(member_, {{target_, target_life_}});
+std::vector<Seat> ExitWatch::seats() const {
+  std::vector<Seat> seats;
+  for (const Target& target : targets_) seats.push_back(target.who.seat);
+  return seats;
+}
+
+void ExitWatch::look(const std::vector<Seat>& late) {
+  for (const Target& target : targets_) {
+    if (!revoking(target)) continue;
+    member_.platform.mark("watch.saw_exit", target.who.seat);
+    member_.platform.mark("watch.revoking", target.who.seat);
+    member_.pool.revoke(target.who.seat, {target.who.life, member_.seat, Cause::exited});
+    spread_revocations(member_, {target.who});
   }
   const std::uint32_t ticket = member_.roster.changed.ticket();
-  if (ticket == roster_ticket_) return;
-  choose_target();
+  if (ticket == roster_ticket_ && late == late_) return;
+  choose_targets(late);
   roster_ticket_ = ticket;
+  late_ = late;
 }
 
 bool ExitWatch::is_stranger(Seat seat) const {
@@ -198,23 +227,33 @@ void ExitWatch::meet_strangers(Seat first) {
   }
 }
 
-void ExitWatch::choose_target() {
+void ExitWatch::choose_targets(const std::vector<Seat>& late) {
+  std::vector<SeatedLife> chosen;
   for (std::size_t step = 1; step < neighbours_.size(); ++step) {
     const auto seat = static_cast<Seat>((member_.seat + step) % neighbours_.size());
     if (is_stranger(seat)) meet_strangers(seat);
     const Neighbour& neighbour = neighbours_[seat];
     if (!neighbour.process || member_.roster.known_revoked(seat, neighbour.life)) continue;
-    if (seat == target_ && neighbour.life == target_life_) return;
-    watching_.reset();
-    target_ = seat;
-    target_life_ = neighbour.life;
-    exits_before_ = exited_.ticket();
-    watching_ = member_.platform.watch_exit(*neighbour.process, neighbour.lifeline, [this] {
-      exited_.raise();
-      wake_.raise();
-    });
-    return;
+    chosen.push_back({seat, neighbour.life});
+    if (std::ranges::find(late, seat) == late.end()) break;
   }
+  targets_.remove_if(
+      [&](const Target& target) { return std::ranges::find(chosen, target.who) == chosen.end(); });
+  for (const SeatedLife& who : chosen) {
+    if (std::ranges::find(targets_, who, &Target::who) == targets_.end()) add_target(who);
+  }
+}
+
+void ExitWatch::add_target(SeatedLife who) {
+  std::list<Target> fresh(1);  // It joins the others only if the watch can be made.
+  Target& target = fresh.front();
+  target.who = who;
+  const Neighbour& neighbour = neighbours_[who.seat];
+  target.watching = member_.platform.watch_exit(*neighbour.process, neighbour.lifeline, [this, &target] {
+    target.exited = true;
+    wake_.raise();
+  });
+  targets_.splice(targets_.end(), fresh);
 }
 
 }  // namespace fablock::detail

@@ -1,6 +1,7 @@
 // Finds dead peers and revokes them. Revoking a live one by mistake costs it a life, and nobody an answer.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "membership/evictor.hpp"
@@ -16,8 +17,9 @@ class SilenceWatch {
 
   // Reads the watched beats in one batch, which ends any reads that the caller has requested too. It allows
   // every life at least `grace`. A `restful` watcher looks no sooner for a short lease, until that life is
-  // late.
-  void look(Duration grace, bool restful);
+  // late. It watches `neighbours` wherever they sit.
+  void look(Duration grace, bool restful, std::span<const Seat> neighbours);
+  std::vector<Seat> late_seats() const;
   // How soon a life that is late needs another look.
   Duration next_look() const;
 
@@ -40,15 +42,17 @@ class SilenceWatch {
   JobEnder jobs_{member_.platform, member_.fabric, member_.layout};
 };
 
-// Has the kernel report the exit of the next peer in the ring that is another process of the same host.
+// Has the kernel report the exit of the next peer in the ring that is another process of the same host. A
+// neighbour that is late may be paused, and so watch nobody. Then the one after it is watched too.
 class ExitWatch {
  public:
   // `wake` is raised when there is an exit to act on.
   ExitWatch(Member& member, Occupant me, Signal& wake)
       : member_(member), me_(std::move(me)), wake_(wake), neighbours_(member.layout.seats()) {}
 
-  // Revokes the watched peer if it has exited, and follows changes of the roster.
-  void look();
+  // Revokes the watched peers that have exited, and follows changes of the roster.
+  void look(const std::vector<Seat>& late);
+  std::vector<Seat> seats() const;
   Duration next_look() const;
 
  private:
@@ -58,21 +62,25 @@ class ExitWatch {
     std::uint32_t lifeline = 0;
   };
 
-  bool revoking() const;
+  struct Target {
+    SeatedLife who;
+    std::atomic<bool> exited{false};
+    std::unique_ptr<Activity> watching;
+  };
+
+  bool revoking(const Target& target) const;
   bool is_stranger(Seat seat) const;
   void meet_strangers(Seat first);
-  void choose_target();
+  void choose_targets(const std::vector<Seat>& late);
+  void add_target(SeatedLife who);
 
   Member& member_;
   const Occupant me_;
   Signal& wake_;
   std::vector<Neighbour> neighbours_;
   std::optional<std::uint32_t> roster_ticket_;
-  Seat target_ = kNoSeat;
-  Life target_life_ = 0;
-  Signal exited_{member_.platform};
-  std::uint32_t exits_before_ = 0;
-  std::unique_ptr<Activity> watching_;
+  std::vector<Seat> late_;
+  std::list<Target> targets_;
 };
 
 }  // namespace fablock::detail

@@ -37,6 +37,23 @@ TEST_F(Leases, AreHonouredByWatchersWithAnyOther) {
   }
 }
 
+// Each pause begins at another point between two beats.
+TEST_F(Leases, PauseWithinLeaseRevokes) {
+  const Peer watcher = join_with(50ms);
+  for (const auto lease : {50ms, 2000ms}) {
+    for (int phase = 0; phase < 8; ++phase) {
+      const Peer idle = join_with(lease);
+      Guard held = idle.lock();
+      world.run_for(300ms + phase * lease / 160 * (lease == 50ms ? 5 : 1));
+      idle.process.pause_for(lease - 100us);
+      world.run_for(lease + 200ms);
+      EXPECT_TRUE(held.check()) << lease.count() << " ms, phase " << phase;
+      idle.process.kill();
+      world.run_for(2 * lease + 500ms);
+    }
+  }
+}
+
 TEST_F(Leases, AreStretchedForAWhileAfterANarrowEscape) {
   const Peer watcher = join_with(50ms);
   const Peer starved = join_with(50ms);
@@ -68,6 +85,42 @@ TEST_F(Leases, DoNotDelayANewcomerOnTheHostOfACrash) {
   EXPECT_TRUE(revoked(other));
 }
 
+// Those between the neighbours sit on other hosts, so that no neighbour is among the next few seats.
+TEST(Exits, PausedNeighbourHidesCrash) {
+  Cluster cluster({.seats = 12, .world = kSteady});
+  std::vector<Peer*> peers = cluster.join_many(12), neighbours;
+  for (const std::size_t seat : {0, 3, 6, 9}) {
+    cluster.crash(*peers[seat]);
+    neighbours.push_back(&cluster.join(100));
+  }
+  const Guard dead = neighbours[3]->lock();
+  neighbours[1]->process.pause();
+  neighbours[2]->process.pause();
+  cluster.world.run_for(500ms);
+  neighbours[3]->process.kill();
+  EXPECT_TRUE(neighbours[0]->domain.lock(10ms).value().dirty());
+}
+
+// Each revocation comes at another point between two beats, and the standby is restful or prompt.
+TEST(RestfulPeers, UnrungRevocationReclaimsLate) {
+  for (const auto standbys_lease : {10'000ms, 500ms}) {
+    for (Duration phase = 0ms; phase < 150ms; phase += 10ms) {
+      Cluster cluster({.dead_after = 500ms, .world = served()});
+      sim::Process &leader = cluster.world.start_process(), &standby = cluster.world.start_process();
+      const Guard dead = leader.open({.lease = 10s}).value().domain(kDomainName)->lock().value();
+      cluster.world.run_for(phase * 7);
+      const Domain domain = standby.open({.lease = standbys_lease}).value().domain(kDomainName).value();
+      Asking asking = standby.async([&] { return domain.lock(20s); });
+      cluster.world.run_for(2s + phase);
+      leader.pause();
+      leader.revoke();
+      EXPECT_TRUE(cluster.world.run_until([&] { return asking.done(); }, sim::kReclaimLimit)) << phase / 1ms;
+      EXPECT_TRUE(asking.get().value().dirty());
+      cluster.world.shut_down();
+    }
+  }
+}
+
 class LeasesOfTheOnlySeat : public Leases {
  protected:
   LeasesOfTheOnlySeat() : Leases(1) {}
@@ -89,6 +142,14 @@ TEST_F(Leases, CountNoSilenceWhileOthersMayStillBeLookingForTheServer) {
     silence.observe({detail::kLifeStep, 1, 50ms}, now, recovered);
   EXPECT_TRUE(silence.late());
   EXPECT_FALSE(silence.dead());
+}
+
+TEST(Silence, OfALongLeaseIsJudgedInAFewLooksBehindSlowMemory) {
+  detail::Silence silence(detail::kLifeStep, 5s);
+  int looks = 0;
+  for (detail::Time now; !silence.dead(); now += 1s, ++looks)
+    silence.observe({detail::kLifeStep, 1, 5s}, now, detail::Time::min());
+  EXPECT_THAT(looks, testing::AllOf(testing::Ge(8), testing::Le(10)));
 }
 
 TEST(SweptMark, WaitsForTheHigherLayerWhileTheDomainsDoNot) {
