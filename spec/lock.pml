@@ -16,6 +16,7 @@
  *   OLD_RINGS  also let a release that had waited answer a ring of any age
  *   TORN_SLOTS also let a life die halfway through a write of its slot
  *   DAMAGE     also, once, make the record's last write look torn (I9). It implies ANY_HEIR
+ *   WITNESS    also let holders vouch for themselves, however late, and repairers read empty seats' slots
  *   WITHOUT    a step from lock/steps.pml to leave out
  */
 #ifndef TIMEOUTS
@@ -130,6 +131,9 @@ end:
        copy(repaired, record); copy(record, previous); copy(previous, repaired);
        struck = 1; torn = 1
      }
+#endif
+#ifdef WITNESS
+  :: d_step { !calm && vouched_epoch > 0 && claim != NOBODY -> claim = NOBODY }
 #endif
 #ifdef PROGRESS
   :: !calm -> calm = 1

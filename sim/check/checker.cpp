@@ -262,9 +262,11 @@ void Checker::note_landing(const Landing& landing) {
   attendance_.note_landing(landing);
   if (orphans_.empty()) return;
   const auto orphan = orphans_.find(landing.line);
-  if (orphan != orphans_.end() && record(orphan->second).holder_epoch() > ledgers_[orphan->second].epoch) {
-    note_reclaim(orphan->second);
-  }
+  if (orphan == orphans_.end()) return;
+  // Half a write over a flipped tag cannot be read. The whole is judged when it has landed.
+  const auto now =
+      detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), orphan->second); });
+  if (now && now->holder_epoch() > ledgers_[orphan->second].epoch) note_reclaim(orphan->second);
 }
 
 void Checker::note_reclaim(DomainIndex index) {

@@ -25,7 +25,12 @@
 #define POST_CLAIMING \
   mine.inherited = REPORTS_DEATH(mine, seen); mine.request = request; mine.claiming = 1; \
   mine.waiting = mine.waiting && KEEP(CLAIMING_KEEPING_WAITING); mine.epoch = HOLDER_EPOCH(seen)
-#define ENTER d_step { note_entry(); forget_call() }; goto inside
+#ifdef WITNESS
+#define VOUCH if :: !seen.owned -> vouched_epoch = HOLDER_EPOCH(seen); vouched_seat = me :: else fi;
+#else
+#define VOUCH
+#endif
+#define ENTER d_step { note_entry(); VOUCH forget_call() }; goto inside
 
     atomic {
       skip;

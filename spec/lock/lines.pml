@@ -11,6 +11,7 @@ Record previous;             /* With DAMAGE: what the last write replaced, or on
 Slot slot[PEERS];
 byte claim = NOBODY;         /* A seat. The claim's epoch only feeds the filter, which here may say anything. */
 byte door;
+byte vouched_epoch, vouched_seat;  /* Sign::inside(). Here it is there from the entry on, and nothing erases it. */
 bit bell_rung;
 byte bell_seat, bell_request;  /* The request is 0 unless the ring is for the record's present holder. */
 

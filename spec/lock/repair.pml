@@ -1,4 +1,5 @@
-/* src/lock/repair.cpp, and the sweep of suspects.cpp and sweep.cpp for one dead life at a time. */
+/* src/lock/repair.cpp, and the sweep of suspects.cpp and sweep.cpp for one dead life at a time. Any peer may
+ * sweep at any time, so it does not matter whose duty that is. */
 #define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
@@ -18,6 +19,14 @@
 #define ABANDONED_BY(at) \
   (KEEP(SWEEP_HEEDING_INHERITED_DEATHS) && REPORTS_DEATH(slot[at], stuck) || \
    MAY_HOLD(slot[at], at, stuck) && slot[at].life <= revoked[at])
+#define LOST(at) \
+  (!stuck.owned && vouched_epoch == HOLDER_EPOCH(stuck) && \
+   (vouched_seat != at || !KEEP(VOUCHING_FOR_ONE_SEAT)))
+#ifdef WITNESS
+#define READS(at) true  /* As over a network. */
+#else
+#define READS(at) (PRESENT(at) || (stuck.owned && stuck.seat == at))
+#endif
 
     atomic {
       skip;
@@ -38,7 +47,7 @@ and_sweep:
       :: else -> if :: door != OPEN_DOOR(stuck) && KEEP(SWEEP_HEEDING_THE_DOOR) :: else -> goto record_swept fi
       fi
     }
-    atomic { if :: ABANDONED_BY(victim) :: else -> goto record_swept fi }
+    atomic { if :: ABANDONED_BY(victim) :: !ABANDONED_BY(victim) || LOST(victim) -> goto record_swept fi }
 reclaim:  /* A record that has moved since is clear of the victim. */
     atomic { if :: SAME(record, stuck) && KEEP(SWEEP_SEEING_THE_RECORD_MOVE) :: else -> goto record_swept fi }
 
@@ -60,7 +69,7 @@ scan:
     if
     :: atomic {
          other < PEERS ->
-         if :: PRESENT(other) || (stuck.owned && stuck.seat == other) :: else -> NEXT_SEAT; goto scan fi;
+         if :: READS(other) :: else -> NEXT_SEAT; goto scan fi;
          holder_died = holder_died || REPORTS_DEATH(slot[other], stuck);
          writer_died = writer_died || REPORTS_DEATH(slot[other], stuck);
          suspect_holds = MAY_HOLD(slot[other], other, stuck);

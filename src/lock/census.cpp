@@ -62,13 +62,17 @@ void Survey::load_record_and_sign(Census& census) {
     census.flipped_tag = !cell.torn() && cell.has_a_stray_tag();
   });
   census.sign = Sign(load_word(fabric_, census.record.owned ? lines.claim() : lines.door()));
+  if (census.record.owned || census.torn || census.idle()) return;
+  const Sign claim(load_word(fabric_, lines.claim()));
+  if (claim == Sign::inside(census.record.holder_epoch(), claim.seat())) census.inside = claim.seat();
 }
 
 void Survey::load_slot_of(Seat seat, Census& census) {
   noting_damage(census, seat, [&] {
     const Slot slot = load_slot(fabric_, layout_, census.index, seat, swept_(seat));
-    const bool may_hold = slot.may_hold(seat, census.record);
-    if (may_hold || slot.reports_death(census.record)) census.holders.push_back({seat, slot});
+    const bool lost = census.inside != kNoSeat && census.inside != seat;
+    const bool may_hold = !lost && slot.may_hold(seat, census.record);
+    if (may_hold || (!lost && slot.reports_death(census.record))) census.holders.push_back({seat, slot});
     if (slot.waiting() && !may_hold) census.waiters.push_back({seat, slot});
     if (slot.stray_tag) census.stray_tags.push_back(seat);
     if (slot.repairer()) census.repairers.push_back({seat, slot});

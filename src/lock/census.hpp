@@ -23,6 +23,7 @@ struct Census {
   bool flipped_tag = false;  // The record is damaged, and can still be read.
   // The door of a free record, or the claim of an owned one. A repairer signs both.
   Sign sign = Sign::blank();
+  Seat inside = kNoSeat;              // The seat that has vouched for its hold of a free record, if one has.
   std::vector<std::string> damage{};  // Names each damaged line. What it held is missing from the rest.
 
   std::bitset<kMaxPeers> counted{};  // The seats whose slots have been read for the lists below.

@@ -74,12 +74,17 @@ Seat DomainView::request_turns(Seat cursor, int count) const {
   return cursor;
 }
 
+bool DomainView::may_be_dead(const Record& record) const {
+  const Roster& roster = member_.roster;
+  if (roster.lives_swept() == roster.lives_revoked()) return false;
+  return !record.owned || record.seat >= member_.layout.seats() || roster.state(record.seat).needs_sweep();
+}
+
 // This peer's sweeper leaves the domain to its waiter, and on a slow link the usual patience is all of
 // promise 4's time.
-Duration DomainView::patience() const {
+Duration DomainView::patience(const Record& record) const {
   constexpr std::chrono::milliseconds kAfterADeath{10};
-  const bool unswept = member_.roster.lives_swept() != member_.roster.lives_revoked();
-  return unswept ? std::min<Duration>(tuning().patience(), kAfterADeath) : tuning().patience();
+  return may_be_dead(record) ? std::min<Duration>(tuning().patience(), kAfterADeath) : tuning().patience();
 }
 
 void DomainView::remember_heir(const std::optional<Heir>& heir) {

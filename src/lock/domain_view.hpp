@@ -139,8 +139,10 @@ class DomainView {
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
   Seat request_turns(Seat cursor, int count) const;
 
+  // Whether an unswept life may be its holder, by the roster alone.
+  bool may_be_dead(const Record& record) const;
   // How long the record may stand still before a waiter asks why.
-  Duration patience() const;
+  Duration patience(const Record& record) const;
 
   // Whoever grants must see to an heir that turns out dead, since every sweep may have passed already.
   void remember_heir(const std::optional<Heir>& heir);

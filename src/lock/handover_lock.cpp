@@ -35,6 +35,7 @@
 #include "lock/handover_lock.hpp"
 
 #include "lock/repair.hpp"
+#include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -66,6 +67,7 @@ Visit HandoverLock::visit(const Call& call) {
   view_.restart_slot_age();
   hold_ = {.since = view_.now()};
   const Epoch epoch = record_.holder_epoch();
+  unrecorded_.store(record_.owned ? 0 : epoch, std::memory_order_relaxed);
   streak_ = std::exchange(last_epoch_, epoch) + 1 == epoch ? streak_ + 1 : 1;
   attempt_.visit.record.reset();
   attempt_.visit.grant = Grant{epoch, record_.dirty, record_.cargo};
@@ -85,13 +87,13 @@ bool HandoverLock::lock(const Call& call) {
       return false;
     }
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
-    if (pace.expired()) return queues && last_try();
+    if (pace.expired()) return queues && last_try(/*had_no_time=*/call.deadline <= attempt_.visit.since);
 
     if (!queues || !announce(pace)) pace.pause(view_.index(), record_);
     if (poll() && try_enter()) return true;
     if (record_.holder_epoch() != pace.epoch())
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
-    if (!out_of_patience()) continue;
+    if (!out_of_patience(call.manner)) continue;
     if (view_.record_torn()) say_outside(true);  // [outside]
     if (stuck()) repair(pace);
   }
@@ -129,19 +131,36 @@ bool HandoverLock::first_try() {
 // Such calls can spoil each other's claims and repairs. Each gives up only for a rival that it sees after it
 // has withdrawn. That rival will look later and no longer see it, so the last of them goes on until it is
 // inside.
-bool HandoverLock::last_try() {
+bool HandoverLock::last_try(bool had_no_time) {
   withdraw();
+  std::optional<Time> until;
   for (int round = 0; round < Tuning::kRoundsOfALastTry; ++round) {
     if (poll_twice() && try_enter()) return true;
     withdraw();
-    if (accounted_for(view_, record_, attempt_.obstacle)) break;
+    const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
+    if (accounted_for(view_, record_, attempt_.obstacle)) {
+      if (!until) until = view_.now() + a_repair + patience::kRepairUnderWay;
+      if (had_no_time && outwait_repairer(*until)) continue;
+      break;
+    }
     // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
     // [brief-repair]
-    Pace brief(member_, view_.now() + view_.tuning().brief_repair(member_.roster.live_count()));
+    Pace brief(member_, view_.now() + a_repair);
     if (view_.read_record() == record_) repair(brief);
   }
   view_.mark("lock.gave_up");
   return false;
+}
+
+// A sweeper is no rival: it leaves the domain free. False if a holder is in the way, or the repair lasts.
+bool HandoverLock::outwait_repairer(Time until) {
+  if (!view_.may_be_dead(record_)) return false;
+  for (Pace pace(member_, until);;) {
+    const Slot slot = view_.read_slot(attempt_.obstacle);
+    if (!slot.repairing) return !slot.may_hold(attempt_.obstacle, record_) && !slot.repairer();
+    view_.mark("lock.awaited_repair");
+    if (!pace.pause()) return false;
+  }
 }
 
 // False if the record is in the middle of a write, or must be read again. A waiter also asks for the slots
@@ -248,14 +267,17 @@ bool HandoverLock::served_by_the_living() {
   return slot.life == state.life && slot.may_hold(record->seat, *record);
 }
 
-bool HandoverLock::out_of_patience() {
+// A submitter leaves a dead holder to the sweep, or every one of them would repair at once.
+bool HandoverLock::out_of_patience(Manner manner) {
   const Time now = view_.now();
   if (record_ != still_.record) {
     still_ = {record_, now, splitter_.claimed(record_) ? Tuning::kClaimersQuestions : 0};
     return false;
   }
   const bool early = still_.early_questions > 0;
-  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : view_.patience())) return false;
+  const bool hasty = manner == Manner::wait || urged_ == record_.holder_epoch();
+  const Duration patience = hasty ? view_.patience(record_) : view_.tuning().patience();
+  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : patience)) return false;
   still_.asked_at = now;
   if (!early) return true;
   --still_.early_questions;
@@ -290,6 +312,7 @@ void HandoverLock::commit(Cargo cargo) {
 }
 
 void HandoverLock::post_commit(Cargo cargo) {
+  unrecorded_.store(0, std::memory_order_relaxed);
   record_.epoch = record_.holder_epoch();
   record_.owned = true;
   record_.biased = hold_.serving;
@@ -352,6 +375,7 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
   }
   record_ = next;
   hold_.released = true;
+  unrecorded_.store(0, std::memory_order_relaxed);
   revoked_before_rings_ = member_.roster.lives_revoked();
   view_.write_record(next);
 

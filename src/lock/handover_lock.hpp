@@ -30,6 +30,9 @@ class HandoverLock final : public DomainLock {
   void release(const Grant& outcome) override;
   bool resumes_release() const override { return true; }
   void post_release(const Grant& outcome) override { unlock(outcome, /*has_bell=*/true); }
+  Epoch unrecorded_hold() const override { return unrecorded_.load(std::memory_order_relaxed); }
+  void vouch(Epoch held) const override { view_.write_claim(Sign::inside(held, view_.me())); }
+  void urge(Epoch holder_epoch) override { urged_ = holder_epoch; }
   bool handed_to_the_dead() const override { return view_.handed_to_the_dead(); }
 
  private:
@@ -57,7 +60,8 @@ class HandoverLock final : public DomainLock {
 
   bool lock(const Call& call);
   bool first_try();
-  bool last_try();
+  bool last_try(bool had_no_time);
+  bool outwait_repairer(Time until);
   bool poll();
   // A record caught changing is most often just being freed.
   bool poll_twice() { return poll() || poll(); }
@@ -69,7 +73,7 @@ class HandoverLock final : public DomainLock {
   void withdraw();
   bool say_outside(bool outside);
   bool served_by_the_living();
-  bool out_of_patience();
+  bool out_of_patience(Manner manner);
   bool stuck();
   bool repair(Pace& pace);
   void require_room() const;
@@ -90,6 +94,7 @@ class HandoverLock final : public DomainLock {
   Attempt attempt_;
   Tenancy hold_;
   Stillness still_;
+  std::atomic<Epoch> unrecorded_{0}, urged_{0};
   // A dash holds up repairs while it lasts, and any claim hides a repairer from the next. So callers that
   // keep failing must look first, or together they could keep a dead holder's domain from being reclaimed.
   bool turned_away_ = false;

@@ -121,7 +121,13 @@ namespace {
 
 bool queue_at(LocalLock& local, Member& member, const Call& call) {
   const QueuedThreads::Entry queued(member.queued_threads, member.platform.now(), local.index);
-  return local.gate.enter(member.platform, call.deadline, call.cancel);
+  Time deadline = call.deadline;
+  // Even a call with no time gets a dead holder's domain.
+  if (local.being_swept && member.platform.expired(deadline)) {
+    const Duration a_repair = Tuning(member.pool.costs()).brief_repair(member.roster.live_count());
+    deadline = member.platform.now() + a_repair + patience::kRepairUnderWay;
+  }
+  return local.gate.enter(member.platform, deadline, call.cancel);
 }
 
 void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
@@ -174,6 +180,17 @@ std::vector<DomainIndex> LockTable::handed_to_the_dead() {
     if (local.lock->handed_to_the_dead()) domains.push_back(index);
   }
   return domains;
+}
+
+std::vector<UnrecordedHold> LockTable::unrecorded_holds() {
+  std::vector<UnrecordedHold> holds;
+  std::unique_lock lock(mutex_);
+  for (const auto& [index, local] : locks_) {
+    if (const Epoch epoch = local.lock->unrecorded_hold()) holds.push_back({index, epoch, local.lock.get()});
+  }
+  lock.unlock();
+  std::ranges::sort(holds, {}, &UnrecordedHold::index);
+  return holds;
 }
 
 // Not every lock's release can stop halfway, so it starts only once the memory has answered a read.

@@ -21,6 +21,7 @@ struct LocalLock {
   DomainIndex index;
   std::unique_ptr<DomainLock> lock;
   Gate gate;
+  std::atomic<bool> being_swept{false};  // The sweeper has passed the gate.
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
@@ -62,6 +63,14 @@ class Hold {
   Grant grant_;
 };
 
+struct UnrecordedHold {
+  DomainIndex index;
+  Epoch epoch;
+  const DomainLock* lock;
+
+  bool operator==(const UnrecordedHold&) const = default;
+};
+
 class LockTable {
  public:
   LockTable(Member& member, const Protocol& protocol) : member_(member), protocol_(protocol) {}
@@ -81,6 +90,9 @@ class LockTable {
 
   // Open domains that this life handed to one that has since been revoked.
   std::vector<DomainIndex> handed_to_the_dead();
+
+  // See DomainLock::unrecorded_hold(). In order of domain.
+  std::vector<UnrecordedHold> unrecorded_holds();
 
   // Tries the releases that Hold::release_by() put off.
   void release_owed();

@@ -82,7 +82,15 @@ class DomainLock {
   virtual void request_bell() {}
   virtual bool wanted() { return true; }
 
-  // Whether the last release went to a life that is now known to be revoked. Any thread may ask.
+  // Any thread may call the rest.
+  //
+  // The epoch of a hold that the record does not show, or 0. A rival that lost it and then died looks just
+  // like its holder, until that vouches for it. Fabric::complete() finishes the write.
+  virtual Epoch unrecorded_hold() const { return 0; }
+  virtual void vouch(Epoch /*held*/) const {}
+  // Tells the thread that waits here that the sweep has left it that holder's domain to repair.
+  virtual void urge(Epoch /*holder_epoch*/) {}
+  // Whether the last release went to a life that is now known to be revoked.
   virtual bool handed_to_the_dead() const { return false; }
 };
 
@@ -94,6 +102,7 @@ struct Suspect {
   std::vector<Seat> holders{};          // No other dead seat may hold it. Empty if that is not known.
   Sign sign = Sign::blank();            // The one that a repairer would overwrite.
   std::vector<SeatedLife> repairers{};  // Unrevoked lives that keep other repairers out.
+  std::vector<Seat> dead{};  // The seats that were seen to have died in it. Empty if it is torn or damaged.
 };
 
 struct Abandoned {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/seats.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -14,7 +15,7 @@ bool holds_or_repairs(Roster& roster, Seat seat, const Slot& slot, const Record&
 
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
 // A dash leaves poor hints, too, so a long hold would be met by needless repairs.
-bool any_slot_accounts_for(DomainView& view, const Record& record) {
+bool any_slot_accounts_for(DomainView& view, const Record& record, Seat& likely) {
   Roster& roster = view.member().roster;
   std::vector<Seat> seats = roster.present_seats();
   std::erase(seats, view.me());
@@ -23,14 +24,16 @@ bool any_slot_accounts_for(DomainView& view, const Record& record) {
   return std::ranges::any_of(seats, [&](Seat seat) {
     const Result<Slot> slot = attempt([&] { return view.load_slot(seat); });
     if (slot.is(Errc::corrupt)) return false;  // That is for a repair to report.
-    return holds_or_repairs(roster, seat, *slot, record);
+    if (!holds_or_repairs(roster, seat, *slot, record)) return false;
+    likely = seat;
+    return true;
   });
 }
 
 }  // namespace
 
 bool accounted_for(DomainView& view, const Record& record, Seat& likely) {
-  if (!record.owned && view.tuning().network()) return any_slot_accounts_for(view, record);
+  if (!record.owned && view.tuning().network()) return any_slot_accounts_for(view, record, likely);
   Seat asked = kNoSeat;
   const auto accounts = [&](Seat seat) {
     if (seat == view.me() || seat >= view.member().layout.seats() || std::exchange(asked, seat) == seat)
@@ -55,14 +58,19 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
       holder_died_(view.mine().reports_death(stuck)),
       writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {
   Member& member = view_.member();
-  member.keep_roster_recent();  // Or a joiner would make this start over.
+  const bool every_slot = view_.tuning().reads_every_slot(member.layout.seats(), roster_.live_count());
+  if (!every_slot) member.keep_roster_recent();  // Or a joiner would make this start over.
   if (company_ == kAlone) member.repair_lives.require_one();
   life_ = member.repair_lives.present();
   if (!life_) return;
   view_.mark("repair.began");
   set_flag(true, member.life - life_->life);
   view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/!stuck_.owned);
-  choose_seats(likely);
+  if (every_slot) {
+    seats_ = every_seat(member.layout);
+  } else {
+    choose_seats(likely);
+  }
   view_.request_slots(seats_);
   view_.fence();
 }
@@ -102,15 +110,25 @@ void Repair::choose_seats(Seat likely) {
   }
 }
 
+// Damage to an empty seat's slot is nobody's concern, unless a peer has joined there.
+void Repair::drop_damaged_empty_seats() {
+  std::erase_if(seats_, [&](Seat seat) {
+    if (roster_.state(seat).present() || (stuck_.owned && seat == stuck_.seat)) return false;
+    return attempt([&] { return view_.load_slot(seat); }).is(Errc::corrupt);
+  });
+}
+
 bool Repair::scan(Pace* pace) {
-  if (!life_ || !pass_all(seats_, pace)) return false;
+  if (!life_) return false;
+  drop_damaged_empty_seats();
+  if (!pass_all(seats_, pace)) return false;
   if (!dead_seats_.empty() && !(holder_died_ && writer_died_)) {
     view_.request_slots(dead_seats_);
     view_.fence();
     if (!pass_all(dead_seats_, pace)) return false;
   }
   view_.request_record();
-  view_.member().request_roster_bell();
+  if (!read_every_slot()) view_.member().request_roster_bell();
   view_.fence();
   return true;
 }
@@ -158,6 +176,7 @@ bool Repair::pass(Seat seat, Pace* pace) {
 
 // Anyone who joins after this look will see the flag, the door and the claim (I8).
 bool Repair::missed_a_joiner() {
+  if (read_every_slot()) return false;
   view_.member().answer_roster_bell();
   return std::ranges::any_of(roster_.present_seats(), [&](Seat seat) {
     if (std::ranges::binary_search(seats_, seat)) return false;

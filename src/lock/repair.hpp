@@ -48,6 +48,8 @@ class Repair {
 
  private:
   void choose_seats(Seat likely);
+  void drop_damaged_empty_seats();
+  bool read_every_slot() const { return seats_.size() == view_.member().layout.seats(); }
   bool pass_all(std::span<const Seat> seats, Pace* pace);
   bool pass(Seat seat, Pace* pace);
   bool missed_a_joiner();

@@ -15,6 +15,8 @@ class Sign {
   Sign(Epoch epoch, Seat seat) : word_(with_parity(epoch << kEpochAt | kSigned | seat)) {}
   static Sign blank() { return Sign(0); }
   static Sign repair(Epoch epoch, Seat seat) { return Sign(Sign(epoch, seat).word_ ^ kRepair ^ kParity); }
+  // For the claim: that seat has entered the epoch without a grant, and so no other has (I1).
+  static Sign inside(Epoch epoch, Seat seat) { return Sign(Sign(epoch, seat).word_ ^ kInside ^ kParity); }
   // The door is open only while it shows this.
   static Sign open_door(const Record& free) { return {free.epoch, free.seat}; }
 
@@ -28,6 +30,7 @@ class Sign {
   static constexpr std::uint64_t kSigned = 1U << kSeatBits;
   static constexpr std::uint64_t kRepair = 2U << kSeatBits;
   static constexpr std::uint64_t kParity = 4U << kSeatBits;
+  static constexpr std::uint64_t kInside = 8U << kSeatBits;
 
   // Otherwise a shut door can be one flipped bit away from an open one.
   static std::uint64_t with_parity(std::uint64_t word) { return word | std::popcount(word) % 2 * kParity; }

@@ -10,13 +10,19 @@ namespace {
 
 bool live(const Roster& roster, const SeatedSlot& at) { return !roster.known_revoked(at.seat, at.slot.life); }
 
+bool whole(const Census& census) { return !census.torn && census.damage.empty(); }
+
+Seats dead_holders(const Roster& roster, const Census& census) {
+  Seats seats;
+  for (const SeatedSlot& holder : census.holders) {
+    if (holder.slot.reports_death(census.record) || !live(roster, holder)) seats.push_back(holder.seat);
+  }
+  return seats;
+}
+
 bool abandoned(const Roster& roster, const Census& census) {
-  if (!census.damage.empty()) return true;
-  const auto dead = [&](const SeatedSlot& holder) {
-    return holder.slot.reports_death(census.record) || !live(roster, holder);
-  };
   const bool grant_untaken = census.record.owned && census.holders.empty();
-  return census.torn || grant_untaken || std::ranges::any_of(census.holders, dead);
+  return !whole(census) || grant_untaken || !dead_holders(roster, census).empty();
 }
 
 std::vector<SeatedLife> repairers(const Roster& roster, const Census& census) {
@@ -46,8 +52,11 @@ Seats with_signer(Seats seats, const Census& census, const Layout& layout) {
 Suspect describe(const Roster& roster, const Census& census, Look look) {
   Suspect suspect{census.index, census.record, attended(roster, census),
                   {},           census.sign,   repairers(roster, census)};
-  // Whoever tore the record need not be among its holders.
-  if (look == Look::thorough && !census.torn && census.damage.empty()) {
+  if (!whole(census)) return suspect;  // Whoever tore the record need not be among its holders.
+  suspect.dead = dead_holders(roster, census);
+  // A busy domain is often caught changing hands, since its slots are read after its record.
+  if (look == Look::quick && suspect.dead.empty()) suspect.attended = true;
+  if (look == Look::thorough || census.record.owned) {
     for (const SeatedSlot& holder : census.holders) suspect.holders.push_back(holder.seat);
   }
   return suspect;
@@ -64,10 +73,12 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
   const bool hints_first =
       look == Look::quick && (!member.pool.costs().network || dead.size() > Tuning::kFewDead);
   survey.count([&](const Census& census) {
-    return with_signer(census.worth_reading(hints_first ? Seats() : dead), census, member.layout);
+    const bool named = hints_first || census.record.owned;
+    return with_signer(census.worth_reading(named ? Seats() : dead), census, member.layout);
   });
   survey.count([&](const Census& census) {
-    if (!abandoned(roster, census)) return census.worth_reading(dead);  // [every-dead]
+    // [every-dead]
+    if (!abandoned(roster, census)) return census.record.owned ? Seats() : census.worth_reading(dead);
     const bool in_doubt = look == Look::thorough && !attended(roster, census);
     return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();
   });

@@ -39,6 +39,17 @@ class Tuning {
   static constexpr int kClaimersQuestions = 3;
   // Past this many dead seats, their slots are read only where the hints show no dead holder.
   static constexpr std::size_t kFewDead = 8;
+  // Whether a repairer reads the slots of empty seats too. It then need not start over for a joiner.
+  bool reads_every_slot(std::uint32_t seats, std::uint32_t peers) const {
+    return network() && seats <= std::max(64U, 4 * peers);
+  }
+  // Whether every survivor sweeps a share. Over a network they would only queue at the same servers.
+  bool shares_sweeps() const { return !network(); }
+  // How long a sweeper has before another takes over. Most passes take less, and after one lost turn there is
+  // still time for another.
+  Duration sweepers_turn() const {
+    return std::max<Duration>(std::chrono::milliseconds(60), 20 * costs_.access);
+  }
   // A round that leaves a caller with no rival in sight and no lock is rare, unless the domain is damaged.
   static constexpr int kRoundsOfALastTry = 16;
   // What the other repairers need to see a lower flag and give way.

@@ -18,5 +18,7 @@ inline constexpr std::chrono::seconds kJoin{3};
 // if not.
 inline constexpr std::chrono::milliseconds kSilentRepairer{50};
 inline constexpr std::chrono::milliseconds kSlowRepairer{100};
+// How long a caller with no time waits for a repair that is under way, besides the repair's accesses.
+inline constexpr std::chrono::milliseconds kRepairUnderWay{10};
 
 }  // namespace fablock::detail::patience

@@ -13,7 +13,7 @@ std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked) {
   return next;
 }
 
-// Only its lease protects a job, so a peer that runs one never stakes its own life on a repair.
+// A peer that runs a job has a long lease, and is stopped with its job. So it never repairs as itself.
 bool RepairLives::must_abstain() const {
   return member_.runs_a_job && has_repair_lives(member_.pool) &&
          !repair_life(member_.pool, member_.life, member_.roster.state(member_.seat).revoked);

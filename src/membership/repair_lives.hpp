@@ -22,7 +22,7 @@ struct RepairLife {
 // Not so where the back end fences a life by ending its process.
 bool has_repair_lives(const Pool& pool);
 // The repair life that the peer with this life uses while its seat is revoked this far. Empty if there are
-// none, or it has run out. The peer then repairs as itself, and in the second case a stall costs it its life.
+// none, or it has run out. The peer then repairs as itself, and a stall keeps others out for its lease.
 std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked);
 
 class RepairLives {

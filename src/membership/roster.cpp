@@ -11,7 +11,7 @@ SeatState Roster::state(Seat seat) const {
   const Entry& entry = seats_.at(seat);
   const Life swept = entry.swept;
   const Life revoked = entry.revoked;
-  return {entry.life, revoked, swept};
+  return {entry.life, revoked, swept, entry.revoker};
 }
 
 std::optional<Seat> Roster::next_live(Seat first) const {
@@ -47,10 +47,16 @@ void Roster::ask_about(Seat first, Seat last) {
   for (Seat seat = first; seat <= last; ++seat) {
     const Life life = revocations[seat - first].life;
     if (known_revoked(seat, life)) continue;
-    update(seat, {.life = life, .revoked = life});
+    update(seat, {.life = life, .revoked = life, .revoker = revocations[seat - first].by});
     news = true;
   }
   if (news) changed.raise();
+}
+
+// Only a sweep cares.
+void Roster::note_absence(SeatedLife who, bool absent) {
+  const Life before = seats_.at(who.seat).absent.exchange(absent ? who.life : kRetiredLife);
+  if (absent && before != who.life && lives_swept() != lives_revoked()) changed.raise();
 }
 
 void Roster::update(Seat seat, const SeatState& seen) {
@@ -59,6 +65,8 @@ void Roster::update(Seat seat, const SeatState& seen) {
   if (seen.revoked > before.revoked) lives_revoked_ += seen.revoked - before.revoked;
   if (seen.swept > before.swept) lives_swept_ += seen.swept - before.swept;
   Entry& entry = seats_[seat];
+  if (last_ended(seen.revoked) > before.revoked)
+    entry.revoker = seen.revoked == last_ended(seen.revoked) ? seen.revoker : kNoSeat;
   if (seen.life > before.life) entry.life = seen.life;
   if (seen.revoked > before.revoked) entry.revoked = seen.revoked;
   if (seen.swept > before.swept) entry.swept = seen.swept;

@@ -7,19 +7,22 @@
 #include <optional>
 #include <vector>
 
-#include "fabric/fabric.hpp"
+#include "membership/lives.hpp"
 #include "platform/signal.hpp"
 
 namespace fablock::detail {
 
 // A seat's state. Each number only grows, and swept <= revoked <= life.
 struct SeatState {
-  Life life = 0;     // The newest life that has sat there.
-  Life revoked = 0;  // Lives up to this one can write no more.
-  Life swept = 0;    // Lives up to this one hold no domain.
+  Life life = 0;           // The newest life that has sat there.
+  Life revoked = 0;        // Lives up to this one can write no more.
+  Life swept = 0;          // Lives up to this one hold no domain.
+  Seat revoker = kNoSeat;  // Of its last peer, if that is known. Only a hint.
 
   bool live() const { return life > revoked; }
   bool needs_sweep() const { return revoked > swept; }
+  // The same, but for repair lives.
+  bool peer_needs_sweep() const { return last_ended(revoked) > swept; }
   // Live, or dead and not yet swept: its slots matter.
   bool present() const { return life > swept; }
   bool operator==(const SeatState&) const = default;
@@ -49,12 +52,18 @@ class Roster {
   // Merges in newer knowledge, without raising `changed`.
   void update(Seat seat, const SeatState& seen);
 
+  // Whether this peer watches the seat, and has missed its beats for longer than a busy peer would explain.
+  bool absent(Seat seat) const { return seats_.at(seat).absent == seats_.at(seat).life; }
+  void note_absence(SeatedLife who, bool absent);
+
   // Raised after updates.
   Signal changed;
 
  private:
   struct Entry {
     std::atomic<Life> life, revoked, swept;
+    std::atomic<Seat> revoker{kNoSeat};
+    std::atomic<Life> absent{kRetiredLife};
   };
 
   Pool& pool_;

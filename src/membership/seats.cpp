@@ -209,6 +209,7 @@ std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layo
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
     SeatState& state = states[seat];
     state.revoked = std::max(revocations[seat].life, state.swept);
+    state.revoker = revocations[seat].by;
     // A life begins only after the one before it is revoked.
     state.life = std::clamp(state.life, state.revoked, next_life(state.revoked).value_or(state.revoked));
   }

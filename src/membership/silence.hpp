@@ -44,7 +44,8 @@ class Silence {
   Duration interval() const { return interval_; }
   // Whether it beats as seldom as only a peer with a lease of seconds does.
   bool resting() const { return interval_ > 2 * beat_interval(lease_); }
-  bool late() const { return length_ >= 2 * interval(); }
+  bool late() const { return late_by({}); }
+  bool late_by(Duration more) const { return length_ >= 2 * interval() + more; }
   bool beating() const { return heard_ && !late(); }
   // A pause may begin just before the next beat is due, so the lease runs from then.
   Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }

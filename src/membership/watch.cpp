@@ -1,7 +1,5 @@
 #include "membership/watch.hpp"
 
-#include "membership/patience.hpp"
-
 namespace fablock::detail {
 namespace {
 
@@ -20,15 +18,6 @@ void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
   const auto revoked = [&](const SeatedLife& one) { return roster.known_revoked(one.seat, one.life); };
   if (roster.lives_revoked() != before || std::ranges::any_of(lives, revoked))
     ring_roster_bell(member.platform, member.fabric);
-}
-
-// A repair life does not count, or each fence would be the reason for the next.
-bool peer_is_unswept(const Roster& roster) {
-  return roster.lives_swept() != roster.lives_revoked() &&
-         std::ranges::any_of(roster.present_seats(), [&](Seat seat) {
-           const SeatState state = roster.state(seat);
-           return last_ended(state.revoked) > state.swept;
-         });
 }
 
 }  // namespace
@@ -91,8 +80,7 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
   silences_ = std::move(silences);
   adjust_width(next);
   revoke_the_dead();
-  // Under strain many are late, and each fence would bring a sweep. Sweepers still fence those in their way.
-  if (grace == Duration::zero()) fence_silent_repairers();
+  note_absences();
   ask_about_the_late();
 }
 
@@ -136,22 +124,11 @@ void SilenceWatch::revoke_the_dead() {
   }
 }
 
-// A peer that is silent while a death is unswept may have stopped in the middle of a repair.
-void SilenceWatch::fence_silent_repairers() {
-  const Roster& roster = member_.roster;
-  std::erase_if(repair_lives_, [&](const auto& known) {
-    return !silences_.contains(known.first) || !silences_.at(known.first).late();
-  });
-  for (const auto& [seat, silence] : silences_) {
-    if (!silence.late() || silence.dead()) continue;
-    const Life now = repair_life(member_.pool, silence.life(), roster.state(seat).revoked).value_or(0);
-    const Life life = repair_lives_.try_emplace(seat, now).first->second;
-    const bool overdue =
-        silence.length() >= std::min<Duration>(silence.lease() / 2, patience::kSilentRepairer);
-    if (!overdue || roster.known_revoked(seat, life) || !peer_is_unswept(roster)) continue;
-    member_.platform.mark("watch.fencing_repairer", seat);
-    member_.pool.revoke(seat, {life, member_.seat, Cause::silent});
-  }
+// A beat that finds news takes several round trips, and that must not bring a second sweeper.
+void SilenceWatch::note_absences() {
+  const Duration busy = 4 * member_.pool.costs().access;
+  for (const auto& [seat, silence] : silences_)
+    member_.roster.note_absence({seat, silence.life()}, silence.late_by(busy));
 }
 
 // Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find

@@ -31,14 +31,13 @@ class SilenceWatch {
   void add_a_prompt_one(std::vector<Seat>& seats) const;
   void adjust_width(std::span<const Seat> seats);
   void revoke_the_dead();
-  void fence_silent_repairers();
+  void note_absences();
   void ask_about_the_late();
 
   Member& member_;
   std::size_t width_ = kLeastWidth;
   bool restful_ = false;
   std::map<Seat, Silence> silences_;
-  std::map<Seat, Life> repair_lives_;  // Of the late, as they were when they became so.
   JobEnder jobs_{member_.platform, member_.fabric, member_.layout};
 };
 

@@ -2,15 +2,13 @@
 
 #include "fabric/access.hpp"
 #include "lock/record.hpp"
+#include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "membership/seats.hpp"
 #include "region/checked_word.hpp"
 
 namespace fablock::detail {
 namespace {
-
-// Most passes take less, and after one lost turn there is still time for another.
-constexpr std::chrono::milliseconds kTurnLength{60};
 
 CheckedWord bid_word(const Layout& layout) { return {layout.baton(), 0, 2 * kSeatBits + 32, layout.salt()}; }
 
@@ -39,7 +37,7 @@ bool Baton::held() {
   if (std::exchange(last_bid_, bid) != bid) unchanged_since_ = now;
   const bool stands = bid.lives_revoked > member_.roster.lives_swept();
   if (stands && bid.seat == member_.seat) return true;
-  turn_ends_ = stands ? unchanged_since_ + kTurnLength : now;
+  turn_ends_ = stands ? unchanged_since_ + Tuning(member_.pool.costs()).sweepers_turn() : now;
   if (now < turn_ends_) return false;
 
   if (stands) member_.platform.mark("sweep.taking_over", member_.seat);

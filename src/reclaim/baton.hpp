@@ -1,4 +1,5 @@
-// Picks the survivor that goes over all the domains. It is only a hint: any number may do so at once.
+// Picks the survivor that takes over a sweep which is overdue. It is only a hint: any number may sweep at
+// once.
 #pragma once
 
 #include "membership/member.hpp"

@@ -1,6 +1,7 @@
 #include "reclaim/reclaimer.hpp"
 
 #include <algorithm>
+#include <deque>
 
 #include "fabric/access.hpp"
 #include "lock/tuning.hpp"
@@ -17,6 +18,25 @@ std::size_t batch_size(const Member& member) {
   return std::max<std::size_t>(64, (1U << 16) / (member.roster.live_count() + 2 * Tuning::kFewDead));
 }
 
+// A quick look reads only a few lines of each domain.
+std::size_t look_size(const Member& member, Look look) {
+  return member.pool.costs().network && look == Look::quick ? 16384 : batch_size(member);
+}
+
+// The sweeper's stay behind a domain's gate.
+class SweepersPassage {
+ public:
+  SweepersPassage(LocalLock& local, Platform& platform) : local_(local), passage_(local.gate, platform) {
+    local_.being_swept = true;
+  }
+  SweepersPassage(const SweepersPassage&) = delete;
+  ~SweepersPassage() { local_.being_swept = false; }
+
+ private:
+  LocalLock& local_;
+  Passage passage_;
+};
+
 std::vector<Seat> dead_seats(const Roster& roster) {
   std::vector<Seat> seats = roster.present_seats();
   std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
@@ -25,25 +45,31 @@ std::vector<Seat> dead_seats(const Roster& roster) {
 
 }  // namespace
 
-Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, Look look) {
+Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, Look look, const Chosen& chosen) {
   const std::vector<Seat> dead = dead_seats(member_.roster);
-  const std::size_t size = batch_size(member_);
+  const std::size_t size = look_size(member_, look);
   Suspects left;
   while (!domains.empty()) {
     if (stopping_ != 0) fail(Errc::timeout, "the sweep was stopped");
     const auto batch = domains.first(std::min(domains.size(), size));
-    std::ranges::copy(reclaim_batch(batch, dead, look), std::back_inserter(left));
+    std::ranges::copy(reclaim_batch(batch, dead, look, chosen), std::back_inserter(left));
     domains = domains.subspan(batch.size());
   }
   std::ranges::sort(left, {}, &Suspect::index);
   return left;
 }
 
-Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead,
-                                  Look look) try {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
-  const Suspects suspects = locks_.protocol().find_abandoned(member_, domains, dead, look);
-  return suspects.empty() || repair(suspects) ? Suspects{} : suspects;
+Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
+                                  const Chosen& chosen) try {
+  Suspects left, mine;
+  for (Suspect& suspect : find(domains, dead, look))
+    (!suspect.attended && chosen(suspect) ? mine : left).push_back(std::move(suspect));
+  for (std::span<const Suspect> rest = mine; !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), batch_size(member_)));
+    if (!repair(batch)) std::ranges::copy(batch, std::back_inserter(left));
+    rest = rest.subspan(batch.size());
+  }
+  return left;
 } catch (const Error& error) {
   if (error.code() != Errc::corrupt) throw;
   // Nobody can repair a damaged domain, and it must not hold up the others.
@@ -54,25 +80,32 @@ Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::spa
     const auto record = attempt([&] { return read_record(member_.fabric, member_.layout, domains.front()); });
     return record.is(Errc::corrupt) ? Suspects{} : Suspects{{domains.front(), *record}};
   }
-  Suspects left = reclaim_batch(domains.first(domains.size() / 2), dead, look);
-  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), dead, look), std::back_inserter(left));
+  Suspects left = reclaim_batch(domains.first(domains.size() / 2), dead, look, chosen);
+  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), dead, look, chosen),
+                    std::back_inserter(left));
   return left;
 }
 
-bool Reclaimer::repair(const Suspects& suspects) {
-  Suspects unattended = suspects;
-  std::erase_if(unattended, [](const Suspect& suspect) { return suspect.attended; });
+Suspects Reclaimer::find(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look) {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  return locks_.protocol().find_abandoned(member_, domains, dead, look);
+}
+
+bool Reclaimer::repair(std::span<const Suspect> suspects) {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   Domains domains;
-  for (const Suspect& suspect : unattended) domains.push_back(suspect.index);
+  for (const Suspect& suspect : suspects) domains.push_back(suspect.index);
   const std::vector<LocalLock*> opened = locks_.open(domains);
 
-  // Where one of this peer's own threads is inside, that thread does the repair.
-  std::vector<Passage> passages;
+  std::deque<SweepersPassage> passages;
   std::vector<Abandoned> idle;
   for (std::size_t i = 0; i < opened.size(); ++i) {
-    if (!opened[i]->gate.try_enter()) continue;
-    passages.emplace_back(opened[i]->gate, member_.platform);
-    idle.push_back({opened[i]->lock.get(), unattended[i].record, unattended[i].sign});
+    if (opened[i]->gate.try_enter()) {
+      passages.emplace_back(*opened[i], member_.platform);
+      idle.push_back({opened[i]->lock.get(), suspects[i].record, suspects[i].sign});
+    } else {  // One of this peer's own threads is there, and does the repair.
+      opened[i]->lock->urge(suspects[i].record.holder_epoch());
+    }
   }
   return locks_.protocol().reclaim(idle) == suspects.size();
 }

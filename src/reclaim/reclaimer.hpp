@@ -7,6 +7,8 @@ namespace fablock::detail {
 
 using Domains = std::vector<DomainIndex>;
 using Suspects = std::vector<Suspect>;
+// Which of them to repair.
+using Chosen = std::function<bool(const Suspect&)>;
 
 class Reclaimer {
  public:
@@ -15,12 +17,14 @@ class Reclaimer {
 
   // Gives the domains that a life revoked before the call may still hold, in order. Throws Errc::timeout if
   // it is stopped before it has seen them all.
-  Suspects reclaim(std::span<const DomainIndex> domains, Look look);
+  Suspects reclaim(std::span<const DomainIndex> domains, Look look, const Chosen& chosen);
 
  private:
-  Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look);
+  Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
+                         const Chosen& chosen);
+  Suspects find(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look);
   // False if any may still be abandoned.
-  bool repair(const Suspects& suspects);
+  bool repair(std::span<const Suspect> suspects);
 
   LockTable& locks_;
   Member& member_;

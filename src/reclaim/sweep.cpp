@@ -4,15 +4,17 @@
 #include <set>
 
 #include "fabric/access.hpp"
+#include "lock/tuning.hpp"
 #include "membership/patience.hpp"
-#include "membership/seats.hpp"
 #include "platform/fail.hpp"
+#include "reclaim/duty.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kFirstRetry{1};
 constexpr std::chrono::milliseconds kLeftToOthers{100};
+constexpr std::chrono::seconds kLeftToTheFit{1};
 
 // A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
 // has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
@@ -33,17 +35,23 @@ Sweep::Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stop
 
 Time Sweep::advance() {
   const bool news = note_deaths();
-  if (leaves_it_to_others()) return first_death_at_ + kLeftToOthers;
+  if (news) witness_.start();
+  if (const Time until = left_to_others_until(); member_.platform.now() < until)
+    return std::min(until, witness_.look());
   if (news) {
     retry_after_ = {};
-    const std::uint32_t survivors = member_.roster.live_count();
-    if (survivors > 1) reclaimer_.reclaim(share(rank(), survivors), Look::quick);
+    sweep_share();
   }
-  const bool clear = retry();
-  if (needs_a_pass() && baton_.held()) pass_over_all();
-  const Time due = clear && leftovers().empty() ? kNever : back_off();
-  if (!needs_a_pass()) return due;
-  return std::min(due, baton_.next_look());
+  take_duties();
+  Time due = take_over();
+  if (std::ranges::any_of(deaths_, &Death::needs_a_pass)) {
+    pass_over_all();
+    // Deaths that came meanwhile go before its leftovers, but only once.
+    if (!std::exchange(retry_put_off_, true)) return member_.platform.now();
+  }
+  retry_put_off_ = false;
+  if (!retry() || !leftovers().empty()) due = std::min(due, back_off());
+  return deaths_.empty() ? due : std::min(due, witness_.look());
 }
 
 // True if there are new ones.
@@ -52,32 +60,60 @@ bool Sweep::note_deaths() {
   std::erase_if(deaths_, [&](const Death& death) { return roster.known_swept(death.seat, death.life); });
   const std::size_t known = deaths_.size();
   if (known == 0) first_death_at_ = member_.platform.now();
+  const Time overdue_at = member_.platform.now() + Tuning(member_.pool.costs()).sweepers_turn();
   for (const Seat seat : roster.present_seats()) {
     const SeatState state = roster.state(seat);
     const auto same = [&](const Death& death) { return death.seat == seat && death.life == state.revoked; };
-    if (state.needs_sweep() && std::ranges::none_of(deaths_, same)) deaths_.push_back({seat, state.revoked});
+    if (state.needs_sweep() && std::ranges::none_of(deaths_, same))
+      deaths_.push_back({seat, state.revoked, overdue_at});
   }
   return deaths_.size() > known;
 }
 
-// If it stopped in a repair that cannot be fenced apart, it would keep that domain for its long lease.
-bool Sweep::leaves_it_to_others() const {
+// If it stopped in a repair that cannot be fenced apart, it would keep that domain for its lease.
+Time Sweep::left_to_others_until() const {
+  if (deaths_.empty() || member_.roster.live_count() == 1) return Time::min();
+  if (out_of_repair_lives(member_, member_.seat) && sweeper_of(member_, member_.seat) != kNoSeat)
+    return first_death_at_ + kLeftToTheFit;
+  const bool lingers =
+      !has_repair_lives(member_.pool) && member_.lease > member_.layout.geometry().dead_after;
+  return lingers ? first_death_at_ + kLeftToOthers : Time::min();
+}
+
+void Sweep::sweep_share() {
   const Roster& roster = member_.roster;
-  return !deaths_.empty() && roster.live_count() > 1 &&
-         member_.lease > member_.layout.geometry().dead_after && !has_repair_lives(member_.pool) &&
-         member_.platform.now() < first_death_at_ + kLeftToOthers;
+  const std::uint32_t survivors = roster.live_count();
+  if (survivors <= 1 || !Tuning(member_.pool.costs()).shares_sweeps()) return;
+  std::uint32_t rank = 0;
+  for (Seat seat = 0; seat < member_.seat; ++seat) rank += roster.state(seat).live() ? 1 : 0;
+  reclaimer_.reclaim(share(rank, survivors), Look::quick, [](const Suspect&) { return true; });
 }
 
-std::uint32_t Sweep::rank() const {
-  std::uint32_t lower = 0;
-  for (Seat seat = 0; seat < member_.seat; ++seat) lower += member_.roster.state(seat).live() ? 1 : 0;
-  return lower;
+void Sweep::take_duties() {
+  for (Death& death : deaths_) death.mine = death.mine || sweeper_of(member_, death.seat) == member_.seat;
 }
 
-bool Sweep::needs_a_pass() const {
-  return std::ranges::any_of(deaths_, [&](const Death& death) {
-    return !death.leftovers && !member_.roster.known_swept(death.seat, death.life);
-  });
+// Takes the deaths that are overdue, if this peer has the baton. Says when to ask again.
+Time Sweep::take_over() {
+  const Time now = member_.platform.now();
+  const auto overdue = [&](const Death& death) { return !death.mine && now >= death.overdue_at; };
+  if (std::ranges::any_of(deaths_, overdue) && baton_.held()) {
+    for (Death& death : deaths_) death.mine = death.mine || overdue(death);
+  }
+  Time due = kNever;
+  for (const Death& death : deaths_) {
+    if (!death.mine) due = std::min(due, overdue(death) ? baton_.next_look() : death.overdue_at);
+  }
+  return due;
+}
+
+// Not if all who may have died in it are another sweeper's concern.
+bool Sweep::is_mine(const Suspect& suspect) const {
+  const auto mine = [&](Seat seat) {
+    return !member_.roster.state(seat).needs_sweep() ||
+           std::ranges::any_of(deaths_, [&](const Death& death) { return death.seat == seat && death.mine; });
+  };
+  return suspect.dead.empty() || std::ranges::any_of(suspect.dead, mine);
 }
 
 Domains Sweep::share(std::uint32_t number, std::uint32_t shares) const {
@@ -107,48 +143,30 @@ void Sweep::pass_over_all() {
   // So that survivors whose turns overlap seldom meet.
   const auto start = static_cast<std::ptrdiff_t>(member_.platform.random() % (domains.size() + 1));
   std::rotate(domains.begin(), domains.begin() + start, domains.end());
-  const Suspects found = reclaimer_.reclaim(domains, Look::quick);
+  const Suspects found =
+      reclaimer_.reclaim(domains, Look::quick, [&](const Suspect& suspect) { return is_mine(suspect); });
   for (Death& death : deaths_) {
-    if (!death.leftovers) death.leftovers = found;
+    if (death.needs_a_pass()) death.leftovers = found;
   }
   keep_only(found);
+  fencer_.look(found);
 }
 
 // False if something is left.
 bool Sweep::retry() {
   // A releaser that stalled may have granted to the victim after every sweep had passed.
   Domains domains = locks_.handed_to_the_dead();
-  std::erase_if(domains, [&](DomainIndex index) { return index % part_.count != part_.number; });
+  std::erase_if(domains, [&](DomainIndex index) { return !part_.has(index); });
+  const std::set<DomainIndex> handed(domains.begin(), domains.end());
   std::ranges::copy(leftovers(), std::back_inserter(domains));
   std::ranges::sort(domains);
   domains.erase(std::unique(domains.begin(), domains.end()), domains.end());
-  const Suspects found = reclaimer_.reclaim(domains, Look::thorough);
+  const Suspects found = reclaimer_.reclaim(domains, Look::thorough, [&](const Suspect& suspect) {
+    return handed.contains(suspect.index) || is_mine(suspect);
+  });
   keep_only(found);
-  fence_slow_repairers(found);
+  fencer_.look(found);
   return found.empty();
-}
-
-// A peer may go on beating while its repair stands still, as when it is cut off from one stripe. One that
-// has run out of repair lives has named its own.
-void Sweep::fence_slow_repairers(const Suspects& found) {
-  const Time now = member_.platform.now();
-  const Duration patience = patience::kSlowRepairer + 10 * member_.pool.costs().access;
-  const auto before = std::exchange(in_the_way_since_, {});
-  std::set<SeatedLife> slow;
-  for (const Suspect& suspect : found) {
-    for (const SeatedLife& repairer : suspect.repairers) {
-      const std::tuple sighting(suspect.index, suspect.record.epoch, repairer);
-      const Time since = before.contains(sighting) ? before.at(sighting) : now;
-      in_the_way_since_.emplace(sighting, since);
-      if (now - since >= patience && has_repair_lives(member_.pool)) slow.insert(repairer);
-    }
-  }
-  for (const SeatedLife& who : slow) {
-    const Revocation revocation{who.life, member_.seat, Cause::silent};
-    if (attempt([&] { member_.pool.revoke(who.seat, revocation); }) &&
-        member_.roster.ask_revoked(who.seat, who.life))
-      ring_roster_bell(member_.platform, member_.fabric);
-  }
 }
 
 void Sweep::keep_only(const Suspects& found) {
@@ -162,7 +180,7 @@ void Sweep::keep_only(const Suspects& found) {
 
 // The random part keeps two sweepers from giving way to each other for ever.
 Time Sweep::back_off() {
-  const Duration longest = in_the_way_since_.empty() ? kLongestRetry : kLongestRetry / 4;
+  const Duration longest = fencer_.waiting() ? kLongestRetry / 4 : kLongestRetry;
   retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, longest);
   const Duration half = retry_after_ / 2;
   return member_.platform.now() + half + Duration(member_.platform.random() % half.count());

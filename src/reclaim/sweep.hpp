@@ -1,22 +1,17 @@
 // When one survivor goes over which domains of one part of the table.
 #pragma once
 
-#include <map>
-
 #include "reclaim/baton.hpp"
-#include "reclaim/reclaimer.hpp"
+#include "reclaim/fencer.hpp"
+#include "reclaim/witness.hpp"
 
 namespace fablock::detail {
 
-// The domains whose index leaves `number` when divided by `count`.
-struct Part {
-  std::uint32_t number = 0;
-  std::uint32_t count = 1;
-};
-
-// After a death, every survivor sweeps its own share at once. Some of them may be dead, paused or rejoining,
-// so whoever has the baton then passes over the whole part. Each death keeps its own leftovers from that
-// pass, so a later one never puts it off.
+// One death has one sweeper (duty.hpp), which passes over the whole part and repairs what that death left. If
+// it stays unswept for a turn, the baton brings in one more. So slowness adds almost no work. On memory,
+// where work takes only its own peer's time, every survivor first repairs a share.
+//
+// Each death keeps its own leftovers from its pass, so a later one never puts it off.
 class Sweep {
  public:
   static constexpr std::chrono::milliseconds kLongestRetry{64};
@@ -32,18 +27,23 @@ class Sweep {
   struct Death {
     Seat seat;
     Life life;
-    std::optional<Suspects> leftovers{};  // Of the pass over the whole part, once that is done.
+    Time overdue_at;
+    bool mine = false;
+    std::optional<Suspects> leftovers{};  // Of this peer's pass, once that is done.
+
+    bool needs_a_pass() const { return mine && !leftovers; }
   };
 
   bool note_deaths();
-  std::uint32_t rank() const;
-  bool needs_a_pass() const;
+  Time left_to_others_until() const;
+  void sweep_share();
+  void take_duties();
+  Time take_over();
+  bool is_mine(const Suspect& suspect) const;
   Domains share(std::uint32_t number, std::uint32_t shares) const;
   Domains leftovers() const;
   void pass_over_all();
   bool retry();
-  void fence_slow_repairers(const Suspects& found);
-  bool leaves_it_to_others() const;
   void keep_only(const Suspects& found);
   Time back_off();
 
@@ -52,11 +52,13 @@ class Sweep {
   const Part part_;
   Reclaimer reclaimer_;
   Baton baton_{member_};
+  Fencer fencer_{member_};
+  Witness witness_{locks_, part_};
   std::vector<Death> deaths_;
   std::vector<std::atomic<Life>> cleared_;
   Duration retry_after_{};
   Time first_death_at_{};  // Of those that it knows.
-  std::map<std::tuple<DomainIndex, Epoch, SeatedLife>, Time> in_the_way_since_;
+  bool retry_put_off_ = false;
 };
 
 }  // namespace fablock::detail

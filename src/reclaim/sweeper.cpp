@@ -28,7 +28,8 @@ Sweeper::Sweeper(LockTable& locks, Settled settled)
   for (std::uint32_t number = 0; number < count; ++number)
     sweeps_.emplace_back(locks_, Part{number, count}, stopping_);
   try {
-    threads_.reserve(count);
+    threads_.reserve(count + 1);
+    threads_.push_back(member_.platform.start_thread("fablock-mark", [this] { run_marker(); }));
     for (Sweep& sweep : sweeps_)
       threads_.push_back(member_.platform.start_thread("fablock-sweep", [this, &sweep] { run(sweep); }));
   } catch (...) {
@@ -42,6 +43,7 @@ Sweeper::~Sweeper() { stop(); }
 void Sweeper::stop() {
   stopping_ = 1;
   member_.roster.changed.raise();
+  advanced_.raise();
 }
 
 void Sweeper::run(Sweep& sweep) {
@@ -50,6 +52,7 @@ void Sweeper::run(Sweep& sweep) {
     if (stopping_ != 0) return;
     const Result<Time> next = attempt([&] { return work(sweep); });
     if (member_.over) return;
+    if (any_to_mark()) advanced_.raise();
     member_.roster.changed.wait(ticket, next ? *next : member_.platform.now() + Sweep::kLongestRetry);
   }
 }
@@ -57,14 +60,28 @@ void Sweeper::run(Sweep& sweep) {
 Time Sweeper::work(Sweep& sweep) {
   const bool releases = &sweep == &sweeps_.front();
   if (releases) locks_.release_owed();
-  const Time due = member_.or_end(
-      [&] {
-        const Time next = sweep.advance();
-        return record_swept() ? next : std::min(next, member_.platform.now() + beat_interval(member_.lease));
-      },
-      {Errc::timeout, Errc::corrupt});
+  const Time due = member_.or_end([&] { return sweep.advance(); }, {Errc::timeout, Errc::corrupt});
   if (!releases || !locks_.owes_releases()) return due;
   return std::min(due, member_.platform.now() + Sweep::kLongestRetry);
+}
+
+void Sweeper::run_marker() {
+  for (;;) {
+    const std::uint32_t ticket = advanced_.ticket();
+    if (stopping_ != 0) return;
+    const Result<bool> all = attempt([&] {
+      return member_.or_end([&] { return record_swept(); }, {Errc::timeout, Errc::corrupt});
+    });
+    if (member_.over) return;
+    advanced_.wait(ticket, all && *all ? kNever : member_.platform.now() + beat_interval(member_.lease));
+  }
+}
+
+bool Sweeper::any_to_mark() const {
+  const Roster& roster = member_.roster;
+  return roster.lives_swept() != roster.lives_revoked() &&
+         std::ranges::any_of(roster.present_seats(),
+                             [&](Seat seat) { return !roster.known_swept(seat, cleared_everywhere(seat)); });
 }
 
 Life Sweeper::cleared_everywhere(Seat seat) const {
@@ -88,7 +105,10 @@ bool Sweeper::record_swept() {
     member_.roster.update(seat, {life, life, life});
     member_.platform.mark("sweep.finished", seat);
   }
-  if (recorded) ring_roster_bell(member_.platform, member_.fabric, News::routine);
+  if (recorded) {
+    ring_roster_bell(member_.platform, member_.fabric, News::routine);
+    member_.roster.changed.raise();
+  }
   return all;
 }
 

@@ -9,7 +9,8 @@
 namespace fablock::detail {
 
 // Each part of the table has a thread, so that a stripe which is out holds up no other, and a large table
-// takes no longer than a small one. A dead life is marked as swept once every part is clear of it.
+// takes no longer than a small one. A dead life is marked as swept once every part is clear of it. That takes
+// several round trips, so one more thread does it, and the next death need not wait.
 class Sweeper {
  public:
   Sweeper(LockTable& locks, Settled settled);
@@ -19,6 +20,8 @@ class Sweeper {
   void run(Sweep& sweep);
   // Does what is due, and says when more will be.
   Time work(Sweep& sweep);
+  void run_marker();
+  bool any_to_mark() const;
   Life cleared_everywhere(Seat seat) const;
   // False if a life is clear of every domain, and its mark must wait.
   bool record_swept();
@@ -28,6 +31,7 @@ class Sweeper {
   Member& member_;
   const Settled settled_;
   std::atomic<std::uint32_t> stopping_{0};
+  Signal advanced_{member_.platform};
   std::deque<Sweep> sweeps_;
   std::vector<std::unique_ptr<Activity>> threads_;
 };

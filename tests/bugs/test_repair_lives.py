@@ -1,7 +1,7 @@
 """A peer with a lease of 10 s is briefly late at each of many deaths of others, and keeps its lock."""
 import time
 
-from known import known_bug, promised
+from known import promised
 from links import Link
 from peers import Peer
 from servers import Server
@@ -34,7 +34,6 @@ def outlives_deaths(scene, url, healthy, stall, go_on):
         promised(healthy.attempt("guard.check()") != "Revoked", healthy.value)
 
 
-@known_bug(steady=False)
 def test_repair_lives_run_out(scene):
     """The peer is paused."""
     url = serve(scene).url
@@ -42,7 +41,6 @@ def test_repair_lives_run_out(scene):
     outlives_deaths(scene, url, healthy, healthy.process.pause, healthy.process.resume)
 
 
-@known_bug(steady=False)
 def test_healthy_peer_revoked(scene):
     """The peer runs all along, but its requests are held up, as at an overloaded server."""
     server = serve(scene)

@@ -5,7 +5,7 @@ from files import flip, peek
 from known import known_bug, needs_namespaces, promised
 from peers import CONTAINER, STUCK, Peer
 from records import LINE, record_of, tag_changes
-from scene import BUILD, FABLOCK, eventually, within
+from scene import FABLOCK, eventually, within
 from servers import Server
 
 
@@ -28,7 +28,6 @@ def test_damaged_seat_closes_region(scene):
     promised((ending := scene.attempt("run", "-w", STUCK, region, "job", "--", "true"))[0] == 0, ending)
 
 
-@known_bug(steady=False)
 def test_paused_neighbour_hides_crash(scene):
     """A crash is acted on at once if any peer runs on that host."""
     region = scene.region()
@@ -41,7 +40,6 @@ def test_paused_neighbour_hides_crash(scene):
     promised(standby.outcome(STUCK) == "done", "the standby waits for the dead leader's lease")
 
 
-@known_bug(steady=False)
 def test_killed_standby_never_swept(scene):
     """The standby dies one request into lock(), behind a leader that lasts."""
     server = Server(scene, scene.region(dead_after_ms=500), "--memory").start()
@@ -141,11 +139,3 @@ def test_standby_of_many_takes_over_late(scene):
         leader.run(f"guards[{shard}].unlock()")
         waits.append(standby.run(f"grants[{shard}].result()[1]") - leader.ended)
     promised(sum(wait > 0.2 for wait in waits) < 3, waits)
-
-
-@known_bug(steady=False)
-def test_search_passes_waiter_17_times(scene):
-    """A waiter is passed at most once for each peer. Any change of timing may hide this trial's fault."""
-    status, said = scene.start(BUILD / "bin/fablock-search", "replay", "swarm/raw/110944/16/1000").finish()
-    assert status in (0, 1), said
-    promised(status == 0, said.splitlines()[-2:])

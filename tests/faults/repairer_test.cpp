@@ -51,7 +51,6 @@ class StruckRepairer : public Trio {
   detail::Time revoked_at;
   bool struck = false;
 
- private:
   void suffer(Mishap mishap) {
     struck = true;
     if (mishap == Mishap::paused) ann.process.pause_for(1s);
@@ -90,15 +89,42 @@ TEST_P(Repairer, ThatStopsAtAnyStepHoldsNobodyUpAndKeepsItsOwnLocks) {
   EXPECT_GT(half_raised_flags, 0);
 }
 
-TEST_P(Repairer, ThatHasNoRepairLifeLeftAndStopsAtAnyStepHoldsNobodyUp) {
+// Bob's sweep is so slow that the baton would bring Ann in, and she suffers at any point of it.
+TEST_P(Repairer, ThatHasNoRepairLifeLeftHoldsNobodyUpWhenItStops) {
+  for (Duration after = 0ms; after < kLimit; after += 10ms) {
+    StruckRepairer scene({.hazard_one_in = 2});
+    scene.use_up_repair_lives(scene.ann);
+    scene.ann.process.at_mark("repair.began", [] { ADD_FAILURE() << "a peer repaired as itself"; });
+    scene.bob.process.at_step(
+        0, [&] { scene.bob.process.sleep_for(170ms); }, "fablock-sweep");
+    scene.crash(scene.eve);
+    scene.revoked_at = scene.world.now();
+    scene.ann.process.spawn("mishap", [&] {
+      scene.ann.process.sleep_for(after);
+      scene.suffer(GetParam());
+    });
+    scene.world.run_until(scene.revoked_at + kLimit);
+    const Result<Guard> next = scene.bob.domain.try_lock();
+    EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
+    scene.world.run_for(1500ms);
+    EXPECT_TRUE(GetParam() == Mishap::killed || scene.own.check());
+  }
+}
+
+// No other peer sweeps, so in the end she repairs as herself.
+TEST_P(Repairer, RepairLivesRunOut) {
   at_every_step([&](std::uint64_t step) {
     StruckRepairer scene({.hazard_one_in = 2});
     scene.use_up_repair_lives(scene.ann);
     if (!scene.strike(step, GetParam())) return false;
-    scene.world.run_until(scene.revoked_at + kLimit);
-    const Result<Guard> next = scene.bob.domain.try_lock();
+    scene.world.run_for(1s + kLimit);
+    if (GetParam() == Mishap::killed) {
+      scene.revoke(scene.ann);
+    } else {
+      EXPECT_TRUE(scene.own.check());
+    }
+    const Result<Guard> next = scene.bob.domain.lock(kLimit);
     EXPECT_TRUE(next && next->dirty() && next->epoch() > scene.dead.epoch());
-    scene.world.run_for(1s);
     return true;
   });
 }

@@ -2,7 +2,7 @@
 #include "fablock/column.hpp"
 #include "membership/seats.hpp"
 #include "reclaim/baton.hpp"
-#include "tests/faults/trio.hpp"
+#include "tests/faults/crowd.hpp"
 
 namespace fablock::test {
 namespace {
@@ -11,43 +11,6 @@ constexpr Duration kLimit = sim::kReclaimLimit;
 
 // The beats and the batches of a network.
 constexpr sim::WorldOptions kSlowLinks{.stated_latency = detail::Latency{2ms, 30ns}};
-
-// Peers in order of seat, of which the first holds every domain but the one that all have open.
-class Crowd : public Cluster {
- public:
-  explicit Crowd(const ClusterOptions& options) : Cluster(options), peers(join_many(options.seats)) {
-    for (std::uint32_t number = 1; number < options.domains; ++number)
-      held.push_back(peers.front()->table.domain(detail::text("d", number))->lock().value());
-  }
-
-  bool swept(const Peer& peer) {
-    const Identity life = peer.process.identity();
-    return read_seats(world.memory(), *observer_.pool(), world.layout())[life.seat].swept >= life.life;
-  }
-  // Not by the checker's clock, which starts again at every fault.
-  bool reclaimed_within(Duration limit) {
-    detail::DomainIndex next = kDomainIndex + 1;
-    const auto all_dirty = [&] {
-      while (next <= held.size() + 1 && record(next).dirty) ++next;
-      return next > held.size() + 1;
-    };
-    return world.run_until(all_dirty, limit);
-  }
-  // Counts the steps of that kind that threads of that name take from now on.
-  std::shared_ptr<int> count(sim::Step::Kind kind, std::string_view thread) {
-    auto steps = std::make_shared<int>(0);
-    world.on_step([=, this](sim::Process&, const sim::Step& step) {
-      if (step.kind == kind && world.scheduler().current().name == thread) ++*steps;
-    });
-    return steps;
-  }
-
-  const std::vector<Peer*> peers;
-  std::vector<Guard> held;
-
- private:
-  sim::Process& observer_ = world.start_process();
-};
 
 TEST(Sweep, IsDoneInTimeByTheLastSeatIfNoOtherSweeperRuns) {
   for (const sim::WorldOptions& world : {sim::WorldOptions{}, kSlowLinks}) {
@@ -86,6 +49,7 @@ TEST(Sweep, IsNotPutOffByDeathsThatKeepComing) {
 TEST(Sweep, IsTakenOverInTimeFromAPeerThatStopsWithTheBaton) {
   for (const sim::WorldOptions& world : {sim::WorldOptions{}, kSlowLinks}) {
     Crowd crowd({.seats = 8, .domains = 256, .profile = Profile::overlapped, .world = world});
+    crowd.stall_sweeper(*crowd.peers.back());  // The death falls to this one.
     crowd.stall_sweeper(*crowd.peers[1]);
     // As if that peer had made the last bid, and then stopped.
     detail::post_bid(crowd.world.memory(), crowd.world.layout(), {detail::kLifeStep, crowd.peers[1]->seat()});
@@ -119,7 +83,7 @@ TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
     if (branch == "repair.gave_way" && meetings++ == 0)
       questions = crowd.count(sim::Step::control, "fablock-sweep");
   });
-  sim::Process& slow = crowd.peers[1]->process;
+  sim::Process& slow = crowd.peers[2]->process;
   slow.at_mark("repair.dead_holder", [&] {
     // As dashes would. The doors then do not tell the other sweeper to keep away.
     for (detail::DomainIndex index = 1; index <= 256; ++index)
@@ -136,12 +100,12 @@ TEST(Sweep, AsksTheControlPlaneNothingWhenSweepersMeet) {
 TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
   for (const bool owned : {false, true}) {
     Crowd crowd({.seats = 4, .domains = 1, .profile = Profile::overlapped, .world = kSlowLinks});
-    const Peer &victim = *crowd.peers[0], &idle = *crowd.peers[1], &slow = *crowd.peers[2];
-    crowd.peers[3]->lock().unlock().value();  // Its host now remembers an old door and an old claim.
+    const Peer &victim = *crowd.peers[0], &idle = *crowd.peers[1], &slow = *crowd.peers[3];
+    crowd.peers[2]->lock().unlock().value();  // Its host now remembers an old door and an old claim.
     Guard held = victim.lock();
     if (owned) append(held, {}).value();
     crowd.stall_sweeper(idle);
-    const Meter meter(crowd, *crowd.peers[3]);
+    const Meter meter(crowd, *crowd.peers[2]);
     slow.process.at_mark("repair.dead_holder", [&] { slow.process.sleep_for(110ms); });
     crowd.crash(victim);
     crowd.await_mark("sweep.finished");
@@ -154,7 +118,7 @@ TEST(Sweep, LeavesASlowSurvivorsBatchAloneAndReadsNoBystandersSlotForIt) {
 TEST(Sweep, LeavesARepairAloneThatBeganAfterItsLook) {
   for (const bool owned : {false, true}) {
     Crowd crowd({.seats = 3, .domains = 2, .profile = Profile::overlapped, .world = kSlowLinks});
-    const Peer &victim = *crowd.peers[0], &early = *crowd.peers[1], &late = *crowd.peers[2];
+    const Peer &victim = *crowd.peers[0], &early = *crowd.peers[2], &late = *crowd.peers[1];
     if (owned) append(crowd.held.front(), {}).value();
     const detail::DomainLines lines = crowd.world.layout().domain(kDomainIndex + 1);
     // A sweeper reads its own slot as it opens a suspect. Both have looked by the time that one goes on.
@@ -199,6 +163,7 @@ TEST(Sweep, LeavesALiveHolderAloneAndMarksOtherDeathsWhileADeadDashIsInDoubt) {
   Crowd crowd({.seats = 4, .domains = 1, .world = kSteadyNetwork});
   const Peer &holder = *crowd.peers[0], &dasher = *crowd.peers[1], &other = *crowd.peers[2];
   const Guard lasting = holder.lock();
+  crowd.stall_sweeper(holder);  // Or it would vouch for its hold.
   die_in_a_dash(crowd, dasher);
   crowd.crash(other);
   crowd.world.run_for(kLimit);
@@ -208,6 +173,29 @@ TEST(Sweep, LeavesALiveHolderAloneAndMarksOtherDeathsWhileADeadDashIsInDoubt) {
   const std::uint64_t repairs = crowd.marks("repair.began");
   crowd.world.run_for(1s);
   EXPECT_EQ(crowd.marks("repair.began"), repairs);
+}
+
+TEST(Sweep, KilledStandbyNeverSwept) {
+  for (const bool seat_is_taken_again : {false, true}) {
+    Crowd crowd({.seats = 3, .domains = 1, .world = kSteadyNetwork});
+    const Peer &leader = *crowd.peers[0], &standby = *crowd.peers[2];
+    Guard lasting = leader.lock();
+    die_in_a_dash(crowd, standby);
+    const Peer* const successor = seat_is_taken_again ? &crowd.join() : nullptr;
+    EXPECT_TRUE(crowd.world.run_until([&] { return crowd.swept(standby); }, kLimit));
+    lasting.unlock().value();
+    EXPECT_FALSE((successor != nullptr ? successor : crowd.peers[1])->lock().dirty());
+  }
+}
+
+TEST(Sweep, TellsOfTheDeathOfAHolderThatHasVouchedForItself) {
+  Crowd crowd({.seats = 3, .domains = 1, .world = kSteadyNetwork});
+  const Guard dead = crowd.peers[0]->lock();
+  die_in_a_dash(crowd, *crowd.peers[2]);
+  crowd.await_mark("sweep.vouched");
+  crowd.world.run_for(1ms);
+  crowd.crash(*crowd.peers[0]);
+  EXPECT_TRUE(crowd.world.run_until([&] { return crowd.record().dirty; }, kLimit));
 }
 
 TEST(Sweep, MarksADeadDashOnADomainThatIsAlwaysHeldAndLeavesItClean) {

@@ -1,0 +1,19 @@
+# lone-survivor-reclaims-late
+
+State: partly fixed.
+
+Found by a model whose part was not recorded.
+
+**How it showed.** One idle survivor took far over 250 ms to free 200,000 domains, and a reader with no seat waited for it.
+
+**Cause.** `lock` repairs for itself, but a peek went ahead only once the record was free.
+
+**Fix.** A peek that meets an owned record in a phase reads the owner's slot, and asks whether that life is revoked. If so it reads the bytes *after* that answer, and reports the dead
+holder's epoch and `dirty`. The reader of `spec/raw.pml` does the same. One trap: a slot that reports an inherited death may belong to a live owner of the same epoch, so that counts only if the slot itself cannot hold.
+
+**Test.** `PeekRace.LoneSurvivorReclaimsLate`, where no sweeper runs at all.
+
+**Cost.** A peek's failed try costs two more reads, each a round trip over a network.
+
+**What is left.** Access no longer waits for the sweep, but freeing H records that nobody asks for takes H writes, so for some H the sweep itself is late. A peek also still waits for the repair of a record that its writer tore.
+The case on real processes ran out of time at a load average of 100, so it was not seen to pass.

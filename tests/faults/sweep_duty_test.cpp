@@ -1,0 +1,149 @@
+// Over a network one death has one sweeper, and delay starts no more work.
+#include <set>
+
+#include "tests/faults/crowd.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr Duration kLimit = sim::kReclaimLimit;
+
+ClusterOptions behind_a_server(std::uint32_t seats, Duration round_trip) {
+  return {.seats = seats, .domains = 64, .dead_after = 10s, .world = served(round_trip)};
+}
+
+// The processes that begin a repair from now on.
+std::shared_ptr<std::set<sim::Process*>> repairers(Crowd& crowd) {
+  auto seen = std::make_shared<std::set<sim::Process*>>();
+  crowd.world.on_mark([seen](sim::Process& process, std::string_view branch, std::uint64_t) {
+    if (branch == "repair.began") seen->insert(&process);
+  });
+  return seen;
+}
+
+std::shared_ptr<int> fences(Crowd& crowd) {
+  auto count = std::make_shared<int>(0);
+  crowd.world.on_revoked([count](Seat, const detail::Revocation& ended) {
+    *count += ended.cause == detail::Cause::silent ? 1 : 0;
+  });
+  return count;
+}
+
+void expect_a_reclaim_in_time(Crowd& crowd, detail::Time revoked_at) {
+  EXPECT_TRUE(crowd.reclaimed_within(4 * kLimit));
+  const Duration took = crowd.world.now() - revoked_at;
+  EXPECT_LT(took, kLimit) << took / 1ms << " ms";
+}
+
+TEST(SweepsDuty, ReclaimLateAfterOneDeath) {
+  for (const Duration round_trip : {2ms, 8ms, 14ms}) {
+    Crowd crowd(behind_a_server(9, round_trip));
+    const auto seen = repairers(crowd);
+    crowd.crash(*crowd.peers.front());
+    expect_a_reclaim_in_time(crowd, crowd.world.now());
+    crowd.await_mark("sweep.finished");
+    EXPECT_EQ(seen->size(), 1U);
+  }
+}
+
+// Every second peer dies, and newcomers take their seats during the sweep.
+TEST(SweepsDuty, ReclaimLateAfterMassDeath) {
+  Crowd crowd(behind_a_server(16, 10ms));
+  const auto seen = repairers(crowd);
+  for (std::size_t seat = 0; seat < 16; seat += 2) crowd.peers[seat]->process.kill();
+  for (std::size_t seat = 2; seat < 16; seat += 2) crowd.peers[seat]->process.revoke();
+  crowd.revoke(*crowd.peers.front());
+  const detail::Time revoked_at = crowd.world.now();
+  for (int number = 0; number < 8; ++number) {
+    sim::Process& process = crowd.world.start_process();
+    process.spawn("newcomer", [&process, number] {
+      process.sleep_for(number * 20ms);
+      const Result<Table> table = process.open();
+      process.sleep_for(10s);
+    });
+  }
+  expect_a_reclaim_in_time(crowd, revoked_at);
+  EXPECT_EQ(seen->size(), 1U);
+}
+
+TEST(SweepsDuty, LargeClusterStallsAfterDeaths) {
+  Crowd crowd(behind_a_server(kSanitized ? 24 : 96, 10ms));
+  const auto seen = repairers(crowd);
+  const auto fenced = fences(crowd);
+  for (const Peer* peer : std::span(crowd.peers).first(8)) peer->process.kill();
+  for (const Peer* peer : std::span(crowd.peers).subspan(1, 7)) peer->process.revoke();
+  crowd.revoke(*crowd.peers.front());
+  expect_a_reclaim_in_time(crowd, crowd.world.now());
+  crowd.await_mark("sweep.finished", 8);
+  EXPECT_EQ(seen->size(), 1U);
+  EXPECT_EQ(*fenced, 0);
+}
+
+// A bystander stalls across each death, more often than it has repair lives.
+TEST(SweepsDuty, HealthyPeerRevoked) {
+  Crowd crowd(behind_a_server(4, 2ms));
+  const auto fenced = fences(crowd);
+  const Peer* victim = crowd.peers[2];
+  for (std::uint64_t deaths = 1; deaths <= 20; ++deaths) {
+    const Guard dead = victim->lock();
+    crowd.peers.front()->process.pause_for(300ms);
+    crowd.world.run_for(120ms);
+    crowd.crash(*victim);
+    crowd.world.run_for(400ms);
+    victim = &crowd.join();
+  }
+  EXPECT_EQ(*fenced, 0);
+  EXPECT_TRUE(crowd.held.front().check());
+}
+
+TEST(SweepsDuty, PassesInTimeFromASweeperThatPausesAtAnyStep) {
+  for (const Duration round_trip : {1ms, 4ms}) {
+    at_every_step([&](std::uint64_t step) {
+      Crowd crowd({.seats = 4, .domains = 3, .dead_after = 10s, .world = served(round_trip)});
+      const Peer& sweeper = *crowd.peers.back();
+      Guard own = sweeper.lock();
+      bool struck = false;
+      const auto pause = [&] {
+        struck = true;
+        sweeper.process.pause_for(1s);
+      };
+      sweeper.process.at_step(step, pause, "fablock-sweep");
+      crowd.crash(*crowd.peers.front());
+      expect_a_reclaim_in_time(crowd, crowd.world.now());
+      const bool in_the_sweep = struck;
+      crowd.world.run_for(1200ms);
+      EXPECT_TRUE(own.check());
+      return in_the_sweep;
+    });
+  }
+}
+
+// The sweeper is another peer's, or the caller's own.
+TEST(SweepsDuty, IsNoRivalToACallerWithNoTime) {
+  for (const sim::WorldOptions& world : {kSteady, kSteadyNetwork}) {
+    for (const std::size_t caller : {1, 2}) {
+      Crowd crowd({.seats = 3, .domains = 1, .world = world});
+      const Guard dead = crowd.peers[0]->lock();
+      crowd.stall_sweeper(*crowd.peers[1]);
+      sim::Process& sweeper = crowd.peers[2]->process;
+      sweeper.at_mark("repair.dead_holder", [&] { sweeper.sleep_for(30ms); });
+      crowd.crash(*crowd.peers[0]);
+      crowd.await_mark("repair.dead_holder");
+      crowd.world.run_for(27ms);
+      const Result<Guard> next = crowd.peers[caller]->domain.try_lock();
+      EXPECT_TRUE(next && next->dirty());
+    }
+  }
+}
+
+TEST(SweepsDuty, IsNotHeldUpByDamageToAnEmptySeatsSlot) {
+  Cluster cluster({.seats = 3, .world = kSteadyNetwork});
+  const Peer &survivor = cluster.join(), &victim = cluster.join();
+  const Guard dead = victim.lock();
+  detail::write_line(cluster.world.memory(), cluster.lines().slot(3 - survivor.seat() - victim.seat()), {});
+  cluster.crash(victim);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.record().dirty; }, kLimit));
+}
+
+}  // namespace
+}  // namespace fablock::test
