@@ -225,14 +225,16 @@ std::string OpenDomain::not_granted() {
 }
 
 Error OpenDomain::timed_out(std::string cause) {
+  // A caller that has been stopped should not wait to hear who holds it.
+  if (Error error = Interruption::explain({Errc::timeout, cause}); error.code() != Errc::timeout)
+    return error;
   const std::shared_ptr<Holding> holding = bound();
   if (holding && holding->fabric().trouble().empty()) {
     const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_.index); });
     if (holder && !holder->empty()) cause += ": " + *holder;
   }
-  Error error = Interruption::explain({Errc::timeout, cause});
-  if (error.code() == Errc::timeout) peer_->tally.count_timeout();
-  return error;
+  peer_->tally.count_timeout();
+  return {Errc::timeout, cause};
 }
 
 }  // namespace fablock::detail
