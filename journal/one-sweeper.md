@@ -63,4 +63,5 @@ I could not repeat these runs: the machine's load average stayed above 100 on 32
 ## What else turned up
 
 - `try_lock` failed with `busy` if it met a sweeper in mid-repair. It now waits for the repair, for at most 10 ms and the repair's accesses. At first every call did, at its deadline, and a test of a 500 µs deadline caught that.
+- A stop's test then missed its 5 ms by 52 µs. The stopped call spent 3.6 ms finding the holder's name for its message, which it no longer does.
 - The new timing made the checker read a record while a write was half over a flipped tag. Such a line cannot be read, so the checker now waits for the rest of the write. A peer that reads it twice just then gets `corrupt`, for a record that is indeed damaged.

@@ -14,6 +14,7 @@ which is about twenty such writes.
 
 That left a holder on another host, which only its silence gives away. A watcher counted at most two beats' intervals for each look, however long
 the look took. In the simulator, with a lease of 20 s and syncs of 260 ms, 600 ms and 2 s, its lock was freed after 109, 241 and 852 s.
+A look now counts for up to an eighth of the lease, and `SlowDisk.ADeadHolderOnAnotherHostIsFreedWithinAFewLeases` allows 80 s.
 
 **Test.** `SlowDisk.SlowDiskHidesDeadHolder`. The old code fails it at 600 ms and at 2 s.
 

@@ -187,6 +187,14 @@ TEST_P(SlowDisk, SlowDiskHidesDeadHolder) {
   EXPECT_TRUE(domain.lock(60s));
 }
 
+TEST_P(SlowDisk, ADeadHolderOnAnotherHostIsFreedWithinAFewLeases) {
+  sim::Process& holder = world.start_process();
+  const Guard held = join(holder)->domain("job", kPage)->lock().value();
+  const Domain domain = join(world.start_process())->find("job").value();
+  holder.kill();
+  EXPECT_TRUE(domain.lock(80s));
+}
+
 INSTANTIATE_TEST_SUITE_P(, SlowDisk, testing::Values(260ms, 600ms, 2000ms));
 
 }  // namespace
