@@ -117,7 +117,8 @@ Restored restore_region(const RegionArguments& region, const RestoreOptions& opt
     refuse_own_job(system_platform(), read_header(*pool->observe(), pool->spec()).layout.salt());
   }
   const auto rewrite = [&](Pool& pool, auto...) {
-    if (original) end_old_jobs(system_platform(), pool);
+    if (original || remote)
+      end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
     RegionNotes notes(here, pool);
     restored = restore_table(system_platform(), pool, notes, options);
   };

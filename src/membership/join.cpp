@@ -78,6 +78,14 @@ void mend_door(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
   fabric.complete();
 }
 
+// A seat's attachment calls any end a revocation. One with no seat tells if this process is refused.
+void require_admission(const Applicant& applicant) {
+  const std::unique_ptr<Fabric> fabric = applicant.pool.administer();
+  const ScopedDeadline bounded(*fabric, applicant.platform.now() + patience::kJoin);
+  const Result<std::uint64_t> read = attempt([&] { return read_word(*fabric, Layout::roster_bell()); });
+  if (read.is(Errc::refused)) read.value();
+}
+
 std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Vacancy& vacancy) try {
   const Life life = *vacancy.life;
   auto fabric = applicant.pool.attach(seat, life);
@@ -99,6 +107,7 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Va
   return member;
 } catch (const Error& error) {
   if (error.code() != Errc::revoked) throw;
+  if (applicant.pool.revoked_through(seat) < *vacancy.life) require_admission(applicant);
   return nullptr;
 }
 

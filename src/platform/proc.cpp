@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <csignal>
 #include <filesystem>
 #include <map>
 
@@ -36,6 +38,37 @@ std::optional<Number> number_at(std::string_view line, std::size_t at) {
   return found ? std::optional(number) : std::nullopt;
 }
 
+// The fields are numbered as in proc_pid_stat(5). The second is the command, which may hold anything.
+std::optional<ProcessStat> parse_stat(const std::string& line) {
+  constexpr unsigned kExiting = 4;  // PF_EXITING
+  std::size_t at = line.rfind(')');
+  if (at == std::string::npos) return std::nullopt;
+  ProcessStat stat;
+  unsigned flags = 0;
+  const char* const end = line.data() + line.size();
+  for (int field = 3; (at = line.find(' ', at)) != std::string::npos; ++field) {
+    const char* const value = &line[++at];
+    if (field == 3) stat.state = *value;
+    if (field == 4) std::from_chars(value, end, stat.parent);
+    if (field == 9) std::from_chars(value, end, flags);
+    if (field == 20) std::from_chars(value, end, stat.threads);
+    if (field == 22) std::from_chars(value, end, stat.started);
+    if (field == 39) std::from_chars(value, end, stat.processor);
+  }
+  stat.exiting = (flags & kExiting) != 0;
+  return stat;
+}
+
+std::vector<pid_t> children_of(const std::vector<pid_t>& own_threads) {
+  std::vector<pid_t> children;
+  for (const pid_t thread : own_threads) {
+    const std::string list = file_contents(text("/proc/self/task/", thread, "/children"));
+    for (std::size_t at = 0; const auto child = number_at<pid_t>(list, at); at = list.find(' ', at + 1))
+      children.push_back(*child);
+  }
+  return children;
+}
+
 }  // namespace
 
 // NSpid has a number for each namespace, from that of /proc inward.
@@ -62,22 +95,32 @@ std::string file_contents(const std::string& path) {
   return all;
 }
 
-// The fields are numbered as in proc_pid_stat(5). The second is the command, which may hold anything.
+std::uint32_t time_namespace() {
+  struct stat space {};
+  stat("/proc/thread-self/ns/time", &space);
+  return static_cast<std::uint32_t>(space.st_ino);
+}
+
 std::optional<ProcessStat> read_stat(pid_t id) {
-  const std::string line = file_contents("/proc/" + std::to_string(id) + "/stat");
-  std::size_t at = line.rfind(')');
-  if (at == std::string::npos) return std::nullopt;
-  ProcessStat stat;
-  const char* const end = line.data() + line.size();
-  for (int field = 3; (at = line.find(' ', at)) != std::string::npos; ++field) {
-    const char* const value = &line[++at];
-    if (field == 3) stat.state = *value;
-    if (field == 4) std::from_chars(value, end, stat.parent);
-    if (field == 20) std::from_chars(value, end, stat.threads);
-    if (field == 22) std::from_chars(value, end, stat.started);
-    if (field == 39) std::from_chars(value, end, stat.processor);
-  }
-  return stat;
+  return parse_stat(file_contents(text("/proc/", id, "/stat")));
+}
+
+bool has_exited(pid_t process) {
+  if (kill(process, 0) != 0 && errno == ESRCH) return true;
+  return has_own_proc() && read_stat(process).value_or(ProcessStat{}).has_exited();
+}
+
+// A listing may miss a thread. But those that are exiting both before and after the count were among it.
+bool is_past_running(pid_t process) {
+  const std::string folder = text("/proc/", process, "/task/");
+  const auto stat_of = [&](pid_t thread) { return parse_stat(file_contents(text(folder, thread, "/stat"))); };
+  const auto is_exiting = [&](pid_t thread) { return stat_of(thread).value_or(ProcessStat{}).exiting; };
+  if (!is_exiting(process)) return false;
+  const std::vector<pid_t> listed = numbers_in(folder);
+  std::set<pid_t> exiting;
+  std::ranges::copy_if(listed, std::inserter(exiting, exiting.end()), is_exiting);
+  const unsigned count = stat_of(process).value_or(ProcessStat{}).threads;
+  return count != 0 && std::ranges::count_if(exiting, is_exiting) >= count;
 }
 
 bool has_thread_named(pid_t process, const std::string& name) {
@@ -105,14 +148,12 @@ pid_t newest_process() {
   return number_at<pid_t>(load, load.rfind(' ')).value_or(0);
 }
 
-std::vector<pid_t> own_children() {
-  std::vector<pid_t> children;
-  for (const pid_t thread : numbers_in("/proc/self/task")) {
-    const std::string list = file_contents(text("/proc/self/task/", thread, "/children"));
-    for (std::size_t at = 0; const auto child = number_at<pid_t>(list, at); at = list.find(' ', at + 1))
-      children.push_back(*child);
-  }
-  return children;
+std::vector<pid_t> own_children() { return children_of(numbers_in("/proc/self/task")); }
+
+std::vector<pid_t> children_of_later_threads() {
+  std::vector<pid_t> threads = numbers_in("/proc/self/task");
+  std::erase(threads, getpid());
+  return children_of(threads);
 }
 
 std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared) {

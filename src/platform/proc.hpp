@@ -18,6 +18,9 @@ bool sees_every_process();
 // Fails with Errc::system unless it has its own. `who` is what needs it.
 void require_own_proc(std::string_view who);
 
+// The calling thread's. Each one shows other start times, and another steady clock.
+std::uint32_t time_namespace();
+
 // Empty if it cannot be read.
 std::string file_contents(const std::string& path);
 
@@ -27,6 +30,7 @@ struct ProcessStat {
   std::uint64_t started = 0;  // Clock ticks after the boot, as the reader's time namespace counts them.
   unsigned processor = 0;     // Where it last ran.
   unsigned threads = 0;
+  bool exiting = false;  // The thread will never leave the kernel again.
 
   // Its first thread can be a zombie while others run on.
   bool has_exited() const { return (state == 'Z' && threads <= 1) || state == 'X'; }
@@ -40,6 +44,11 @@ struct Process {
   ProcessStat stat;
 };
 
+// False if that is unknown, or its number has gone to another.
+bool has_exited(pid_t process);
+// Whether none of its threads can run its code again. The kernel reports the exit later: once it has freed
+// the memory, and a debugger has collected the threads.
+bool is_past_running(pid_t process);
 bool has_thread_named(pid_t process, const std::string& name);
 // Any user may read it. Empty if there is no such process, or it has no limit.
 std::optional<std::uint64_t> soft_limit_of_locks(pid_t process);
@@ -49,6 +58,8 @@ std::vector<pid_t> every_process();
 pid_t newest_process();
 // Those of this process, hidden or not. It may miss one that is being adopted.
 std::vector<pid_t> own_children();
+// Those of them that another thread than the first has started. Orphans go to the first.
+std::vector<pid_t> children_of_later_threads();
 // The `roots` and their descendants, the descendants after their parents. The `spared` and their own are left
 // out.
 std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared = {});

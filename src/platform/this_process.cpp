@@ -23,6 +23,18 @@ const std::string& boot_id() {
   return known;
 }
 
+// Process numbers are comparable within one boot and one PID namespace. A process that cannot tell which it
+// is in takes a name that no other has.
+std::uint64_t name_of_kernel() {
+  struct stat space {};
+  if (stat("/proc/thread-self/ns/pid", &space) == 0 && !boot_id().empty())
+    return hash(std::span(boot_id()), space.st_ino);
+  std::uint64_t own = 0;
+  if (getentropy(&own, sizeof own) == 0) return own;
+  const Time now = Time::clock::now();
+  return hash(std::span(&now, 1), getpid());
+}
+
 constinit std::atomic<std::uint32_t> generations{0};
 
 }  // namespace
@@ -35,18 +47,17 @@ ThisProcess::Page* ThisProcess::map_page() {
   // A child of fork() looks at once, since it may go on to lose sight of /proc.
   pthread_atfork(nullptr, nullptr, [] {
     page_.load()->generation = 0;
+    page_.load()->kernel = 0;
     find_out();
   });
   return page_ = new (memory) Page{};
 }
 
-// After the first time it does only what is async-signal-safe. Threads that race store the same.
+// After the first time it does only what is async-signal-safe. Of threads that race, the first decides.
 const ThisProcess::Page& ThisProcess::find_out() {
   static Page& page = *map_page();
-  // Process numbers are comparable within one boot and one PID namespace.
-  struct stat space {};
-  stat("/proc/self/ns/pid", &space);
-  page.kernel = hash(std::span(boot_id()), space.st_ino);
+  std::uint64_t unnamed = 0;
+  page.kernel.compare_exchange_strong(unnamed, name_of_kernel());
   page.number = static_cast<std::uint32_t>(getpid());
   std::uint32_t unknown = 0;
   page.generation.compare_exchange_strong(unknown, ++generations);

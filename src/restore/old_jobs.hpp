@@ -6,11 +6,15 @@
 
 namespace fablock::detail {
 
-// Ends those of this kernel, and waits. Call it once every life is revoked, and never for a copy, whose seats
-// name the original's. A table that cannot be read names none.
-void end_old_jobs(Platform& platform, Pool& pool);
+// The seats of a copy name the original's jobs. Servers that are out of service may have one, and nothing
+// tells. But a job whose keeper has died holds no lock in either, and a keeper that lives ends its own.
+enum class OldJobs : std::uint8_t { all, orphaned };
 
-// Comes before anything has changed, and is not for a copy either. It fails if this process belongs to one of
+// Ends those of this kernel, and waits. Call it once every life is revoked. A table that cannot be read names
+// none.
+void end_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
+
+// Comes before anything has changed, and is not for a copy. It fails if this process belongs to one of
 // those jobs, since it would be killed half way.
 void refuse_own_job(Platform& platform, std::uint64_t table_id);
 

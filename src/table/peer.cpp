@@ -183,8 +183,8 @@ void Peer::keep() {
 
 // Pauses before another try. False if no try can succeed.
 bool Peer::wait_out(const Error& error) {
-  // Calls fail while a word server refuses, but its right disk may come back.
-  const bool refused = error.code() == Errc::refused && rejoin_;
+  // Calls fail while a word server or the kernel refuses, but the right disk or a descriptor may come back.
+  const bool refused = (error.code() == Errc::refused || error.code() == Errc::system) && rejoin_;
   if (!refused && !may_pass(error.code())) return false;
   tell_callers(refused ? std::optional(error) : std::nullopt);
   pause(refused ? kRetryAfterRefusal : kRetryAfter);

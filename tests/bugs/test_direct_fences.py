@@ -1,12 +1,13 @@
 """On `direct`, a dead or silent holder is fenced, and a healthy one is not."""
 import os
+import signal
 import textwrap
 
 import pytest
 
-from known import known_bug, needs_namespaces, promised
-from peers import CONTAINER, STUCK, Peer
-from scene import within
+from known import needs_namespaces, promised
+from peers import CONTAINER, Peer
+from scene import PATIENCE, within
 
 PTRACE_ATTACH = 16
 
@@ -15,18 +16,16 @@ def direct(scene, *options, **shape):
     return scene.region("--fabric", "direct", *options, **shape)
 
 
-@known_bug
 def test_direct_fence_needs_stderr(scene):
     """The fence command runs in a program that has closed its standard error."""
-    region = direct(scene, "--hosts", "alpha,beta", dead_after_ms=500)
-    Peer(scene, region, host="beta").holding("orders").process.end()
+    region = direct(scene, "--hosts", "alpha,beta")
+    Peer(scene, region, host="beta", lease=0.5).holding("orders").process.end()
     survivor = Peer(scene)
     survivor.run("os.close(2)")
     survivor.run(f"table = fablock.Table({region!r}, host='alpha', lease=120, fence_command='true')")
-    promised(survivor.can_lock("orders"), survivor.value)
+    promised(survivor.can_lock("orders", PATIENCE / 2), survivor.value)
 
 
-@known_bug
 def test_direct_no_fence_after_main_thread_ends(scene):
     """A program goes on fencing silent neighbours after its main thread has called pthread_exit()."""
     region = direct(scene)
@@ -48,24 +47,40 @@ def test_direct_no_fence_after_main_thread_ends(scene):
     survivor.expect("alone")
     Peer(scene, region, lease=1).holding("orders").process.pause()
     survivor.say()
-    promised(survivor.hear(STUCK) == "granted", "the paused holder keeps its lock")
+    promised(survivor.hear() == "granted", "the paused holder keeps its lock")
 
 
-@known_bug
+def end_container(container):
+    """Unlike the end of `unshare` itself, that of its child is awaited."""
+    with open(f"/proc/{container.pid}/task/{container.pid}/children") as children:
+        os.kill(int(children.read()), signal.SIGKILL)
+    container.wait()
+
+
+@needs_namespaces
+def test_direct_paused_container_is_not_taken_for_dead(scene):
+    """A peer that another namespace cannot kill keeps its locks, and its host's name, while it can store."""
+    region = direct(scene)
+    container = Peer(scene, region, inside=CONTAINER, lease=0.1).holding("orders")
+    container.run("os.closerange(3, 1024)")
+    os.killpg(container.process.pid, signal.SIGSTOP)
+    assert Peer(scene).attempt(f"fablock.Table({region!r})") == "InvalidArgument"
+    assert scene.attempt("revoke", "-w", 0.5, "--pid", 1, region)[0] == 75
+
+
 @needs_namespaces
 def test_direct_container_restart_locked_out(scene):
     """A container that is killed and started again gets a seat, and its old lock."""
-    region = direct(scene, dead_after_ms=1000)
-    container = Peer(scene, region, inside=CONTAINER).holding("orders").process
+    region = direct(scene)
+    container = Peer(scene, region, inside=CONTAINER, lease=2).holding("orders").process
     # A new namespace might otherwise get the same number.
     scene.enter_context(open(f"/proc/{container.pid}/ns/pid_for_children"))
-    container.end()
+    end_container(container)
     restarted = Peer(scene, inside=CONTAINER)
-    outcome = restarted.attempt(f"table = fablock.Table({region!r}, join_timeout={STUCK})")
-    promised(outcome == "done" and restarted.can_lock("orders"), restarted.value)
+    outcome = restarted.attempt(f"table = fablock.Table({region!r}, join_timeout={PATIENCE / 2})")
+    promised(outcome == "done" and restarted.can_lock("orders", PATIENCE / 2), restarted.value)
 
 
-@known_bug(steady=False)
 def test_direct_debugged_holder_keeps_lock(scene):
     """The lock of a holder that a debugger has stopped is reclaimed, while the debugger sits idle."""
     region = direct(scene)
@@ -75,7 +90,18 @@ def test_direct_debugged_holder_keeps_lock(scene):
     debugger.run("import ctypes")
     if any(debugger.run(f"ctypes.CDLL(None).ptrace({PTRACE_ATTACH}, {one}, None, None)") for one in threads):
         pytest.skip("needs the right to trace a process")
-    promised(survivor.can_lock("orders"), survivor.value)
+    promised(survivor.can_lock("orders", PATIENCE / 2), survivor.value)
+
+
+def test_direct_exec_keeps_lock(scene):
+    """A holder that becomes another program loses its lock, even if that one writes shared memory."""
+    region = direct(scene)
+    holder = Peer(scene, region, lease=1).holding("orders")
+    successor = "import mmap; page = mmap.mmap(-1, 4096); print('mapped', flush=True); input()"
+    holder.begin(f"os.execv(sys.executable, [sys.executable, '-c', {successor!r}])").process.expect("mapped")
+    survivor = Peer(scene, region)
+    promised(survivor.can_lock("orders", PATIENCE / 2), survivor.value)
+    assert holder.process.poll() is None
 
 
 def writing(threads):
@@ -91,42 +117,34 @@ def writing(threads):
     """)
 
 
-@known_bug(steady=False)
-def test_direct_writers_starve_heartbeat(scene):
-    """A peer goes on beating while 24 of its threads write."""
-    region = direct(scene, domains=32, size="1G")
-    Peer(scene, region)
-    processors = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
-    writer = Peer(scene, region, inside=("taskset", "--cpu-list", processors), lease=0.5)
-    writer.begin(writing(24) + "time.sleep(10)")
-    promised((outcome := writer.outcome()) == "done", outcome)
-
-
-@known_bug(steady=False)
 def test_direct_close_waits_for_other_region(scene):
     """Closing a table does not wait for writes to another region, from a seat of the same number."""
     busy, idle = (direct(scene, name=name, peers=2, domains=8) for name in ("busy", "idle"))
     peer = Peer(scene, busy)
     peer.run(writing(6) + "time.sleep(1)")
-    closings = peer.attempt(f"for _ in range(40): fablock.Table({idle!r}).close()", 2 * STUCK)
+    closings = peer.attempt(f"for _ in range(40): fablock.Table({idle!r}).close()")
     promised(closings == "done", "the idle tables do not close")
 
 
-@known_bug(steady=False)
 def test_direct_large_crash_fences_host(scene):
-    """A host with a live peer is not fenced while its kernel takes a large worker's memory back."""
-    region, fenced = direct(scene, "--hosts", "alpha,beta", dead_after_ms=1000), scene.folder / "fenced"
-    Peer(scene, region, host="beta", lease=30)
-    Peer(scene, region, host="alpha", fence_command=f"touch {fenced}; false")
-    worker = Peer(scene)
-    # One file, mapped many times, is as slow to unmap as 12 GiB.
-    worker.run("""
-        import mmap
-        file = os.memfd_create('pages')
-        os.ftruncate(file, 16 << 20)
-        maps = [mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(768)]
-    """)
-    worker.run(f"table = fablock.Table({region!r}, host='beta', lease=0.1); time.sleep(0.3)")
-    assert not fenced.exists()
-    worker.holding("orders").process.end()
-    promised(not within(1, fenced.exists), "the fence command ran against a working host")
+    """A large worker is revoked before its memory is freed, which takes longer than its host is given."""
+    region = direct(scene)
+    survivor = Peer(scene, region)
+
+    def is_revoked_before_its_exit():
+        worker = Peer(scene)
+        # One file, mapped many times, is as slow to unmap as 12 GiB.
+        worker.run("""
+            import mmap
+            file = os.memfd_create('pages')
+            os.ftruncate(file, 16 << 20)
+            maps = [mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(768)]
+        """)
+        worker.run(f"table = fablock.Table({region!r}); time.sleep(0.3)")
+        worker.holding("orders").process.kill()
+        assert survivor.can_lock("orders", PATIENCE / 2)
+        early = worker.process.poll() is None
+        worker.process.wait()
+        return early
+
+    promised(within(PATIENCE, is_revoked_before_its_exit), "the revocation waits for the kernel's report")

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from files import copy
-from known import known_bug, needs_root, promised
+from known import needs_root, promised
 from peers import STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
@@ -211,7 +211,6 @@ def test_killed_keeper_overlaps_other_user(scene):
     promised(job.gone(), "the command outlives the next grant")
 
 
-@known_bug(steady=False)
 def test_run_kills_its_fence_command(scene):
     """A fence command that outlasts the job is none of the job's leftovers."""
     region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")

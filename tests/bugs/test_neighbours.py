@@ -10,7 +10,7 @@ import pytest
 
 from known import known_bug, needs_namespaces, promised, works
 from peers import CONTAINER, STUCK, Peer
-from scene import within
+from scene import PATIENCE, within
 
 PROCESSORS = sorted(os.sched_getaffinity(0))
 needs_two_processors = pytest.mark.skipif(len(PROCESSORS) < 2, reason="needs two processors")
@@ -29,7 +29,6 @@ def endless_writer(scene, region, inside, lease=0.5):
     return writer
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_live_peers_without_proc_taken_for_exited(scene):
     """Sandboxes with no /proc do not look for each other's process numbers."""
@@ -45,16 +44,15 @@ def test_live_peers_without_proc_taken_for_exited(scene):
     promised(not within(2, lambda: first.attempt("guard.check()") != "done"), first.value)
 
 
-@known_bug(steady=False)
 @needs_namespaces
 @needs_two_processors
 def test_confined_survivor_never_revokes(scene):
     """A holder in a container dies in a write, on a processor that the survivor may not use."""
-    region = scene.region(dead_after_ms=500)
+    region = scene.region()
     endless_writer(scene, region, (*on(PROCESSORS[0]), *CONTAINER)).process.end()
     confined = *on(PROCESSORS[1]), "env", f"LD_PRELOAD={scene.program('one_processor')}"
     survivor = Peer(scene, region, inside=confined, lease=60)
-    promised(survivor.can_lock("busy"), survivor.value)
+    promised(survivor.can_lock("busy", PATIENCE / 2), survivor.value)
 
 
 @known_bug(steady=False)
@@ -75,7 +73,6 @@ def test_real_time_thread_stalls_revoker(scene):
         promised(standby.ended < freed - 0.1, "the takeover waited for the real-time thread to end")
 
 
-@known_bug(steady=False)
 def test_stopped_job_keeps_lock(scene):
     """A job that truncates a column is stopped as a shell stops it, by its process group."""
     region = scene.region(domains=4, size="1G")
@@ -93,7 +90,7 @@ def test_stopped_job_keeps_lock(scene):
     def keeps_the_lock():
         time.sleep(random.uniform(0.02, 0.04))
         os.killpg(job.process.pid, signal.SIGSTOP)
-        kept = not other.can_lock("rows")
+        kept = not other.can_lock("rows", PATIENCE / 2)
         os.killpg(job.process.pid, signal.SIGCONT)
         return kept
 

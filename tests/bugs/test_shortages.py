@@ -40,7 +40,6 @@ def test_full_disk_kills_table_for_good(scene):
     promised(within(STUCK, lambda: peer.can_lock("events", 1)), peer.value)
 
 
-@known_bug(steady=False)
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
 def test_descriptor_shortage_kills_table(scene, fabric):
     """A peer keeps its locks if a neighbour dies while it is at its limit of open files."""
@@ -57,4 +56,5 @@ def test_descriptor_shortage_kills_table(scene, fabric):
     """)
     neighbour.process.end()
     survivor.run("time.sleep(0.5); files.clear()")
-    promised(survivor.attempt("guard.unlock()") == "done" and survivor.can_lock("theirs"), survivor.value)
+    promised(survivor.attempt("guard.unlock()") == "done" and survivor.can_lock("theirs", 30),
+             survivor.value)

@@ -3,28 +3,25 @@ import os
 import signal
 import sys
 import textwrap
-import time
 
-from known import known_bug, needs_namespaces, needs_root, promised
-from peers import CONTAINER, STUCK
-from scene import within
+from known import needs_namespaces, needs_root, promised
+from peers import CONTAINER, STUCK, Peer
+from scene import PATIENCE, eventually, within
 from servers import Server
 
 STRANGER = 61201  # A user who owns nothing.
 PR_SET_DUMPABLE = 4
 
 
-@known_bug(steady=False)
 def test_run_never_exits_under_kill_loop(scene):
     """A stop script sends SIGTERM until the process is gone. The command dies at the first."""
     region = scene.region()
     for _ in range(5):
         job = scene.spawn("run", region, "job", "--", "sh", "-c", "echo held; read line")
         job.expect("held")
-        promised(within(STUCK / 2, lambda: job.terminate() or job.poll() is not None), "it is still there")
+        promised(within(PATIENCE, lambda: job.terminate() or job.poll() is not None), "it is still there")
 
 
-@known_bug
 @needs_root
 def test_refused_run_waits_for_ever(scene):
     """A user who may only read a served file is refused a seat, with status 77."""
@@ -33,7 +30,7 @@ def test_refused_run_waits_for_ever(scene):
     url = Server(scene, region).start().url
     job = scene.start(scene.shared_build() / "bin/fablock", "run", url, "job", "--", "true",
                       user=STRANGER, group=STRANGER, extra_groups=[], cwd=scene.folder)
-    promised((ending := job.finish(STUCK))[0] == 77, ending)
+    promised((ending := job.finish())[0] == 77, ending)
 
 
 @needs_root
@@ -61,20 +58,37 @@ def family(pid):
         return [member for child in children.read().split() for member in family(int(child))] + [pid]
 
 
-@known_bug(steady=False)
+def has_exited(pid):
+    try:
+        with open(f"/proc/{pid}/status") as file:
+            status = file.read()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 def test_run_n_leaves_dead_neighbours_lock(scene):
     """A joiner acts on a crash on its own host, even if it does not wait for the lock."""
     region = scene.region()
     scene.start("sh", "-c", "for _ in $(seq 300); do sleep 600 & done; echo busy; wait").expect("busy")
-    job = scene.spawn("run", region, "nightly", "--", "sh", "-c", "echo held; read line")
+    job = scene.spawn("run", "--lease", 600, region, "nightly", "--", "sh", "-c", "echo held; read line")
     job.expect("held")
     victims = family(job.pid)
     for sign in signal.SIGSTOP, signal.SIGKILL:  # All at once, as when a control group is killed.
         for pid in victims:
             os.kill(pid, sign)
     job.wait()
-    endings = []
+    eventually(lambda: all(map(has_exited, victims)))
+    scene.attempt("run", "-n", region, "nightly", "--", "true")
+    promised(not scene.status(region)["peers"], "the dead holder is still a peer")
+    eventually(lambda: scene.attempt("run", "-n", region, "nightly", "--", "true")[0] == 0)
+
+
+def test_run_n_spares_a_holder_that_is_paused_within_its_lease(scene):
+    region = scene.region()
+    holder = Peer(scene, region, lease=600).holding("nightly")
+    holder.process.pause()
     for _ in range(3):
-        time.sleep(0.5)
-        endings.append(scene.attempt("run", "-n", region, "nightly", "--", "true"))
-    promised(endings[-1][0] == 0, endings)
+        assert scene.attempt("run", "-n", region, "nightly", "--", "true")[0] == 1
+    holder.process.resume()
+    holder.run("guard.unlock()")

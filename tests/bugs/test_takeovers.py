@@ -5,7 +5,7 @@ from files import flip, peek
 from known import known_bug, needs_namespaces, promised
 from peers import CONTAINER, STUCK, Peer
 from records import LINE, record_of, tag_changes
-from scene import FABLOCK, eventually, within
+from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
 
 
@@ -109,17 +109,16 @@ def test_direct_paused_repairer_holds_domain(scene):
         sweeper.process.end()
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_cron_job_never_frees_dead_holder(scene):
     """A holder dies with its container. Only jobs that wait for less than its lease come after it."""
-    url, lease = Server(scene, scene.region(dead_after_ms=500), "--memory").start().url, 2
+    url, lease = Server(scene, scene.region(), "--memory").start().url, 4
     container = scene.start(*CONTAINER, FABLOCK, "run", "--lease", lease, url, "nightly", "--",
                             "sh", "-c", "echo held; read line")
     container.expect("held")
     container.end()
-    job = "run", "-w", lease / 4, url, "nightly", "--", "true"
-    promised(within(4 * lease, lambda: scene.attempt(*job)[0] == 0), "every job finds the lock held")
+    job = "run", "-w", lease / 8, url, "nightly", "--", "true"
+    promised(within(PATIENCE, lambda: scene.attempt(*job)[0] == 0), "every job finds the lock held")
 
 
 @known_bug(steady=False)

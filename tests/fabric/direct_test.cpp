@@ -199,6 +199,31 @@ TEST_F(Direct, AStoreThatIsCutShortStaysNotedForTheRevokerToFlush) {
   revoke(*open({.host = "west"}), kWestSeat);
 }
 
+// Seven threads fault in the middle of a store, and stay there. An eighth may not take the last note.
+TEST_F(Direct, DirectWritersStarveHeartbeat) {
+  Child peer([&] {
+    constexpr int kWriters = 8;
+    static std::atomic<int> stuck = 0;
+    signal(SIGSEGV, [](int) {
+      for (++stuck;;) pause();
+    });
+    const auto* source =
+        static_cast<std::byte*>(mmap(nullptr, kLineBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    const auto pool = open({.host = "west"});
+    const auto fabric = pool->attach(kWestSeat, 1);
+    for (int writer = 0; writer < kWriters; ++writer)
+      std::thread([&] { fabric->store(0, {source, kLineBytes}); }).detach();
+    if (!eventually([&] { return stuck >= kWriters - 1; })) _exit(1);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    if (stuck == kWriters) _exit(2);
+    fabric->expedite();
+    write_word(*fabric, kLineBytes, 1);
+    _exit(0);
+    return 0;
+  });
+  EXPECT_EQ(peer.wait(), 0);
+}
+
 TEST_F(Direct, AFenceCountsThoughTheProgramThrowsAwayItsChildrensStatuses) {
   start_western_peer()->kill();
   Child survivor([&] {

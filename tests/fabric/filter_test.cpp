@@ -29,6 +29,8 @@ class FilteredRevoker : public PoolInFile {
   // Only a visit to the processor can complete this revocation. Gives the life that is revoked afterwards.
   int revoke_without(unsigned call) {
     create();
+    const auto victims_pool = open();
+    const auto victim = victims_pool->attach(1, 1);
     Child revoker([&] {
       if (!forbid({call})) return -1;
       const PoolFile file(Medium(path_), read_label(Medium(path_)));

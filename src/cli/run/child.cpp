@@ -56,11 +56,11 @@ void Child::signal(int signal) const {
   if (!status_) kill(id_, signal);
 }
 
-bool Child::reap() {
+void Child::reap() {
   for (;;) {
     int wait_status = 0;
     const pid_t exited = waitpid(-1, &wait_status, WNOHANG);
-    if (exited <= 0) return exited < 0;
+    if (exited <= 0) return;
     if (exited == id_) status_ = shell_status(wait_status);
   }
 }

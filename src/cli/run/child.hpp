@@ -27,8 +27,8 @@ class Child {
   bool is_in_group(pid_t group) const { return getpgid(id_) == group; }
   void start(const Start& start) const;
   void signal(int signal) const;
-  // Collects every child of this process that has exited. True if none is left.
-  bool reap();
+  // Collects every child of this process that has exited.
+  void reap();
   // Its exit status, once reap() has seen it.
   std::optional<int> status() const { return status_; }
   // Whether it was started and exited because the program could not be executed.

@@ -31,14 +31,13 @@ KeeperEnd relay_signals(const Job& job, pid_t keeper, int notices) {
   for (KeeperEnd end;;) {
     siginfo_t signal;
     if (sigwaitinfo(&relayed, &signal) < 0) continue;
-    if (signal.si_signo == SIGCHLD) {
-      if (waitpid(keeper, &end.wait_status, WNOHANG | WUNTRACED) == keeper) {
-        if (!WIFSTOPPED(end.wait_status)) return end;
-        kill(keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
-      }
-      if (signal.si_code != SI_USER) continue;
-    }
     end.interrupted |= signal.si_signo == SIGINT;
+    // After any signal, since a stream of lower ones would keep SIGCHLD waiting.
+    if (waitpid(keeper, &end.wait_status, WNOHANG | WUNTRACED) == keeper) {
+      if (!WIFSTOPPED(end.wait_status)) return {end.wait_status, end.interrupted || is_pending(SIGINT)};
+      kill(keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
+    }
+    if (signal.si_signo == SIGCHLD && signal.si_code != SI_USER) continue;
     const Notice notice{.signal = signal.si_signo, .to_group = witness.had(signal.si_signo)};
     if (is_cancelled(notice.signal)) continue;
     // The witness has taken any repeats for one.

@@ -5,6 +5,7 @@
 #include "cli/output.hpp"
 #include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
+#include "cli/run/last_look.hpp"
 #include "cli/run/supervisor.hpp"
 #include "fabric/locate.hpp"
 #include "inspect/seats.hpp"
@@ -23,6 +24,8 @@ using Clock = Deadline::Clock;
 // Somebody creating another domain is no conflict, so even -n waits a little for the catalogue.
 constexpr std::chrono::seconds kLeastWaitToCreate{5};
 constexpr std::chrono::seconds kLongestConfirmation{2};
+// For the lock of a dead holder, which a try has found only as it was giving up.
+constexpr std::chrono::seconds kWaitForReclaim{1};
 constexpr std::chrono::milliseconds kRetryPause{20};
 
 detail::JobName name_job(const Front& front) {
@@ -115,6 +118,14 @@ class Keeper {
   }
 
   Result<Guard> lock(const Domain& domain) const {
+    Result<Guard> in_time = lock_in_time(domain);
+    const bool held = in_time.is(Errc::busy) || in_time.is(Errc::timeout);
+    if (!held || Supervisor::wait_is_called_off() || !revoke_the_dead(detail::Access::peer(table_)))
+      return in_time;
+    return domain.lock(Clock::now() + kWaitForReclaim);
+  }
+
+  Result<Guard> lock_in_time(const Domain& domain) const {
     Result<Guard> at_once = domain.try_lock();
     if (!at_once.is(Errc::busy) || Clock::now() >= deadline_) return at_once;
     return domain.lock(deadline_);
@@ -148,6 +159,7 @@ class Keeper {
       guard.mark_dirty();
     }
     if (const Result<> unlocked = unlock(guard); !unlocked) return lost(guard, unlocked.error());
+    supervisor_.dismiss();
     if (ending.cut_short) {
       complain(
           fmt::format("killed the processes that the command left running, so {} is dirty", job_.domain));

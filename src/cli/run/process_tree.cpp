@@ -1,5 +1,6 @@
 #include "cli/run/process_tree.hpp"
 
+#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -16,23 +17,37 @@ namespace {
 
 using detail::Process;
 
+// The names of the thread that freezes a tree, which any process can read.
+constexpr auto kFreezing = "fablock-freeze";
+constexpr auto kNotFreezing = "fablock-watch";
+
 bool has_children() {
   siginfo_t ignored;
   return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
+std::set<pid_t> with_helpers(std::set<pid_t> spared) {
+  for (const pid_t helper : detail::children_of_later_threads()) spared.insert(helper);
+  return spared;
+}
+
 // Far quicker than a scan, and it has those that /proc hides.
 std::vector<pid_t> children(const std::set<pid_t>& spared) {
   std::vector<pid_t> found = detail::own_children();
-  std::erase_if(found, [&](pid_t child) { return spared.contains(child); });
+  std::erase_if(found, [others = with_helpers(spared)](pid_t child) { return others.contains(child); });
   return found;
 }
 
-// Parents come before their children.
+// Parents come before their children. A helper may start during the scan.
 std::vector<Process> descendants(const std::set<pid_t>& spared) {
   if (!has_children()) return {};
   std::vector<Process> found = detail::family_of({getpid()}, spared);
-  std::erase_if(found, [](const Process& process) { return process.id == getpid(); });
+  std::set<pid_t> others = with_helpers({});
+  for (const Process& process : found) {
+    if (others.contains(process.stat.parent)) others.insert(process.id);
+  }
+  std::erase_if(
+      found, [&](const Process& process) { return process.id == getpid() || others.contains(process.id); });
   return found;
 }
 
@@ -46,6 +61,14 @@ bool is_stopped(pid_t process) {
   return detail::read_stat(process).value_or(detail::ProcessStat{}).state == 'T';
 }
 
+bool is_in_a_frozen_tree() {
+  for (pid_t above = getppid(); above != 0;
+       above = detail::read_stat(above).value_or(detail::ProcessStat{}).parent) {
+    if (detail::has_thread_named(above, kFreezing)) return true;
+  }
+  return false;
+}
+
 int shell_status(int wait_status) {
   return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
@@ -56,11 +79,17 @@ ProcessTree ProcessTree::of_future_children() {
   return tree;
 }
 
+// Without the kernel's lists of children, it is empty only once there is no child of any kind.
+bool ProcessTree::empty() const {
+  return !has_children() || (children(spared_).empty() && !with_helpers(spared_).empty());
+}
+
 // Parents stop first and continue last, so that a shell in the tree never sees its jobs stopped. A process
 // that keeps replacing itself leaves new zombies, which count as stopped, so there are more rounds until it
 // is caught.
 void ProcessTree::freeze() {
   constexpr int kMostRounds = 100;
+  pthread_setname_np(pthread_self(), kFreezing);
   const auto stop = [&](pid_t process) {
     if (!is_stopped(process) && ::kill(process, SIGSTOP) == 0) frozen_.insert(process);
   };
@@ -73,6 +102,7 @@ void ProcessTree::freeze() {
 }
 
 void ProcessTree::thaw() {
+  pthread_setname_np(pthread_self(), kNotFreezing);
   if (!frozen()) return;
   const auto resume = [&](pid_t process) {
     if (frozen_.erase(process) != 0) ::kill(process, SIGCONT);
@@ -94,7 +124,7 @@ void ProcessTree::kill() {
     // The slow way is for what lies beneath a child that lingers, or that may not be signalled.
     if (std::exchange(earlier, present) == present) {
       const std::vector<Process> processes = descendants(spared_);
-      if (present.empty() && processes.empty() && (!spared_.empty() || !has_children())) break;
+      if (processes.empty() && empty()) break;
       for (const Process& process : processes) ::kill(process.id, SIGKILL);
       std::this_thread::sleep_for(pause);
       pause = std::min<decltype(pause)>(2 * pause, std::chrono::milliseconds(50));

@@ -88,6 +88,7 @@ void Supervisor::ask_for_confirmation() { news_.raise(); }
 void Supervisor::watch() {
   std::unique_lock lock(mutex_);
   while (!dismissed_) {
+    if (started_) heed_enclosing_freeze();
     read_notices();
     const Time now = BootClock::now();
     check_command(now);
@@ -103,8 +104,30 @@ void Supervisor::watch() {
     lock.lock();
   }
   news_.raise();
-  if (wait_is_called_off() && !changed_.wait_for(lock, kLongestWithdrawal, [this] { return dismissed_; })) {
-    abandon(Cause::left, ending_.value_or(Ending{EX_SOFTWARE}).status, {});
+  // The release may wait a whole lease for a silent server.
+  while (!dismissed_ && !wait_is_called_off() && !is_told_to_end()) {
+    lock.unlock();
+    wait_for_event(std::nullopt);
+    lock.lock();
+  }
+  if (changed_.wait_for(lock, kLongestWithdrawal, [this] { return dismissed_; })) return;
+  if (wait_is_called_off()) abandon(Cause::left, ending_.value_or(Ending{EX_SOFTWARE}).status, {});
+  abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
+}
+
+// A keeper that an enclosing `fablock run` has frozen must not stay revived: it would take that for a stop of
+// its front, or thaw its command. If it stops just after the thaw, its front continues it.
+void Supervisor::heed_enclosing_freeze() {
+  if (!is_stopped(static_cast<pid_t>(front_.process.number)) || !is_in_a_frozen_tree()) return;
+  reviver_.postpone(Duration::zero());
+  raise(SIGSTOP);
+  front_ran_ = BootClock::now();
+}
+
+bool Supervisor::is_told_to_end() const {
+  for (Notice notice;;) {
+    const ssize_t size = read(front_.notices.get(), &notice, sizeof notice);
+    if (size <= 0 || asks_to_end(notice.signal)) return size >= 0;
   }
 }
 
@@ -150,11 +173,12 @@ void Supervisor::read_notices() {
 }
 
 void Supervisor::check_command(Time now) {
-  const bool all_gone = child_.reap();
+  child_.reap();
   const std::optional<int> status = child_.status();
   if (!status) return;
   if (!started_) return call_off_wait(*status);
   if (!command_ended_) command_ended_ = now;
+  const bool all_gone = tree_.empty();
   if (all_gone || now - *command_ended_ >= kStragglersGrace) {
     kill_tree();
     ending_ = Ending{.status = *status, .executed = !child_.failed_to_execute(), .cut_short = !all_gone};

@@ -54,6 +54,8 @@ class Supervisor {
   void read_notices();
   void check_command(Time now);
   void check_front(Time now);
+  void heed_enclosing_freeze();
+  bool is_told_to_end() const;
   void check_lease(Time now);
   void call_off_wait(int status);
   void kill_tree();

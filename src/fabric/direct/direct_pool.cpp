@@ -9,6 +9,7 @@
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
+#include "platform/hash.hpp"
 #include "platform/job.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -60,6 +61,19 @@ std::string badge_of(const Medium& medium) {
   return badge_for(medium.is_device() ? medium.status().st_rdev : medium.identity());
 }
 
+// Says that this occupant shows its presence, and on which node: each node of a device has its own locks.
+std::uint64_t presence_note(const Medium& medium, Life life, const ProcessName& process) {
+  const struct stat node = medium.status();
+  const std::array<std::uint64_t, 3> words{node.st_dev, node.st_ino, life};
+  return hash(std::span(&process, 1), hash(std::span(words))) | 1;
+}
+
+// A process that is short of descriptors cannot look in /proc. Its next try may.
+bool unless_short(const std::function<bool()>& prove) {
+  const Result<bool> proved = attempt(prove);
+  return !proved.is(Errc::system) && proved.value();
+}
+
 }  // namespace
 
 DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use)
@@ -92,8 +106,9 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   require_neighbours_in_reach();
   require_only_machine_of_host();
   start_fencer();
-  if (!take_seat(seat, life)) return nullptr;
-  auto fabric = std::make_unique<SeatedFabric>(file_, board_, seat, life);
+  std::unique_ptr<Presence> presence = take_seat(seat, life);
+  if (!presence) return nullptr;
+  auto fabric = std::make_unique<SeatedFabric>(file_, board_, seat, life, std::move(presence));
   // A revoker posts its request and then reads the occupant. This is the reverse, so one sees the other.
   if (board_.read(Stage::requested, seat).life >= life) return nullptr;
   // In the same way, of two joiners that could not fence each other, one sees the other.
@@ -130,8 +145,9 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
   // A joiner that has not seen the request would write its seat over the next pool's control plane.
   const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
   const Attachment occupant = board_.occupant(seat);
-  const bool no_occupant = vacated(seat, occupant, revocation.life) ||
-                           (own_seat && fence_process(seat, occupant, revocation.cause));
+  const bool no_occupant =
+      vacated(seat, occupant, revocation.life) ||
+      (own_seat && unless_short([&] { return fence_process(seat, occupant, revocation.cause); }));
   if (no_joiner && no_occupant) {
     board_.post(Stage::completed, seat, standing);
   } else if (!own_seat) {
@@ -183,7 +199,8 @@ void DirectPool::require_neighbours_in_reach() const {
     const Attachment occupant = board_.occupant(seat);
     const ProcessName& other = occupant.process;
     const bool vouched_for = reached_one && other.kernel == self.kernel && other.clock == self.clock;
-    if (other == self || vouched_for || vacated(seat, occupant, kRetiredLife)) continue;
+    if (other == self || vouched_for || vacated(seat, occupant, kRetiredLife) || has_gone(seat, occupant))
+      continue;
     const ProcessFate fate = fate_of(other);
     reached_one |= fate == ProcessFate::running;
     if (fate != ProcessFate::running && !has_exited(fate)) {
@@ -218,21 +235,31 @@ bool DirectPool::has_exited(ProcessFate fate) const {
   return fate == ProcessFate::exited || (fate == ProcessFate::other_boot && file_.medium().is_device());
 }
 
+// Unlike its number, an occupant's presence can be looked for from any namespace of its kernel.
+bool DirectPool::has_gone(Seat seat, const Attachment& occupant) const {
+  return SeatLatch(file_, seat).note() == presence_note(file_.medium(), occupant.life, occupant.process) &&
+         Presence::is_absent(file_.medium(), seat) && occupant.process.boot == this_process().boot;
+}
+
 // A format posts its requests and then looks at the latch. This is the reverse, so one sees the other.
-bool DirectPool::take_seat(Seat seat, Life life) {
+std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
   SeatLatch latch(file_, seat);
-  if (!latch.try_take() || board_.read(Stage::requested, seat).life == kRetiredLife) return false;
+  if (!latch.try_take() || board_.read(Stage::requested, seat).life == kRetiredLife) return nullptr;
   const Attachment last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
   if (last.life > revoked) {
     // A joiner that died before it was seen would otherwise keep the seat for ever.
-    if (last.detached || has_exited(fate_of(last.process))) revoke(seat, {last.life, kNoSeat, Cause::exited});
-    return false;
+    if (last.detached || has_gone(seat, last) || has_exited(fate_of(last.process)))
+      revoke(seat, {last.life, kNoSeat, Cause::exited});
+    return nullptr;
   }
-  if (life <= revoked) return false;
+  if (life <= revoked) return nullptr;
+  const ProcessName self = this_process();
+  auto presence = std::make_unique<Presence>(file_.medium(), seat);
+  latch.leave_note(presence->shown() ? presence_note(file_.medium(), life, self) : 0);
   board_.open_stores(seat).clear();
-  board_.occupy(seat, life, this_process());
-  return true;
+  board_.occupy(seat, life, self);
+  return presence;
 }
 
 // Whether none of the seat's lives up to `through` is attached.
@@ -260,13 +287,13 @@ bool DirectPool::fence_joiner(Seat seat, bool own_seat) const {
 
 bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause cause) const {
   if (occupant.process == this_process()) {
-    while (!SeatedFabric::quiet(seat)) system_platform().yield();
+    while (!SeatedFabric::quiet(file_, seat, occupant.life)) system_platform().yield();
     return true;
   }
   // A peer that is leaving completes its own revocation.
   const ProcessFate fate =
       cause == Cause::left ? fate_of(occupant.process) : end_process(occupant.process, badge_);
-  if (!has_exited(fate)) return false;
+  if (!has_exited(fate) && !has_gone(seat, occupant)) return false;
   board_.open_stores(seat).write_back(file_);
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include "fabric/direct/host_fence.hpp"
 #include "fabric/file/file_pool.hpp"
+#include "fabric/file/presence.hpp"
 
 namespace fablock::detail {
 
@@ -28,7 +29,9 @@ class DirectPool final : public FilePool {
   void require_neighbours_in_reach() const;
   void require_only_machine_of_host();
   bool has_exited(ProcessFate fate) const;
-  bool take_seat(Seat seat, Life life);
+  bool has_gone(Seat seat, const Attachment& occupant) const;
+  // Null if it is taken.
+  std::unique_ptr<Presence> take_seat(Seat seat, Life life);
   bool vacated(Seat seat, const Attachment& occupant, Life through) const;
   bool taken_in_original(Seat seat) const;
   bool fence_joiner(Seat seat, bool own_seat) const;

@@ -31,6 +31,9 @@ std::string run_command(std::string command, std::string host) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  // The shell runs nothing whose output has nowhere to go.
+  if (fcntl(STDERR_FILENO, F_GETFD) != 0)
+    posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
   sigset_t every_signal;
   sigfillset(&every_signal);
   posix_spawnattr_t attributes;

@@ -16,10 +16,11 @@ std::uint64_t pack_range(const LineRange& lines) {
 
 }  // namespace
 
-OpenStores::Note::Note(OpenStores& stores, Address address, std::size_t size)
+OpenStores::Note::Note(OpenStores& stores, Address address, std::size_t size, Need need)
     : range_(pack_range({address, size})) {
+  const auto words = std::span(stores.ranges_).subspan(need == Need::urgent ? 0 : 1);
   for (;; system_platform().yield()) {
-    for (std::atomic<std::uint64_t>& word : stores.ranges_) {
+    for (std::atomic<std::uint64_t>& word : words) {
       if (std::uint64_t free = 0; word.compare_exchange_strong(free, range_)) {
         word_ = &word;
         return;

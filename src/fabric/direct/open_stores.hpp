@@ -16,10 +16,13 @@ class alignas(kLineBytes) OpenStores {
  public:
   static constexpr std::size_t kMostBytes = 1 << 20;
 
-  // Notes one store while it lives. It waits if eight others are open.
+  // One note is kept for the thread that beats, which the program's own must not crowd out.
+  enum class Need : std::uint8_t { ordinary, urgent };
+
+  // Notes one store while it lives. It waits if seven others are open.
   class Note {
    public:
-    Note(OpenStores& stores, Address address, std::size_t size);
+    Note(OpenStores& stores, Address address, std::size_t size, Need need);
     Note(const Note&) = delete;
     ~Note();
 

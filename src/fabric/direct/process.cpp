@@ -1,7 +1,6 @@
 #include "fabric/direct/process.hpp"
 
 #include <poll.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -19,12 +18,6 @@ namespace {
 constexpr int kExitWaitMs = 2;
 
 std::uint64_t hash_text(const std::string& text) { return hash(std::span(text)); }
-
-std::uint32_t time_namespace() {
-  struct stat space {};
-  stat("/proc/self/ns/time", &space);
-  return static_cast<std::uint32_t>(space.st_ino);
-}
 
 bool exits_within(const Descriptor& handle, int milliseconds) {
   pollfd exit{handle.get(), POLLIN, 0};
@@ -54,6 +47,7 @@ ProcessFate examine(const ProcessName& process, const std::string& badge) {
   const auto stat = read_stat(id);
   if (stat && stat->started != process.started) return ProcessFate::exited;
   if (!handle) return ProcessFate::out_of_reach;
+  if (stat && stat->exiting && is_past_running(id)) return ProcessFate::exited;
   const int signal = !badge.empty() && has_thread_named(id, badge) ? SIGKILL : 0;
   if (!badge.empty() && signal == 0 && writes_no_shared_memory(id)) return ProcessFate::exited;
   const bool reached =

@@ -20,7 +20,7 @@ struct ProcessName {
 ProcessName this_process();
 
 enum class ProcessFate : std::uint8_t {
-  exited,
+  exited,  // Or it is past running.
   running,
   other_boot,    // Its machine has restarted since, or else has a twin of the same name.
   out_of_reach,  // It is on another machine, in another PID or time namespace, or belongs to another user.

@@ -18,9 +18,7 @@ std::uint64_t word_for(const ProcessName& process) {
 
 SeatLatch::SeatLatch(const PoolFile& file, Seat seat)
     : on_device_(file.medium().is_device()),
-      word_(
-          file.control<std::atomic<std::uint64_t>>(kOffset - kControlOffset + seat * kLineBytes, 1).front()) {
-}
+      line_(file.control<std::atomic<std::uint64_t>>(kOffset - kControlOffset + seat * kLineBytes, 2)) {}
 
 SeatLatch::~SeatLatch() {
   if (held_as_ != 0) exchange(held_as_, 0);
@@ -37,6 +35,12 @@ bool SeatLatch::taken() const {
   processor_invalidate(std::as_bytes(std::span(&word_, 1)));
   processor_fence();
   return word_ != 0;
+}
+
+void SeatLatch::leave_note(std::uint64_t note) {
+  note_ = note;
+  processor_flush(std::as_bytes(line_));
+  processor_fence();
 }
 
 void SeatLatch::end_holder(const std::string& badge) {

@@ -30,6 +30,9 @@ class SeatLatch {
   // From the seat's own host: frees it if its holder has exited, or does so once it is killed. A holder that
   // does not wear the badge is not killed, and nor is this process.
   void end_holder(const std::string& badge);
+  // What the last holder left beside the latch, for the rest of its host.
+  std::uint64_t note() const { return note_; }
+  void leave_note(std::uint64_t note);
   // For a restore, while nobody else has the file open.
   void reset() { exchange(word_, 0); }
 
@@ -38,7 +41,9 @@ class SeatLatch {
   bool exchange(std::uint64_t from, std::uint64_t to);
 
   const bool on_device_;
-  std::atomic<std::uint64_t>& word_;
+  std::span<std::atomic<std::uint64_t>> line_;
+  std::atomic<std::uint64_t>& word_ = line_[0];
+  std::atomic<std::uint64_t>& note_ = line_[1];
   std::uint64_t held_as_ = 0;
 };
 

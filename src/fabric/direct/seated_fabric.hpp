@@ -3,22 +3,25 @@
 
 #include "fabric/direct/direct_fabric.hpp"
 #include "fabric/direct/host_board.hpp"
+#include "fabric/file/presence.hpp"
 
 namespace fablock::detail {
 
 class SeatedFabric final : public DirectFabric {
  public:
-  SeatedFabric(const PoolFile& file, const HostBoard& board, Seat seat, Life life)
-      : DirectFabric(file), file_(file), board_(board), seat_(seat), life_(life) {}
+  SeatedFabric(const PoolFile& file, const HostBoard& board, Seat seat, Life life,
+               std::unique_ptr<Presence> presence);
   SeatedFabric(const SeatedFabric&) = delete;
   ~SeatedFabric() override;
 
   void store(Address address, std::span<const std::byte> bytes) override;
   void flush(Address address, std::size_t size) override;
   void discard(Address address, std::uint64_t size) override;
+  void expedite() override;
 
-  // Whether this process has no store under way in that seat. Ask it after posting the request to revoke.
-  static bool quiet(Seat seat);
+  // Whether this process has no store under way for that seat's lives up to `through`. Ask it after posting
+  // the request to revoke.
+  static bool quiet(const PoolFile& file, Seat seat, Life through);
 
  private:
   void check_access() override;
@@ -28,6 +31,8 @@ class SeatedFabric final : public DirectFabric {
   const HostBoard& board_;
   const Seat seat_;
   const Life life_;
+  const std::unique_ptr<Presence> presence_;
+  std::atomic<std::uint32_t> stores_under_way_ = 0;
   std::atomic<bool> closed_ = false;
 };
 

@@ -100,8 +100,13 @@ void PoolFile::admit(Life life, Life revoked) {
   if (!visits_) return raise_label();
   next_look_ = Duration();
   require_present(Errc::bad_region);
-  // Whoever has watched the file since it joined knows more than the marks do.
-  if (joined_) return visits_->add(Visits::Vouched::yes, Marks::Reach::beside);
+  // Whoever has watched the file since it joined knows more than the marks do. So a repair need not wait for
+  // a descriptor to open them with.
+  if (joined_) {
+    const Result<> visited = attempt([&] { visits_->add(Visits::Vouched::yes, Marks::Reach::beside); });
+    if (!visited.is(Errc::system)) visited.value();
+    return;
+  }
   require_sound();
   raise_label();
   stamp_once(medium_);

@@ -11,6 +11,7 @@ struct SeatControl {
   // second.
   alignas(kLineBytes) RevocationWord requested;
   RevocationWord completed;
+  std::atomic<Life> last_unshown;  // The highest life that was attached with no Presence shown.
   // Kept here so that the counts of a killed peer survive it.
   alignas(kLineBytes) std::array<std::atomic<std::uint64_t>, kHazardNames.size()> hazards;
 };

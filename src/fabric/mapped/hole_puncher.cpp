@@ -1,8 +1,10 @@
 #include "fabric/mapped/hole_puncher.hpp"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "platform/no_cancel.hpp"
 #include "platform/system.hpp"
 
 // clone(2), under the name that the sanitizers do not take for a fork.
@@ -42,16 +44,33 @@ int punch_and_exit(void* argument) {
   return 0;
 }
 
+// Not CLONE_VFORK: a thread that waits for that takes no stop, and nor would the rest of its peer. A stop
+// that is sent to the peer's group can catch the process before it has left, where no SIGCONT may follow it.
+//
+// It shares this thread's memory and thread-local state, so this thread only makes system calls meanwhile.
+__attribute__((no_sanitize("address", "thread"))) void run_to_its_end(Punch& punch, std::byte* stack_top) {
+  const pid_t child = __clone(punch_and_exit, stack_top, CLONE_VM, &punch);
+  if (child < 0) return;
+  for (int status = 0;;) {
+    if (syscall(SYS_wait4, child, &status, __WCLONE | WUNTRACED, nullptr) == child) {
+      if (!WIFSTOPPED(status)) return;
+      syscall(SYS_kill, child, SIGCONT);
+    } else if (errno == ECHILD) {
+      return;
+    }
+  }
+}
+
 }  // namespace
 
-// The process shares this thread's memory, and the thread waits for it. It sends no SIGCHLD.
+// The process sends no SIGCHLD.
 bool punch_unless_closed(const PoolFile& file, const WriteGate& gate, Seat seat, AddressRange pages) {
   constexpr std::size_t kStackBytes = 64 << 10;
   std::vector<std::byte> stack(kStackBytes);
   Punch punch{file, gate, seat, pages};
+  const NoCancel no_cancel;
   const sigset_t mask = block_signals();
-  const pid_t child = __clone(punch_and_exit, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, &punch);
-  if (child > 0) waitpid(child, nullptr, __WCLONE);
+  run_to_its_end(punch, stack.data() + stack.size());
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
   return punch.done;
 }

@@ -1,6 +1,7 @@
 // The shim's backing in a real process: the mapped file, a stopwatch and a small generator.
 #pragma once
 
+#include "fabric/file/presence.hpp"
 #include "fabric/mapped/control.hpp"
 #include "fabric/mapped/stopwatch.hpp"
 #include "fabric/shim/shim.hpp"
@@ -15,6 +16,7 @@ struct MappedAccess {
   Life life;
   std::optional<WriteGate> gate;  // Access with no seat has none.
   bool observer = false;
+  std::shared_ptr<const Presence> presence{};
 };
 
 class MappedBacking final : public Backing {

@@ -21,7 +21,11 @@ std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   const WriteGate gate(control_.processors, control.requested, seat, life);
   upgrade();
   file_.admit(life, file_.read(control.requested).life);
-  return make_mapped_fabric({file_, control, seat, life, gate}, spec().profile);
+  const auto presence = std::make_shared<const Presence>(file_.medium(), seat);
+  for (Life last = 0; !presence->shown() && last < life;) {
+    if (control.last_unshown.compare_exchange_weak(last, life)) break;
+  }
+  return make_mapped_fabric({file_, control, seat, life, gate, false, presence}, spec().profile);
 }
 
 std::unique_ptr<Fabric> MappedPool::observe() {
@@ -39,8 +43,10 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
   upgrade();
   SeatControl& control = control_.seats[seat];
   const Revocation requested = file_.advance(control.requested, revocation);
-  if (file_.read(control.completed).life >= requested.life) return;
-  if (drain_writers(control_.processors, seat, requested.life)) return;
+  const Life completed = file_.read(control.completed).life;
+  if (completed >= requested.life) return;
+  if (drain_writers(control_.processors, seat, completed, requested.life) && !is_deserted(seat, completed))
+    return;
   if (try_for(kPunchPatience, [&] { return !may_be_punching(file_, seat); }))
     file_.advance(control.completed, requested);
 }
@@ -86,6 +92,13 @@ HazardCounts MappedPool::hazard_counts() const {
     for (std::size_t hazard = 0; hazard < counts.size(); ++hazard) counts[hazard] += seat.hazards[hazard];
   }
   return counts;
+}
+
+// Whether every process that attached a later life has let go of it. Those of an earlier label showed
+// nothing.
+bool MappedPool::is_deserted(Seat seat, Life completed) const {
+  return read_label(file_.medium()).version == kLabelVersion && Presence::is_absent(file_.medium(), seat) &&
+         control_.seats[seat].last_unshown <= completed;
 }
 
 void MappedPool::upgrade() {

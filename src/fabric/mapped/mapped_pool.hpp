@@ -30,6 +30,7 @@ class MappedPool final : public FilePool {
 
  private:
   void upgrade();
+  bool is_deserted(Seat seat, Life completed) const;
 
   ControlPlane control_;
 };

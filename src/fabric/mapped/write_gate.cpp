@@ -96,9 +96,10 @@ void vacate(ProcessorSlots slots) {
   forget_sequence();
 }
 
-bool may_show(std::uint64_t word, Seat seat, Life life) {
+bool may_show(std::uint64_t word, Seat seat, Life ended, Life life) {
   if (word == kNoWriter) return false;
-  return syndrome(word) != 0 || (static_cast<std::uint16_t>(word) == seat && word >> 32 <= life);
+  return syndrome(word) != 0 ||
+         (static_cast<std::uint16_t>(word) == seat && word >> 32 > ended && word >> 32 <= life);
 }
 
 }  // namespace
@@ -131,9 +132,9 @@ bool WriteGate::store(std::uint64_t thread, std::uint64_t* line, WordMask words,
 
 void WriteGate::leave() const { vacate(slots_); }
 
-std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life life) {
+std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life) {
   for (unsigned processor = 0; processor < slots.size(); ++processor) {
-    const auto occupied = [&] { return may_show(slots[processor].writer.load(), seat, life); };
+    const auto occupied = [&] { return may_show(slots[processor].writer.load(), seat, ended, life); };
     if (!occupied()) continue;
     const Time until = std::chrono::steady_clock::now() + kPatience;
     while (occupied() && std::chrono::steady_clock::now() < until) continue;

@@ -54,7 +54,8 @@ class WriteGate {
 };
 
 // Call it once the revocation is asked for. It gives a processor that may still be running a store of the
-// seat's lives up to `life` and that this thread is not allowed on, or else nothing: no more can land.
-std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life life);
+// seat's lives after `ended` and up to `life`, and that this thread is not allowed on, or else nothing: no
+// more can land.
+std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life);
 
 }  // namespace fablock::detail

@@ -1,0 +1,14 @@
+// A `fablock run` that does not wait is a peer for too short a time to see a lease run out, or even to end a
+// dead neighbour's job. Where only such tries use a region, nobody else would. So each takes a last look at
+// the other peers before it gives up, and leaves what it saw in the user's state folder for the next.
+#pragma once
+
+#include "table/peer.hpp"
+
+namespace fablock::cli {
+
+// Revokes the neighbours that have exited, and the peers that have not beaten since a try which was more than
+// their lease ago. Gives whether it revoked any. It reports no failure: the next try looks again.
+bool revoke_the_dead(detail::Peer& peer);
+
+}  // namespace fablock::cli
