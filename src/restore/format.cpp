@@ -100,7 +100,8 @@ void format_region(const std::string& region, const FormatOptions& options,
   const auto end_jobs = [](Pool& old) { end_old_jobs(system_platform(), old); };
   const auto fill = [&](Pool& pool) {
     // Servers that would not show their table may have a copy.
-    if (is_url(region) && replaced != 0) end_jobs(pool);
+    if (is_url(region))
+      end_old_jobs(system_platform(), pool, replaced != 0 ? OldJobs::all : OldJobs::orphaned);
     // Another format or a restore may have come since the look. None can now.
     if (is_url(region)) {
       const Result<OldTable> last = attempt([&] { return table_in(pool); });

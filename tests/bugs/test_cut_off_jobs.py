@@ -74,7 +74,8 @@ def test_run_ignores_signals_while_releasing(scene):
     assert job.returncode == 75
 
 
-@pytest.mark.parametrize("cure", [("restore", "--above", 100)])
+@pytest.mark.parametrize("cure", [("restore",),
+                                  ("init", "--force", "--peers", 8, "--size", "64M", "--domains", 64)])
 def test_needed_restore_leaves_command_running(scene, cure):
     """Mirrors that lost two disks are cured. That ends a command whose guardians were both killed."""
     mirrors = Mirrors(scene).init().start().settle()
@@ -90,5 +91,5 @@ def test_needed_restore_leaves_command_running(scene, cure):
     mirrors.start(1, 2)
     eventually(lambda: "fablock restore" in scene.attempt("status", mirrors.url)[1])
     assert state_of(command) not in "XZ"
-    scene.fablock(*cure, mirrors.url)
+    scene.fablock(*cure, "--above", 100, mirrors.url)
     promised(state_of(command) in "XZ", "the command runs on beside the next owner")
