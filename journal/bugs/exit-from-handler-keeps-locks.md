@@ -13,5 +13,5 @@ code may be inside `malloc`.
 
 **Test.** `test_exit_from_handler_keeps_locks` raises the signal with that mutex taken.
 
-**Cost.** One sleeping thread in a process that submits. Such an exit often takes the whole wait, because the interrupted thread may be the one that was committing: the finder's
+**Cost.** One sleeping thread while a table that has submitted is open; [at first it never ended](last-thread-never-ends-process.md). Such an exit often takes the whole wait, because the interrupted thread may be the one that was committing: the finder's
 script, with 150 exits, ran out of time after 14, though none of them hung.

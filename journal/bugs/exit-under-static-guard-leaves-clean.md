@@ -15,4 +15,4 @@ other, for statics older than the first lock. Other threads' guards, and those t
 
 **Cost.** A program that keeps a static guard until `main` returns now leaves it dirty, unless it unlocks first.
 
-**What is left.** A function's static guard is still clean if a thread that has never locked calls `exit()`.
+**What is left.** [Guards whose destructors are registered later](exit-leaves-late-guard-clean.md) are still clean.

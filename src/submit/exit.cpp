@@ -12,7 +12,7 @@ struct Register {
   ProcessId process = system_platform().process();
   std::mutex mutex{};
   std::vector<std::weak_ptr<Submitter>> submitters{};
-  bool hooked = false;
+  std::weak_ptr<void> hook{};
 };
 
 // A forked child starts its own, since it answers for none of its parent's rows and may find the mutex taken.
@@ -37,8 +37,8 @@ void Submitter::enlist() {
   Register& all = this_register();
   const std::lock_guard lock(all.mutex);
   constexpr std::chrono::seconds kTimeToReport{2};
-  if (!all.hooked) call_at_exit(see_all_out, kCloseTimeout + kTimeToReport);
-  all.hooked = true;
+  exit_hook_ = all.hook.lock();
+  if (!exit_hook_) all.hook = exit_hook_ = call_at_exit(see_all_out, kCloseTimeout + kTimeToReport);
   std::erase_if(all.submitters, [](const auto& submitter) { return submitter.expired(); });
   all.submitters.push_back(weak_from_this());
 }

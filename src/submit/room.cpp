@@ -1,5 +1,6 @@
 // A submission takes its place in its columns at once, which keeps the order of the calls. If the queue is
 // full, it is its caller that waits.
+#include "platform/exit_hook.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -37,6 +38,7 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
 bool Submitter::take_place(const std::shared_ptr<Job>& job, Time now, Time deadline) {
   Caller& caller = *Caller::current(platform_);
   job->caller = caller.serial;
+  call_at_exit_again();  // The row may come from a later handler of exit().
   Lock lock(backlog);
   if (deadline <= now && !backlog.has_room(lock, *job)) return false;
   backlog.losses(lock).meet(caller);

@@ -155,6 +155,7 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   Platform& platform_;
   const Layout layout_;
   const bool over_network_;
+  std::shared_ptr<void> exit_hook_;  // Until the close.
   std::atomic<bool> stopping_{false};
   std::atomic<std::uint32_t> helpers_{0};  // Callers that are driving an exchange.
   std::atomic<bool> may_serve_{true};      // Not so under a lock that knows nothing of offers.

@@ -201,6 +201,23 @@ def test_to_thread_flush_confirms_lost_row(table):
 
 
 @known_bug
+def test_threaded_submit_hides_lost_row(table):
+    """A task hears of each lost row at its own flush, whichever thread it had submit the row."""
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    async def flush():
+        return await outcome(aio.flush(table))
+
+    async def main():
+        await asyncio.to_thread(column.submit, bytes(3000))
+        assert await asyncio.ensure_future(flush()) is fablock.errors.ColumnFull
+        return await flush()
+
+    promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+@known_bug
 def test_stopped_async_append_still_lands(table, other):
     """After any error but UnknownOutcome, an append's row was not committed."""
     column, stop = table.column("events"), fablock.Stop()

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from known import promised
+from known import known_bug, promised
 from peers import Peer
 from servers import Server
 
@@ -134,3 +134,26 @@ def test_append_all_waits_for_own_guard(scene):
             fablock.append_all([b, c], [b"late", b"late"])
     """)
     promised(outcome == "InvalidArgument", outcome)
+
+
+@known_bug
+def test_exit_leaves_late_guard_clean(scene):
+    promised(leaves_dirty(scene, "cut_section", "thread-local"), "the next owner was told clean")
+
+
+def test_last_thread_never_ends_process(scene):
+    ending = scene.start(scene.program("last_rows"), scene.region(), "last-thread").finish()
+    promised(ending == (0, ""), ending)
+
+
+def test_exit_handlers_rows_vanish(scene):
+    region = scene.region()
+    program = scene.start(scene.program("last_rows"), region, "from-handler")
+    program.expect("in the handler")
+    blocker = Peer(scene, region).holding("events")
+    program.say()
+    program.expect("submitted")
+    time.sleep(0.2)  # For an exit that does not wait.
+    blocker.run("guard.unlock()")
+    assert program.finish() == (0, "")
+    promised(scene.fablock("cat", region, "events") == "rr", "the handler's row is missing")

@@ -1,6 +1,6 @@
 // Stops between two writes to the domain "pair", or exits while it may be inside a submit.
 //
-//   cut_section REGION global|local-static|other-thread|cancelled|signalled
+//   cut_section REGION global|local-static|thread-local|other-thread|cancelled|signalled
 #include <pthread.h>
 
 #include <csignal>
@@ -26,6 +26,9 @@ void stop(const fablock::Table& table, std::string_view how) {
   if (how == "other-thread") std::thread([] { std::exit(1); }).join();
   if (how == "local-static") {
     static const fablock::Guard guard = begin_section(table);
+  }
+  if (how == "thread-local") {
+    thread_local const fablock::Guard guard = begin_section(table);
   }
   if (how == "cancelled") {
     std::thread([&] {
