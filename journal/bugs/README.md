@@ -1,0 +1,345 @@
+# Bugs
+
+The work has four stages. Stage 1 is done, and **stage 2 comes next.**
+
+
+## Every bug
+
+| Harm | Fixed | Partly fixed | Open |
+|---|---|---|---|
+| loss | 70 | 6 | 5 |
+| wrong | 63 | 0 | 1 |
+| security | 18 | 2 | 2 |
+| late | 25 | 7 | 11 |
+| stuck | 54 | 2 | 46 |
+| minor | 6 | 1 | 6 |
+
+A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
+
+| Bug | Harm | Trigger | State |
+|---|---|---|---|
+| [exit-handlers-rows-vanish](exit-handlers-rows-vanish.md) | loss | plain | fixed |
+| [exit-under-static-guard-leaves-clean](exit-under-static-guard-leaves-clean.md) | loss | plain | fixed |
+| [forced-init-misses-other-stripes](forced-init-misses-other-stripes.md) | loss | plain | fixed |
+| [racing-forced-inits-repeat-epochs](racing-forced-inits-repeat-epochs.md) | loss | plain | fixed |
+| [retried-relation-commits-nothing](retried-relation-commits-nothing.md) | loss | plain | fixed |
+| [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | open |
+| [to-thread-flush-confirms-lost-row](to-thread-flush-confirms-lost-row.md) | loss | plain | fixed |
+| [upgrade-to-mirrors-wipes-stripe](upgrade-to-mirrors-wipes-stripe.md) | loss | plain | fixed |
+| [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
+| [first-leader-empties-all-mirrors](first-leader-empties-all-mirrors.md) | loss | plain | fixed |
+| [ledger-takes-logs-write-error](ledger-takes-logs-write-error.md) | loss | plain | fixed |
+| [restart-forgets-old-disk](restart-forgets-old-disk.md) | loss | plain | fixed |
+| [killed-forced-init-repeats-epochs](killed-forced-init-repeats-epochs.md) | loss | plain | fixed |
+| [fuse-grow-loses-data](fuse-grow-loses-data.md) | loss | plain | fixed |
+| [killed-restore-loses-rows](killed-restore-loses-rows.md) | loss | plain | fixed |
+| [killed-restore-drops-promised-row](killed-restore-drops-promised-row.md) | loss | plain | fixed |
+| [power-loss-in-restore-erases-bytes](power-loss-in-restore-erases-bytes.md) | loss | plain | fixed |
+| [restore-erases-rows-behind-lost-page](restore-erases-rows-behind-lost-page.md) | loss | plain | fixed |
+| [backup-tears-transaction](backup-tears-transaction.md) | loss | plain | fixed |
+| [backup-during-growth-loses-rows](backup-during-growth-loses-rows.md) | loss | plain | fixed |
+| [null-rows-overflow-block](null-rows-overflow-block.md) | loss | plain | fixed |
+| [remade-dataset-reuses-row-numbers](remade-dataset-reuses-row-numbers.md) | loss | plain | fixed |
+| [retried-stream-commits-nothing](retried-stream-commits-nothing.md) | loss | plain | fixed |
+| [flush-confirms-lost-rows](flush-confirms-lost-rows.md) | loss | plain | fixed |
+| [other-threads-flush-hides-lost-row](other-threads-flush-hides-lost-row.md) | loss | plain | fixed |
+| [exit-drops-submitted-rows](exit-drops-submitted-rows.md) | loss | plain | fixed |
+| [old-verdict-passes-for-new](old-verdict-passes-for-new.md) | loss | plain | fixed |
+| [deposed-leader-drops-rows](deposed-leader-drops-rows.md) | loss | plain | fixed |
+| [deposed-thread-appends-through-new-guard](deposed-thread-appends-through-new-guard.md) | loss | plain | fixed |
+| [forked-worker-signal-damages-region](forked-worker-signal-damages-region.md) | loss | plain | fixed |
+| [timed-out-awaits-use-up-descriptors](timed-out-awaits-use-up-descriptors.md) | loss | plain | fixed |
+| [exit-under-static-mutex-leaves-clean](exit-under-static-mutex-leaves-clean.md) | loss | plain | fixed |
+| [cancelled-thread-leaves-clean](cancelled-thread-leaves-clean.md) | loss | plain | fixed |
+| [refused-append-clears-dirty](refused-append-clears-dirty.md) | loss | plain | fixed |
+| [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
+| [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | open |
+| [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
+| half-written-back-disk-repeats-epochs | loss | rare | open; found by a model that fixed its sibling |
+| machine-snapshot-repeats-epochs | loss | rare | open; found by a model whose part was not recorded |
+| other-programs-sync-hides-failed-write-back | loss | rare | open; found by a model that fixed its sibling |
+| [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | partly fixed |
+| [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
+| [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
+| [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
+| [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
+| [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
+| [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
+| [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
+| [idle-founder-serves-empty-stripe](idle-founder-serves-empty-stripe.md) | loss | rare | fixed |
+| [restore-prefers-damaged-mirror](restore-prefers-damaged-mirror.md) | loss | rare | fixed |
+| [stray-server-splits-clients](stray-server-splits-clients.md) | loss | rare | fixed |
+| [two-old-mirror-disks-lose-rows](two-old-mirror-disks-lose-rows.md) | loss | rare | partly fixed |
+| [two-old-mirror-files-lose-rows](two-old-mirror-files-lose-rows.md) | loss | rare | fixed |
+| [mirror-ignores-lone-mark](mirror-ignores-lone-mark.md) | loss | rare | fixed |
+| [recent-copy-repeats-epochs](recent-copy-repeats-epochs.md) | loss | rare | fixed |
+| [old-copy-passes-without-mark](old-copy-passes-without-mark.md) | loss | rare | fixed |
+| [moved-serves-unrestored-backup](moved-serves-unrestored-backup.md) | loss | rare | fixed |
+| [set-aside-file-lowers-epochs](set-aside-file-lowers-epochs.md) | loss | rare | fixed |
+| [second-operator-restore-repeats-epochs](second-operator-restore-repeats-epochs.md) | loss | rare | fixed |
+| [shared-file-misses-old-copy](shared-file-misses-old-copy.md) | loss | rare | fixed |
+| [swapped-stripe-files-serve-blank](swapped-stripe-files-serve-blank.md) | loss | rare | fixed |
+| [memory-server-forgets-lost-disk](memory-server-forgets-lost-disk.md) | loss | rare | fixed |
+| [remounted-disk-repeats-epochs](remounted-disk-repeats-epochs.md) | loss | rare | partly fixed |
+| [failed-write-back-loses-writes](failed-write-back-loses-writes.md) | loss | rare | partly fixed |
+| [second-serve-forgets-failed-sync](second-serve-forgets-failed-sync.md) | loss | rare | fixed |
+| [disk-snapshot-repeats-epochs](disk-snapshot-repeats-epochs.md) | loss | rare | partly fixed |
+| [second-restore-erases-sound-stripe](second-restore-erases-sound-stripe.md) | loss | rare | fixed |
+| [restore-misplaces-grown-domain](restore-misplaces-grown-domain.md) | loss | rare | fixed |
+| [restore-blanks-grown-domain](restore-blanks-grown-domain.md) | loss | rare | fixed |
+| [restore-ignores-better-disks-rows](restore-ignores-better-disks-rows.md) | loss | rare | fixed |
+| [restore-loses-rows-across-gap](restore-loses-rows-across-gap.md) | loss | rare | fixed |
+| [restore-mends-head-wrongly](restore-mends-head-wrongly.md) | loss | rare | fixed |
+| [restore-drops-domain-for-its-name](restore-drops-domain-for-its-name.md) | loss | rare | fixed |
+| [restore-drops-full-datasets-rows](restore-drops-full-datasets-rows.md) | loss | rare | fixed |
+| [mended-record-drops-transaction](mended-record-drops-transaction.md) | loss | rare | fixed |
+| [upgrade-hides-flipped-bit](upgrade-hides-flipped-bit.md) | loss | rare | fixed |
+| [flipped-bit-drops-committed-row](flipped-bit-drops-committed-row.md) | loss | rare | fixed |
+| [damaged-promised-row-vanishes](damaged-promised-row-vanishes.md) | loss | rare | partly fixed |
+| [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
+| [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
+| [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
+| [distant-mirrors-reported-down](distant-mirrors-reported-down.md) | wrong | plain | fixed |
+| [far-stripe-backup-names-free-domains](far-stripe-backup-names-free-domains.md) | wrong | plain | fixed |
+| [far-stripe-refuses-tries](far-stripe-refuses-tries.md) | wrong | plain | fixed |
+| [forced-init-spares-named-hosts](forced-init-spares-named-hosts.md) | wrong | plain | fixed |
+| [neighbours-move-unfences-leader](neighbours-move-unfences-leader.md) | wrong | plain | fixed |
+| [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
+| [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
+| [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
+| [moved-guard-rows-land-late](moved-guard-rows-land-late.md) | wrong | plain | fixed |
+| [second-tie-drops-the-first](second-tie-drops-the-first.md) | wrong | plain | fixed |
+| [fenced-transaction-lands-under-next-leader](fenced-transaction-lands-under-next-leader.md) | wrong | plain | fixed |
+| [revoked-truncate-reports-success](revoked-truncate-reports-success.md) | wrong | plain | fixed |
+| [second-revoke-misses-offered-row](second-revoke-misses-offered-row.md) | wrong | plain | fixed |
+| [new-lifes-row-refused-as-revoked](new-lifes-row-refused-as-revoked.md) | wrong | plain | fixed |
+| [append-all-overtakes-submit](append-all-overtakes-submit.md) | wrong | plain | fixed |
+| [oversized-row-says-full](oversized-row-says-full.md) | wrong | plain | fixed |
+| [settle-names-another-row](settle-names-another-row.md) | wrong | plain | fixed |
+| [append-prints-position-zero](append-prints-position-zero.md) | wrong | plain | fixed |
+| [settle-after-restore-guesses](settle-after-restore-guesses.md) | wrong | plain | fixed |
+| [settle-calls-restored-column-corrupt](settle-calls-restored-column-corrupt.md) | wrong | plain | fixed |
+| [killed-restore-settles-lost-row](killed-restore-settles-lost-row.md) | wrong | plain | fixed |
+| [power-loss-in-restore-commits-draft](power-loss-in-restore-commits-draft.md) | wrong | plain | fixed |
+| [submitted-row-ends-unknown](submitted-row-ends-unknown.md) | wrong | plain | fixed |
+| [one-pause-leaves-submission-unknown](one-pause-leaves-submission-unknown.md) | wrong | plain | fixed |
+| [submit-unknown-after-server-pause](submit-unknown-after-server-pause.md) | wrong | plain | fixed |
+| [offer-in-doubt-settles-as-corrupt](offer-in-doubt-settles-as-corrupt.md) | wrong | plain | fixed |
+| [timed-out-append-never-settles](timed-out-append-never-settles.md) | wrong | plain | fixed |
+| [token-lost-after-truncation](token-lost-after-truncation.md) | wrong | plain | fixed |
+| [upgrade-loses-tokens](upgrade-loses-tokens.md) | wrong | plain | fixed |
+| [aio-submit-reorders-rows](aio-submit-reorders-rows.md) | wrong | plain | fixed |
+| [failed-async-append-still-lands](failed-async-append-still-lands.md) | wrong | plain | fixed |
+| [reopened-table-doubles-async-rows](reopened-table-doubles-async-rows.md) | wrong | plain | fixed |
+| [masked-values-stored-as-numbers](masked-values-stored-as-numbers.md) | wrong | plain | fixed |
+| [plain-values-change-silently](plain-values-change-silently.md) | wrong | plain | fixed |
+| [dataset-changes-numpy-values](dataset-changes-numpy-values.md) | wrong | plain | fixed |
+| [failed-drop-drops-rows](failed-drop-drops-rows.md) | wrong | plain | fixed |
+| [next-snapshot-claims-lost-rows](next-snapshot-claims-lost-rows.md) | wrong | plain | fixed |
+| [idle-dataset-cursor-called-lost](idle-dataset-cursor-called-lost.md) | wrong | plain | fixed |
+| [csv-hides-null-rows](csv-hides-null-rows.md) | wrong | plain | fixed |
+| [csv-hides-blank-rows](csv-hides-blank-rows.md) | wrong | plain | fixed |
+| [empty-column-cursor-refused-after-restore](empty-column-cursor-refused-after-restore.md) | wrong | plain | fixed |
+| [killed-creation-listed-but-not-found](killed-creation-listed-but-not-found.md) | wrong | plain | fixed |
+| [metrics-miss-dead-stripe](metrics-miss-dead-stripe.md) | wrong | plain | fixed |
+| [try-lock-refuses-everybody](try-lock-refuses-everybody.md) | wrong | plain | fixed |
+| [torn-release-stays-corrupt](torn-release-stays-corrupt.md) | wrong | plain | fixed |
+| [loss-notice-spent-by-pause](loss-notice-spent-by-pause.md) | wrong | plain | fixed |
+| [run-fails-after-server-pause](run-fails-after-server-pause.md) | wrong | plain | fixed |
+| [restore-leaves-command-running](restore-leaves-command-running.md) | wrong | plain | fixed |
+| [forced-format-overlaps-commands](forced-format-overlaps-commands.md) | wrong | plain | fixed |
+| [respawning-command-survives-revoke](respawning-command-survives-revoke.md) | wrong | plain | fixed |
+| [stopped-run-overlaps](stopped-run-overlaps.md) | wrong | plain | fixed |
+| [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
+| [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
+| [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
+| [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
+| [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
+| [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | open |
+| [damaged-record-hides-row-from-readers](damaged-record-hides-row-from-readers.md) | wrong | rare | fixed |
+| [reader-misses-paused-old-peer](reader-misses-paused-old-peer.md) | wrong | rare | fixed |
+| [plain-domain-passes-for-empty-column](plain-domain-passes-for-empty-column.md) | wrong | rare | fixed |
+| [check-misses-damaged-promises](check-misses-damaged-promises.md) | wrong | rare | fixed |
+| [run-outlives-lock-in-other-group](run-outlives-lock-in-other-group.md) | wrong | rare | fixed |
+| [killed-keeper-overlaps-other-user](killed-keeper-overlaps-other-user.md) | wrong | rare | fixed |
+| [locale-hides-host-from-revoke](locale-hides-host-from-revoke.md) | wrong | rare | fixed |
+| [acl-mask-admits-group](acl-mask-admits-group.md) | security | plain | fixed |
+| [busy-log-keeps-deleted-rows](busy-log-keeps-deleted-rows.md) | security | plain | fixed |
+| [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
+| [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | partly fixed |
+| [rm-leaves-killed-writers-bytes](rm-leaves-killed-writers-bytes.md) | security | plain | fixed |
+| [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | partly fixed |
+| read-lock-blocks-server-start | security | rare | open; found by a model that fixed the host's bugs |
+| seat-names-another-regions-job | security | rare | open; found by a model that fixed the host's bugs |
+| [read-only-user-voids-writes](read-only-user-voids-writes.md) | security | rare | fixed |
+| [mirror-dials-other-user](mirror-dials-other-user.md) | security | rare | fixed |
+| [mirror-message-crashes-server](mirror-message-crashes-server.md) | security | rare | fixed |
+| [seat-entry-kills-bystanders](seat-entry-kills-bystanders.md) | security | rare | fixed |
+| [direct-seat-names-any-process](direct-seat-names-any-process.md) | security | rare | fixed |
+| [init-adopts-other-users-file](init-adopts-other-users-file.md) | security | rare | fixed |
+| [mirror-fill-follows-link](mirror-fill-follows-link.md) | security | rare | fixed |
+| [restore-follows-taken-rows-link](restore-follows-taken-rows-link.md) | security | rare | fixed |
+| [stray-note-blocks-restore](stray-note-blocks-restore.md) | security | rare | fixed |
+| [read-lock-blocks-reclaim](read-lock-blocks-reclaim.md) | security | rare | fixed |
+| [read-lock-blocks-joins-and-restore](read-lock-blocks-joins-and-restore.md) | security | rare | fixed |
+| [busy-reader-shuts-out-operators](busy-reader-shuts-out-operators.md) | security | rare | fixed |
+| [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
+| [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
+| [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
+| [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
+| [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | partly fixed |
+| [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md) | late | plain | partly fixed |
+| [healthy-peer-revoked](healthy-peer-revoked.md) | late | plain | fixed |
+| [repair-lives-run-out](repair-lives-run-out.md) | late | plain | fixed |
+| [busy-cores-reclaim-late](busy-cores-reclaim-late.md) | late | plain | fixed |
+| [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md) | late | plain | partly fixed |
+| [killed-standby-never-swept](killed-standby-never-swept.md) | late | plain | fixed |
+| [unrung-revocation-reclaims-late](unrung-revocation-reclaims-late.md) | late | plain | fixed |
+| [paused-waiter-blocks-torn-reclaim](paused-waiter-blocks-torn-reclaim.md) | late | plain | open |
+| direct-paused-repairer-holds-domain | late | plain | open; found by a model whose part was not recorded |
+| [paused-neighbour-hides-crash](paused-neighbour-hides-crash.md) | late | plain | fixed |
+| [pause-within-lease-revokes](pause-within-lease-revokes.md) | late | plain | fixed |
+| append-passed-more-than-n-times | late | plain | open; found by a model whose part was not recorded |
+| [search-passes-waiter-17-times](search-passes-waiter-17-times.md) | late | plain | fixed |
+| [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | partly fixed |
+| [run-n-leaves-dead-neighbours-lock](run-n-leaves-dead-neighbours-lock.md) | late | plain | fixed |
+| [direct-container-restart-locked-out](direct-container-restart-locked-out.md) | late | plain | partly fixed |
+| [direct-debugged-holder-keeps-lock](direct-debugged-holder-keeps-lock.md) | late | plain | fixed |
+| [confined-survivor-never-revokes](confined-survivor-never-revokes.md) | late | plain | partly fixed |
+| [stopped-job-keeps-lock](stopped-job-keeps-lock.md) | late | plain | fixed |
+| [direct-writers-starve-heartbeat](direct-writers-starve-heartbeat.md) | late | plain | fixed |
+| [direct-large-crash-fences-host](direct-large-crash-fences-host.md) | late | plain | fixed |
+| [direct-migrator-killed-within-lease](direct-migrator-killed-within-lease.md) | late | plain | fixed |
+| [abandoned-revoke-strands-domain](abandoned-revoke-strands-domain.md) | late | plain | fixed |
+| dead-holder-waits-for-stripe | late | plain | open; found by a model whose part was not recorded |
+| loss-notice-misses-stripe | late | plain | open; found by a model whose part was not recorded |
+| [pause-within-lease-costs-the-lock](pause-within-lease-costs-the-lock.md) | late | plain | fixed |
+| [long-write-revoked-by-short-pause](long-write-revoked-by-short-pause.md) | late | plain | fixed |
+| [timed-out-reads-cost-the-locks](timed-out-reads-cost-the-locks.md) | late | plain | fixed |
+| [unlock-after-tied-commit-ends-life](unlock-after-tied-commit-ends-life.md) | late | plain | fixed |
+| signal-in-server-pause-costs-locks | late | plain | open; found by a model that tried the documented limits |
+| close-revokes-held-guard | late | plain | open; found by a model that tested the core |
+| lost-replies-stall-stripe | late | plain | open; found by a model whose part was not recorded |
+| [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
+| slow-name-blocks-other-mirrors | late | plain | open; found by a model whose part was not recorded |
+| [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
+| failed-fence-revokes-leader | late | rare | open; found by a model that tested the core |
+| [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
+| [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
+| real-time-thread-stalls-revoker | late | rare | open; found by a model that tried the documented limits |
+| [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
+| backup-forgets-hosts | stuck | plain | open; found by a model that tested the operator's tools |
+| [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | partly fixed |
+| [full-disk-grow-never-ends](full-disk-grow-never-ends.md) | stuck | plain | fixed |
+| [full-server-counts-kill-every-life](full-server-counts-kill-every-life.md) | stuck | plain | fixed |
+| [full-server-grow-never-ends](full-server-grow-never-ends.md) | stuck | plain | fixed |
+| [full-server-submit-kills-every-life](full-server-submit-kills-every-life.md) | stuck | plain | fixed |
+| grow-refuses-free-space-behind | stuck | plain | open; found by a model that tested the operator's tools |
+| [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | open |
+| replaced-mirror-forgets-file-mode | stuck | plain | open; found by a model that tested the operator's tools |
+| [restarted-mirror-overflows-buffer](restarted-mirror-overflows-buffer.md) | stuck | plain | fixed |
+| [restored-mirror-refuses-next-client](restored-mirror-refuses-next-client.md) | stuck | plain | fixed |
+| [run-ignores-signals-while-releasing](run-ignores-signals-while-releasing.md) | stuck | plain | fixed |
+| [slow-disk-hides-dead-holder](slow-disk-hides-dead-holder.md) | stuck | plain | fixed |
+| [slow-disk-shuts-out-joiners](slow-disk-shuts-out-joiners.md) | stuck | plain | fixed |
+| [slow-stripe-hangs-tied-unlock](slow-stripe-hangs-tied-unlock.md) | stuck | plain | fixed |
+| [slow-stripe-keeps-timed-out-lock](slow-stripe-keeps-timed-out-lock.md) | stuck | plain | fixed |
+| [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
+| uneven-disks-hang-mirrors | stuck | plain | open; found by a model whose part was not recorded |
+| [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
+| [old-machine-ousts-moved-mirror](old-machine-ousts-moved-mirror.md) | stuck | plain | fixed |
+| [revoked-peer-hangs-after-move](revoked-peer-hangs-after-move.md) | stuck | plain | fixed |
+| [failed-mirror-start-spoils-file](failed-mirror-start-spoils-file.md) | stuck | plain | fixed |
+| [old-client-closes-restored-stripe](old-client-closes-restored-stripe.md) | stuck | plain | fixed |
+| returning-follower-fills-memory | stuck | plain | open; found by a model whose part was not recorded |
+| [second-return-to-backup-refused](second-return-to-backup-refused.md) | stuck | plain | fixed |
+| stripes-overfill-shared-disk | stuck | plain | open; found by a model whose part was not recorded |
+| slow-scan-blocks-restore | stuck | plain | open; found by a model whose part was not recorded |
+| clean-restart-refuses-region | stuck | plain | open; found by a model that tried the documented limits |
+| upgrade-refuses-torn-ledger | stuck | plain | open; found by a model that followed others' leads |
+| [restore-fills-the-disk](restore-fills-the-disk.md) | stuck | plain | fixed |
+| restores-use-up-seats | stuck | plain | open; found by a model whose part was not recorded |
+| [migrated-column-cannot-grow](migrated-column-cannot-grow.md) | stuck | plain | fixed |
+| [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
+| leader-blocks-every-backup | stuck | plain | open; found by a model whose part was not recorded |
+| [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
+| backup-blocks-its-own-obstacle | stuck | plain | open; found by a model whose part was not recorded |
+| [backup-under-run-is-refused](backup-under-run-is-refused.md) | stuck | plain | fixed |
+| backup-ignores-deadline | stuck | plain | open; found by a model whose part was not recorded |
+| paused-waiter-blocks-all-creations | stuck | plain | open; found by a model that followed others' leads |
+| deleted-name-waits-for-stranger | stuck | plain | open; found by a model that tested the core |
+| append-deadlocks-behind-joint-row | stuck | plain | open; found by a model whose part was not recorded |
+| joint-rows-deadlock-two-peers | stuck | plain | open; found by a model that followed others' leads |
+| flush-waits-for-own-lock | stuck | plain | open; found by a model that tried the documented limits |
+| [cancelled-row-strands-the-next](cancelled-row-strands-the-next.md) | stuck | plain | fixed |
+| [large-submit-starves](large-submit-starves.md) | stuck | plain | fixed |
+| [full-column-keeps-lock](full-column-keeps-lock.md) | stuck | plain | fixed |
+| [settle-keeps-lock](settle-keeps-lock.md) | stuck | plain | fixed |
+| submit-waits-for-catalogue | stuck | plain | open; found by a model whose part was not recorded |
+| memory-shortage-keeps-lock | stuck | plain | open; found by a model that read bug reports on other systems |
+| truncations-hang-distant-reader | stuck | plain | open; found by a model that tested the clients |
+| full-disk-ends-serving-leader | stuck | plain | open; found by a model that tested the core |
+| busy-dataset-starves-distant-reader | stuck | plain | open; found by a model that tested the clients |
+| [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | partly fixed |
+| [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
+| scan-hangs-without-server | stuck | plain | open; found by a model whose part was not recorded |
+| append-outwaits-silent-server | stuck | plain | open; found by a model whose part was not recorded |
+| locked-reads-outwait-silent-server | stuck | plain | open; found by a model whose part was not recorded |
+| [lock-forgets-deadline-after-repair](lock-forgets-deadline-after-repair.md) | stuck | plain | fixed |
+| guards-repair-ignores-stop-and-deadline | stuck | plain | open; found by a model that followed others' leads |
+| deadlines-ignored-by-begun-calls | stuck | plain | open; found by a model whose part was not recorded |
+| dead-stripe-stops-others | stuck | plain | open; found by a model whose part was not recorded |
+| dead-stripe-shuts-out-newcomers | stuck | plain | open; found by a model that tried the documented limits |
+| crash-blocks-peeks-under-next-holder | stuck | plain | open; found by a model that tested the core |
+| killed-peeker-dirties-domain | stuck | plain | open; found by a model whose part was not recorded |
+| full-disk-transaction-blocks-domain | stuck | plain | open; found by a model that tried the documented limits |
+| full-disk-kills-table-for-good | stuck | plain | open; found by a model whose part was not recorded |
+| [descriptor-shortage-kills-table](descriptor-shortage-kills-table.md) | stuck | plain | fixed |
+| full-tmpfs-blocks-reads | stuck | plain | open; found by a model whose part was not recorded |
+| full-tmpfs-revokes-survivors | stuck | plain | open; found by a model whose part was not recorded |
+| reader-sigbus-on-full-tmpfs | stuck | plain | open; found by a model whose part was not recorded |
+| full-btrfs-kills-idle-peers | stuck | plain | open; found by a model that tried the documented limits |
+| cut-file-crashes-peers | stuck | plain | open; found by a model whose part was not recorded |
+| [direct-close-waits-for-other-region](direct-close-waits-for-other-region.md) | stuck | plain | fixed |
+| [run-never-exits-under-kill-loop](run-never-exits-under-kill-loop.md) | stuck | plain | fixed |
+| [refused-run-waits-for-ever](refused-run-waits-for-ever.md) | stuck | plain | fixed |
+| [daemon-thread-crashes-exit](daemon-thread-crashes-exit.md) | stuck | plain | fixed |
+| [empty-peek-freezes-interpreter](empty-peek-freezes-interpreter.md) | stuck | plain | fixed |
+| [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) | stuck | plain | fixed |
+| [stop-misses-asyncio-waits](stop-misses-asyncio-waits.md) | stuck | plain | fixed |
+| [stopped-take-reports-success](stopped-take-reports-success.md) | stuck | plain | fixed |
+| [timer-delays-termination-handler](timer-delays-termination-handler.md) | stuck | plain | fixed |
+| [async-waiters-use-up-descriptors](async-waiters-use-up-descriptors.md) | stuck | plain | fixed |
+| [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
+| damaged-domain-blocks-backup | stuck | rare | open; found by a model that tested the operator's tools |
+| [direct-admits-twin-containers](direct-admits-twin-containers.md) | stuck | rare | fixed |
+| [exit-from-handler-keeps-locks](exit-from-handler-keeps-locks.md) | stuck | rare | fixed |
+| [failed-forced-init-closes-served-region](failed-forced-init-closes-served-region.md) | stuck | rare | fixed |
+| [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
+| [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
+| [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
+| [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
+| full-logs-deadlock-after-restart | stuck | rare | open; found by a model whose part was not recorded |
+| [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
+| [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
+| [flipped-label-bit-keeps-mirror-down](flipped-label-bit-keeps-mirror-down.md) | stuck | rare | fixed |
+| bad-sector-blocks-start-and-restore | stuck | rare | open; found by a model whose part was not recorded |
+| backup-needs-hard-links | stuck | rare | open; found by a model that followed others' leads |
+| [damaged-record-strands-offer](damaged-record-strands-offer.md) | stuck | rare | fixed |
+| damaged-seat-closes-region | stuck | rare | open; found by a model that tried the documented limits |
+| [run-misses-hidden-processes](run-misses-hidden-processes.md) | stuck | rare | fixed |
+| subinterpreter-hangs | stuck | rare | open; found by a model whose part was not recorded |
+| [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
+| [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
+| [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | partly fixed |
+| [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
+| [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
+| [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
+| [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
+| seatless-reads-ignore-deadline-and-stop | minor | plain | open; found by a model that tested the clients |
+| failing-call-outwaits-deadline | minor | plain | open; found by a model that tried the documented limits |
+| idle-column-refuses-tries | minor | plain | open; found by a model that tried the documented limits |
+| standby-of-many-takes-over-late | minor | plain | open; found by a model that tested the core |
+| slow-follower-takes-the-lead | minor | plain | open; found by a model that tested the servers |
+| [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
+| killed-joiner-leaks-segment | minor | plain | open; found by a model that tried it as a new user |
