@@ -15,3 +15,4 @@ complete is now passed over, or it would have held up the seat's later lives too
 
 **Cost.** A holder that is only paused in another namespace is still present, and a confined survivor still has no proof for it. Nor has it
 on an overlay.
+`test_confined_survivor_waits_for_paused_holder` shows the first.

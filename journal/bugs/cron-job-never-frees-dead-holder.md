@@ -17,3 +17,4 @@ behind dies with its container.
 
 **Cost.** Three reads and a small file for each try that gives up. It does not help tries that keep no state folder, nor short-lived
 programs that use the library. A sighting kept in the region would, but its time would come from another machine's clock.
+`test_stateless_tries_never_free_silent_holder` shows what is left.

@@ -1,5 +1,6 @@
 """On `direct`, a dead or silent holder is fenced, and a healthy one is not."""
 import os
+import pathlib
 import signal
 import textwrap
 
@@ -7,7 +8,7 @@ import pytest
 
 from known import needs_namespaces, promised
 from peers import CONTAINER, Peer
-from scene import PATIENCE, within
+from scene import PATIENCE, eventually, within
 
 PTRACE_ATTACH = 16
 
@@ -50,20 +51,17 @@ def test_direct_no_fence_after_main_thread_ends(scene):
     promised(survivor.hear() == "granted", "the paused holder keeps its lock")
 
 
-def end_container(container):
-    """Unlike the end of `unshare` itself, that of its child is awaited."""
-    with open(f"/proc/{container.pid}/task/{container.pid}/children") as children:
-        os.kill(int(children.read()), signal.SIGKILL)
-    container.wait()
+def first_process(container):
+    return int(pathlib.Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text())
 
 
 @needs_namespaces
 def test_direct_paused_container_is_not_taken_for_dead(scene):
     """A peer that another namespace cannot kill keeps its locks, and its host's name, while it can store."""
     region = direct(scene)
-    container = Peer(scene, region, inside=CONTAINER, lease=0.1).holding("orders")
-    container.run("os.closerange(3, 1024)")
-    os.killpg(container.process.pid, signal.SIGSTOP)
+    holder = first_process(Peer(scene, region, inside=CONTAINER, lease=0.1).holding("orders").process)
+    os.kill(holder, signal.SIGSTOP)
+    eventually(lambda: ") T " in pathlib.Path(f"/proc/{holder}/stat").read_text())
     assert Peer(scene).attempt(f"fablock.Table({region!r})") == "InvalidArgument"
     assert scene.attempt("revoke", "-w", 0.5, "--pid", 1, region)[0] == 75
 
@@ -75,7 +73,8 @@ def test_direct_container_restart_locked_out(scene):
     container = Peer(scene, region, inside=CONTAINER, lease=2).holding("orders").process
     # A new namespace might otherwise get the same number.
     scene.enter_context(open(f"/proc/{container.pid}/ns/pid_for_children"))
-    end_container(container)
+    os.kill(first_process(container), signal.SIGKILL)
+    container.wait()
     restarted = Peer(scene, inside=CONTAINER)
     outcome = restarted.attempt(f"table = fablock.Table({region!r}, join_timeout={PATIENCE / 2})")
     promised(outcome == "done" and restarted.can_lock("orders", PATIENCE / 2), restarted.value)

@@ -56,6 +56,18 @@ def test_confined_survivor_never_revokes(scene):
 
 
 @known_bug(steady=False)
+@needs_namespaces
+@needs_two_processors
+def test_confined_survivor_waits_for_paused_holder(scene):
+    """The same holder is only paused."""
+    region = scene.region()
+    os.killpg(endless_writer(scene, region, (*on(PROCESSORS[0]), *CONTAINER)).process.pid, signal.SIGSTOP)
+    confined = *on(PROCESSORS[1]), "env", f"LD_PRELOAD={scene.program('one_processor')}"
+    survivor = Peer(scene, region, inside=confined, lease=60)
+    promised(survivor.can_lock("busy"), survivor.value)
+
+
+@known_bug(steady=False)
 @needs_two_processors
 @pytest.mark.skipif(not works("chrt", "--fifo", "1", "true"), reason="needs a real-time priority")
 def test_real_time_thread_stalls_revoker(scene):

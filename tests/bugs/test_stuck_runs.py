@@ -2,9 +2,10 @@
 import os
 import signal
 import sys
+import tempfile
 import textwrap
 
-from known import needs_namespaces, needs_root, promised
+from known import known_bug, needs_namespaces, needs_root, promised
 from peers import CONTAINER, STUCK, Peer
 from scene import PATIENCE, eventually, within
 from servers import Server
@@ -92,3 +93,16 @@ def test_run_n_spares_a_holder_that_is_paused_within_its_lease(scene):
         assert scene.attempt("run", "-n", region, "nightly", "--", "true")[0] == 1
     holder.process.resume()
     holder.run("guard.unlock()")
+
+
+@known_bug(steady=False)
+def test_stateless_tries_never_free_silent_holder(scene):
+    """Each try has a new state folder, as in a new container, and lasts less than the holder's lease."""
+    region, lease = scene.region(), 2
+    Peer(scene, region, lease=lease).holding("nightly").process.pause()
+
+    def gets_the_lock():
+        state = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=scene.folder)}
+        return scene.attempt("run", "-n", region, "nightly", "--", "true", env=state)[0] == 0
+
+    promised(within(3 * lease, gets_the_lock), "every try finds the lock held")
