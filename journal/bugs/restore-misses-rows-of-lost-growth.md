@@ -13,9 +13,13 @@ new extent did not. The restore kept the old extent, named its erased rows as da
 bounds, and those that a column lacks are saved. Saving every frame that nobody owns would be simpler, but would hand back what format 1 had deleted, at every restore.
 The search stops after 2^28 tries, for the same reason.
 
-**What is left.** Rows are still missed if the column shows no damage, because its old extent's page went back too, and then nothing is named. They are also missed, and erased, if they lie in
-a column's own extent at places that belong to another size or another column. Searching for every column would have each restore after a restart read all the pages that no domain has.
+That still missed rows if the column showed no damage, or if they lay in a column's own extent at another size's places. So a growth now syncs the file after its copy, and again after its commit, before the old
+extent is erased or a row is written to the new one. Whoever finishes a dead peer's growth syncs too. No mix of pages then has an entry that points away from the contents. Syncing only the growth's own pages would leave
+a deleted domain's entry free to come back over the new extent.
 
-**Test.** `Salvage.RestoreMissesRowsOfLostGrowth`. `Salvage.RestoreMissesRowsOfUnseenGrowth` is an expected failure for what is left.
+**What is left.** A server with `--memory` is never asked to sync, since its protocol has no such request. There the search is all. Searching for every column would have each restore read all the pages that no domain has.
 
-**Cost.** A restore that finds damaged rows reads the stored pages that no domain has.
+**Test.** `Salvage.RestoreMissesRowsOfLostGrowth` and `Salvage.RestoreMissesRowsOfUnseenGrowth`. `Salvage.KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves` cuts the power before each sync, and exempts no column.
+`Salvage.RestoreMissesRowsOfUnsyncedGrowth` is an expected failure for what is left.
+
+**Cost.** A restore that finds damaged rows reads the stored pages that no domain has. A growth by path syncs the file three times, twice under the catalogue's lock. The first is there to leave those little to write.

@@ -78,6 +78,8 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
     member.fabric.complete();
     doubt.begin();
   };
+  // Or the syncs under the catalogue's lock would have all the file's earlier writes to wait for.
+  member.pool.persist();
   Result<> grown;
   const auto grow = [&](Hold& catalogue) {
     std::optional<Interruption> held_off;

@@ -3,6 +3,7 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/plan.hpp"
+#include "fabric/durable.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -55,7 +56,7 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
     growth.copy(grown);
     write_delivery_line(member, entry.index, clear_extent_copy);
-    member.fabric.complete();
+    make_durable(member.pool, member.fabric);
     member.platform.mark("catalogue.grows", entry.index);
     write_state(plan.change, entry, /*moved=*/true, /*erasing=*/true);
     write_delivery_line(member, entry.index,
@@ -71,6 +72,7 @@ void finish_growth(Pool& pool, Change& change, DomainIndex index) {
   const Line second = change.line(name_line(layout, index));
   const EntryState state = decode_state(layout, index, first);
   const DomainEntry entry = decode_entry(layout, index, first, second).value();
+  if (state.moved) make_durable(pool, change.fabric());
   if (state.erasing) {
     const auto other = decode_name(layout, index, state.generation,
                                    state.moved ? second : with_staged_extent(first, second));

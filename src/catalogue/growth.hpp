@@ -8,6 +8,9 @@
 //   | yes   | yes     | the staged one  | the name line's |  this write is the commit
 //   | yes   | no      | the staged one  |                 |  while the name line is rewritten
 //   | no    | no      | the name line's |                 |
+//
+// A file is synced on both sides of the commit. So whichever pages a power loss leaves, the entry points to
+// the contents.
 #pragma once
 
 #include "catalogue/change.hpp"

@@ -1,15 +1,9 @@
 // What every part of a restore needs.
 #pragma once
 
-#include "fabric/fabric.hpp"
+#include "fabric/durable.hpp"
 
 namespace fablock::detail {
-
-// Until this, a power loss may keep any of the pages that were written, and lose the others.
-inline void make_durable(Pool& pool, Fabric& fabric) {
-  fabric.complete();
-  pool.persist();
-}
 
 // False if `read` fails with Errc::corrupt.
 template <class Read>

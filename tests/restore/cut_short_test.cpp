@@ -9,6 +9,7 @@
 #include "restore/restore.hpp"
 #include "tests/column/scene.hpp"
 #include "tests/dataset/ids.hpp"
+#include "tests/restore/watched_pool.hpp"
 
 namespace fablock::test {
 namespace {
@@ -32,29 +33,6 @@ struct Outside final : detail::RestoreNotes {
 
   detail::Floors floors;
   std::set<std::string> saved, losses;
-};
-
-// Tells a test of each sync.
-class WatchedPool final : public detail::Pool {
- public:
-  WatchedPool(Pool& inner, std::function<void()> synced) : inner_(inner), synced_(std::move(synced)) {}
-
-  const detail::PoolSpec& spec() const override { return inner_.spec(); }
-  detail::Costs costs() const override { return inner_.costs(); }
-  std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override {
-    return inner_.attach(seat, life);
-  }
-  std::unique_ptr<detail::Fabric> observe() override { return inner_.observe(); }
-  std::unique_ptr<detail::Fabric> administer() override { return inner_.administer(); }
-  void persist() override { synced_(); }
-  void revoke(detail::Seat seat, detail::Revocation revocation) override { inner_.revoke(seat, revocation); }
-  void read_revocations(detail::Seat first, std::span<detail::Revocation> into) override {
-    inner_.read_revocations(first, into);
-  }
-
- private:
-  Pool& inner_;
-  std::function<void()> synced_;
 };
 
 class Site : public Scene {

@@ -5,7 +5,9 @@
 #include <random>
 #include <set>
 
+#include "table/assemble.hpp"
 #include "tests/restore/rig.hpp"
+#include "tests/restore/watched_pool.hpp"
 
 namespace fablock::test {
 namespace {
@@ -209,10 +211,25 @@ TEST(Salvage, EmptyColumnCursorRefusedAfterRestore) {
   EXPECT_EQ(read(rig, "undecided"), "mine");
 }
 
-// Appends, truncates, grows and makes columns, and keeps the region as it is after each step.
+// The region at one moment, and the rows that it has confirmed.
+struct Age {
+  std::vector<std::byte> bytes;
+  std::map<std::string, Texts> rows;
+  bool synced = false;  // The moment is that of a sync, within a step.
+};
+
+// Appends, truncates and grows columns, and keeps the region as it is after each step and at each sync.
 struct History {
-  History(const Rig& rig, std::mt19937& random) : ages{rig.copy_stripe().second} {
-    const Table table = rig.open();
+  History(Rig& rig, std::mt19937& random, bool restored) {
+    fill(rig, "column0", {"early"});
+    for (const char* name : {"column1", "column2", "column3"}) rig.column(name);
+    if (restored) rig.restore();
+    std::map<std::string, Texts> rows;
+    const auto keep = [&](bool synced) { ages.push_back({rig.copy_stripe().second, rows, synced}); };
+    keep(false);
+    const auto file = detail::open_pool(rig.path(), {});
+    const auto pool = std::make_shared<WatchedPool>(*file, [&] { keep(true); });
+    const Table table = open_table(detail::system_platform(), pool, detail::default_protocol(), {});
     for (int step = 0; step < 25; ++step) {
       const std::string name = text("column", random() % 4);
       Guard guard = table.domain(name, Rig::kPage)->lock().value();
@@ -228,51 +245,69 @@ struct History {
           if (append(guard, bytes(row))) rows[name].push_back(row);
         }
       }
-      ages.push_back(rig.copy_stripe().second);
+      keep(false);
     }
   }
 
-  std::vector<std::vector<std::byte>> ages;
-  std::map<std::string, Texts> rows;
+  std::vector<Age> ages;
   std::set<std::string> grown;
 };
 
-TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
+// Leaves the last of those ages with pages of the others, and restores that.
+void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& random,
+                             const std::set<std::string>& exempt = {}) {
+  Rig::Copy left{0, ages.back().bytes};
+  for (std::uint64_t page = 0; page < left.second.size(); page += Rig::kPage) {
+    if (random() % 3 == 0)
+      std::copy_n(&ages[random() % ages.size()].bytes[page], Rig::kPage, &left.second[page]);
+  }
+  rig.put_back(left);
+  rig.saved.clear();
+  rig.restore();
+
+  const std::string_view stored(reinterpret_cast<const char*>(left.second.data()), left.second.size());
+  std::set<std::string> found(rig.saved.begin(), rig.saved.end());
+  for (const std::vector<DomainInfo> domains = rig.open().list().value();
+       const DomainInfo& domain : domains) {
+    for (const std::string& row : texts_of(rig.column(domain.name), {.skip_damage = true})) found.insert(row);
+  }
+  for (const auto& [name, rows] : ages.back().rows) {
+    EXPECT_TRUE(rig.open().find(name)) << name;
+    if (exempt.contains(name)) continue;
+    for (const std::string& row : rows)
+      EXPECT_TRUE(found.contains(row) || stored.find(row) == std::string_view::npos) << row << " of " << name;
+  }
+}
+
 #ifdef FABLOCK_SANITIZED
-  constexpr unsigned kTrials = 20;
+constexpr unsigned kTrials = 20;
 #else
-  constexpr unsigned kTrials = 120;
+constexpr unsigned kTrials = 120;
 #endif
+
+// The power fails just before each sync has done anything, and at the end.
+TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
+  for (unsigned seed = 0; seed < kTrials / 4 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Rig rig;
+    const std::vector<Age> ages = History(rig, random, seed % 2 == 0).ages;
+    for (auto first = ages.begin(), last = first + 1; last != ages.end(); ++last) {
+      if (last->synced || last + 1 == ages.end())
+        expect_every_intact_row(rig, {std::exchange(first, last), last + 1}, random);
+    }
+  }
+}
+
+// As under a server with --memory. A grown column's rows may then lie where no line that is left points.
+TEST(Salvage, KeepsOrSavesEveryIntactRowOfAnUngrownColumnThoughNothingIsSynced) {
   for (unsigned seed = 0; seed < kTrials && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Rig rig;
-    fill(rig, "column0", {"early"});
-    for (const char* name : {"column1", "column2", "column3"}) rig.column(name);
-    if (seed % 2 == 0) rig.restore();
-    const History history(rig, random);
-    Rig::Copy left{0, history.ages.back()};
-    for (std::uint64_t page = 0; page < left.second.size(); page += Rig::kPage) {
-      if (random() % 3 == 0)
-        std::copy_n(&history.ages[random() % history.ages.size()][page], Rig::kPage, &left.second[page]);
-    }
-    rig.put_back(left);
-    rig.restore();
-
-    const std::string_view stored(reinterpret_cast<const char*>(left.second.data()), left.second.size());
-    std::set<std::string> found(rig.saved.begin(), rig.saved.end());
-    for (const std::vector<DomainInfo> domains = rig.open().list().value();
-         const DomainInfo& domain : domains) {
-      for (const std::string& row : texts_of(rig.column(domain.name), {.skip_damage = true}))
-        found.insert(row);
-    }
-    for (const auto& [name, rows] : history.rows) {
-      EXPECT_TRUE(rig.open().find(name)) << name;
-      if (history.grown.contains(name)) continue;  // Its rows may lie where no line that is left points.
-      for (const std::string& row : rows)
-        EXPECT_TRUE(stored.find(row) == std::string_view::npos || found.contains(row))
-            << row << " of " << name;
-    }
+    History history(rig, random, seed % 2 == 0);
+    std::erase_if(history.ages, [](const Age& age) { return age.synced; });
+    expect_every_intact_row(rig, history.ages, random, history.grown);
   }
 }
 
@@ -292,8 +327,28 @@ TEST(Salvage, RestoreMissesRowsOfLostGrowth) {
   }
 }
 
-// A known issue. With its old extent still whole, nothing shows that the column has lost anything.
 TEST(Salvage, RestoreMissesRowsOfUnseenGrowth) {
+  Rig rig;
+  fill(rig, "x", numbered(0, 5));
+  rig.column("in-the-way");
+  const detail::Address end = rig.entry("in-the-way").extent.address;
+  Rig::Copy on_disk = rig.copy(0, end);
+  {
+    const auto file = detail::open_pool(rig.path(), {});
+    const auto pool = std::make_shared<WatchedPool>(*file, [&] { on_disk = rig.copy(0, end); });
+    const Table table = open_table(detail::system_platform(), pool, detail::default_protocol(), {});
+    table.find("x")->grow(2 * Rig::kPage).value();
+  }
+  fill(rig, "x", numbered(5, 8));
+  rig.put_back(on_disk);
+  rig.restore();
+  EXPECT_EQ(rig.rows("x"), numbered(0, 5));
+  EXPECT_EQ(rig.saved, numbered(5, 8));
+}
+
+// A known issue of servers with --memory. With its old extent still whole, nothing shows that the column has
+// lost anything.
+TEST(Salvage, RestoreMissesRowsOfUnsyncedGrowth) {
   Rig rig;
   fill(rig, "x", numbered(0, 5));
   rig.column("in-the-way");
