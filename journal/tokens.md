@@ -45,9 +45,8 @@ Three things were not obvious.
 Each death inside a commit leaves one independent bit, and nobody can tell an asker that is paused from one that is dead. Finite memory cannot keep all those bits, so there is a horizon:
 about 8,000 deaths in one column, or 2,000 kept verdicts of one seat, with the default sizes. Past it the answer is `truncated`, never a guess.
 
-One guess is left, and a larger verdict could remove it. A verdict word is checked only against its parcel's name, so garbage looks like another parcel's verdict. If damage spoils both words (or a lone intent by more than a bit),
-the sending life has ended, and the rows have been dropped, the token settles as not committed. A sender that is still alive sees the damage, and leaves a hole in the log.
-`DamagedVerdicts.OfADeadSenderLookLikeNoneOnceTheRowsAreDropped` shows it, as an expected failure.
+A verdict word used to be checked only against its parcel's name, so garbage looked like another parcel's verdict, and [the token settled as not committed](bugs/damaged-verdict-looks-like-none.md).
+A seal now checks itself. A verdict that is zeroed still looks like none.
 
 ## Costs
 

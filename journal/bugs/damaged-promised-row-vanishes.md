@@ -1,6 +1,6 @@
 # damaged-promised-row-vanishes
 
-State: partly fixed.
+State: fixed.
 
 Found by a model whose part was not recorded.
 
@@ -10,8 +10,11 @@ Found by a model whose part was not recorded.
 
 **Fix.** The delivered tail always counts. For a line that is not blank and is no header, it tries each one-bit mend for a hint of the decider, and in a column that was cut short it asks every domain whose record is promising. Only a decider's promise moves the tail, so a wrong hint harms nothing. The row then reads as `corrupt`. Failing for every unreadable line was no option: an ordinary torn draft leaves one.
 
-A header that is wholly zeroed before its promise is delivered still looks like no row. Searching then would read every record for each column of each dead holder, unless a life shared one search among all the columns of one death, which was not built. Until the dead holder is reclaimed, a reader, or a restore, gets only the one-bit mend.
+A header that is wholly zeroed looks like no row, which is the usual case. So the owner who repairs a column that was cut short always asks every decider. A dead life makes no more promises,
+so one search of the records serves a life until the revocations change. Writing a second hint with each row, in the record or the redo area, would have kept the search local, and cost every joint append a write for each column.
+Until the repair, a reader with no lock sees the column end before such a row.
 
-**Test.** `Promises.DamagedPromisedRowVanishes`. `Promises.APromisedRowWhoseHeaderIsZeroedBeforeItsDeliveryVanishes` shows what is left, as an expected failure.
+**Test.** `Promises.DamagedPromisedRowVanishes` and `Promises.APromisedRowWhoseHeaderIsZeroedBeforeItsDeliveryVanishes`.
 
-**Cost.** A read with no lock fetches one more line, in the same batch. A stray line at the tail costs up to three more reads, and after a crash one batch of all the records.
+**Cost.** A read with no lock fetches one more line, in the same batch. A stray line at the tail costs up to three more reads. A repair after a crash reads the revocations, and a life's first one after each revocation
+reads all the records in one batch. That one waits for every stripe.

@@ -146,6 +146,7 @@ void reserve_offer_space(Fabric& fabric, const Layout& layout) {
 
   for (const auto& [stripe, host] : hosts) {
     const Address address = ExtentAllocator(change, stripe).place_offers(host, pages);
+    fabric.discard(address, wanted_offer_bytes(layout));  // Leftovers would look like damaged verdicts.
     const Address line = offers_line(layout, stripe);
     change.put_line(line, {pages_in(layout, line).encode(address / Layout::kPageBytes)});
   }

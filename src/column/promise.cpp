@@ -6,6 +6,7 @@
 #include "column/frame.hpp"
 #include "column/redo.hpp"
 #include "platform/fail.hpp"
+#include "table/tenure.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -70,9 +71,23 @@ std::vector<DomainIndex> all_deciders(const Ring& ring) {
   return deciders;
 }
 
-Position promised_by_anyone(const Ring& ring) {
+// A dead life makes no more promises, so one search serves all columns until the next revocation.
+std::vector<DomainIndex> deciders_of_the_dead(Tenure& tenure, const Ring& ring) {
+  std::vector<Revocation> revocations(ring.layout.seats());
+  if (!attempt([&] { tenure.member->pool.read_revocations(0, revocations); })) return all_deciders(ring);
+  std::vector<Life> revoked(revocations.size());
+  std::ranges::transform(revocations, revoked.begin(), &Revocation::life);
+  KnownDeciders& known = tenure.deciders;
+  if (const std::scoped_lock lock(known.mutex); known.revoked == revoked) return known.indices;
+  std::vector<DomainIndex> found = all_deciders(ring);
+  const std::scoped_lock lock(known.mutex);
+  known.revoked = std::move(revoked);
+  return known.indices = std::move(found);
+}
+
+Position promised_by_any(const Ring& ring, std::span<const DomainIndex> deciders) {
   Position promised = 0;
-  for (const DomainIndex decider : all_deciders(ring)) {
+  for (const DomainIndex decider : deciders) {
     // Damage to a domain that need have nothing to do with this one must not stop it.
     const Result<Position> tail = attempt([&] { return standing_promise(ring, decider, Promise::kTail); });
     if (!tail.is(Errc::corrupt)) promised = std::max(promised, *tail);
@@ -88,7 +103,7 @@ Position promised_behind(const Ring& ring, Position at, const Line& line, const 
   if (at == ring.entry.origin && written && written->value_or(0) != 0) return 0;  // Plain bytes.
   if (const DomainIndex decider = decider_one_bit_off(ring, at, line))
     return standing_promise(ring, decider, Promise::kTail);
-  return (ring.read_cargo().value & Cargo::kCutShort) != 0 ? promised_by_anyone(ring) : 0;
+  return (ring.read_cargo().value & Cargo::kCutShort) != 0 ? promised_by_any(ring, all_deciders(ring)) : 0;
 }
 
 }  // namespace
@@ -136,6 +151,10 @@ Position committed_tail(const Ring& ring, Position recorded) {
                                     : promised_behind(ring, recorded, line, deliveries);
   const Position delivered = ring.read_deliveries().tail;
   return std::max({recorded, standing, delivered, tail_of(ring.read_cargo())});
+}
+
+Position promised_by_the_dead(Tenure& tenure, const Ring& ring) {
+  return promised_by_any(ring, deciders_of_the_dead(tenure, ring));
 }
 
 void deliver_tail(const Ring& ring, Position tail) { deliver(ring, &Deliveries::tail, tail); }

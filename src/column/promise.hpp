@@ -18,6 +18,8 @@
 
 namespace fablock::detail {
 
+struct Tenure;
+
 struct Promise {
   enum Kind : std::uint32_t { kTail, kRedo };
 
@@ -36,6 +38,9 @@ std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::K
 
 // The column's committed tail, given one that its record held. It needs no lock, and writes nothing.
 Position committed_tail(const Ring& ring, Position recorded);
+// For the owner of a column that was cut short: the highest tail that any decider is promising it, or 0. It
+// does not rest on the row's header, which damage may have left blank. Call it before committed_tail().
+Position promised_by_the_dead(Tenure& tenure, const Ring& ring);
 
 // For the catalogue's owner: makes that tail committed, unless a higher one is.
 void deliver_tail(const Ring& ring, Position tail);

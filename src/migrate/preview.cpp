@@ -57,6 +57,11 @@ class Preview final : public Fabric {
     });
   }
 
+  // Only mailboxes are discarded, and whoever only looks has no use for those.
+  void discard(Address address, std::uint64_t size) override {
+    if (ready_) region_->discard(address, size);
+  }
+
   void flush(Address /*address*/, std::size_t /*size*/) override {}
   void invalidate(Address address, std::size_t size) override { region_->invalidate(address, size); }
   void complete() override { fence(); }

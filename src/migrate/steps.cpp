@@ -16,7 +16,7 @@ void run_steps(Fabric& fabric, const Layout& layout, Format from,
     reached(next);
   };
   if (version_of(from) <= 1) run({migrate_seats, post_new_baton, migrate_catalogue}, Format::leaving_2);
-  if (version_of(from) <= 2) run({copy_extents}, Format::current);
+  if (version_of(from) <= 2) run({copy_extents, clear_mailboxes}, Format::current);
 }
 
 }  // namespace fablock::detail

@@ -17,6 +17,7 @@ void migrate_seats(Fabric& fabric, const Layout& layout);
 void migrate_catalogue(Fabric& fabric, const Layout& layout);
 // From version 2.
 void copy_extents(Fabric& fabric, const Layout& layout);
+void clear_mailboxes(Fabric& fabric, const Layout& layout);
 
 // The header under which an older region's migration begins, or goes on.
 Format leaving(Format format);

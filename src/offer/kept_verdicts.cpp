@@ -172,6 +172,8 @@ Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, 
   std::erase(verdicts, VerdictWords{});
   const auto in_range = [&](const VerdictWords& words) {
     const std::optional<Verdict> verdict = decode_verdict(name, floor, words);
+    // Its seal alone has passed, which has the shorter check.
+    if (verdict && verdict->kind != Verdict::sealed && is_sealed(words)) return std::optional<Verdict>();
     return verdict && verdict->position < end ? verdict : std::nullopt;
   };
 
@@ -181,6 +183,7 @@ Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, 
     if (verdict && (!best || verdict->kind == Verdict::sealed)) best = verdict;
   }
   if (best || !whole) return best.value_or(Verdict{Verdict::unreadable});
+  if (std::ranges::any_of(verdicts, has_damaged_seal)) return {Verdict::unreadable};
   // An intent that has no seal stands alone, and one flipped bit must not turn it into a no.
   for (const VerdictWords& words : verdicts) {
     for (unsigned bit = 0; bit < 64; ++bit) {

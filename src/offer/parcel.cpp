@@ -13,6 +13,16 @@ std::uint64_t with_check(std::uint64_t value, unsigned bits, std::uint64_t conte
   return value | hash(std::span(covered), seed) << bits;
 }
 
+constexpr unsigned kSealBits = 52;  // Before its own check.
+
+std::uint64_t checked_seal(std::uint64_t word) {
+  return with_check(word & low_bits(kSealBits), kSealBits, 0, 0);
+}
+
+std::uint64_t seal_of(std::uint64_t intent) {
+  return checked_seal(with_check(intent & low_bits(32), 32, intent, 0));
+}
+
 }  // namespace
 
 std::uint64_t parcel_checksum(const MailboxMap& map, Address ring, std::span<const std::byte> parcel) {
@@ -34,7 +44,14 @@ std::optional<Head> Head::decode(const MailboxMap& map, Address at, std::uint64_
 }
 
 std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position) {
-  return with_check(position & low_bits(32), 32, static_cast<std::uint64_t>(which), offer_name(checksum));
+  const std::uint64_t intent = with_check(position & low_bits(32), 32, 0, offer_name(checksum));
+  return which == VerdictWord::intent ? intent : seal_of(intent);
+}
+
+bool is_sealed(const VerdictWords& words) { return words[1] == seal_of(words[0]); }
+
+bool has_damaged_seal(const VerdictWords& words) {
+  return words[1] != 0 && words[1] != checked_seal(words[1]);
 }
 
 std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t floor,

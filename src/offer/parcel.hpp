@@ -74,8 +74,8 @@ struct Head {
   static std::optional<Head> decode(const MailboxMap& map, Address at, std::uint64_t word);
 };
 
-// The two words of a verdict. Each has the position of the parcel's first row, and a check that its name
-// seeds.
+// The two words of a verdict. Each has the position of the parcel's first row. The intent has a check that
+// the parcel's name seeds. The seal has a hash of the intent, and a check that needs no name.
 enum class VerdictWord : std::uint8_t { intent, seal };
 
 std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position);
@@ -83,6 +83,10 @@ std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord 
                                             std::uint64_t word);
 
 using VerdictWords = std::array<std::uint64_t, MailboxMap::kVerdictWords>;
+
+// Neither asks whose verdict it is. The seal of an intent that stands alone is an earlier parcel's, or blank.
+bool is_sealed(const VerdictWords& words);
+bool has_damaged_seal(const VerdictWords& words);
 
 struct Verdict {
   enum Kind : std::uint8_t {

@@ -7,6 +7,13 @@
 
 namespace fablock::detail {
 
+// The domains that may have been promising rows, as found once those lives had been revoked.
+struct KnownDeciders {
+  std::mutex mutex;
+  std::vector<Life> revoked;
+  std::vector<DomainIndex> indices;
+};
+
 struct Tenure {
   Tenure(std::unique_ptr<Member> joined, const Protocol& protocol)
       : member(std::move(joined)), locks(*member, protocol) {}
@@ -18,6 +25,7 @@ struct Tenure {
   LockTable locks;
   CatalogueWriter catalogue{locks};
   Notices losses;
+  KnownDeciders deciders;
 };
 
 }  // namespace fablock::detail

@@ -151,8 +151,8 @@ TEST(Promises, ADecidersRepairerMayOverwriteTheListAndDie) {
     EXPECT_THAT(rows_locked(ann.column(name)), ElementsAre("row"));
 }
 
-// One flipped bit, a word of garbage, and a blank line. The last shows only once the promise has been
-// delivered.
+// One flipped bit, a word of garbage, and a blank line. A reader sees the last only once the promise has been
+// delivered, or the column repaired.
 TEST(Promises, DamagedPromisedRowVanishes) {
   const std::array<std::function<void(detail::Line&)>, 3> damages{
       [](detail::Line& line) { line[0] ^= 1; }, [](detail::Line& line) { line[1] = ~line[1]; },
@@ -177,15 +177,16 @@ TEST(Promises, DamagedPromisedRowVanishes) {
   }
 }
 
-// A known issue.
+// The second death must outdate what the survivor found out after the first.
 TEST(Promises, APromisedRowWhoseHeaderIsZeroedBeforeItsDeliveryVanishes) {
   Scene scene;
   const Peer& ann = scene.join();
-  die_after_deciding(scene, "decider", "other", "row");
-  detail::write_line(scene.world.memory(), scene.entry("other").extent.address, {});
-  const Receipt next = ann.column("other").append(bytes("next"));
-  const bool vanished = next && next.position == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vanished), "vanished");
+  for (const auto& [decider, other] : {std::pair("a", "b"), {"c", "d"}}) {
+    die_after_deciding(scene, decider, other, "row");
+    detail::write_line(scene.world.memory(), scene.entry(other).extent.address, {});
+    EXPECT_GT(ann.column(other).append(bytes("next")).position, 0U);
+    EXPECT_TRUE(ann.column(other).read().is(Errc::corrupt));
+  }
 }
 
 TEST(Promises, DamagedPromisesAreNamedAndTheirColumnCanStillBeDeleted) {

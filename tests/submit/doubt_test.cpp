@@ -298,31 +298,50 @@ TEST(NewLives, LeaveAMailboxAloneWhileItsHolderMayAnswerTheLastOne) {
             landed ? Outcome::committed : Outcome::not_committed);
 }
 
-// A known issue.
-TEST(DamagedVerdicts, OfADeadSenderLookLikeNoneOnceTheRowsAreDropped) {
-  Scene scene(1, table_with_offers());
-  Serving cast(scene, kColumnBytes);
-  cast.start();
-  const detail::Seat holder = cast.holder.table.identity().seat;
-  const Token token = cast.sent.append(bytes("row"), 1ms).token;
-  cast.sender.process.kill();
-  cast.resume();
-  ASSERT_THAT(consume(cast.other), ElementsAre("first", "row"));
-  detail::Fabric& memory = scene.world.memory();
-  const detail::MailboxMap map(scene.world.layout(), detail::offer_space(memory, scene.world.layout(), 0),
-                               {});
-  const detail::Line whole = detail::read_line(memory, map.verdicts(holder));
-  const auto denied_after = [&](std::uint64_t intents, std::uint64_t seals) {
-    detail::Line line = whole;
-    for (std::size_t word = 0; word < line.size(); ++word) line[word] ^= word % 2 == 0 ? intents : seals;
-    detail::write_line(memory, map.verdicts(holder), line);
+// A sender has died with a row in doubt, which was committed and has been dropped.
+class DeadSendersVerdicts : public testing::Test {
+ protected:
+  DeadSendersVerdicts() {
+    cast.start();
+    const detail::Seat holder = cast.holder.table.identity().seat;
+    token = cast.sent.append(bytes("row"), 1ms).token;
+    cast.sender.process.kill();
+    cast.resume();
+    EXPECT_THAT(consume(cast.other), ElementsAre("first", "row"));
+    const detail::Layout& layout = scene.world.layout();
+    verdicts =
+        detail::MailboxMap(layout, detail::offer_space(scene.world.memory(), layout, 0), {}).verdicts(holder);
+    whole = detail::read_line(scene.world.memory(), verdicts);
+  }
+
+  bool denied_with(const detail::Line& line) {
+    detail::write_line(scene.world.memory(), verdicts, line);
     const Result<Outcome> outcome = settle(cast.bystander.table, token);
     return outcome && *outcome == Outcome::not_committed;
-  };
-  EXPECT_FALSE(denied_after(~0ULL, 0));
-  EXPECT_FALSE(denied_after(0, ~0ULL));
-  EXPECT_FALSE(denied_after(1, ~0ULL));
-  const bool denied = denied_after(~0ULL, ~0ULL);
+  }
+  bool denied_after_flipping(std::uint64_t intents, std::uint64_t seals) {
+    detail::Line line = whole;
+    for (std::size_t word = 0; word < line.size(); ++word) line[word] ^= word % 2 == 0 ? intents : seals;
+    return denied_with(line);
+  }
+
+  Scene scene{1, table_with_offers()};
+  Serving cast{scene, kColumnBytes};
+  Token token;
+  detail::Address verdicts = 0;
+  detail::Line whole{};
+};
+
+TEST_F(DeadSendersVerdicts, DamagedVerdictLooksLikeNone) {
+  for (const std::uint64_t intents : {0ULL, 1ULL, 3ULL << 62, ~0ULL}) {
+    for (const std::uint64_t seals : {0ULL, 1ULL, 3ULL << 62, ~0ULL})
+      EXPECT_FALSE(denied_after_flipping(intents, seals)) << intents << ' ' << seals;
+  }
+}
+
+// A known issue. That is what the line held before the holder had seen the parcel.
+TEST_F(DeadSendersVerdicts, ThatAreZeroedLookLikeNone) {
+  const bool denied = denied_with({});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(denied), "denied");
 }
 
