@@ -32,7 +32,7 @@ that lands is counted in the file and then in each mark, in one of 63 lines by s
 - A peer that writes to a copy which was put under it brings the copy's count back up to the mark's. So it reads the mark's first, and condemns the file if its own is not above.
 - The second mark was at first never mapped, since a fault on a full or hung home disk would kill or stall a peer. That left half a second in which a snapshot, or a disk that dropped out, went unnoticed if the peers then died.
   A `pwrite` for each write would put the file system's lock and journal into every commit. So it is mapped where a page that has its block needs no other: on ext4, XFS and tmpfs. A region in `/dev/shm` has no disk to lose, and must not wait for one, so
-  its peers write the second mark only as they join and close.
+  its peers write the second mark only as they join and close. The mapping then did [stall and kill peers](bugs/frozen-state-disk-revokes-peers.md), and the writes are now counted in a twin in `/dev/shm`.
 
 ## Cost
 
@@ -56,8 +56,8 @@ Only a witness that did not go back can tell, and no rule can make one exist. A 
 What lies short of that, and is still not noticed:
 
 - No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
-- By path, a second mark that is not mapped has visits and not writes. A snapshot, or a disk that drops out, hides the writes since the last visit if every peer then dies: at most a second's.
-- By path, a disk that drops out in the middle of a write-back, after every peer has died, may have kept the page of counts and lost others. Only a checksum of every page would show that, which is what a word server is for.
+- By path, the second mark has visits and not writes. If its twin in memory is gone, as with a container, a snapshot or a disk that drops out hides the writes since the last visit: at most a second's.
+- By path, a disk that drops out in the middle of a write-back, after the last peer was killed, may have kept the page of counts and lost others. Only a checksum of every page would show that, which is what a word server is for.
   Comparing mount ids would catch it, and would refuse every container that is restarted after a crash.
 - An older copy that is written over a file, which is then renamed without its mark.
-- An unused copy, as a new file in a new folder, that is served as one stripe among used ones. It is what a first start looks like.
+- An unused copy, as a new file in a new folder, that is served as one stripe among used ones. It is what a first start looks like, until [a life has ended](bugs/unused-stripe-serves-among-used-ones.md).

@@ -14,8 +14,25 @@ A peer calls it on a descriptor of its own when it looks for its file, four time
 
 **A restore writes every stored page again.** Otherwise it would read rows from the cache, pronounce the file sound, and lose them later. Dropping the cache instead would be quicker, and would throw away the only copy.
 
-What is left: an error while nobody has the file open is kept only as long as the kernel keeps the inode, and another program's `fsync` can take it. Pages that are dropped in the 250 ms before a peer looks can be read as they were.
+What is left: an error after the last peer was killed is kept only as long as the kernel keeps the inode, and another program's `fsync` can take it. Pages that are dropped in the 250 ms before a peer looks can be read as they were.
 Only ext4 was tried. A stacked file system, such as overlayfs, may not pass the question on.
 
 The tests use ext4 on a loop device, whose image is on a full tmpfs. The first version left all free blocks of the image as holes, and ext4 turned read-only when a block of its own went there.
 Now only the blocks that are reserved for the region's unwritten pages are holes.
+
+## The last peer syncs
+
+An error needs somebody to hear it, and a disk that drops out needs dirty pages to lose. So the last peer to close syncs the file, and stamps a failure as any peer would. Peers share a lock on one byte.
+Each lets go of it and then asks whether anybody has it, so of two that close at once at least one syncs. A sync by every closing peer would make each short command wait for all that the others had written.
+
+| `fablock run REGION x -- true`, in ms, 60 runs each, in turn, at a load of 76 | Best | Median |
+|---|---|---|
+| On ext4, before | 17.1 | 28.1 |
+| On ext4, after | 22.8 | 33.5 |
+| In `/dev/shm`, before | 19.2 | 29.4 |
+| In `/dev/shm`, after | 15.0 | 29.9 |
+
+The rows marked "after" also have the twin mark and its thread. A peer that has written much waits for all of it, with no deadline. Any peer that stays open spares the others.
+
+After a kill nobody is there to sync, and the next peer reads the same whether the kernel wrote every page or dropped some. Only a checksum of each page, or a restore after every last peer's death, would close that.
+Stamping the file as closed, so that a clean restart of the machine needed no restore, is not built: the next peer would have to clear that durably, and exclude a closer who may be paused.

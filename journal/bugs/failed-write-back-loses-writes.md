@@ -14,5 +14,6 @@ Found by a model that read the manuals of what the code uses.
 
 **Cost.** One system call four times a second. Any refused write closes the region until a restore, even one for lack of space.
 
-**What is left.** While no peer has the file open, another program's `fsync` can take the error, or the kernel can forget it. `test_other_programs_sync_hides_failed_write_back` shows the first.
-A sync by the last peer to close would leave only the case where every peer was killed. It is not built.
+The last peer to close also [syncs the file](../write-back-errors.md#the-last-peer-syncs), so nothing is left to fail unheard. `test_other_programs_sync_hides_failed_write_back[closed]` shows that.
+
+**What is left.** If the last peer was killed, another program's `fsync` can take the error, or the kernel can forget it. That test's other half shows the first.

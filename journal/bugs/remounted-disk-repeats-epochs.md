@@ -14,5 +14,5 @@ Found by a model that read the manuals of what the code uses.
 
 **Cost.** As for the rule.
 
-**What is left.** It needs a state folder on another disk, and by path the disk must have lost the page of counts: [the limits](../latest-copy.md#what-cannot-be-fixed).
-`test_half_written_back_disk_repeats_epochs` shows the second.
+**What is left.** It needs a state folder on another disk. By path [the last peer syncs](../write-back-errors.md#the-last-peer-syncs), and if it was killed the disk must have lost the page of counts: [the limits](../latest-copy.md#what-cannot-be-fixed).
+`test_half_written_back_disk_repeats_epochs[killed]` shows that.

@@ -205,13 +205,23 @@ RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
   const Mark mark = found ? found->value_or(Mark{}) : Mark{};
   const Result<RestoredTo> file = attempt([&] {
     asker.open_companion(path, O_RDONLY);
-    return restored_to(Medium(path, Intent::read));
+    const Medium medium(path, Intent::read);
+    // Its disk may have gone back, with the mark beside it.
+    const Result<Testimony> said = attempt([&] { return Marks(medium, 0).read(); });
+    return restored_to(medium).raised_to(said ? said->floors : RestoredTo{});
   });
   return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged};
 }
 
-void note_restore_in(const std::string& path, const RestoredTo& floors) {
-  stamp_restored_to(Medium(path), floors);
+void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors) {
+  const Medium medium(path);
+  stamp_table_id(medium, table_id);
+  stamp_restored_to(medium, floors);
+}
+
+void note_table_in(Pool& pool, std::uint64_t table_id) {
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  if (mapped != nullptr && mapped->file().visits()) stamp_table_id(mapped->file().medium(), table_id);
 }
 
 bool opens_by_path(const std::string& path) {
@@ -232,12 +242,12 @@ void restore_file(const std::string& path, const OpenOptions& options,
     pool->file().medium().rewrite_data();
   }
   const Medium& medium = pool->file().medium();
-  const bool copy = is_copy(medium);
+  if (is_copy(medium)) pool->file().visits()->stage();  // From here on it looks like an original.
   stamp_no_boot(medium);
   stamp_unsaved_pages(medium, false);
   pool->end_every_life();
   rewrite(*pool);
-  pool->file().visits()->start_afresh(copy);
+  pool->file().visits()->start_afresh();
   medium.sync();
   stamp_this_boot(medium);
 }
@@ -256,6 +266,11 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
   file.visits()->require_latest(moved ? Visits::Vouched::yes : Visits::Vouched::no);
   pool_->read_revocations(0, revocations_);
   file.visits()->hand_over();
+}
+
+std::uint64_t Takeover::visits() const {
+  const PoolFile& file = pool_->file();
+  return file.visits()->count() + (restored_to(file.medium()).epoch != 0 ? 1 : 0);
 }
 
 }  // namespace fablock::detail

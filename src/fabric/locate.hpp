@@ -53,15 +53,17 @@ bool has_had_a_table(const std::string& region);
 // Whether a format of this file or device was cut short. It waits for one that is under way.
 bool is_half_formatted(const std::string& region);
 
-// What the file at a path and the mark beside it know of restores. Whatever cannot be read is left out,
+// What the file at a path and its marks know of restores. Whatever cannot be read is left out,
 // and so is what may not be believed beside the region of `asker`.
 struct RestoresAt {
   RestoredTo floors;    // The highest of that file and of all that have been used there.
   bool staged = false;  // As in Mark.
 };
 RestoresAt restores_at(const std::string& path, const FileAccess& asker);
-// Has the file carry its floors wherever it is moved.
-void note_restore_in(const std::string& path, const RestoredTo& floors);
+// Has the file carry its table's id and its floors wherever it is moved.
+void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors);
+// The id alone, for a format or a migration. It does nothing unless the pool is a file.
+void note_table_in(Pool& pool, std::uint64_t table_id);
 
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);
@@ -78,6 +80,8 @@ class Takeover {
   Takeover(const Medium& medium, const Label& label, bool moved);
 
   std::span<const Revocation> revocations() const { return revocations_; }
+  // It is higher in a later copy, and 0 only if the file has been neither joined nor restored.
+  std::uint64_t visits() const;
 
  private:
   std::unique_ptr<FilePool> pool_;

@@ -12,6 +12,7 @@
 #include "migrate/migrate.hpp"
 
 #include "fabric/access.hpp"
+#include "fabric/locate.hpp"
 #include "membership/join.hpp"
 #include "migrate/steps.hpp"
 #include "migrate/users.hpp"
@@ -62,6 +63,7 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
 }
 
 void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from) {
+  note_table_in(pool, layout.salt());
   run_steps(fabric, layout, from, [&](Format next) { change_header(pool, fabric, layout, next); });
 }
 

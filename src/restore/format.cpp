@@ -116,6 +116,7 @@ void format_region(const std::string& region, const FormatOptions& options,
     notes.begin(layout.salt(), floors);
     // A file is replaced whole.
     if (is_url(region)) erase_data(pool, layout);
+    note_table_in(pool, layout.salt());
     format_table(pool, layout, default_protocol(), floors);
   };
   create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look, end_jobs);

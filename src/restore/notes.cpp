@@ -165,7 +165,7 @@ void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
     if (other && other->note.table_id != table_id) outdate(other->note.table_id);
     begin(table_id, floors);
   }
-  if (!file_.empty()) note_restore_in(file_, {floors.epoch, floors.position});
+  if (!file_.empty()) note_restore_in(file_, table_id, {floors.epoch, floors.position});
   link();
   if (const fs::path own = own_note(table_id); !own.empty()) {
     std::error_code optional;

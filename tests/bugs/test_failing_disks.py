@@ -13,6 +13,8 @@ from volumes import Volume, needs_volumes
 SMALL = dict(name="volume/region", peers=4, domains=8, size="16M")
 ROW = "confirmed " * 2000
 
+LAST_PEER = ["closed", pytest.param("killed", marks=known_bug(steady=False))]
+
 HOLDER = """
     table = fablock.Table(sys.argv[1])
     print(max(table.column("events").append(b"row").epoch for _ in range(5)))
@@ -51,14 +53,16 @@ def test_remounted_disk_repeats_epochs(scene):
 
 
 @needs_volumes
-@known_bug(steady=False)
-def test_half_written_back_disk_repeats_epochs(scene):
+@pytest.mark.parametrize("last_peer", LAST_PEER)
+def test_half_written_back_disk_repeats_epochs(scene, last_peer):
     """The disk drops out when it has taken the page of counts, which every mark agrees with, and no other."""
     volume = Volume(scene)
     region = scene.region(**SMALL)
     scene.fablock("append", region, "events", stdin="first")
     volume.write_back()
-    highest = scene.grant(region, "events")[0]
+    peer = scene.python(HOLDER, region)
+    highest = int(peer.hear())
+    peer.end() if last_peer == "killed" else peer.finish(stdin=b"\n")
     with open(region, "r+b") as file, mmap.mmap(file.fileno(), 4096, offset=(2 << 20) - 8192) as counts:
         counts.flush()
     volume.drop_out()
@@ -86,13 +90,20 @@ def test_a_disk_that_is_mounted_again_with_all_its_writes_needs_no_restore(scene
     assert scene.grant(server.start().url, "events") == (epoch + 1, False)
 
 
-def region_on_a_failing_disk(scene):
+def region_on_a_failing_disk(scene, last_peer="killed"):
     """The disk has taken all that the region held before ROW, and will refuse that."""
     volume = Volume(scene)
     region = scene.region(**SMALL)
     scene.fablock("append", region, "events", stdin="first")
     volume.refuse_new_pages(region)
-    scene.fablock("append", region, "events", stdin=ROW)
+    peer = scene.python("""
+        with fablock.Table(sys.argv[1]) as table:
+            table.column("events").append(sys.argv[2].encode())
+            print("appended")
+            sys.stdin.readline()
+    """, region, ROW)
+    peer.expect("appended")
+    peer.end() if last_peer == "killed" else peer.finish(stdin=b"\n")
     return volume, region
 
 
@@ -125,9 +136,9 @@ def test_failed_write_back_loses_writes(scene, watched):
 
 
 @needs_volumes
-@known_bug(steady=False)
-def test_other_programs_sync_hides_failed_write_back(scene):
-    volume, region = region_on_a_failing_disk(scene)
+@pytest.mark.parametrize("last_peer", LAST_PEER)
+def test_other_programs_sync_hides_failed_write_back(scene, last_peer):
+    volume, region = region_on_a_failing_disk(scene, last_peer)
     with open(region, "rb") as file, contextlib.suppress(OSError):
         os.fsync(file.fileno())
     volume.mend()

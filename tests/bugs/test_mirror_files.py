@@ -2,6 +2,8 @@
 import signal
 import socket
 
+import pytest
+
 from files import copy
 from known import promised
 from mirrors import Mirrors, unpack
@@ -21,6 +23,23 @@ def test_upgrade_to_mirrors_wipes_stripe(scene):
     for column in "ab":
         read = scene.attempt("cat", mirrors.url, column)
         promised(read == (0, ROWS), read)
+
+
+@pytest.mark.parametrize("copied", ["unused", "used"])
+@pytest.mark.parametrize("latest", [1, 2])
+def test_unused_copy_wipes_path_rows(scene, latest, copied):
+    mirrors = Mirrors(scene)
+    region = scene.region(name=f"mirror{latest}", size="64M")
+    if copied == "used":
+        scene.grant(region, "nightly")
+    for other in {0, 1, 2} - {latest}:
+        copy(region, mirrors.files[other])
+    scene.fablock("append", region, "events", stdin="row")
+    highest = scene.grant(region, "nightly")[0]
+    mirrors.start(options=["--moved"]).settle()
+    read = scene.attempt("cat", mirrors.url, "events")
+    promised(read == (0, "row"), read)
+    assert scene.grant(mirrors.url, "nightly")[0] == highest + 1
 
 
 def test_mirrors_of_format_2_open_whole(scene):

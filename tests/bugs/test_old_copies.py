@@ -88,8 +88,8 @@ def test_disk_snapshot_repeats_epochs(scene, place):
 def test_a_snapshot_from_just_before_its_last_peer_was_killed_is_refused(scene):
     place = Place(scene, served=False)
     scene.fablock("append", place.path, "nightly", stdin="first")
-    if subprocess.getoutput(f"stat --file-system --format %T {scene.folder}") not in ("ext2/ext3", "xfs"):
-        pytest.skip("needs ext4 or XFS")
+    if subprocess.getoutput(f"stat --file-system --format %T {scene.folder}") == "tmpfs":
+        pytest.skip("needs a disk")
     peer = scene.python("""
         column = fablock.Table(sys.argv[1]).column("nightly")
         os.system(f"cp -r --sparse=always {sys.argv[2]}/live {sys.argv[2]}/snapshot")
@@ -104,7 +104,7 @@ def test_a_snapshot_from_just_before_its_last_peer_was_killed_is_refused(scene):
 
 @known_bug
 def test_machine_snapshot_repeats_epochs(scene, place):
-    """The state folder goes back too. No fix is possible: see journal/latest-copy.md."""
+    """The state folder goes back too, and so does the memory. No fix is possible (latest-copy.md)."""
     place.grant()
     for name in "live", "state/fablock/marks":
         shutil.copytree(scene.folder / name, scene.folder / f"saved-{name}", copy_function=copy)
@@ -112,6 +112,10 @@ def test_machine_snapshot_repeats_epochs(scene, place):
     for name in "live", "state/fablock/marks":
         shutil.copytree(scene.folder / f"saved-{name}", scene.folder / name, copy_function=copy,
                         dirs_exist_ok=True)
+    for twin in glob.glob(f"/dev/shm/fablock-marks-{os.geteuid()}/*"):
+        with contextlib.suppress(FileNotFoundError), open(twin, "rb") as file:
+            if place.path.encode() in file.read():
+                os.unlink(twin)
     place.refused_until_a_restore(highest, "--above", highest)
 
 
@@ -172,7 +176,7 @@ def test_the_second_marks_of_deleted_regions_do_not_pile_up(scene):
         scene.grant(scene.region(name=f"{name}/region", **SMALL), "nightly")
         if name != "a":
             shutil.rmtree(scene.folder / name)
-    assert len(os.listdir(scene.folder / "state/fablock/marks")) == 2
+    assert len(os.listdir(scene.folder / "state/fablock/marks")) == 2 * 2  # The file's and the path's.
 
 
 def test_a_copy_from_before_the_first_serve_does_not_open_by_path(scene):

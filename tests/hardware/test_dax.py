@@ -144,6 +144,14 @@ def test_a_format_that_cannot_fence_a_host_leaves_the_region_working(boot: Boot)
     assert grant(alpha, "job") == "dirty 0"
 
 
+def test_forced_format_keeps_old_rows(boot: Boot, tmp_path: pathlib.Path) -> None:
+    alpha = boot("alpha")
+    alpha.run(f"{INIT} && echo a private row | fablock append {DAX} rows")
+    assert b"a private row" in (tmp_path / "memory").read_bytes()
+    alpha.run(INIT.replace("64M", "4M") + " --force")
+    assert b"a private row" not in (tmp_path / "memory").read_bytes()
+
+
 def test_a_device_of_version_1_opens_whole_once_its_dead_peer_is_fenced(boot: Boot,
                                                                         tmp_path: pathlib.Path) -> None:
     shell(f"tar -xf {CHECKOUT}/tests/hardware/version1.tar.xz", tmp_path)

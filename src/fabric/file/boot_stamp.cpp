@@ -24,6 +24,7 @@ enum Word : std::uint8_t {
   kPositionFloor,
   kFloorsSum,
   kTakenWrites,
+  kTableId,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -128,6 +129,10 @@ void stamp_restored_to(const Medium& medium, const RestoredTo& floors) {
   if (pwrite(medium.descriptor(), words.data(), sizeof words, offset_of(kEpochFloor)) < 0)
     fail_errno(medium.path());
 }
+
+std::uint64_t stamped_table_id(const Medium& medium) { return get(medium, kTableId); }
+
+void stamp_table_id(const Medium& medium, std::uint64_t id) { put(medium, kTableId, id); }
 
 bool has_taken_writes(const Medium& medium) { return get(medium, kTakenWrites) != 0; }
 

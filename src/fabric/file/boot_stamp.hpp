@@ -1,5 +1,6 @@
-// Peers never sync a file that they map, so what a disk holds after a restart may be old, or a mix of old and
-// new pages. Before a file is first written, it is stamped with its own identity and the kernel's boot.
+// Peers do not sync their writes to a file that they map, so what a disk holds after a restart may be old, or
+// a mix of old and new pages. Before a file is first written, it is stamped with its own identity and the
+// kernel's boot.
 //
 // A copy has another identity, and a snapshot another volume. It is taken as it is only if nobody had joined
 // the original, which may since have granted further epochs. A device, which hosts share, has no stamp.
@@ -45,6 +46,10 @@ void stamp_mark_place(const Medium& medium, std::uint64_t place);
 // Zeros if the file has never been restored, or they are damaged.
 RestoredTo restored_to(const Medium& medium);
 void stamp_restored_to(const Medium& medium, const RestoredTo& floors);
+// The id of its table, which its backups share. It is 0 in a file of format 2 until that is migrated by path,
+// or restored.
+std::uint64_t stamped_table_id(const Medium& medium);
+void stamp_table_id(const Medium& medium, std::uint64_t id);
 // Whether a client has written to any stripe that is served from this file.
 bool has_taken_writes(const Medium& medium);
 // Where a server writes a word that is not 0 to say so.

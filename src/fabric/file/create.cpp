@@ -74,14 +74,21 @@ void check_fit(const Medium& medium, const Label& label) {
   }
 }
 
+void zero_device(const Medium& device, std::uint64_t from, std::uint64_t to) {
+  constexpr std::uint64_t kBytesAtOnce = 1 << 20;  // They are flushed while they are still in the cache.
+  const Mapping mapping(device, to);
+  for (; from < to; from += kBytesAtOnce) {
+    const std::span part(mapping.data() + from, std::min(kBytesAtOnce, to - from));
+    std::ranges::fill(part, std::byte{0});
+    processor_invalidate(part);
+  }
+  processor_fence();
+}
+
 // Leaves the control plane zeroed. The region may hold anything.
 void clear(const Medium& medium, const Label& label) {
   if (medium.is_device()) {
-    const Mapping start(medium, kRegionOffset);
-    const std::span control(start.data() + kControlOffset, kRegionOffset - kControlOffset);
-    std::ranges::fill(control, std::byte{0});
-    processor_invalidate(control);
-    processor_fence();
+    zero_device(medium, kControlOffset, kRegionOffset);
   } else if (ftruncate(medium.descriptor(), kLineBytes) != 0 ||
              ftruncate(medium.descriptor(), static_cast<off_t>(label.medium_bytes())) != 0) {
     fail_errno(text("cannot make ", medium.path(), " ", label.medium_bytes(), " bytes long"));
@@ -118,6 +125,8 @@ class Format {
       if (std::exchange(unready.ready, false)) old->empty();
       write_label(medium, unready);
       old->retire();
+      // While the label still says how far the old rows reach.
+      zero_device(medium, kRegionOffset, std::min(unready.medium_bytes(), medium.size()));
     }
     in_place(medium);
   }
@@ -138,6 +147,7 @@ class Format {
     // Those that are missed find their file gone.
     if (old != nullptr) std::ignore = attempt([&] { old->retire(); });
     finish(draft, Medium(target));
+    Marks(medium, label_.id).mark_path({label_.id, {restore_number(draft)}});
   }
 
   // While it is open, no restore by path can begin.
@@ -161,7 +171,7 @@ class Format {
     if (!medium.is_device()) {
       const std::uint64_t number = next_restore_number(highest_marked_restore(by_name, label_.spec.stripes));
       const Marks marks(by_name, label_.id);
-      marks.write({label_.id, {number}}, Marks::Sync::yes, Marks::Reach::beside);
+      marks.write({label_.id, {number}}, Marks::Sync::yes, Marks::Reach::near);
       stamp_restore_number(medium, number);
       stamp_mark_place(medium, marks.place());
     }

@@ -38,9 +38,21 @@ bool region_is_deleted(const fs::path& mark) {
 
 }  // namespace
 
-DistantMark::DistantMark(std::string beside, std::uint64_t place) : beside_(std::move(beside)) {
+DistantMark::DistantMark(std::string beside, std::uint64_t key) : beside_(std::move(beside)) {
   if (const fs::path folder = state_folder(); !folder.empty())
-    path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), place));
+    path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), key));
+}
+
+// Anybody may have taken the folder's name.
+DistantMark DistantMark::in_memory() const {
+  DistantMark twin = *this;
+  if (path_.empty()) return twin;
+  const std::string folder = "/dev/shm/fablock-marks-" + std::to_string(geteuid());
+  mkdir(folder.c_str(), S_IRWXU);
+  struct stat found {};
+  const bool own = lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
+  twin.path_ = own ? text(folder, '/', std::hex, hash(std::span(path_))) : "";
+  return twin;
 }
 
 std::optional<Mark> DistantMark::read() const {

@@ -1,19 +1,22 @@
-// The second mark, in the user's state folder. No call fails: a user may have no such folder, or may be
-// unable to write it.
+// The marks that are not on the file's disk. No call fails: a user may have no state folder, or may be unable
+// to write it.
 #pragma once
 
 #include "fabric/file/mark.hpp"
 
 namespace fablock::detail {
 
-// It is named after the path of the mark beside the file and its Marks::place(). So the files of machines and
-// containers that share a home never share a mark, and a snapshot that takes a file's place meets that
-// file's.
+// It is named after the path of the mark beside the file and a key, such as its Marks::place(). So the files
+// of machines and containers that share a home never share a mark, and a snapshot that takes a file's place
+// meets that file's.
 class DistantMark {
  public:
-  DistantMark(std::string beside, std::uint64_t place);
+  // In the user's state folder.
+  DistantMark(std::string beside, std::uint64_t key);
+  // Its twin in the machine's memory, where no store waits for a disk or fails with one.
+  DistantMark in_memory() const;
 
-  // Empty if there is no state folder.
+  // Empty if there is nowhere to keep it.
   const std::string& path() const { return path_; }
 
   // Empty if it is missing or damaged.

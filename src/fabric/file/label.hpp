@@ -49,7 +49,8 @@ struct Label {
 inline constexpr std::int64_t kFormatLockByte = 0;
 inline constexpr std::int64_t kFormat2UseLockByte = 1 + kMaxPeers;
 inline constexpr std::int64_t kUseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
-inline constexpr std::int64_t kFirstPunchLockByte = kUseLockByte + 1;
+inline constexpr std::int64_t kPeerLockByte = kUseLockByte + 1;
+inline constexpr std::int64_t kFirstPunchLockByte = kPeerLockByte + 1;
 inline constexpr std::int64_t kPunchLocksOfASeat = 1024;
 static_assert(kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat <= std::int64_t{kRegionOffset});
 

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/distant_mark.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -15,6 +17,32 @@ std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
   const std::array identities{medium.identity(), identity_of(mark.parent_path())};
   const std::string name = mark.filename();
   return hash(std::span(name), hash(std::span(identities))) | 1;
+}
+
+// Mirrors may share a home and a path, but not a
+// host's name too.
+std::optional<DistantMark> mark_of_path(const Medium& medium, const std::string& beside) {
+  const std::uint64_t table_id = stamped_table_id(medium);
+  if (table_id == 0) return std::nullopt;
+  const std::string host = system_platform().host_name();
+  return DistantMark(beside, hash(std::span(host), table_id));
+}
+
+std::string usual_name(const std::string& file) {
+  return fs::weakly_canonical(file).string() + ".fablock-mark";
+}
+
+std::string spare_name(const std::string& file, uid_t owner) {
+  return text(usual_name(file), ".user", owner);
+}
+
+// Anybody may leave a file of the spare name, so it counts only if it is the owner's.
+std::string name_in_use(const std::string& file) {
+  struct stat region {};
+  struct stat spare {};
+  if (stat(file.c_str(), &region) != 0) return usual_name(file);
+  const std::string name = spare_name(file, region.st_uid);
+  return lstat(name.c_str(), &spare) == 0 && spare.st_uid == region.st_uid ? name : usual_name(file);
 }
 
 }  // namespace
@@ -33,6 +61,7 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
 
 bool OpenMarks::put(const Mark& mark) const {
   if (distant) put_mark(distant, mark);
+  if (twin) put_mark(twin, mark);
   return put_mark(beside, mark);
 }
 
@@ -44,13 +73,17 @@ Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uin
       place_(place_of(medium, path_)) {}
 
 std::string Marks::path_for(const std::string& file, std::optional<std::uint32_t> stripe) {
-  return text(fs::weakly_canonical(file).string(), ".fablock-mark", stripe ? text(".stripe", *stripe) : "");
+  return text(name_in_use(file), stripe ? text(".stripe", *stripe) : "");
 }
+
+std::uint64_t Marks::place() const { return place_of(medium_, path_); }
 
 void Marks::make_room() const {
   const FileAccess access = medium_.access();
-  if (attempt([&] { open_mark(path_, access); }).is(Errc::system)) unlink(path_.c_str());
-  const Result<Descriptor> mark = attempt([&] { return open_mark(path_, access); });
+  const bool stuck = attempt([&] { open_mark(path_, access); }).is(Errc::system) &&
+                     unlink(path_.c_str()) != 0 && errno == EPERM && medium_.status().st_uid == geteuid();
+  const std::string path = stuck ? spare_name(medium_.path(), geteuid()) : path_;
+  const Result<Descriptor> mark = attempt([&] { return open_mark(path, access); });
   if (!mark) fail_unusable(mark.error());
   access.give_to(mark->get());
 }
@@ -76,6 +109,7 @@ void Marks::fail_unusable(const Error& why) const {
 Testimony Marks::read(Reach reach) const {
   Testimony said{.path = path_, .place = place_};
   const auto hear = [&](const Mark& mark, const std::string& path) {
+    said.floors = said.floors.raised_to(mark.floors);
     Rank rank = mark.rank;
     // Another pool's count says nothing of this one.
     if (mark.pool_id != pool_id_) rank.count = 0;
@@ -89,19 +123,37 @@ Testimony Marks::read(Reach reach) const {
   if (!beside && !said.damaged) fail_unusable(beside.error());
   if (beside) said.beside = *beside;
   if (said.beside) hear(*said.beside, path_);
-  if (reach == Reach::both) {
-    const DistantMark distant(path_, place_);
-    said.distant_path = distant.path();
-    said.distant = distant.read();
-    if (said.distant) hear(*said.distant, distant.path());
+  const DistantMark distant(path_, place_);
+  if (has_twin()) {
+    const DistantMark twin = distant.in_memory();
+    said.twin_path = twin.path();
+    said.twin = twin.read();
   }
+  if (reach == Reach::all) {
+    hear(distant.read().value_or(Mark{}), distant.path());
+    if (const std::optional<DistantMark> of_path = mark_of_path(medium_, path_))
+      hear(of_path->read().value_or(Mark{}), of_path->path());
+  }
+  if (said.twin) hear(*said.twin, said.twin_path);
   return said;
 }
 
+Descriptor Marks::write_distant(const Mark& mark) const {
+  // What has been written over a condemned file may be another table, or an older copy.
+  if (mark.rank.count != Rank::kCondemned) mark_path(mark);
+  return DistantMark(path_, place_).write(mark);
+}
+
+void Marks::mark_path(const Mark& mark) const {
+  if (const std::optional<DistantMark> of_path = mark_of_path(medium_, path_))
+    of_path->write({mark.pool_id, {mark.rank.restore}, mark.floors});
+}
+
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
-  // First, since it is the one that can be written when the file's disk has gone.
+  // First, since they are those that can be written when the file's disk has gone.
   OpenMarks open{.beside = Descriptor(),
-                 .distant = reach == Reach::both ? DistantMark(path_, place_).write(mark) : Descriptor()};
+                 .distant = reach == Reach::all ? write_distant(mark) : Descriptor(),
+                 .twin = has_twin() ? DistantMark(path_, place_).in_memory().write(mark) : Descriptor()};
   const FileAccess access = medium_.access();
   Result<Descriptor> beside = attempt([&] { return open_mark_for(mark, path_, access); });
   if (!beside) fail_unusable(beside.error());

@@ -13,8 +13,13 @@
 //      and a mirror's refill. The date only makes it likely to be above those of other folders too.
 //   4. A file that is known to lack writes is condemned: its marks get a count that no file reaches.
 //
-// The mark beside the file is required. A second one in the user's state folder does not go back with the
-// file's disk. It can only accuse, so where it cannot be kept, work goes on without it.
+// The mark beside the file is required. The others do not go back with the file's disk. They can only accuse,
+// so where they cannot be kept, work goes on without them:
+//   - the second mark, in the user's state folder;
+//   - its twin in memory, for peers, whose writes must not wait for that folder's disk;
+//   - the path's, in the state folder too, which outlasts the file and its folder. It has only a table's
+//   restore
+//     number and floors.
 //
 // What counts as use is in visits.hpp, and for a server it is each block of its log. Whether the file is the
 // one that was in use at all, and not a copy of it, is for boot_stamp.hpp and the server's ledger.
@@ -45,6 +50,7 @@ struct Testimony {
   Rank highest{};
   std::string highest_mark{};
   std::uint64_t entry = 0;  // As in Claim.
+  RestoredTo floors{};
 
   // Of the mark beside the file.
   std::string path{};
@@ -52,16 +58,17 @@ struct Testimony {
   std::optional<Mark> beside{};
   bool damaged = false;
 
-  std::string distant_path{};
-  std::optional<Mark> distant{};
+  std::string twin_path{};
+  std::optional<Mark> twin{};
 
   std::optional<Doubt> doubt(const Claim& file) const;
 };
 
-// Both marks, open for a count that grows all the time.
+// The marks, open for a count that grows all the time.
 struct OpenMarks {
   Descriptor beside;
   Descriptor distant;
+  Descriptor twin;
 
   // It is not synced. False, with errno set, if the one beside the file cannot be written.
   bool put(const Mark& mark) const;
@@ -69,7 +76,7 @@ struct OpenMarks {
 
 class Marks {
  public:
-  enum class Reach : std::uint8_t { beside, both };
+  enum class Reach : std::uint8_t { near, all };  // The near ones are those outside the state folder.
   enum class Sync : std::uint8_t { no, yes };
 
   // Those of peers, or of one stripe's server: counts that grow apart need marks of their own. The medium
@@ -79,20 +86,26 @@ class Marks {
   // The path of the one beside a file.
   static std::string path_for(const std::string& file, std::optional<std::uint32_t> stripe = {});
   const std::string& path() const { return path_; }
-  // Stands for this very file under this name in this folder, wherever the folder is. Never 0.
-  std::uint64_t place() const { return place_; }
+  // Stands for this very file under this name in this folder, wherever the folder is. Never 0. Ask once the
+  // mark is there: on overlayfs a folder is another after its first change.
+  std::uint64_t place() const;
 
   // Sees to it that the mark beside the file can be written later. One that this user may not use is
-  // replaced.
+  // replaced. Where only its owner may do that, the file's marks get other names from then on.
   void make_room() const;
   // These fail, and say how to get the right, if this user may not use the mark beside the file.
   void require_writable() const;
-  Testimony read(Reach reach = Reach::both) const;
+  Testimony read(Reach reach = Reach::all) const;
   // The one beside the file gets the file's access.
-  OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::both) const;
+  OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
+  // Those in the state folder alone. Gives the second mark's file, if it could be written.
+  Descriptor write_distant(const Mark& mark) const;
+  // The path's alone. A format gives the file that it has replaced its own rank here.
+  void mark_path(const Mark& mark) const;
 
  private:
   [[noreturn]] void fail_unusable(const Error& why) const;
+  bool has_twin() const { return !of_server_ && !medium_.in_memory(); }
 
   const Medium& medium_;
   const std::uint64_t pool_id_;

@@ -176,10 +176,6 @@ void Medium::write_start(std::span<const std::byte> bytes) const {
   processor_fence();
 }
 
-bool overwrites_in_place(int descriptor) {
-  return is_on(descriptor, {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC});
-}
-
 void sync_folder_of(const std::string& path) {
   const std::filesystem::path folder = std::filesystem::canonical(path).parent_path();
   const Descriptor descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC));

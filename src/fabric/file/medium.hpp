@@ -78,8 +78,6 @@ class Medium {
 // As Medium::identity(), of any file or folder.
 std::uint64_t identity_of(const std::string& path);
 
-// Whether its file system is known to need no new block for a page that is written again.
-bool overwrites_in_place(int descriptor);
 // Puts the file's name on the disk.
 void sync_folder_of(const std::string& path);
 

@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/errand.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -44,10 +45,17 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
 }
 
 PoolFile::~PoolFile() {
-  if (fork_check_.forked()) return;
+  if (fork_check_.forked()) {
+    std::ignore = distant_visits_.release();  // Its thread is the parent's.
+    return;
+  }
+  distant_visits_.reset();
   std::ignore = attempt([&] {
-    if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::both);
+    if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::all);
   });
+  // Nobody would hear of a later write-back that failed, or was cut off.
+  if (joined_ && use_.leave_peers() && fate_ == Fate::present)
+    std::ignore = attempt([&] { return medium_.still_named() && save(); });
 }
 
 void PoolFile::upgrade(const std::function<void()>& add_checks) {
@@ -103,15 +111,21 @@ void PoolFile::admit(Life life, Life revoked) {
   // Whoever has watched the file since it joined knows more than the marks do. So a repair need not wait for
   // a descriptor to open them with.
   if (joined_) {
-    const Result<> visited = attempt([&] { visits_->add(Visits::Vouched::yes, Marks::Reach::beside); });
+    const Result<> visited = attempt([&] { visits_->add(Visits::Vouched::yes, Marks::Reach::near); });
     if (!visited.is(Errc::system)) visited.value();
     return;
   }
   require_sound();
+  visits_->require_writable();  // While an earlier release can still open the file.
   raise_label();
   stamp_once(medium_);
-  visits_->add(Visits::Vouched::no, Marks::Reach::both);
-  joined_ = true;
+  visits_->add(Visits::Vouched::no, Marks::Reach::all);
+  use_.join_peers();
+  if (joined_.exchange(true) || medium_.in_memory()) return;
+  // The state folder's disk may stall, which no access and no heartbeat must feel.
+  distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this] {
+    if (fate_ == Fate::present) visits_->tell_state_folder();
+  });
 }
 
 void PoolFile::count_write(Seat seat) const {
@@ -159,12 +173,10 @@ bool PoolFile::note_write_back(int outcome) const {
 }
 
 // Or a snapshot that was made while the same peers stayed could be put back unnoticed. One peer's visit
-// spares the others theirs. The heartbeats of a file in memory must not wait for the disk of the state
-// folder.
+// spares the others theirs.
 void PoolFile::keep_visits_rising(Duration now) const {
   if (now < visits_rose_at_.load() + kVisitPeriod) return;
-  const auto reach = medium_.in_memory() ? Marks::Reach::beside : Marks::Reach::both;
-  std::ignore = attempt([&] { visits_->add(Visits::Vouched::yes, reach); });
+  std::ignore = attempt([&] { visits_->add(Visits::Vouched::yes, Marks::Reach::near); });
   note_visits(now);
 }
 

@@ -10,6 +10,8 @@
 
 namespace fablock::detail {
 
+class Errand;
+
 // Made by a fabric, so that it can refuse to work in a forked child.
 class ForkCheck {
  public:
@@ -114,6 +116,7 @@ class PoolFile {
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
   mutable std::atomic<Duration> visits_rose_at_{};
   mutable std::atomic<Fate> fate_ = Fate::present;
+  std::unique_ptr<Errand> distant_visits_;
 };
 
 }  // namespace fablock::detail

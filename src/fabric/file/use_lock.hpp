@@ -17,6 +17,11 @@ class UseLock {
   UseLock(const UseLock&) = delete;
   ~UseLock();
 
+  // Peers also share a byte of their own, by which the last to leave knows that it is.
+  void join_peers() const;
+  // True if no other is left. Of several that leave at once, at least one hears that.
+  bool leave_peers() const;
+
  private:
   Descriptor descriptor_;  // Its own, because a mapping keeps the locks of the one that it was made from.
 };

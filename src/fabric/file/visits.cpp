@@ -21,7 +21,7 @@ Visits::Visits(const Medium& medium, const Mapping& mapping, const Label& label)
       marks_(medium, label.id),
       counts_(reinterpret_cast<CountLine*>(page_of_counts(mapping)), kCountLines) {}
 
-void Visits::require_latest(Vouched vouched) const { testimony_for_latest(vouched, Marks::Reach::both); }
+void Visits::require_latest(Vouched vouched) const { testimony_for_latest(vouched, Marks::Reach::all); }
 
 Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) const {
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
@@ -29,8 +29,8 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   const Rank rank{restore_number(medium_), count()};
   if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at})) refuse(*doubt);
   if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
-  const Result<bool> lacks = attempt([&] { return lacks_writes(said.distant, said.distant_path); });
-  if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.distant_path});
+  const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
+  if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.twin_path});
   // A restore elsewhere gets a later number whether or not it knew of those that were made here.
   const std::uint64_t floor = restored_to(medium_).epoch;
   if (said.beside && said.beside->rank.restore < rank.restore && floor != 0 &&
@@ -71,9 +71,7 @@ void Visits::refuse(const Doubt& doubt) const {
 }
 
 Mark Visits::mark_after(const Testimony& said) const {
-  return {label_.id,
-          {restore_number(medium_), count()},
-          restored_to(medium_).raised_to(said.beside.value_or(Mark{}).floors)};
+  return {label_.id, {restore_number(medium_), count()}, restored_to(medium_).raised_to(said.floors)};
 }
 
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
@@ -86,19 +84,22 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
     if (!open.put(mark)) fail_errno(marks_.path());
   }
   beside_.follow(open.beside, mark);
-  // A store to it must not cost a file in memory a wait for a disk, nor anybody a signal for lack of space.
-  if (open.distant && !medium_.in_memory() && overwrites_in_place(open.distant.get()))
-    std::ignore = attempt([&] { distant_.follow(open.distant, mark); });
-  if (mark_place(medium_) != marks_.place()) stamp_mark_place(medium_, marks_.place());
+  if (open.twin) std::ignore = attempt([&] { twin_.follow(open.twin, mark); });
+  if (const std::uint64_t place = marks_.place(); mark_place(medium_) != place)
+    stamp_mark_place(medium_, place);
+}
+
+void Visits::tell_state_folder() const {
+  marks_.write_distant(mark_after(testimony_for_latest(Vouched::yes, Marks::Reach::all)));
 }
 
 void Visits::hand_over() const { marks_.write(mark_after(marks_.read()), Marks::Sync::yes); }
 
 bool Visits::count_write(Seat seat) const {
   const std::size_t line = 1 + seat % (kCountLines - 1);
-  const std::uint64_t seen_beside = beside_.peek(line), seen_distant = distant_.peek(line);
+  const std::uint64_t seen_beside = beside_.peek(line), seen_twin = twin_.peek(line);
   const std::uint64_t count = ++counts_[line].count;
-  return beside_.raise(line, seen_beside, count) && distant_.raise(line, seen_distant, count);
+  return beside_.raise(line, seen_beside, count) && twin_.raise(line, seen_twin, count);
 }
 
 void Visits::condemn() const {
@@ -110,13 +111,24 @@ void Visits::condemn() const {
   marks_.write(mark, Marks::Sync::yes);
 }
 
-void Visits::start_afresh(bool copy) const {
-  const Testimony said = marks_.read();
+std::uint64_t Visits::fresh_restore_number() const {
   const std::uint64_t highest = highest_marked_restore(medium_, label_.spec.stripes);
-  stamp_restore_number(medium_, next_restore_number(std::max(highest, restore_number(medium_))));
+  return next_restore_number(std::max(highest, restore_number(medium_)));
+}
+
+// It outranks every file, since it may take the place of a mark whose loss had one refused.
+void Visits::stage() const {
+  const Testimony said = marks_.read();
+  if (!said.beside)
+    marks_.write({label_.id, {fresh_restore_number()}, said.floors, /*staged=*/true}, Marks::Sync::yes);
+}
+
+void Visits::start_afresh() const {
+  const Testimony said = marks_.read();
+  stamp_restore_number(medium_, fresh_restore_number());
   medium_.sync();
   Mark mark = mark_after(said);
-  mark.staged = said.beside ? said.beside->staged : copy;
+  mark.staged = said.beside && said.beside->staged;
   marks_.write(mark, Marks::Sync::yes);
   stamp_mark_place(medium_, marks_.place());
 }

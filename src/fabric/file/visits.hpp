@@ -2,8 +2,8 @@
 //
 // Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
 // more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
-// the marks, which are mapped. None of this is synced, since such a file is refused after a restart in any
-// case.
+// the near marks, which are mapped. None of this is synced, since such a file is refused after a restart in
+// any case.
 #pragma once
 
 #include "fabric/file/label.hpp"
@@ -29,6 +29,10 @@ class Visits {
   void require_never_served() const;
   // Counts a visit.
   void add(Vouched vouched, Marks::Reach reach) const;
+  // Tells the state folder of the count as it is. It may wait for that disk.
+  void tell_state_folder() const;
+  // Fails if this user may not write the mark beside the file.
+  void require_writable() const { marks_.require_writable(); }
   // Tells the mark of the file without counting a visit, for a server that takes it over.
   void hand_over() const;
 
@@ -37,21 +41,23 @@ class Visits {
 
   // Has the marks refuse the file until it is restored.
   void condemn() const;
-  // Gives the file a new restore number, and so makes it the latest. Nobody else may have it open. `copy`
-  // says that it had not been in use where it is.
-  void start_afresh(bool copy) const;
+  // Gives the file a new restore number, and so makes it the latest. Nobody else may have it open.
+  void start_afresh() const;
+  // For a copy that is about to be restored: if nothing has been used where it is, has the mark say so.
+  void stage() const;
 
  private:
   Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
   bool lacks_writes(const std::optional<Mark>& mark, const std::string& path) const;
   Mark mark_after(const Testimony& said) const;
+  std::uint64_t fresh_restore_number() const;
   [[noreturn]] void refuse(const Doubt& doubt) const;
 
   const Medium& medium_;
   const Label label_;
   const Marks marks_;
   const CountPage counts_;
-  mutable MarkedWrites beside_, distant_;
+  mutable MarkedWrites beside_, twin_;
 };
 
 }  // namespace fablock::detail

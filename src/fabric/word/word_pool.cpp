@@ -46,7 +46,32 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   revoked_ = std::vector<std::atomic<Life>>(spec_.seats);
   region_ = {welcome.region.format, restoring ? 0 : welcome.region.restore};
   remote_.expect(region_);
-  if (spec_.stripes > 1) ask_all(greeting());
+  if (spec_.stripes > 1 && restoring) ask_all(greeting());
+  if (spec_.stripes > 1 && !restoring) refuse_unused_stripe();
+}
+
+// An unused copy of a stripe's file looks to its server like a first start. But a revocation reaches stripe 0
+// last, and a seat's second life begins only after that.
+void WordPool::refuse_unused_stripe() {
+  const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
+  const auto highest_in = [&](const Ticket& ticket) {
+    Life highest = 0;
+    Reader answer(ticket->answer());
+    for (Seat seat = 0; seat < spec_.seats; ++seat) highest = std::max(highest, answer.take<Ended>().life);
+    return highest;
+  };
+  const auto refuse = [](std::uint32_t unused, std::uint32_t used) {
+    fail(Errc::bad_region, "stripe ", unused, " is served from a file that was never used, and stripe ", used,
+         " is not: serve the right file, or run `fablock restore`");
+  };
+  const std::vector<Ticket> answers = ask_all(request);
+  const Life first = highest_in(answers[0]);
+  // The answers are of different moments, so the one that accuses is followed by another.
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+    const Life other = highest_in(answers[stripe]);
+    if (first != 0 && other == 0 && highest_in(ask(stripe, request)) == 0) refuse(stripe, 0);
+    if (first == 0 && other > 1 && highest_in(ask(0, request)) == 0) refuse(0, stripe);
+  }
 }
 
 // One link's task may call another link.

@@ -49,6 +49,7 @@ class WordPool : public Pool {
     std::vector<Ticket> asked;  // For each stripe but 0.
   };
 
+  void refuse_unused_stripe();
   // Each stripe's answer to a request.
   std::vector<Ticket> ask_all(const Bytes& request);
   Ticket ask(std::uint32_t stripe, Bytes request);

@@ -134,6 +134,7 @@ class Store::Parts : public Log::Listener {
   std::optional<Time> discarded;  // First, since the last checkpoint began.
   bool unsummed = ledger.unsummed != 0;
   bool written = found.written;
+  bool mapped = ledger.mapped != 0;
   bool ever_logged = found.unused_block != 0;
   bool filling = false;  // A copy is coming in.
   bool salvaging = false;
@@ -263,6 +264,7 @@ void Store::Parts::begin_checkpoint(Step done) {
   midway.position = applied;
   midway.unsummed = unsummed ? 1 : 0;
   midway.used = written ? 1 : 0;
+  midway.mapped = mapped ? 1 : 0;
   midway.state_place ^= 1;
   if (std::exchange(discarded, std::nullopt)) midway.erase_below = log->head();
   Ledger after = midway;
@@ -353,7 +355,7 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
 }
 
 void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
-                   std::optional<Fault::Kind> fault, Index entries) {
+                   std::optional<Fault::Kind> fault, Index entries, Index visits) {
   if (log_bytes < kMinLogBytes || log_bytes > kMaxLogBytes) {
     fail(Errc::invalid_argument, "the log must have 4 to 256 MiB, not ", log_bytes, " bytes");
   }
@@ -361,11 +363,12 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
   disk.discard(area.ledger_at(), area.end() - area.ledger_at());
   const Ledger first{.home = options.home,
                      .fault = stored(fault),
-                     .position = {kFirstPosition.index + entries, kFirstPosition.term},
-                     .written = kFirstPosition.index + entries,
+                     .position = {kFirstPosition.index + entries + visits, kFirstPosition.term},
+                     .written = kFirstPosition.index + entries + visits,
                      .log_blocks = log_bytes / kBlockBytes,
                      .restore = state.access.restore,
-                     .used = entries != 0 ? 1U : 0U};
+                     .used = entries != 0 ? 1U : 0U,
+                     .mapped = visits != 0 ? 1U : 0U};
   TwinRecord record(disk, area.ledger_at(), area.seed());
   Checkpoint({.root = kUnsummed, .holes = {}, .items = {}}, state.save(), first, first)
       .write_all(disk, area, record);
@@ -381,6 +384,8 @@ const StoreOptions& Store::options() const { return parts_->options; }
 const std::optional<Fault>& Store::fault() const { return parts_->fault; }
 
 bool Store::written() const { return parts_->written; }
+
+bool Store::was_mapped() const { return parts_->mapped; }
 
 // The marks hear first, since the ledger has to wait for its turn.
 void Store::condemn(std::string why) {
@@ -497,7 +502,7 @@ void Store::wipe(Step done) {
     parts.pages->discard({0, parts.area.pages()});
     parts.machine.replace(blank_state(parts.options.label));
     parts.applied = kFirstPosition;
-    parts.unsummed = parts.written = false;
+    parts.unsummed = parts.written = parts.mapped = false;
     parts.rebase(Kind::empty, Kind::empty, [&parts, done] {
       parts.filling = true;
       parts.loop.post(done);

@@ -83,9 +83,9 @@ class Store {
   // Gives a disk that has only the region's pages a stripe at kFirstPosition, with nobody revoked. It blocks.
   static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes);
   // The same for a region with a past, which may have left a fault. It goes on after the `entries` that a
-  // server of version 1 logged.
+  // server of version 1 logged, or the `visits` of peers that had it mapped.
   static void create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
-                     std::optional<Fault::Kind> fault, Index entries = 0);
+                     std::optional<Fault::Kind> fault, Index entries = 0, Index visits = 0);
 
   // Reads the last checkpoint and the log. What is wrong with them shows in fault().
   Store(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener);
@@ -97,6 +97,8 @@ class Store {
   const std::optional<Fault>& fault() const;
   // Whether a client's write to this stripe has been logged or applied here, since the last wipe().
   bool written() const;
+  // Whether what it has was used by path before it was served.
+  bool was_mapped() const;
   // Gives it the fault `old_disk`, which a restart does not clear. It blocks.
   void condemn(std::string why);
   // The entries after applied() that the log had on opening. They may not be committed.

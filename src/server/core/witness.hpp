@@ -11,7 +11,7 @@ class Witness {
  public:
   virtual ~Witness() = default;
 
-  // As it was before the area was opened.
+  // As it was before the area was opened, but for its place, which save() may change.
   virtual const Testimony& testimony() const = 0;
   // Whether a client had written to any stripe of this file by then.
   virtual bool file_had_writes() const = 0;

@@ -19,6 +19,7 @@ void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
   mark_.rank = std::max(mark_.rank, rank);
   open_ = marks_.write(mark_, Marks::Sync::yes);
+  testimony_.place = marks_.place();
 }
 
 // A mark that the power takes back is only behind the file, which is allowed.

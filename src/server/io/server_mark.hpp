@@ -22,7 +22,7 @@ class ServerMark final : public Witness {
  private:
   Disk& disk_;
   const Marks marks_;
-  const Testimony testimony_;
+  Testimony testimony_;
   const bool file_had_writes_;
 
   std::mutex mutex_;

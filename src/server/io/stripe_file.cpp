@@ -73,6 +73,7 @@ void StripeFile::adopt() {
   const Takeover alone(medium_, label_, moved_);
   Origin origin{blank_state(label_)};
   std::ranges::transform(alone.revocations(), origin.state.access.ended.begin(), word::Ended::from);
+  origin.visits = alone.visits();
   origin.state.access.restore = restore_number(medium_);
   origin.state.first_served = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
   create_areas([&](std::uint32_t /*stripe*/) { return origin; });
@@ -107,7 +108,7 @@ void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin
       StoreOptions options = store_options(stripe);
       options.home = origins[stripe].home != 0 ? origins[stripe].home : usual_home;
       Store::create(disk_, options, log_bytes, origins[stripe].state, origins[stripe].fault,
-                    origins[stripe].entries);
+                    origins[stripe].entries, origins[stripe].visits);
     }
     if (disk_.free_bytes() < log_bytes)
       fail(Errc::no_space, "the disk of ", medium_.path(), " has no room for a log");

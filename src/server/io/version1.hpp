@@ -13,6 +13,7 @@ struct Origin {
   std::uint64_t home = 0;  // Of the file from which it was last served, or 0.
   std::optional<Fault::Kind> fault{};
   Index entries = 0;  // How many its old log had been through.
+  Index visits = 0;   // As Takeover::visits().
 };
 
 inline std::uint64_t version1_area(const Label& label, std::uint32_t stripe) {

@@ -20,8 +20,9 @@ bool Census::awaits_founding(Number leader) const {
 }
 
 bool Census::unused(Number mirror) const {
-  const auto written = [](const Report& report) { return report.written != 0; };
-  return reports_[mirror].unfounded && !written(reports_[mirror]) && std::ranges::any_of(reports_, written);
+  // A file that has been served can no longer be opened by path.
+  const auto use = [](const Report& report) { return report.written != 0 ? 2 : int{report.mapped}; };
+  return reports_[mirror].unfounded && use(reports_[mirror]) < use(std::ranges::max(reports_, {}, use));
 }
 
 bool Census::needs_restore() const {

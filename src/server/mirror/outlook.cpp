@@ -29,6 +29,7 @@ Report Mirror::report() const {
   report.damaged = replica_.damaged();
   report.unfounded = replica_.saved().founded == 0 && !lost_ && mark_ != Mark::salvaged;
   report.written = replica_.saved().founded == 0 && replica_.store().written();
+  report.mapped = replica_.saved().founded == 0 && replica_.store().was_mapped();
   report.restoring = restoring_;
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
