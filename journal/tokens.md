@@ -46,7 +46,7 @@ Each death inside a commit leaves one independent bit, and nobody can tell an as
 about 8,000 deaths in one column, or 2,000 kept verdicts of one seat, with the default sizes. Past it the answer is `truncated`, never a guess.
 
 A verdict word used to be checked only against its parcel's name, so garbage looked like another parcel's verdict, and [the token settled as not committed](bugs/damaged-verdict-looks-like-none.md).
-A seal now checks itself. A verdict that is zeroed still looks like none.
+A seal now checks itself. A verdict that is zeroed still looks like none once the rows are gone.
 
 ## Costs
 

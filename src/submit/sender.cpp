@@ -228,7 +228,9 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
   } else if (route.ended) {
     std::optional<Token> doubt;
     if (verdict.kind == Verdict::intended) doubt = token_for(column, verdict.position);
-    if (verdict.kind == Verdict::unreadable) doubt = offer.jobs.front()->offer_token;
+    // A slot that is still blank may be one that damage has zeroed.
+    if (verdict.kind == Verdict::unreadable || mailbox.outbox.words(offer.stub) == VerdictWords{})
+      doubt = offer.jobs.front()->offer_token;
     if (verdict.kind == Verdict::intended)
       place_jobs(offer.jobs, token_for(column, 0), verdict.position, route.dirty);
     if (verdict.kind != Verdict::intended) leave_jobs_unplaced(offer.jobs, route.dirty);
