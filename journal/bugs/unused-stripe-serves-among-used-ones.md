@@ -10,6 +10,7 @@ Found by a model that fixed its siblings.
 
 **Fix.** A client knows them all. Every revocation reaches stripe 0 last, so a stripe with none beside a stripe 0 with one is an unused copy. So is a stripe 0 with none, if another has ended a seat's second life.
 The request that opens each stripe's link now reads those, and an accusing answer is checked by a second one. A restore does not ask.
+My first version took any life above 1 for a second one. Lives go in steps of 16, and the fault search met the false refusal within 200 runs.
 
 **Test.** `test_unused_stripe_serves_among_used_ones` in `tests/bugs/test_marks.py`.
 

@@ -6,11 +6,9 @@
 
 #include <optional>
 
-#include "fabric/fabric.hpp"
+#include "fabric/life_step.hpp"
 
 namespace fablock::detail {
-
-inline constexpr Life kLifeStep = 16;
 
 struct SeatedLife {
   Seat seat = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/life_step.hpp"
 #include "fabric/word/word_fabric.hpp"
 #include "platform/interruption.hpp"
 
@@ -51,7 +52,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
 }
 
 // An unused copy of a stripe's file looks to its server like a first start. But a revocation reaches stripe 0
-// last, and a seat's second life begins only after that.
+// last, and a seat's second peer joins only after that.
 void WordPool::refuse_unused_stripe() {
   const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
   const auto highest_in = [&](const Ticket& ticket) {
@@ -70,7 +71,7 @@ void WordPool::refuse_unused_stripe() {
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     const Life other = highest_in(answers[stripe]);
     if (first != 0 && other == 0 && highest_in(ask(stripe, request)) == 0) refuse(stripe, 0);
-    if (first == 0 && other > 1 && highest_in(ask(0, request)) == 0) refuse(0, stripe);
+    if (first == 0 && other >= 2 * kLifeStep && highest_in(ask(0, request)) == 0) refuse(0, stripe);
   }
 }
 
