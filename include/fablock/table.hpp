@@ -8,8 +8,8 @@
 // life, and its Domain handles keep working. A life that is revoked while it is still joining goes
 // unreported. A thread that has a guard of an ended life cannot append, submit, truncate or remove, even
 // under a new guard: those fail with Errc::revoked. So does its next lock(), unless it has been told already.
-// Until it is let go, a guard is had by the thread that last locked, moved or pinned it, and by every thread
-// that has made a call through it.
+// Until it is let go, a guard is had by the thread that locked it, and by every thread that has moved it or
+// made a call through it.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once
@@ -81,10 +81,10 @@ struct Read {
 
 // Ownership of one domain for one epoch.
 //
-//   | How it ends                                                    | The next owner is told   |
-//   | unlock(), or the destructor                                    | dirty() as it stands now |
-//   | the destructor, in an exception, pthread_cancel, pthread_exit   | dirty                    |
-//   | a crash or revocation                                          | dirty                    |
+//   | How it ends                                                           | The next owner is told   |
+//   | unlock(), or the destructor                                           | dirty() as it stands now |
+//   | the destructor, in an exception, pthread_cancel, pthread_exit, exit() | dirty                    |
+//   | a crash or revocation                                                 | dirty                    |
 class Guard {
  public:
   Guard() = default;

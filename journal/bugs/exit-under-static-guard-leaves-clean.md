@@ -16,3 +16,5 @@ other, for statics older than the first lock. Other threads' guards, and those t
 **Cost.** A program that keeps a static guard until `main` returns now leaves it dirty, unless it unlocks first.
 
 **What is left.** [Guards whose destructors are registered later](exit-leaves-late-guard-clean.md) are still clean.
+
+`Exit.LetsAStaticGuardUnlockOverAWordServer` asked for a clean domain after `exit()`, which is this bug. It now asks for a dirty one, and shows the unlock by taking the lock in a later exit handler.

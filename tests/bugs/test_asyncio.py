@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import fablock
@@ -214,6 +215,29 @@ def test_threaded_submit_hides_lost_row(table):
         assert await asyncio.ensure_future(flush()) is fablock.errors.ColumnFull
         return await flush()
 
+    promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+@known_bug
+def test_timed_out_threaded_flush_eats_loss(table, other):
+    """A flush whose answer its task never got has told it nothing."""
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    async def main():
+        with other.lock("small"):
+            column.submit(bytes(3000))
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(asyncio.to_thread(flush), 0.1)
+        await asyncio.to_thread(flushed.wait)
+        return await outcome(asyncio.to_thread(table.flush))
+
+    def flush():
+        with contextlib.suppress(fablock.Error):
+            table.flush()
+        flushed.set()
+
+    flushed = threading.Event()
     promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
 
 

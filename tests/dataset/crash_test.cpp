@@ -27,8 +27,8 @@ void furnish(const Dataset& dataset) {
 
 // Each fate once, since a dataset's operations have many steps.
 template <class Trial>
-void at_each_step(Trial&& trial) {
-  for (std::size_t seed = 0; seed < (kSanitized ? 1 : kFates.size()); ++seed) {
+void at_each_step(Trial&& trial, std::size_t seeds = kSanitized ? 1 : kFates.size()) {
+  for (std::size_t seed = 0; seed < seeds; ++seed) {
     at_every_step([&](std::uint64_t step) {
       Scene scene(seed);
       return trial(scene, step, kFates.at(kFates.size() - 1 - seed));
@@ -103,7 +103,7 @@ TEST(DatasetCrash, ACreationKilledAtAnyStepLeavesItsSchemaOrNone) {
 TEST(DatasetCrash, AWriterRevokedAtAnyStepIsToldTheTruthOrGetsATokenThatTellsItAfterLapsOfTheLog) {
   std::set<std::pair<Outcome, bool>> endings;
   for (const std::size_t count : {std::size_t{1}, kSeveralBlocks}) {
-    at_each_step([&](Scene& scene, std::uint64_t step, sim::Fate) {
+    const auto trial = [&](Scene& scene, std::uint64_t step, sim::Fate) {
       Peer& victim = scene.join();
       const Dataset next = samples(scene.join().table, kMinDatasetBytes);
       const Dataset dataset = samples(victim.table, 0);
@@ -119,7 +119,8 @@ TEST(DatasetCrash, AWriterRevokedAtAnyStepIsToldTheTruthOrGetsATokenThatTellsItA
                 ids_from(kFirst, kEnd + (outcome == Outcome::committed ? count : 0)) + ids_from(1000, 1030));
       endings.emplace(receipt.outcome, outcome == Outcome::committed);
       return struck;
-    });
+    };
+    at_each_step(trial, kFates.size());  // One seed does not reach every ending.
   }
   EXPECT_EQ(endings.size(), 4U);
 }

@@ -62,13 +62,17 @@ TEST(Exit, LetsAStaticGuardUnlockOverAWordServer) {
   const TemporaryRegion region;
   const ServerProcess server({region.path(), "--memory"});
   EXPECT_EQ(in_child([&] {
+              static std::optional<Domain> domain;
+              // It runs after the guard's destructor, while the peer still lives.
+              std::ignore = std::atexit([] { _exit(domain->try_lock() ? 0 : 2); });
               static Guard guard;
-              guard = Table::open(server.url())->domain("orders")->lock().value();
+              domain = Table::open(server.url())->domain("orders").value();
+              guard = domain->lock().value();
               std::exit(0);  // NOLINT(concurrency-mt-unsafe)
               return 1;
             }),
             0);
-  EXPECT_FALSE(Table::open(server.url())->find("orders")->lock(20s)->dirty());
+  EXPECT_TRUE(Table::open(server.url())->find("orders")->lock(20s)->dirty());
 }
 
 TEST(TooFewDescriptors, GiveAResultAndNoException) {

@@ -1,5 +1,6 @@
 // A word server that is far, slow or briefly away is not a silent one, in the simulator.
 #include <gtest/gtest-spi.h>
+#include <poll.h>
 
 #include "fablock/raw.hpp"
 #include "fabric/access.hpp"
@@ -64,6 +65,7 @@ TEST_F(TwoStripes, UnlockAfterTiedCommitEndsLife) {
   EXPECT_TRUE(leading.unlock());
   world.run_for(4s);
   EXPECT_TRUE(keeps_its_life());
+  EXPECT_FALSE(rival_locks(near)->dirty());
 }
 
 TEST_F(TwoStripes, PauseWithinLeaseCostsTheLock) {
@@ -87,6 +89,10 @@ TEST_F(TwoStripes, LongWriteRevokedByShortPause) {
   server(1).pause_for(1s);
   EXPECT_TRUE(writer.get(60s));
   EXPECT_TRUE(keeps_its_life());
+  move_stripe_away(0ms);
+  std::vector<std::byte> stored(data.size());
+  guard.read(0, stored).value();
+  EXPECT_TRUE(stored == data);
 }
 
 TEST_F(TwoStripes, TimedOutReadsCostTheLocks) {
@@ -105,8 +111,10 @@ TEST_F(TwoStripes, TimedOutReadsCostTheLocks) {
   ASSERT_TRUE(detail::attempt(read_much).is(Errc::timeout));
   EXPECT_TRUE(job.write(0, bytes("more")).is(Errc::unavailable));
   world.run_for(8s);
+  job.mark_clean();
   EXPECT_TRUE(job.unlock());
   EXPECT_TRUE(keeps_its_life());
+  EXPECT_FALSE(rival_locks(farther)->dirty());
 }
 
 TEST_F(TwoStripes, AbandonedRevokeStrandsDomain) {
@@ -160,6 +168,25 @@ TEST_F(TwoStripes, LongReadIgnoresCtrlC) {
   world.run_for(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader.done()), "reader.done()");
   reader.get(60s);
+}
+
+TEST(SlowLink, SlowSpellDelaysLossNotice) {
+  sim::World world({.servers = {{}}});
+  world.format({.peers = 4, .domains = 8, .size = 16 << 20, .dead_after = 5s});
+  sim::Process& process = world.start_process();
+  Guard leading = process.open()->domain("leader", kPage)->lock().value();
+  pollfd loss{leading.loss_descriptor().value(), POLLIN, 0};
+  const auto warned = [&] { return poll(&loss, 1, 0) == 1; };
+  for (Duration distance = 250ms; distance <= 2s; distance += 250ms) {
+    world.servers().wires().set_distance(world.servers().server(0).machine(), distance);
+    world.run_for(5s);
+  }
+  ASSERT_FALSE(warned());
+  process.cut_off_for(60s);
+  world.run_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(warned()), "warned()");
+  world.run_for(20s);
+  EXPECT_TRUE(warned());
 }
 
 // Every sync takes from half to one and a half times as long as the parameter says.

@@ -1,4 +1,6 @@
 // Seeded runs of clients against a server that is killed, loses power and meets failing writes at any step.
+#include <gtest/gtest-spi.h>
+
 #include "tests/store/rig.hpp"
 
 namespace fablock::test {
@@ -8,6 +10,13 @@ namespace word = detail::word;
 
 constexpr std::size_t kAreaBytes = 24 * kPageBytes + 1000;
 constexpr unsigned kClients = 4;
+
+// The draws are in a fixed order, so that a seed means the same in every build.
+std::uint64_t draw_below(std::mt19937_64& chance, unsigned one_in, std::uint64_t seldom,
+                         std::uint64_t mostly) {
+  const std::uint64_t number = chance();
+  return number % (chance() % one_in == 0 ? seldom : mostly);
+}
 
 // A client has addresses of its own, though it shares pages, so it knows what each of its reads must give.
 class Client {
@@ -37,8 +46,7 @@ class Client {
     std::vector<Access> accesses;
     Bytes expected;
     for (std::uint64_t count = 1 + chance_() % 5; count > 0; --count) {
-      const auto size =
-          static_cast<std::uint32_t>(1 + chance_() % (chance_() % 4 == 0 ? 5 * kPageBytes : 200));
+      const auto size = static_cast<std::uint32_t>(1 + draw_below(chance_, 4, 5 * kPageBytes, 200));
       const std::size_t offset = chance_() % (kAreaBytes - size);
       const std::span part = std::span(memory_).subspan(offset, size);
       const std::uint64_t choice = chance_() % 6;
@@ -105,7 +113,7 @@ class Search {
 
   void run() {
     for (int round = 0; round < 12 && !testing::Test::HasFailure(); ++round) {
-      rig_.disk.fail_after(chance_() % (chance_() % 3 == 0 ? 600 : 60));
+      rig_.disk.fail_after(draw_below(chance_, 3, 600, 60));
       for (int steps = 0; !rig_.disk.failing() && !testing::Test::HasFailure(); ++steps) {
         ASSERT_LT(steps, 1000000) << "it makes no progress: " << rig_.read(kData, 8).text();
         step();
@@ -184,6 +192,39 @@ TEST(Checkpoint, ThatIsCutShortAtAnyStepLosesNothing) {
       ASSERT_THAT(rig.converse(identity(Role::peer, 3, 5), {}), Says(Status::revoked, "life 5"));
     }
   }
+}
+
+TEST(Checkpoint, ForgottenHoleRefusesSoundFile) {
+  const auto fail_in_stop = [](Rig& rig, std::uint64_t steps) {
+    rig.disk.fail_after(steps);
+    std::ignore = rig.stop();
+    rig.disk.repair();
+    rig.restart();
+  };
+  Bytes expected(kPageBytes);
+  expected[0] = std::byte{2};
+  int refused = 0;
+  // Around the sync that follows the hole, and then around the page's write.
+  for (std::uint64_t first = 9; first < 12; ++first) {
+    for (std::uint64_t second = 6; second < 11; ++second) {
+      Rig rig;
+      rig.restart();
+      rig.write(kData, filled(kPageBytes, 1));
+      ASSERT_TRUE(rig.stop());
+      rig.restart();
+      rig.discard(kData, kPageBytes);
+      fail_in_stop(rig, first);
+      ASSERT_TRUE(rig.stop());
+      rig.lose_power();
+      rig.restart();
+      rig.write(kData, filled(1, 2));
+      fail_in_stop(rig, second);
+      const Reply reply = rig.read(kData, kPageBytes);
+      refused += reply.ok() ? 0 : 1;
+      ASSERT_TRUE(!reply.ok() || reply.body == expected);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 TEST(Checkpoint, ThatIsSlowAndThenFailsKeepsTheLogFromBeingReused) {
