@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from files import copy
-from known import needs_namespaces, needs_root, promised
+from known import known_bug, needs_namespaces, needs_root, promised
 from scene import FABLOCK, within
 from servers import Server, url_of
 from volumes import Volume, needs_volumes, run
@@ -198,13 +198,13 @@ def test_a_peer_that_stays_keeps_the_second_mark_up(scene):
     promised(within(60, lambda: marks() != joined), "it hears only of joins and closes")
 
 
-@pytest.mark.parametrize("unused", [0, 1])
-def test_unused_stripe_serves_among_used_ones(scene, unused):
+@pytest.mark.parametrize("unused, jobs", [(0, 20), (1, 20), pytest.param(0, 1, marks=known_bug)])
+def test_unused_stripe_serves_among_used_ones(scene, unused, jobs):
     used, spare = scene.region("--stripes", 2, **SMALL), scene.folder / "spare"
     copy(used, spare)
     servers = [Server(scene, used, "--stripe", stripe).start() for stripe in range(2)]
     url = url_of(*servers)
-    for _ in range(20):
+    for _ in range(jobs):
         highest = scene.grant(url, "nightly")[0]
     servers[unused].process.end(signal.SIGTERM)
     servers[unused].path = spare
