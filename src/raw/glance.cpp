@@ -1,5 +1,6 @@
 #include "raw/glance.hpp"
 
+#include "fabric/access.hpp"
 #include "lock/slot.hpp"
 #include "raw/plain.hpp"
 
@@ -35,7 +36,10 @@ bool owner_is_revoked(const Ring& ring, const Record& record) {
     const Slot slot = load_slot(ring.fabric, ring.layout, ring.entry.index, record.seat, 0);
     if (slot.torn) return false;
     if (!slot.may_hold(record.seat, record)) return slot.reports_death(record);
-    return ring.pool->revoked_through(record.seat) >= slot.life;
+    // Another stripe may have the answer, and is waited for only while it speaks.
+    const ScopedDeadline bounded(ring.fabric, Time{});
+    const Result<Life> ended = attempt([&] { return ring.pool->revoked_through(record.seat); });
+    return !ended.is(Errc::timeout) && ended.value() >= slot.life;
   });
   return !revoked.is(Errc::corrupt) && !revoked.is(Errc::unavailable) && revoked.value();
 }

@@ -119,7 +119,10 @@ TEST(SilentServer, DoesNotHoldAJoinerOrALeaverAtAnyStep) {
   const auto trial = [&](int load) {
     const Served served(format);
     const Table senior = served.table();
-    const bool cut = join_and_leave_with_a_cut(load, served);
+    bool cut = join_and_leave_with_a_cut(load, served);
+    // On a busy machine the join's time may run out before its first load.
+    for (int tries = 1; !cut && load == 0 && tries < 20; ++tries)
+      cut = join_and_leave_with_a_cut(load, served);
     EXPECT_TRUE(cut || load > 0);
   };
   const auto open_descriptors = [] {

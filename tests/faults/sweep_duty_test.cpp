@@ -79,6 +79,32 @@ TEST(SweepsDuty, LargeClusterStallsAfterDeaths) {
   EXPECT_EQ(*fenced, 0);
 }
 
+// The holder has not heard of its waiter's death, grants to it after that death's pass, and dies too.
+TEST(SweepsDuty, TwoDeathsStrandAGrant) {
+  Cluster cluster(behind_a_server(4, 2ms));
+  const std::vector<Peer*> peers = cluster.join_many(4);
+  const Peer &waiter = *peers[1], &holder = *peers[3];
+  Guard held = holder.lock();
+  const Asking asking = cluster.queue(waiter, 10s);
+  cluster.stall_heartbeat(holder);
+  // The holder's sweeper hears of both deaths at once, just before the waiter is marked as swept.
+  const detail::Time hears_at = cluster.world.now() + 400ms;
+  peers[2]->process.pause_for(400ms);
+  bool passed = false;
+  const auto pause = [&] {
+    passed = true;
+    peers[0]->process.pause_for(hears_at + 25ms - cluster.world.now());
+  };
+  peers[0]->process.at_step(0, pause, "fablock-mark");
+  cluster.crash(waiter);
+  cluster.await([&] { return passed; });
+  held.unlock().value();
+  ASSERT_TRUE(cluster.record().owned) << kSceneNotSet;
+  cluster.crash(holder);
+  cluster.world.run_for(hears_at - cluster.world.now());
+  EXPECT_TRUE(cluster.world.run_until([&] { return !cluster.record().owned; }, kLimit));
+}
+
 // A bystander stalls across each death, more often than it has repair lives.
 TEST(SweepsDuty, HealthyPeerRevoked) {
   Crowd crowd(behind_a_server(4, 2ms));

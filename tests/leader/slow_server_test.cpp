@@ -6,6 +6,7 @@
 #include "fabric/access.hpp"
 #include "table/open_domain.hpp"
 #include "tests/leader/two_stripes.hpp"
+#include "tests/raw/plain.hpp"
 
 namespace fablock::test {
 namespace {
@@ -127,6 +128,23 @@ TEST_F(TwoStripes, AbandonedRevokeStrandsDomain) {
   revoker.kill();
   ASSERT_TRUE(keeps_its_life());
   EXPECT_TRUE(rival_locks(far));
+}
+
+TEST_F(TwoStripes, PeekWaitsForOtherStripe) {
+  const DomainReader reader = seatless(world.start_process(), "farther");
+  Guard guard = farther.lock().value();
+  guard.write(0, bytes("x")).value();
+  server(0).pause_for(5s);
+  auto writer = process.async([&] {
+    process.sleep_for(100ms);
+    return guard.unlock();
+  });
+  const Time began = world.now();
+  std::byte seen{};
+  EXPECT_TRUE(reader.peek(std::array{Read{0, {&seen, 1}}}, 3s));
+  EXPECT_LT(world.now() - began, 500ms);
+  EXPECT_EQ(seen, std::byte{'x'});
+  EXPECT_TRUE(writer.get());
 }
 
 TEST_F(TwoStripes, JoinTimesOutEarly) {
