@@ -27,7 +27,8 @@ Through loaded mirrors a reclaim took up to 1.9 s, and healthy peers were revoke
 ## Figures
 
 In the simulator, behind the real server, in ms from the revocation until 63 held domains are free. There is no load, so it shows round trips and not queues.
-The victim was revoked from outside, so each time includes up to a beat for the news.
+The victim was revoked from outside. These times start once the test has rung the roster's bell, which was later found to take it six round trips, and a peer may hear sooner by itself.
+So they understate: from the revocation itself, one death among 4 took 52 to 67 ms at a round trip of 2 ms, 129 to 148 at 8, 194 to 221 at 14, 253 to 254 at 20 and 351 to 367 at 30 (two runs each). Those include the wait for the late bell, so they overstate a revocation that is announced at once.
 
 | Scene | Round trip | Before | After |
 |---|---|---|---|
@@ -39,7 +40,7 @@ The victim was revoked from outside, so each time includes up to a beat for the 
 | The sweeper pauses at its worst step, with 2 domains | 1 | 98 | 98 |
 | | 4 | 187 | 199 |
 
-A paused sweeper is no better than before, and at its early steps it is worse: 142 ms against 86, since nobody else has begun. It fits the promise up to round trips of about 5 ms, going by those two rows.
+A paused sweeper is no better than before, and at its early steps it is worse: 142 ms against 86, since nobody else has begun. It fits the promise up to round trips of about 5 ms: paused in mid-repair, it took 243 to 249 ms from the revocation at 5 ms, and 292 to 308 at 6.
 
 A prototype of this design had been run under real load, three times for each row:
 
@@ -50,7 +51,37 @@ A prototype of this design had been run under real load, three times for each ro
 | 8 of 192 | 1,704 to 1,846 | 340 to 420 |
 
 Leaving out one of its parts took the mass death from 127 ms to 665 (every seat's slot), 361 (one look for all domains), 312 (fence only what was met) and 210 (the seat before). Those four are all here.
-I could not repeat these runs: the machine's load average stayed above 100 on 32 cores.
+
+## On real processes
+
+Commits 75ab827 and a2e4564 took turns, three runs each with no warm-up, on an otherwise idle VM of 32 AMD EPYC cores. Each peer was a process of its own that submitted rows to one stripe on three mirrors,
+through a relay on loopback that delays. Victims were killed, and found by their silence. Times are in ms from a life's revocation until all that it held is free, and are given run by run.
+
+| Scene | | Before | After |
+|---|---|---|---|
+| 32 peers, 100,000 rows a second, 4 ms away; ten die, one at a time | Median | 255, 270, 230 | 105, 122, 121 |
+| | Longest | 380, 386, 398 | 169, 175, 141 |
+| | Lives late | 6, 5, 3 | none |
+| 64 peers, 20,000 rows a second, 2 ms away; 31 die and start again | Median | 682, 766, 737 | 122, 125, 116 |
+| | Longest | 926, 988, 1,130 | 229, **307**, **272** |
+| | Lives late | 30, 31, 32 (one more was revoked) | 0, **1**, **2** |
+| 192 peers, 5,000 rows a second, 4 ms away at 1 Gbit/s; 8 die | Median | 1,064, 1,362, 1,548 | **269**, **285**, no verdict |
+| | Longest | 1,855, 1,871, 2,214 | **304**, **409**, no verdict |
+
+The longest `lock()` of a dead peer's domain took 199, 206 and 308 ms in the three scenes, against 212, 677 and 1,252 before. The mass death is worse than the prototype's, perhaps for the parts left out below.
+
+The run with no verdict ended before anybody was killed: the cluster committed 1,536 rows a second of the 5,000 offered, with 40% of the cores busy. That happened in one run of three, and in none of the old code's three. Its cause is not known.
+
+## What is still late
+
+| Scene | Expected failure, in `LateReclaim` |
+|---|---|
+| A link of over about 20 ms | `SlowLinkReclaimsLate` |
+| The sweeper pauses, on a link of over about 5 ms | `PausedSweeperReclaimsLate` |
+| One survivor has 200,000 records to free | None: [the scene is too large](bugs/lone-survivor-reclaims-late.md) |
+| A peer with no repair life left pauses in a repair | `RepairerWithNoLifeLeftHoldsDomain` |
+
+The mass death and the 192 peers have no expected failure of their own, since the simulator's links have neither queues nor a bandwidth. The slow link's is the nearest.
 
 ## Left out
 

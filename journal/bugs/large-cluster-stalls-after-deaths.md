@@ -14,4 +14,8 @@ Found by a model whose part was not recorded.
 
 **Cost.** See that page.
 
-The case on real processes needs about 12 idle cores, and gave no verdict at a load average of 120 to 150. It has not been seen to pass on this code. A sweep takes about nine round trips, so 250 ms is out of reach once one takes over 25 ms.
+**On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), the longest reclaim was 304 and 409 ms in two runs, against 1,855, 1,871 and 2,214 in three before. A third run gave no verdict:
+before anybody was killed, the cluster bore under a third of its load, for a reason that is not known.
+
+**What is left.** The stall of seconds is gone, but even the median reclaim, 269 and 285 ms, misses the promised 250. The simulator's links have no bandwidth, so no test shows just this.
+`LateReclaim.SlowLinkReclaimsLate` is the nearest.

@@ -15,5 +15,6 @@ holder's epoch and `dirty`. The reader of `spec/raw.pml` does the same. One trap
 
 **Cost.** A peek's failed try costs two more reads, each a round trip over a network.
 
-**What is left.** Access no longer waits for the sweep, but freeing H records that nobody asks for takes H writes, so for some H the sweep itself is late. A peek also still waits for the repair of a record that its writer tore.
+**What is left.** Access no longer waits for the sweep, but freeing H records that nobody asks for takes H writes, so for some H the sweep itself is late: 271 ms for 200,000 in the simulator.
+That scene took 11 to 16 s and 770 MB, so it is not kept as a test. A peek also still waits for the repair of a record that its writer tore.
 On real processes, at a load average of 85, readers of a sample of 200,000 held domains got through in 1 and 2 ms.

@@ -14,4 +14,6 @@ Found by a model whose part was not recorded.
 
 **Cost.** See that page.
 
-The case on real processes needs about 12 idle cores, and gave no verdict at a load average of 120 to 150. It has not been seen to pass on this code.
+**On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), the longest reclaim of each of three runs was 229, 307 and 272 ms, against 926, 988 and 1,130 before.
+
+**What is left.** Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 before. The simulator has no load, so no test shows just this. `LateReclaim.SlowLinkReclaimsLate` is the nearest.

@@ -14,4 +14,7 @@ Found by a model whose part was not recorded.
 
 **Cost.** See that page.
 
-The case on real processes needs about 12 idle cores, and gave no verdict at a load average of 120 to 150. It has not been seen to pass on this code.
+**On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), none of 30 deaths in three runs was late, against 14 before. The longest reclaim of each run was 169, 175 and 141 ms, against 380, 386 and 398.
+
+**What is left.** The scene that showed the bug is in time. One death is still reclaimed late on a link of over about 20 ms (`LateReclaim.SlowLinkReclaimsLate`), or of over about 5 ms if its sweeper pauses
+(`LateReclaim.PausedSweeperReclaimsLate`). Both are expected failures.

@@ -13,4 +13,5 @@ Found by a model whose part was not recorded.
 **Test.** `Repairer.RepairLivesRunOut`, `Repairer.ThatHasNoRepairLifeLeftHoldsNobodyUpWhenItStops`, and `test_repair_lives_run_out` on real processes.
 
 **Cost.** Such a peer still repairs as itself in its own `lock()`, or when nobody else sweeps. If it is paused just then, that domain waits for it or for its lease, and so can miss promise 4. Before, it was revoked instead.
+`LateReclaim.RepairerWithNoLifeLeftHoldsDomain` shows that, as an expected failure.
 Taking a new life while nothing is held would bring 15 more, and is not built.
