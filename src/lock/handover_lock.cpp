@@ -138,9 +138,9 @@ bool HandoverLock::last_try(bool had_no_time) {
     if (poll_twice() && try_enter()) return true;
     withdraw();
     const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
-    if (accounted_for(view_, record_, attempt_.obstacle)) {
+    if (const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle)) {
       if (!until) until = view_.now() + a_repair + patience::kRepairUnderWay;
-      if (had_no_time && outwait_repairer(*until)) continue;
+      if (had_no_time && rival->repairer() && outwait_repairer(*until)) continue;
       break;
     }
     // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
@@ -154,7 +154,6 @@ bool HandoverLock::last_try(bool had_no_time) {
 
 // A sweeper is no rival: it leaves the domain free. False if a holder is in the way, or the repair lasts.
 bool HandoverLock::outwait_repairer(Time until) {
-  if (!view_.may_be_dead(record_)) return false;
   for (Pace pace(member_, until);;) {
     const Slot slot = view_.read_slot(attempt_.obstacle);
     if (!slot.repairing) return !slot.may_hold(attempt_.obstacle, record_) && !slot.repairer();

@@ -15,37 +15,40 @@ bool holds_or_repairs(Roster& roster, Seat seat, const Slot& slot, const Record&
 
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
 // A dash leaves poor hints, too, so a long hold would be met by needless repairs.
-bool any_slot_accounts_for(DomainView& view, const Record& record, Seat& likely) {
+std::optional<Slot> any_slot_accounts_for(DomainView& view, const Record& record, Seat& likely) {
   Roster& roster = view.member().roster;
   std::vector<Seat> seats = roster.present_seats();
   std::erase(seats, view.me());
   view.request_slots(seats);
   view.fence();
-  return std::ranges::any_of(seats, [&](Seat seat) {
+  for (const Seat seat : seats) {
     const Result<Slot> slot = attempt([&] { return view.load_slot(seat); });
-    if (slot.is(Errc::corrupt)) return false;  // That is for a repair to report.
-    if (!holds_or_repairs(roster, seat, *slot, record)) return false;
+    if (slot.is(Errc::corrupt)) continue;  // That is for a repair to report.
+    if (!holds_or_repairs(roster, seat, *slot, record)) continue;
     likely = seat;
-    return true;
-  });
+    return *slot;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-bool accounted_for(DomainView& view, const Record& record, Seat& likely) {
+std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely) {
   if (!record.owned && view.tuning().network()) return any_slot_accounts_for(view, record, likely);
   Seat asked = kNoSeat;
+  Slot slot;
   const auto accounts = [&](Seat seat) {
     if (seat == view.me() || seat >= view.member().layout.seats() || std::exchange(asked, seat) == seat)
       return false;
-    const Slot slot = view.read_slot(seat);
+    slot = view.read_slot(seat);
     if (slot.may_hold(seat, record) || slot.repairer()) likely = seat;
     return holds_or_repairs(view.member().roster, seat, slot, record);
   };
-  if (accounts(likely)) return true;
-  if ((record.owned || record.favours()) && accounts(record.seat)) return true;
-  if (!record.owned && accounts(view.read_door().seat())) return true;
-  return accounts(view.read_claim().seat());
+  if (accounts(likely)) return slot;
+  if ((record.owned || record.favours()) && accounts(record.seat)) return slot;
+  if (!record.owned && accounts(view.read_door().seat())) return slot;
+  if (accounts(view.read_claim().seat())) return slot;
+  return std::nullopt;
 }
 
 Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company)

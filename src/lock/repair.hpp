@@ -19,9 +19,9 @@
 
 namespace fablock::detail {
 
-// Whether a live peer holds the domain or is repairing it, judging by a few likely slots. It may miss one.
+// The slot of a live peer that holds the domain or is repairing it, among a few likely ones. It may miss one.
 // `likely` is the seat to ask first, and is left at the one that answered.
-bool accounted_for(DomainView& view, const Record& record, Seat& likely);
+std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely);
 
 // It goes in three steps, each of which requests what the next one loads, so that a sweep can take many
 // domains through them together. Repairers exclude each other as in the bakery: each raises a flag in its own

@@ -162,6 +162,24 @@ TEST(SweepsDuty, IsNoRivalToACallerWithNoTime) {
   }
 }
 
+// The caller meets the sweeper's flag before it has heard of the death.
+TEST(SweepsDuty, TryLockBusyBeforeHearing) {
+  for (const sim::WorldOptions& world : {kSteady, kSteadyNetwork}) {
+    Crowd crowd({.seats = 3, .domains = 1, .world = world});
+    const Guard dead = crowd.peers[0]->lock();
+    const Peer& caller = *crowd.peers[1];
+    crowd.stall_sweeper(caller);
+    crowd.stall_heartbeat(caller);
+    sim::Process& sweeper = crowd.peers[2]->process;
+    sweeper.at_mark("repair.dead_holder", [&] { sweeper.sleep_for(30ms); });
+    crowd.crash(*crowd.peers[0]);
+    crowd.await_mark("repair.dead_holder");
+    crowd.world.run_for(27ms);
+    const Result<Guard> next = caller.domain.try_lock();
+    EXPECT_TRUE(next && next->dirty());
+  }
+}
+
 TEST(SweepsDuty, IsNotHeldUpByDamageToAnEmptySeatsSlot) {
   Cluster cluster({.seats = 3, .world = kSteadyNetwork});
   const Peer &survivor = cluster.join(), &victim = cluster.join();
