@@ -78,6 +78,7 @@ The run with no verdict ended before anybody was killed: the cluster committed 1
 |---|---|
 | A link of over about 20 ms | `SlowLinkReclaimsLate` |
 | The sweeper pauses, on a link of over about 5 ms | `PausedSweeperReclaimsLate` |
+| [The sweeper was paused before the death](bugs/paused-sweeper-reclaims-late.md), which is worse than under the old sweep | `PausedSweeperReclaimsLateThoughItNeverBegan` |
 | One survivor has 200,000 records to free | None: [the scene is too large](bugs/lone-survivor-reclaims-late.md) |
 | A peer with no repair life left pauses in a repair | `RepairerWithNoLifeLeftHoldsDomain` |
 

@@ -10,16 +10,20 @@ constexpr Duration kLimit = sim::kReclaimLimit;
 
 // Kills the first peer, and times the freeing of all that it held, which must happen in the end.
 Duration time_a_reclaim(Crowd& crowd) {
+  // Over a network `crash` returns several round trips after the revocation.
+  const auto revoked_at = std::make_shared<std::optional<detail::Time>>();
+  crowd.world.on_revoked([revoked_at, &crowd](Seat, const detail::Revocation&) {
+    if (!*revoked_at) *revoked_at = crowd.world.now();
+  });
   crowd.crash(*crowd.peers.front());
-  const detail::Time announced_at = crowd.world.now();
   EXPECT_TRUE(crowd.reclaimed_within(8 * kLimit));
-  return crowd.world.now() - announced_at;
+  return crowd.world.now() - revoked_at->value();
 }
 
 void expect_late(Duration took) { EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, kLimit), "kLimit"); }
 
 TEST(LateReclaim, SlowLinkReclaimsLate) {
-  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(80ms)});
+  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(40ms)});
   expect_late(time_a_reclaim(crowd));
 }
 
@@ -27,6 +31,13 @@ TEST(LateReclaim, PausedSweeperReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 3, .dead_after = 10s, .world = served(10ms)});
   sim::Process& sweeper = crowd.peers.back()->process;
   sweeper.at_mark("repair.dead_holder", [&] { sweeper.pause_for(1s); });
+  expect_late(time_a_reclaim(crowd));
+}
+
+// The death falls to a peer that has paused, before anybody has missed its beats.
+TEST(LateReclaim, PausedSweeperReclaimsLateThoughItNeverBegan) {
+  Crowd crowd({.seats = 6, .domains = 3, .dead_after = 10s, .world = served(14ms)});
+  crowd.peers.back()->process.pause_for(3s);
   expect_late(time_a_reclaim(crowd));
 }
 
