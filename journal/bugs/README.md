@@ -7,12 +7,12 @@ The work has four stages. Stage 1 is done, and **stage 2 comes next.**
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 70 | 6 | 5 |
-| wrong | 63 | 0 | 1 |
-| security | 18 | 2 | 2 |
-| late | 25 | 7 | 11 |
-| stuck | 54 | 2 | 46 |
-| minor | 6 | 1 | 6 |
+| loss | 76 | 5 | 4 |
+| wrong | 64 | 1 | 1 |
+| security | 19 | 1 | 2 |
+| late | 29 | 7 | 14 |
+| stuck | 59 | 3 | 49 |
+| minor | 6 | 1 | 8 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -24,6 +24,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [racing-forced-inits-repeat-epochs](racing-forced-inits-repeat-epochs.md) | loss | plain | fixed |
 | [retried-relation-commits-nothing](retried-relation-commits-nothing.md) | loss | plain | fixed |
 | [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | open |
+| [timed-out-threaded-flush-eats-loss](timed-out-threaded-flush-eats-loss.md) | loss | plain | open |
 | [to-thread-flush-confirms-lost-row](to-thread-flush-confirms-lost-row.md) | loss | plain | fixed |
 | [upgrade-to-mirrors-wipes-stripe](upgrade-to-mirrors-wipes-stripe.md) | loss | plain | fixed |
 | [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
@@ -55,14 +56,17 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
 | [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | open |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
-| half-written-back-disk-repeats-epochs | loss | rare | open; found by a model that fixed its sibling |
+| [killed-restore-trusts-staging-note](killed-restore-trusts-staging-note.md) | loss | rare | fixed |
 | machine-snapshot-repeats-epochs | loss | rare | open; found by a model whose part was not recorded |
-| other-programs-sync-hides-failed-write-back | loss | rare | open; found by a model that fixed its sibling |
 | [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | partly fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
+| [set-aside-folder-lowers-epochs](set-aside-folder-lowers-epochs.md) | loss | rare | fixed |
+| [snapshot-before-replacement-lowers-epochs](snapshot-before-replacement-lowers-epochs.md) | loss | rare | fixed |
+| [snapshot-restore-ignores-second-mark](snapshot-restore-ignores-second-mark.md) | loss | rare | fixed |
 | [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
 | [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
+| [unused-copy-wipes-path-rows](unused-copy-wipes-path-rows.md) | loss | rare | fixed |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
@@ -95,7 +99,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [mended-record-drops-transaction](mended-record-drops-transaction.md) | loss | rare | fixed |
 | [upgrade-hides-flipped-bit](upgrade-hides-flipped-bit.md) | loss | rare | fixed |
 | [flipped-bit-drops-committed-row](flipped-bit-drops-committed-row.md) | loss | rare | fixed |
-| [damaged-promised-row-vanishes](damaged-promised-row-vanishes.md) | loss | rare | partly fixed |
+| [damaged-promised-row-vanishes](damaged-promised-row-vanishes.md) | loss | rare | fixed |
 | [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
 | [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
 | [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
@@ -153,6 +157,8 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
 | [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
+| [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | partly fixed |
+| [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | open |
@@ -166,7 +172,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [acl-mask-admits-group](acl-mask-admits-group.md) | security | plain | fixed |
 | [busy-log-keeps-deleted-rows](busy-log-keeps-deleted-rows.md) | security | plain | fixed |
 | [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
-| [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | partly fixed |
+| [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | fixed |
 | [rm-leaves-killed-writers-bytes](rm-leaves-killed-writers-bytes.md) | security | plain | fixed |
 | [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | partly fixed |
 | read-lock-blocks-server-start | security | rare | open; found by a model that fixed the host's bugs |
@@ -185,7 +191,12 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [busy-reader-shuts-out-operators](busy-reader-shuts-out-operators.md) | security | rare | fixed |
 | [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
 | [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
+| [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
+| [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
 | [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
+| [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
+| stateless-tries-never-free-silent-holder | late | plain | open; found by a model that fixed the host's bugs |
+| [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
 | [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
 | [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | partly fixed |
 | [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md) | late | plain | partly fixed |
@@ -222,24 +233,31 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | lost-replies-stall-stripe | late | plain | open; found by a model whose part was not recorded |
 | [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
 | slow-name-blocks-other-mirrors | late | plain | open; found by a model whose part was not recorded |
+| confined-survivor-waits-for-paused-holder | late | rare | open; found by a model that fixed the host's bugs |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
 | failed-fence-revokes-leader | late | rare | open; found by a model that tested the core |
+| [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | open |
 | [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
 | [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
 | real-time-thread-stalls-revoker | late | rare | open; found by a model that tried the documented limits |
 | [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
 | backup-forgets-hosts | stuck | plain | open; found by a model that tested the operator's tools |
+| [deleted-regions-mark-blocks-init](deleted-regions-mark-blocks-init.md) | stuck | plain | fixed |
+| [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
 | [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | partly fixed |
 | [full-disk-grow-never-ends](full-disk-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-counts-kill-every-life](full-server-counts-kill-every-life.md) | stuck | plain | fixed |
 | [full-server-grow-never-ends](full-server-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-submit-kills-every-life](full-server-submit-kills-every-life.md) | stuck | plain | fixed |
 | grow-refuses-free-space-behind | stuck | plain | open; found by a model that tested the operator's tools |
+| [new-container-misses-its-mark](new-container-misses-its-mark.md) | stuck | plain | fixed |
+| [refused-upgrade-locks-out-release](refused-upgrade-locks-out-release.md) | stuck | plain | fixed |
 | [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | open |
 | replaced-mirror-forgets-file-mode | stuck | plain | open; found by a model that tested the operator's tools |
 | [restarted-mirror-overflows-buffer](restarted-mirror-overflows-buffer.md) | stuck | plain | fixed |
 | [restored-mirror-refuses-next-client](restored-mirror-refuses-next-client.md) | stuck | plain | fixed |
 | [run-ignores-signals-while-releasing](run-ignores-signals-while-releasing.md) | stuck | plain | fixed |
+| [run-swallows-term-sent-by-program-path](run-swallows-term-sent-by-program-path.md) | stuck | plain | open |
 | [slow-disk-hides-dead-holder](slow-disk-hides-dead-holder.md) | stuck | plain | fixed |
 | [slow-disk-shuts-out-joiners](slow-disk-shuts-out-joiners.md) | stuck | plain | fixed |
 | [slow-stripe-hangs-tied-unlock](slow-stripe-hangs-tied-unlock.md) | stuck | plain | fixed |
@@ -313,12 +331,16 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
 | damaged-domain-blocks-backup | stuck | rare | open; found by a model that tested the operator's tools |
 | [direct-admits-twin-containers](direct-admits-twin-containers.md) | stuck | rare | fixed |
+| [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) | stuck | rare | open |
 | [exit-from-handler-keeps-locks](exit-from-handler-keeps-locks.md) | stuck | rare | fixed |
 | [failed-forced-init-closes-served-region](failed-forced-init-closes-served-region.md) | stuck | rare | fixed |
+| [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md) | stuck | rare | open |
+| [format-under-run-kills-itself](format-under-run-kills-itself.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
 | [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
 | [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
+| [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | stuck | rare | partly fixed |
 | full-logs-deadlock-after-restart | stuck | rare | open; found by a model whose part was not recorded |
 | [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
 | [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
@@ -333,6 +355,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
 | [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | partly fixed |
 | [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
+| stream-swallows-ctrl-c | minor | plain | open; found by a model that read bug reports on other systems |
 | [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
 | [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
 | [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
@@ -343,3 +366,4 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | slow-follower-takes-the-lead | minor | plain | open; found by a model that tested the servers |
 | [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
 | killed-joiner-leaks-segment | minor | plain | open; found by a model that tried it as a new user |
+| [fence-daemon-dirties-finished-job](fence-daemon-dirties-finished-job.md) | minor | rare | open |

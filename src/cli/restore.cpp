@@ -112,10 +112,8 @@ Restored restore_region(const RegionArguments& region, const RestoreOptions& opt
   const std::string name = servers ? servers->url() : region.path;
   const bool in_service = refuse_early(name, region.options, here, options);
   const bool original = remote ? in_service : !copy;  // Servers that are out of service may have a copy.
-  if (original && in_service) {
-    const std::shared_ptr<Pool> pool = open_pool(name, region.options);
-    refuse_own_job(system_platform(), read_header(*pool->observe(), pool->spec()).layout.salt());
-  }
+  if (original && in_service && is_in_an_old_job(system_platform(), *open_pool(name, region.options)))
+    refuse_own_job();
   const auto rewrite = [&](Pool& pool, auto...) {
     if (original || remote)
       end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);

@@ -62,6 +62,12 @@ void JobName::enlist(pid_t process) const {
     fail_errno("cannot mark the command's processes, for which `ulimit -Hx` must be unlimited");
 }
 
+bool JobName::includes_this_process() const {
+  pid_t process = getpid();
+  while (process > 0 && !marks(process)) process = read_stat(process).value_or(ProcessStat{}).parent;
+  return process > 0;
+}
+
 // A scan can miss a process that is being forked, so it takes two in a row that find nobody.
 bool JobName::end(const std::atomic<bool>& stop) const {
   if (!has_own_proc()) return false;

@@ -27,6 +27,7 @@ class JobName {
 
   // Makes that process, and all that it starts, part of the job.
   void enlist(pid_t process) const;
+  bool includes_this_process() const;
   // Kills what it can of the job, and returns once that has gone or `stop` is set. False unless the whole job
   // is known to have gone: this user may not be allowed to signal it, or to see it. If this process is part
   // of the job, it dies last.

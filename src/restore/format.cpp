@@ -25,7 +25,8 @@ bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
 OldTable table_in(Pool& pool) {
   const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), pool);
   const Layout layout = read_layout(*fabric, pool.spec());
-  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(pool)};
+  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(pool),
+          is_in_an_old_job(system_platform(), pool)};
 }
 
 // Its peers go on until they are revoked, so it needs a margin even if they have been granted nothing yet.
@@ -90,7 +91,7 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (options.overwrite && has_had_a_table(region)) {
       const Result<OldTable> old = attempt([&] { return read_old(region); });
       if (old.is(Errc::unavailable)) old.value();
-      if (old && old->latest) refuse_own_job(system_platform(), old->id);
+      if (old && old->latest && old->own_job) refuse_own_job();
       floors = floors.raised_to(past_old_table(region, options, notes, old));
       replaced = old ? old->id : 0;
     } else if (options.overwrite || is_half_formatted(region)) {

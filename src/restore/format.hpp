@@ -8,7 +8,8 @@ namespace fablock::detail {
 struct OldTable {
   std::uint64_t id = 0;
   FoundFloors floors{};
-  bool latest = false;  // It is no older copy, and has lost nothing in a restart.
+  bool latest = false;   // It is no older copy, and has lost nothing in a restart.
+  bool own_job = false;  // This process is under one of its `fablock run`s.
 };
 
 // Fails if the table cannot be read.

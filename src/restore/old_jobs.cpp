@@ -1,5 +1,8 @@
 #include "restore/old_jobs.hpp"
 
+#include <algorithm>
+#include <map>
+
 #include "membership/job_ender.hpp"
 #include "migrate/preview.hpp"
 #include "platform/job.hpp"
@@ -16,24 +19,43 @@ bool is_orphaned(const Occupant& occupant) {
   return job && has_exited(job->keeper());
 }
 
-void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
+std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout) {
   const std::vector<Seat> seats = every_seat(layout);
   const std::vector<std::optional<Occupant>> occupants = read_occupants(fabric, layout, seats);
   const std::vector<std::optional<Life>> swept = read_swept(fabric, layout, seats);
-  JobEnder ender(platform, fabric, layout);
+  std::map<Seat, Occupant> unswept;
   for (const Seat seat : seats) {
     const std::optional<Occupant>& occupant = occupants[seat];
-    if (!occupant || swept[seat] >= occupant->life) continue;
-    if (which == OldJobs::orphaned && !is_orphaned(*occupant)) continue;
-    const SeatedLife who{seat, occupant->life};
+    if (occupant && swept[seat] < occupant->life) unswept.emplace(seat, *occupant);
+  }
+  return unswept;
+}
+
+void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
+  JobEnder ender(platform, fabric, layout);
+  for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
+    if (which == OldJobs::orphaned && !is_orphaned(occupant)) continue;
+    const SeatedLife who{seat, occupant.life};
     while (ender.clear({&who, 1}).empty()) platform.sleep_until(platform.now() + kPause);
   }
 }
 
 }  // namespace
 
-void refuse_own_job(Platform& platform, std::uint64_t table_id) {
-  if (std::ranges::count(platform.job_locks(), table_id, &JobLock::table) == 0) return;
+bool is_in_an_old_job(Platform& platform, Pool& pool) {
+  const Result<bool> inside = attempt([&] {
+    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+    const auto includes_me = [&](const auto& seated) {
+      const Occupant& occupant = seated.second;
+      const std::optional<JobName> job = JobName::of_peer(occupant.process, occupant.lifeline);
+      return job && occupant.process.kernel == platform.process().kernel && job->includes_this_process();
+    };
+    return std::ranges::any_of(unswept_occupants(*fabric, read_layout(*fabric, pool.spec())), includes_me);
+  });
+  return (inside || inside.is(Errc::unavailable)) && inside.value();
+}
+
+void refuse_own_job() {
   fail(
       Errc::invalid_argument,
       "this process is under a `fablock run` of that region, whose commands would be killed: run it outside");

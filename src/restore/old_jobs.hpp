@@ -14,8 +14,8 @@ enum class OldJobs : std::uint8_t { all, orphaned };
 // none.
 void end_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
 
-// Comes before anything has changed, and is not for a copy. It fails if this process belongs to one of
-// those jobs, since it would be killed half way.
-void refuse_own_job(Platform& platform, std::uint64_t table_id);
+// Such a process would be killed half way, so it is refused before anything has changed. Not for a copy.
+bool is_in_an_old_job(Platform& platform, Pool& pool);
+[[noreturn]] void refuse_own_job();
 
 }  // namespace fablock::detail

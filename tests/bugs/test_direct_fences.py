@@ -3,10 +3,11 @@ import os
 import pathlib
 import signal
 import textwrap
+import time
 
 import pytest
 
-from known import needs_namespaces, promised
+from known import known_bug, needs_namespaces, promised
 from peers import CONTAINER, Peer
 from scene import PATIENCE, eventually, within
 
@@ -101,6 +102,22 @@ def test_direct_exec_keeps_lock(scene):
     survivor = Peer(scene, region)
     promised(survivor.can_lock("orders", PATIENCE / 2), survivor.value)
     assert holder.process.poll() is None
+
+
+@pytest.mark.parametrize("later", [2, pytest.param(0, marks=known_bug(steady=False))],
+                         ids=["later", "at once"])
+def test_direct_reexec_killed_for_old_life(scene, later):
+    """A program that execs itself and joins again is not killed by a neighbour that revokes its old life."""
+    region = direct(scene)
+    neighbour, daemon = Peer(scene, region), Peer(scene, region, lease=4).holding("orders")
+    successor = f"import fablock; table = fablock.Table({region!r}); print('joined', flush=True); input()"
+    neighbour.process.pause()
+    daemon.begin(f"os.execv(sys.executable, [sys.executable, '-c', {successor!r}])").process.expect("joined")
+    time.sleep(later)  # The kernel may take a moment to drop the old program's presence.
+    neighbour.process.resume()
+    assert neighbour.can_lock("orders", PATIENCE / 2)
+    ending = daemon.process.finish(stdin=b"\n")
+    promised(ending[0] == 0, ending)
 
 
 def writing(threads):

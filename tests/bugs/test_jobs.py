@@ -107,6 +107,17 @@ def test_restore_under_run_kills_itself(scene, tool, served):
     assert scene.fablock("cat", region, "events") == "kept"
 
 
+@pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
+def test_format_under_run_kills_itself(scene, tool):
+    """`sudo` and `env -i` clear the environment, by which a command could know its job."""
+    region = Server(scene, scene.region()).start().url
+    scene.fablock("append", region, "events", stdin="kept")
+    status, said = scene.attempt("run", region, "admin", "--", "env", "-u", "FABLOCK_HELD", FABLOCK, *tool,
+                                 region)
+    promised(status == 64 and "run it outside" in said, (status, said))
+    assert scene.fablock("cat", region, "events") == "kept"
+
+
 def test_a_backup_can_be_restored_under_a_run_of_its_region(scene):
     region, backup = scene.region(), scene.folder / "backup"
     scene.fablock("backup", region, backup)

@@ -1,13 +1,15 @@
 """`fablock run` ends when it should, and gets a dead holder's lock."""
 import os
+import pathlib
 import signal
 import sys
 import tempfile
 import textwrap
+import time
 
 from known import known_bug, needs_namespaces, needs_root, promised
 from peers import CONTAINER, STUCK, Peer
-from scene import PATIENCE, eventually, within
+from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
 
 STRANGER = 61201  # A user who owns nothing.
@@ -106,3 +108,51 @@ def test_stateless_tries_never_free_silent_holder(scene):
         return scene.attempt("run", "-n", region, "nightly", "--", "true", env=state)[0] == 0
 
     promised(within(3 * lease, gets_the_lock), "every try finds the lock held")
+
+
+def test_run_n_waits_three_seconds_for_stranger(scene):
+    """A peer that nobody can fence holds nothing. A try beside it must not wait for a live holder."""
+    region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")
+    holder = Peer(scene, region, host="alpha").holding("job")
+    stranger = Peer(scene, region, host="beta", lease=0.5)
+    stranger.process.end()
+    eventually(lambda: "no confirmed fence" in str(scene.status(region)))
+    # It lets go as soon as anybody queues, which a try never does.
+    holder.begin(f"""
+        import subprocess
+        status = [{str(FABLOCK)!r}, 'status', '--json', {region!r}]
+        while not any(one['waiters'] for one in json.loads(subprocess.check_output(status))['domains']):
+            pass
+        guard.unlock()
+    """)
+    for _ in range(4):
+        promised(scene.attempt("run", "-n", "--host", "alpha", region, "job", "--", "true")[0] == 1,
+                 "it waited for the holder")
+        time.sleep(0.5)  # A later try finds the stranger silent for its lease.
+
+
+@known_bug
+def test_run_swallows_term_sent_by_program_path(scene):
+    """A stop script signals what `pidof /path/to/fablock` lists, which goes by the executable."""
+    job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")
+    job.expect("held")
+    children = pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
+    for process in [*map(int, children), job.pid]:
+        if os.path.samefile(f"/proc/{process}/exe", FABLOCK):
+            os.kill(process, signal.SIGTERM)
+    promised(within(STUCK, lambda: job.poll() is not None), "the job runs on")
+
+
+@known_bug
+def test_fence_daemon_dirties_finished_job(scene):
+    """The fence command leaves a helper behind, as ssh does with ControlPersist."""
+    region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")
+    dead = Peer(scene, region, host="beta", lease=1).holding("orders")
+    job = scene.spawn("run", "--host", "alpha", "--fence-command", f"sleep {PATIENCE} >/dev/null 2>&1 &",
+                      region, "job", "--", "sh", "-c", "echo held; read line")
+    job.expect("held")
+    dead.process.end()
+    eventually(lambda: not scene.domain(region, "orders")["holder"])
+    assert job.finish(stdin=b"\n")[0] == 0
+    dirty = scene.fablock("run", "--host", "alpha", region, "job", "--", "sh", "-c", "echo $FABLOCK_DIRTY")
+    promised(dirty.strip() == "0", "a job that succeeded left its domain dirty")

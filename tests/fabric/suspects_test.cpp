@@ -118,6 +118,15 @@ TEST_F(Suspects, AJoinerKeepsItsLatchWhilePausedAndLosesItOnceDead) {
   EXPECT_NE(east->attach(0, 1), nullptr);
 }
 
+TEST_F(Suspects, DirectContainerKilledJoiningLosesSeat) {
+  start_joiner()->kill();
+  // As if it had been in another PID namespace, which the bits above its number name.
+  const PoolFile mapped = file();
+  mapped.control<std::atomic<std::uint64_t>>(SeatLatch::kOffset - kControlOffset, 1)[0] ^= 1U << 22;
+  const bool seated = open({.host = "east"})->attach(0, 1) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seated), "seated");
+}
+
 TEST_F(Suspects, PausedJoinerRuinsNewDevice) {
   const auto joiner = start_joiner();
   joiner->pause();

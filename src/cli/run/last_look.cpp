@@ -112,6 +112,7 @@ class LastLook {
     }
     notebook.write(sightings);
     std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cause == Cause::none; });
+    std::erase_if(suspects, [&](const Suspect& suspect) { return is_held_up(suspect); });
     spare_those_that_beat(suspects);
     return revoke(suspects);
   }
@@ -151,6 +152,17 @@ class LastLook {
     return silence.time_left() + silence.interval();
   }
 
+  // Its revocation was asked for earlier, and is not worth another wait. This try may have a fence command.
+  bool is_held_up(const Suspect& suspect) const {
+    return !member_.pool.revocation_obstacle(suspect.who.seat).empty() && !ask_to_revoke(suspect);
+  }
+
+  // True once it is complete.
+  bool ask_to_revoke(const Suspect& suspect) const {
+    member_.pool.revoke(suspect.who.seat, {suspect.who.life, member_.seat, suspect.cause});
+    return member_.pool.revoked_through(suspect.who.seat) >= suspect.who.life;
+  }
+
   void spare_those_that_beat(std::vector<Suspect>& suspects) const {
     if (std::ranges::count(suspects, Cause::silent, &Suspect::cause) == 0) return;
     const Time began = member_.platform.now();
@@ -168,14 +180,11 @@ class LastLook {
     for (const Suspect& suspect : dead) {
       if (const std::optional<JobName> job = suspect.job(); job && suspect.cause == Cause::silent) job->end();
     }
-    const auto revoked = [&](const Suspect& suspect) {
-      member_.pool.revoke(suspect.who.seat, {suspect.who.life, member_.seat, suspect.cause});
-      return member_.pool.revoked_through(suspect.who.seat) >= suspect.who.life;
-    };
+    const auto revoked = [&](const Suspect& suspect) { return ask_to_revoke(suspect); };
     try_for(kPatience, [&] { return std::ranges::count_if(dead, revoked) == std::ssize(dead); });
     const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
     ring_roster_bell(member_.platform, member_.fabric);
-    return true;
+    return std::ranges::any_of(dead, revoked);
   }
 
   const Member& member_;

@@ -290,9 +290,9 @@ bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause caus
     while (!SeatedFabric::quiet(file_, seat, occupant.life)) system_platform().yield();
     return true;
   }
-  // A peer that is leaving completes its own revocation.
-  const ProcessFate fate =
-      cause == Cause::left ? fate_of(occupant.process) : end_process(occupant.process, badge_);
+  // A peer that is leaving completes its own revocation. One that has gone may be another program by now.
+  const bool spared = cause == Cause::left || has_gone(seat, occupant);
+  const ProcessFate fate = spared ? fate_of(occupant.process) : end_process(occupant.process, badge_);
   if (!has_exited(fate) && !has_gone(seat, occupant)) return false;
   board_.open_stores(seat).write_back(file_);
   return true;
