@@ -7,11 +7,11 @@ The work has four stages. Stage 1 is done, and **stage 2 comes next.**
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 76 | 5 | 4 |
-| wrong | 64 | 1 | 1 |
+| loss | 76 | 6 | 6 |
+| wrong | 64 | 2 | 1 |
 | security | 19 | 1 | 2 |
-| late | 29 | 7 | 14 |
-| stuck | 59 | 3 | 49 |
+| late | 29 | 7 | 16 |
+| stuck | 59 | 2 | 49 |
 | minor | 6 | 1 | 8 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
@@ -56,8 +56,10 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
 | [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | open |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
+| half-written-back-disk-repeats-epochs | loss | rare | open; found by a model that fixed its sibling |
 | [killed-restore-trusts-staging-note](killed-restore-trusts-staging-note.md) | loss | rare | fixed |
 | machine-snapshot-repeats-epochs | loss | rare | open; found by a model whose part was not recorded |
+| other-programs-sync-hides-failed-write-back | loss | rare | open; found by a model that fixed its sibling |
 | [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | partly fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
@@ -67,6 +69,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
 | [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
 | [unused-copy-wipes-path-rows](unused-copy-wipes-path-rows.md) | loss | rare | fixed |
+| [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | partly fixed |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
@@ -111,6 +114,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
 | [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
 | [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
+| [try-lock-busy-before-hearing](try-lock-busy-before-hearing.md) | wrong | plain | fixed |
 | [moved-guard-rows-land-late](moved-guard-rows-land-late.md) | wrong | plain | fixed |
 | [second-tie-drops-the-first](second-tie-drops-the-first.md) | wrong | plain | fixed |
 | [fenced-transaction-lands-under-next-leader](fenced-transaction-lands-under-next-leader.md) | wrong | plain | fixed |
@@ -158,7 +162,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
 | [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
 | [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | partly fixed |
-| [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
+| [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | partly fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | open |
@@ -192,6 +196,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
 | [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
 | [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
+| [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | open |
 | [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
 | [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
 | [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
@@ -236,6 +241,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | confined-survivor-waits-for-paused-holder | late | rare | open; found by a model that fixed the host's bugs |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
 | failed-fence-revokes-leader | late | rare | open; found by a model that tested the core |
+| repairer-with-no-life-left-holds-domain | late | rare | open; found by a model that tried the documented limits |
 | [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | open |
 | [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
 | [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
@@ -340,7 +346,6 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
 | [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
-| [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | stuck | rare | partly fixed |
 | full-logs-deadlock-after-restart | stuck | rare | open; found by a model whose part was not recorded |
 | [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
 | [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |

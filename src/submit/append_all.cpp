@@ -1,5 +1,5 @@
 // append_all() takes its locks itself, but only after the submissions that were called before it.
-#include <ranges>
+#include <algorithm>
 
 #include "column/append_locked.hpp"
 #include "column/tied_call.hpp"
@@ -16,11 +16,11 @@ void require_no_wait_for_self(Submitter& submitter, const ColumnQueue& queue, co
   const std::uint64_t caller = Caller::current(peer.platform())->serial;
   const Backlog::Lock lock(submitter.backlog);
   bool ahead_of_own = false;
-  for (const auto& job : queue.waiting | std::views::reverse) {
+  std::for_each(queue.waiting.rbegin(), queue.waiting.rend(), [&](const auto& job) {
     ahead_of_own |= job->caller == caller;
     if (ahead_of_own)
       job->for_each_part([&](const Job::Part& part) { require_not_pinned(peer, part.column->entry()); });
-  }
+  });
 }
 
 // A row for several columns may be waiting for a guard of this caller's. So the holder of one waits for such
