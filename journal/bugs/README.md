@@ -1,7 +1,49 @@
 # Bugs
 
-The work has four stages. Stage 1 is done, and **stage 2 comes next.**
+The work has four stages. Stage 1 is done, and **stage 2 comes next.** Stage 1 also took most of stage 2's fixes: the wrong answers, security and the new sweep.
 
+## What comes next
+
+1. The open and partly fixed bugs below, worst first. Two are this work's own: [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) is worse than in the release, and the seat's latch is new
+   ([direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md)).
+2. The stricter checkers, and the comments on switches. The recorder's judge must also learn that a row too large for an empty column gives `invalid_argument`. The models in `spec/` have one dead life at a time, and no duty.
+3. The removal tests, whose `catches.json` is of the release, and the long searches. Neither has run on this code.
+4. Most expected failures of the open bugs are not strict, so a fix does not announce itself. Take the mark off by hand.
+
+## Leads with no test
+
+- `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
+- One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
+- A container that was restarted just after a kill got `invalid_argument` three times. The next start worked.
+- Two peers of one job may stop each other in `JobName::scan`.
+- After `init --force`, a dataset that had over 2^32 rows can have its numbers used again.
+- A flush in a new helper task, as in `wait_for(helper())`, is a new caller, and misses a loss that another flush has reported.
+- A seated peek on stripe 1 can time out while stripe 0 is paused, as in the release.
+- Joins, closes and word servers wait for a state folder whose disk is frozen.
+
+## The testers
+
+All were models, and each was new to the code. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
+
+| What it tested | Finds | What held |
+|---|---|---|
+| The release's core, with a record of its own | 13 | 667 runs, 49 M calls and 38,000 faults. Its check of promise L10 passed a forgery, so proves nothing |
+| The release's clients | 10 | |
+| The release's tools | 11 | |
+| The fixes of rows and guards | 9 | 1.7 M rows under 550 faults; 3,077 unknown tokens settled; 266 flipped bits |
+| Those of disks and restores | 9 | 39 upgrades, 110 disks put back, 169 pairs of killed restores, 14 backups |
+| Those of mirrors and `run` | 5 | 12 runs of mirrors, 122 foundings |
+| Those of deadlines and exits | 6 | About 410 stalled calls |
+| The new sweep | 4 | About 16,000 faults with no two owners; 175 dead holders all freed; 864 peeks |
+| The new proofs of death | 6 | About 12,000 grants under 214 kills and stops; 129 nested runs |
+
+They also judged the tests that the fixes changed, and found the changes justified. These are weaker than what they replaced, or than their case:
+
+- `Repairer.RepairLivesRunOut` allows over 1 s, where the old test held a peer with no repair life left to 250 ms by revoking it. That limit is a known issue now.
+- `Direct.DirectWritersStarveHeartbeat` calls `expedite()` itself, and `test_direct_large_crash_fences_host` has no second host.
+- The `SweepsDuty` limits start six round trips after the revocation.
+
+The fixes of the last two testers' finds have had no new tester.
 
 ## Every bug
 
