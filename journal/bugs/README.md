@@ -4,8 +4,9 @@ The work has four stages. Stage 1 is done, and **stage 2 comes next.** Stage 1 a
 
 ## What comes next
 
-1. The open and partly fixed bugs below, worst first. Two are this work's own: [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) is worse than in the release, and the seat's latch is new
-   ([direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md)).
+1. The open and partly fixed bugs below, worst first. These come from this work's own fixes: [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md),
+   [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md), [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) and [marks-pile-up-in-memory](marks-pile-up-in-memory.md).
+   So does [the slower `submit`](../costs-of-format-3.md), which misses a published target.
 2. The stricter checkers, and the comments on switches. The recorder's judge must also learn that a row too large for an empty column gives `invalid_argument`. The models in `spec/` have one dead life at a time, and no duty.
 3. The removal tests, whose `catches.json` is of the release, and the long searches. Neither has run on this code.
 4. Most expected failures of the open bugs are not strict, so a fix does not announce itself. Take the mark off by hand.
@@ -19,6 +20,7 @@ The work has four stages. Stage 1 is done, and **stage 2 comes next.** Stage 1 a
 - After `init --force`, a dataset that had over 2^32 rows can have its numbers used again.
 - A flush in a new helper task, as in `wait_for(helper())`, is a new caller, and misses a loss that another flush has reported.
 - A seated peek on stripe 1 can time out while stripe 0 is paused, as in the release.
+- The marks' thread calls `getenv` every second, which may race with a program's `setenv`.
 - Joins, closes and word servers wait for a state folder whose disk is frozen.
 
 ## The testers
@@ -36,6 +38,7 @@ All were models, and each was new to the code. [costs-of-format-3.md](../costs-o
 | Those of deadlines and exits | 6 | About 410 stalled calls |
 | The new sweep | 4 | About 16,000 faults with no two owners; 175 dead holders all freed; 864 peeks |
 | The new proofs of death | 6 | About 12,000 grants under 214 kills and stops; 129 nested runs |
+| The later fixes of the marks | 6 | About 14,000 opens under 438 kills and pauses with no false refusal; 40 histories of three stripes. Damage to verdicts was only read |
 
 They also judged the tests that the fixes changed, and found the changes justified. These are weaker than what they replaced, or than their case:
 
@@ -43,7 +46,8 @@ They also judged the tests that the fixes changed, and found the changes justifi
 - `Direct.DirectWritersStarveHeartbeat` calls `expedite()` itself, and `test_direct_large_crash_fences_host` has no second host.
 - The `SweepsDuty` limits start six round trips after the revocation.
 
-The fixes of the last two testers' finds have had no new tester.
+Of the last tester's finds, one was known, one was a wrong sentence in the manual, and one is meant: sharing a file by path needs its mark shared too.
+The fixes of the finds in the sweep and in the proofs of death have had no new tester.
 
 ## Every bug
 
@@ -52,9 +56,9 @@ The fixes of the last two testers' finds have had no new tester.
 | loss | 76 | 6 | 6 |
 | wrong | 64 | 2 | 1 |
 | security | 19 | 1 | 2 |
-| late | 29 | 7 | 16 |
+| late | 29 | 7 | 18 |
 | stuck | 59 | 2 | 49 |
-| minor | 6 | 1 | 8 |
+| minor | 6 | 1 | 9 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -238,6 +242,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
 | [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
 | [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
+| [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | open |
 | [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | open |
 | [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
 | [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
@@ -281,6 +286,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
 | slow-name-blocks-other-mirrors | late | plain | open; found by a model whose part was not recorded |
 | confined-survivor-waits-for-paused-holder | late | rare | open; found by a model that fixed the host's bugs |
+| [dead-growers-sync-outruns-deadline](dead-growers-sync-outruns-deadline.md) | late | rare | open |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
 | failed-fence-revokes-leader | late | rare | open; found by a model that tested the core |
 | repairer-with-no-life-left-holds-domain | late | rare | open; found by a model that tried the documented limits |
@@ -401,6 +407,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
 | [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | partly fixed |
+| [marks-pile-up-in-memory](marks-pile-up-in-memory.md) | minor | plain | open |
 | [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
 | stream-swallows-ctrl-c | minor | plain | open; found by a model that read bug reports on other systems |
 | [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |

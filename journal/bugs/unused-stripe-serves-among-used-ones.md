@@ -17,3 +17,5 @@ My first version took any life above 1 for a second one. Lives go in steps of 16
 **Cost.** Eight bytes a seat from each stripe when a client opens a region of several.
 
 **What is left.** It tells nothing until a life has ended, or for stripe 0 until a seat has had two. That test's `[0-1]` is an expected failure for the second.
+
+**The attempt to break it.** A new tester had unused copies refused in three scenes of four. The fourth is the part that is open, and takes only one confirmed `fablock append`: a region whose first peers live long is unprotected, however much they write.

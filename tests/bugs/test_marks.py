@@ -215,3 +215,15 @@ def test_unused_stripe_serves_among_used_ones(scene, unused, jobs):
     servers[unused].path = used
     servers[unused].start()
     assert scene.grant(url, "nightly") == (highest + 1, False)
+
+
+@known_bug
+def test_marks_pile_up_in_memory(scene):
+    """A region that is made anew in one place leaves no marks of its forerunners."""
+    job = scene.folder / "job"
+    for _ in range(12):
+        shutil.rmtree(job, ignore_errors=True)
+        job.mkdir()
+        scene.fablock("run", scene.region(name="job/region", **SMALL), "orders", "--", "true")
+    marks = list((scene.folder / "state/fablock/marks").iterdir())
+    promised(len(marks) < 12, f"{len(marks)} marks are left")
