@@ -46,6 +46,9 @@ They also judged the tests that the fixes changed, and found the changes justifi
 - `Direct.DirectWritersStarveHeartbeat` calls `expedite()` itself, and `test_direct_large_crash_fences_host` has no second host.
 - The `SweepsDuty` limits start six round trips after the revocation.
 
+The inspection of the upper layers' calls allows three more functions of `locate.hpp`: `refuse_copy`, `is_half_formatted` and `note_table_in`. None hands out memory. The store's crash search now draws in one order in every build, so the
+sanitizer's build no longer meets [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md), which has its own test. No tester has judged the inspection's list.
+
 Of the last tester's finds, one was known, one was a wrong sentence in the manual, and one is meant: sharing a file by path needs its mark shared too.
 The fixes of the finds in the sweep and in the proofs of death have had no new tester.
 
