@@ -15,3 +15,6 @@ wait for it, was the first idea. It would have spared the host but left the recl
 before the exit is reported.
 
 **Cost.** None. A host whose peers cannot run for 100 ms is still fenced.
+
+`Direct.RevokingFromTheSameHostEndsTheProcessFirst` asked that the victim be a zombie once it is revoked, which is the wait that this fix removes. It failed under the address sanitizer, whose processes take long to free. It now asks that the
+victim be exiting by then, and that it end by `SIGKILL`. No tester has judged that change.

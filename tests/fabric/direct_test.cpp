@@ -6,6 +6,7 @@
 #include "fabric/direct/self_test.hpp"
 #include "fabric/file/pool_file.hpp"
 #include "membership/lives.hpp"
+#include "platform/proc.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 #include "tests/support/locale.hpp"
@@ -90,9 +91,9 @@ TEST_F(Direct, RevokingFromTheSameHostEndsTheProcessFirst) {
   const auto victim = start_western_peer();
   victim->pause();
   revoke(*open({.host = "west"}), kWestSeat);
-  siginfo_t exit{};
-  waitid(P_PID, victim->pid(), &exit, WEXITED | WNOHANG | WNOWAIT);
-  EXPECT_EQ(exit.si_status, SIGKILL);
+  // It can never run again, though the kernel may still be freeing its memory.
+  ASSERT_TRUE(detail::read_stat(victim->pid()).value().exiting);
+  EXPECT_EQ(victim->wait(), 128 + SIGKILL);
 }
 
 TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
