@@ -14,7 +14,7 @@ target_link_libraries(fablock_harness PUBLIC fablock_rivals fablock_server fablo
                       nlohmann_json::nlohmann_json)
 
 add_executable(fablock-bench main.cpp)
-target_link_libraries(fablock-bench PRIVATE fablock_harness CLI11::CLI11)
+target_link_libraries(fablock-bench PRIVATE fablock_harness fablock_forking CLI11::CLI11)
 
 add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwatch.cpp
                ${PROJECT_SOURCE_DIR}/tests/server/proxy.cpp)

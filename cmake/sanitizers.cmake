@@ -7,3 +7,10 @@ if(FABLOCK_SANITIZE)
   add_link_options(-fsanitize=${FABLOCK_SANITIZE})
   add_compile_definitions(_GLIBCXX_ASSERTIONS FABLOCK_SANITIZED)
 endif()
+
+# Programs that fork while they have threads link with this. It does nothing in other builds.
+add_library(fablock_forking INTERFACE)
+if(FABLOCK_SANITIZE MATCHES address AND CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  target_sources(fablock_forking INTERFACE ${PROJECT_SOURCE_DIR}/tests/support/asan_fork.cpp)
+  target_link_options(fablock_forking INTERFACE -static-libasan -static-libubsan)
+endif()

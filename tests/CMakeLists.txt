@@ -5,7 +5,7 @@ include(GoogleTest)
 function(fablock_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
-  target_link_libraries(${name} PRIVATE fablock_internal GTest::gmock GTest::gtest_main ${ARGN})
+  target_link_libraries(${name} PRIVATE fablock_internal fablock_forking GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES PROPERTIES TIMEOUT 900)
 endfunction()
 
