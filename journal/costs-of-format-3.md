@@ -13,7 +13,7 @@ Most of that came late. The same runs at a2eb634, which had nearly all the fixes
 | `lock`, p99 | 183-257 µs | 6.2, 8.3 and 152 ms |
 
 The likely cause is 3c83bd7, the fix of [damaged-verdict-looks-like-none](bugs/damaged-verdict-looks-like-none.md): a parcel that nobody took, in a slot that was never used, now costs a lock and a search of the column. In a run of 2 s on a
-new region many slots are such. That is from reading. Nobody has bisected it, or tried a longer run.
+new region many slots are such. Counting the searches [bore that out](bugs/blank-slots-slow-submit.md), and they are gone.
 
 The slow `lock` at a2eb634 did not come again in nine runs. Its runs had waited 3 to 7 s for their processors, against 0.2 to 1.6 s, so it was probably the machine. We first blamed the marks, but in `/dev/shm` they make only 46 file calls
 twice a second.

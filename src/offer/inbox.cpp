@@ -1,12 +1,22 @@
 #include "offer/inbox.hpp"
 
+#include "offer/ruling.hpp"
+
 namespace fablock::detail {
+namespace {
+
+WordTable ruled_verdicts(Fabric& fabric, const MailboxMap& map, Seat holder) {
+  rule_slots(fabric, map, holder);
+  return {fabric, map.verdicts(holder), map.verdict_words(), map.granule()};
+}
+
+}  // namespace
 
 Inbox::Inbox(Member& member, const MailboxMap& map)
     : member_(member),
       map_(map),
-      verdicts_(fabric_, map.verdicts(member.seat), map.verdict_words(), map.granule()),
       farewells_(fabric_, map, map.farewells(member.seat), 0),
+      verdicts_(ruled_verdicts(fabric_, map, member.seat)),
       senders_(map.seats()),
       heads_(std::size_t{map.seats()} * map.granule() / kWordBytes) {}
 

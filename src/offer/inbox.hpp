@@ -68,8 +68,8 @@ class Inbox {
   Member& member_;
   Fabric& fabric_ = member_.fabric;
   const MailboxMap map_;
-  WordTable verdicts_;
   LifeTable farewells_;
+  WordTable verdicts_;
   std::vector<Sender> senders_;
   std::vector<std::uint64_t> heads_;
   std::vector<Fetch> fetches_;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fabric/access.hpp"
+#include "offer/ruling.hpp"
 #include "offer/word_table.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
@@ -60,22 +61,34 @@ class Log {
   std::uint64_t capacity_;
 };
 
-// One mailbox's, in the order of their slots.
+// One mailbox's, in the order of their slots. The ruling is read first, since it is written last.
 struct Slots {
-  Slots(const MailboxMap& map, Seat holder, Seat sender)
-      : address(map.verdicts(holder) + map.verdict_index(sender, 0) * kWordBytes), verdicts(map.window()) {}
+  Slots(const MailboxMap& map, Seat holder, Seat sender, bool ruled)
+      : address(map.verdicts(holder) + map.verdict_index(sender, 0) * kWordBytes),
+        verdicts(map.window()),
+        ruled(ruled) {}
 
   void request(Fabric& fabric) const { fabric.invalidate(address, std::span(verdicts).size_bytes()); }
   void load(Fabric& fabric) { fabric.load(address, std::as_writable_bytes(std::span(verdicts))); }
+  // False if that verdict has been wiped out.
+  bool add(std::size_t slot, std::vector<VerdictWords>& into) const {
+    const VerdictWords& words = verdicts[slot % verdicts.size()];
+    if (words != VerdictWords{} && words != no_verdict()) into.push_back(words);
+    return !ruled || !has_blank(words);
+  }
 
   Address address;
   std::vector<VerdictWords> verdicts;
+  bool ruled;
 };
 
 // The last head shows every parcel that was undecided when it was written. If it cannot be read, any may be.
-void add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
+// False if one of their verdicts is missing.
+bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
                    std::vector<VerdictWords>& into) {
-  Slots slots(map, holder, sender);
+  request_ruling(fabric, map, holder);
+  fabric.fence();
+  Slots slots(map, holder, sender, load_ruling(fabric, map, holder));
   const Address at = map.head(holder, sender);
   std::uint64_t word = 0;
   slots.request(fabric);
@@ -87,23 +100,28 @@ void add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat send
     const std::size_t bytes = (head->end + map.ring_bytes() - head->base) % map.ring_bytes();
     count = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
   }
-  for (std::size_t i = 0; i < count; ++i)
-    into.push_back(slots.verdicts[(head.value_or(Head{}).base_number + i) % map.window()]);
+  bool whole = true;
+  for (std::size_t i = 0; i < count; ++i) whole &= slots.add(head.value_or(Head{}).base_number + i, into);
+  return whole;
 }
 
-std::vector<VerdictWords> read_slots(Fabric& fabric, const MailboxMap& map, Seat sender) {
+// False if one is missing. A parcel has been sent, so some seat has ruled its slots.
+bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<VerdictWords>& into) {
+  for (Seat holder = 0; holder < map.seats(); ++holder) request_ruling(fabric, map, holder);
+  fabric.fence();
   std::vector<Slots> mailboxes;
   for (const MailboxMap& each : {map, map.of_other_back_end()}) {
     for (Seat holder = 0; holder < map.seats(); ++holder)
-      mailboxes.emplace_back(each, holder, sender).request(fabric);
+      mailboxes.emplace_back(each, holder, sender, load_ruling(fabric, each, holder));
   }
+  for (const Slots& slots : mailboxes) slots.request(fabric);
   fabric.fence();
-  std::vector<VerdictWords> verdicts;
+  bool whole = std::ranges::any_of(mailboxes, &Slots::ruled);
   for (Slots& slots : mailboxes) {
     slots.load(fabric);
-    verdicts.insert(verdicts.end(), slots.verdicts.begin(), slots.verdicts.end());
+    for (std::size_t slot = 0; slot < slots.verdicts.size(); ++slot) whole &= slots.add(slot, into);
   }
-  return verdicts;
+  return whole;
 }
 
 // False unless it has found all that were kept since the trail's count.
@@ -151,9 +169,9 @@ void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {
 
 void KeptVerdicts::inherit(Seat holder) {
   std::vector<VerdictWords> verdicts;
-  add_undecided(member_.fabric, map_, holder, member_.seat, verdicts);
-  add_undecided(member_.fabric, map_.of_other_back_end(), holder, member_.seat, verdicts);
-  std::erase(verdicts, VerdictWords{});
+  for (const MailboxMap& each : {map_, map_.of_other_back_end()}) {
+    if (!add_undecided(member_.fabric, each, holder, member_.seat, verdicts)) leave_a_gap();
+  }
   keep(verdicts);
 }
 
@@ -167,8 +185,9 @@ void KeptVerdicts::write_count(std::uint64_t count) {
 // many, a word may pass its check by chance, but hardly with a position that is in range too.
 Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, OfferName name,
                      std::uint64_t floor, std::uint64_t end) {
-  std::vector<VerdictWords> verdicts = read_slots(fabric, map, trail.sender);
-  const bool whole = add_kept(fabric, map, trail, verdicts);
+  std::vector<VerdictWords> verdicts;
+  bool whole = add_slots(fabric, map, trail.sender, verdicts);
+  whole &= add_kept(fabric, map, trail, verdicts);
   std::erase(verdicts, VerdictWords{});
   const auto in_range = [&](const VerdictWords& words) {
     const std::optional<Verdict> verdict = decode_verdict(name, floor, words);

@@ -6,12 +6,12 @@
 //   O2  A holder takes a sender's parcels in order, and none twice. If it cannot take one for a hold that
 //       stands, it ends that hold.
 //   O3  A parcel's intent lands before its commit, and its seal after. So once the hold has ended, a verdict
-//       that nobody has touched means no.
+//       that nobody has touched means no. A blank one does not: see ruling.hpp.
 //   O4  A life is swept only when each holder to which it had an open mailbox has bid it farewell, has
 //       stopped serving or is revoked.
 //   O5  A verdict that a token may ask for is copied before its slot is used again. See kept_verdicts.hpp.
 //
-// Nothing here is formatted. Every word carries a check, and garbage says nothing.
+// The mailboxes start blank. Every word carries a check, and garbage says nothing.
 #pragma once
 
 #include <optional>
@@ -34,6 +34,7 @@ class MailboxMap {
   // lies where it does whatever the back end.
   MailboxMap of_other_back_end() const;
 
+  bool for_network() const { return network_; }
   std::uint32_t seats() const { return seats_; }
   std::uint64_t salt() const { return salt_; }
   // Writers never share one, and each parcel fills whole ones.

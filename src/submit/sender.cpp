@@ -2,6 +2,7 @@
 
 #include "column/token.hpp"
 #include "offer/drain.hpp"
+#include "offer/ruling.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -228,8 +229,8 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
   } else if (route.ended) {
     std::optional<Token> doubt;
     if (verdict.kind == Verdict::intended) doubt = token_for(column, verdict.position);
-    // A slot that is still blank may be one that damage has zeroed.
-    if (verdict.kind == Verdict::unreadable || mailbox.outbox.words(offer.stub) == VerdictWords{})
+    // Its holder has ruled the slot, so only damage leaves it blank.
+    if (verdict.kind == Verdict::unreadable || has_blank(mailbox.outbox.words(offer.stub)))
       doubt = offer.jobs.front()->offer_token;
     if (verdict.kind == Verdict::intended)
       place_jobs(offer.jobs, token_for(column, 0), verdict.position, route.dirty);

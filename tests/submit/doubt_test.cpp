@@ -1,11 +1,11 @@
 // What became of a row is still known after it has been dropped, whatever has happened since.
-#include <gtest/gtest-spi.h>
-
 #include "catalogue/offer_space.hpp"
 #include "column/spilled_cuts.hpp"
 #include "column/token.hpp"
 #include "offer/outbox.hpp"
+#include "offer/ruling.hpp"
 #include "sim/net/servers.hpp"
+#include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
 
 namespace fablock::test {
@@ -339,10 +339,23 @@ TEST_F(DeadSendersVerdicts, DamagedVerdictLooksLikeNone) {
   }
 }
 
-// A known issue. That is what the line held before the holder had seen the parcel.
-TEST_F(DeadSendersVerdicts, ThatAreZeroedLookLikeNone) {
-  const bool denied = denied_with({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(denied), "denied");
+TEST_F(DeadSendersVerdicts, ThatAreZeroedLookLikeNone) { EXPECT_FALSE(denied_with({})); }
+
+TEST_F(DeadSendersVerdicts, ThatAreZeroedStayInDoubtOnceTheSlotIsUsedAgain) {
+  detail::write_line(scene.world.memory(), verdicts, {});
+  const detail::Layout& layout = scene.world.layout();
+  const detail::MailboxMap map(layout, detail::offer_space(scene.world.memory(), layout, 0), {});
+  const detail::Seat sender = detail::offer_in(token)->trail->sender;
+  const detail::Seat holder = cast.holder.table.identity().seat;
+  Peer* successor = &scene.join();
+  if (successor->table.identity().seat != sender) successor = &scene.join();
+  ASSERT_EQ(successor->table.identity().seat, sender);
+  detail::KeptVerdicts(*detail::Access::peer(successor->table).tenure(detail::kNever)->member, map)
+      .inherit(holder);
+
+  detail::Line reused;
+  for (std::size_t word = 0; word < reused.size(); ++word) reused[word] = detail::no_verdict()[word % 2];
+  EXPECT_FALSE(denied_with(reused));
 }
 
 TEST(Parcels, OldVerdictPassesForNew) {

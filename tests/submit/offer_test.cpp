@@ -111,6 +111,16 @@ TEST_F(Offers, DamagedRecordStrandsOffer) {
   EXPECT_FALSE(flush(cast.sender.table));
 }
 
+TEST_F(Offers, AFirstParcelThatNobodyTookCostsNoSearch) {
+  bool searched = false;
+  cast.sender.process.at_mark("submit.settles", [&] { searched = true; });
+  const Submission submission = cast.offer("offered");
+  cast.holder.process.kill();
+  scene.revoke(cast.holder);
+  EXPECT_TRUE(submission.wait(5s).value());
+  EXPECT_FALSE(searched);
+}
+
 TEST(DamagedVerdicts, NeverMakeARowLandTwice) {
   for (const std::uint64_t damaged_words : {0b01, 0b10, 0b11}) {
     Scene scene(1, table_with_offers());
