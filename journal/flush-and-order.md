@@ -9,12 +9,34 @@ A peer had one record of its lost rows, and the first flush to end took it.
 | A counter in each flush that is under way | Mends flushes that overlap. One that has finished hides the loss just as well |
 | Tell each thread only of its own rows | Breaks the program that submits in workers and flushes in `main` |
 | A cursor for each caller, from the first loss ever | Every new thread or asyncio task would fail its first flush for ever |
-| **A cursor for each caller, from the first loss that no flush had reported when it first submitted or flushed** | Taken. Linux reports failed write-backs to each open file in this way |
+| A cursor for each caller, from the first loss that no flush had reported when it first submitted or flushed | Taken at first. Linux reports failed write-backs to each open file in this way. It had six holes: see below |
 
 A cursor points at the entry that the next loss will fill, and only entries with a cursor are kept. So each caller gets its own first error and count, and memory does not grow with losses.
 Waiting and reporting are two steps, and only the second moves the cursor, so a flush that is cancelled as it ends uses up nothing.
 
-A caller that has never submitted or flushed can still miss a loss that another flush has reported. Nothing ties it to the row.
+### The rule
+
+Testers then found six ways to a flush that succeeded past a lost row, all with a task that submits or flushes through a helper. One was patched, with a second cursor for
+a task's threads, and that patch had two holes itself. Each time the library had let a *third party's* hearing count for somebody. Now:
+
+**A flush passes over a loss only if its own caller has been told of it, or if the row's own sender had been before that caller came.**
+
+Nothing asks who works for whom, and the code that did is gone. A helper that is new hears of everything that its sender has not. A helper that sends a row and ends is never
+told, so the loss is news to everybody who comes later. In Python a flush on a pool's thread is a new caller each time, since its answer may go to anybody or to nobody.
+
+| Option | Verdict |
+|---|---|
+| A loss fails every flush until the table is closed | The only rule that needs no identity at all. But the release promises that a flush covers what was lost since the last one. A loop that truncates a full column, submits again and flushes would add its row for ever |
+| The same, with a call that dismisses the losses | One thread's dismissal hides the loss from another, as its flush did |
+| A mark that the program takes before it submits, and passes to `flush` | Safe and exact, but no program that exists passes one. A `Submission` is such a mark already |
+| A caller that has submitted starts at the first loss that no flush has reported | Spares a task for each request. But a helper that submits a last row and then flushes for its parent misses the parent's loss |
+| A receipt that has been read counts as the sender's hearing | Whoever read it may be an abandoned thread |
+
+No rule can do more for a thread of a pool in C or C++. It submits, fails a flush, and flushes again. If it did all that for itself, the second flush must succeed; if the first was for
+somebody else, it must fail; and the calls are the same. Python's pools are known by their frames on the stack, and one that is not on that list is in the same position.
+
+The price is false alarms. While a loss's sender has not heard, each new thread or task fails its first flush, and in Python so does every flush on a pool's thread. The error
+says that it has been reported before. A flush by the sender ends that, and so does opening the table anew.
 
 ## Places
 

@@ -1,6 +1,6 @@
 # threaded-submit-hides-lost-row
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes.
 
@@ -8,7 +8,8 @@ Found by a model that tried to break the fixes.
 
 **Cause.** The submit was made as the pool's thread. The task was new to the record of losses at its flush, and a new caller starts at the first loss of which nobody has heard.
 
-**Not fixed yet.** [A flush knows its task](to-thread-flush-confirms-lost-row.md), and a submit could too. But a task that has made no call on the loop has left nothing in its context. Starting new callers at the first loss that its own
-sender has not heard would cover that, and would then fail every new task's first flush for as long as one sender never flushes. Meanwhile use `aio.submit`, or look at the submission's receipt.
+**Fix.** [One rule](../flush-and-order.md#the-rule): a new caller starts at the first loss that its own sender has not heard. We had first turned that down for its false alarms, and tried to trace the thread back to its task, which leaves nothing in its context until it makes a call.
 
-**Test.** `test_threaded_submit_hides_lost_row`, an expected failure.
+**Test.** `test_threaded_submit_hides_lost_row`, and `Flushes.EveryNewThreadHearsOfALossUntilItsSenderHas`.
+
+**Cost.** False alarms for new tasks, which that page tells of.

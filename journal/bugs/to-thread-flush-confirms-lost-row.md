@@ -8,7 +8,7 @@ Found by a model that tried to break the fixes.
 
 **Cause.** Both flushes ran on one thread of the pool, and shared its cursor.
 
-**Fix.** Such a flush also hears for the task whose context it has. That takes a second cursor in the task, which starts at the task's own.
+**Fix.** At first such a flush also heard for the task whose context it had, with a second cursor in the task. That had holes of its own, and [one rule](../flush-and-order.md#the-rule) has replaced it. The options then were:
 
 | Option | Verdict |
 |---|---|
@@ -17,5 +17,3 @@ Found by a model that tried to break the fixes.
 | It starts there, and moves nothing | The same loss would fail every later flush |
 
 **Test.** `test_to_thread_flush_confirms_lost_row`.
-
-**What is left.** A task that has made no call of its own cannot be told from its parent, so a submit and a flush that it sends to different threads are those threads'.

@@ -33,7 +33,6 @@ class Variable {
 struct Own {
   py::weakref context;
   Caller::Pointer caller;
-  Caller::Pointer principal;  // If the context runs outside the loop.
 };
 
 const Variable<Own>& own() {
@@ -69,7 +68,7 @@ Caller::Pointer present_task() {
   if (outer.empty() && !loop_is_running()) return nullptr;
   outer.push_back(Caller::current(detail::system_platform()));
   auto made = std::make_shared<Caller>(std::move(outer));
-  own().set({py::weakref(context), made, known != nullptr && !loop_is_running() ? known->caller : nullptr});
+  own().set({py::weakref(context), made});
   return made;
 }
 
@@ -78,13 +77,6 @@ Caller::Pointer present_task() {
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
   return {task ? task : Caller::current(detail::system_platform())};
-}
-
-SharedCaller SharedCaller::principal() {
-  const py::handle context = PyThreadState_Get()->context;
-  const Own* const known = context && !loop_is_running() ? own().get() : nullptr;
-  if (known == nullptr) return {};
-  return {known->context().is(context) ? known->principal : known->caller};
 }
 
 Acting::Acting() {
@@ -116,7 +108,9 @@ Stops::Stops() {
 }
 
 void bind_callers(py::module_& module) {
-  py::class_<SharedCaller>(module, "Caller").def(py::init(&SharedCaller::present));
+  py::class_<SharedCaller>(module, "Caller")
+      .def(py::init(&SharedCaller::present))
+      .def_static("stranger", &SharedCaller::stranger);
   py::class_<Block>(module, "Block").def(py::init()).def("enter", &Block::enter);
   module.attr("stops") = Stops::variable();
   py::class_<std::stop_source>(module, "StopSource")

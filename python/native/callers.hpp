@@ -1,7 +1,6 @@
 // Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own guards and its
 // own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
-// that it was started in. Context variables carry that into asyncio.to_thread(), whose flush hears for its
-// task.
+// that it was started in. Context variables carry that into asyncio.to_thread().
 //
 // Everything here needs the interpreter's lock to be made, but runs no Python code.
 #pragma once
@@ -20,8 +19,8 @@ namespace py = pybind11;
 // A caller that Python can name later.
 struct SharedCaller {
   static SharedCaller present();
-  // The task that has sent the present call to another thread, if that is known. Otherwise it is null.
-  static SharedCaller principal();
+  // One that has made no call yet.
+  static SharedCaller stranger() { return {std::make_shared<detail::Caller>()}; }
 
   detail::Caller::Pointer pointer;
 };
@@ -46,8 +45,7 @@ class Block {
   const SharedCaller& keeper() const { return *keeper_; }
 
  private:
-  std::shared_ptr<const SharedCaller> keeper_ =
-      std::make_shared<SharedCaller>(SharedCaller{std::make_shared<detail::Caller>()});
+  std::shared_ptr<const SharedCaller> keeper_ = std::make_shared<SharedCaller>(SharedCaller::stranger());
 };
 
 // The Stops of the `with` blocks that the caller is in.

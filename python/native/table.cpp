@@ -103,14 +103,15 @@ std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
 
 void report_losses(const Table& table, const SharedCaller& caller) {
   const Acting acting(caller);
-  detail::report_losses(table, SharedCaller::principal().pointer.get()).value();
+  detail::report_losses(table).value();
 }
 
-void flush(const Table& table, Timeout timeout) {
+void flush(const Table& table, const SharedCaller& caller, Timeout timeout) {
   wait_in_line(timeout, [&](Deadline deadline) {
+    const Acting acting(caller);
     return detail::wait_for_submissions(table, deadline);
   }).value();
-  report_losses(table, SharedCaller::present());  // Not in the wait, whose result Ctrl-C would drop.
+  report_losses(table, caller);  // Not in the wait, whose result Ctrl-C would drop.
 }
 
 void flush_to_close(const Table& table) {

@@ -123,7 +123,7 @@ void Backlog::account_for(const std::shared_ptr<Job>& job) {
       --flush->remaining;
   }
   if (job->receipt.error && !job->withdrawn)
-    losses_.add(*job->receipt.error, /*unseen=*/!job->receipts && job.use_count() == 1);
+    losses_.add(*job->receipt.error, job->caller, /*unseen=*/!job->receipts && job.use_count() == 1);
 }
 
 // It lets go of the queues, so that a Submission which is kept keeps no descriptor open.

@@ -59,14 +59,10 @@ Result<> wait_for_submissions(const Table& table, Deadline deadline) {
   });
 }
 
-Result<> report_losses(const Table& table, Caller* principal) {
+Result<> report_losses(const Table& table) {
   return with_submitter(table, [&](Submitter& submitter) {
     Caller& caller = *Caller::current(submitter.platform());
-    const Lock lock(submitter.backlog);
-    LossLog& log = submitter.backlog.losses(lock);
-    const Losses own = log.take(caller);
-    const Losses principals = principal != nullptr ? log.take_for(*principal) : Losses{};
-    require_none(principals.count > own.count ? principals : own);
+    require_none(submitter.backlog.losses(Lock(submitter.backlog)).take(caller));
   });
 }
 

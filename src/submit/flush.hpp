@@ -2,7 +2,6 @@
 #pragma once
 
 #include "fablock/submit.hpp"
-#include "platform/caller.hpp"
 
 namespace fablock::detail {
 
@@ -11,8 +10,7 @@ namespace fablock::detail {
 Result<> wait_for_submissions(const Table& table, Deadline deadline);
 // Fails if there are submissions that were not committed, and of which this caller has not heard. It never
 // waits.
-// A thread that works for another caller, as one of asyncio.to_thread() does, gives that as `principal`.
-Result<> report_losses(const Table& table, Caller* principal = nullptr);
+Result<> report_losses(const Table& table);
 
 // A flush before a close. It fails for the losses of which no caller has heard. Its wait counts towards the
 // close's kCloseTimeout, unless another submission comes in between.

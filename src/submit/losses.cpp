@@ -3,13 +3,23 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Senders that have ended are never told. Past this many, a loss is put down to one that never comes.
+constexpr std::size_t kMostUntoldSenders = 4096;
+constexpr std::uint64_t kNobody = 0;
+
+}  // namespace
 
 std::string Losses::describe() const {
   return text(count, count == 1 ? " submission was" : " submissions were",
-              " not known to be committed: ", first->what());
+              " not known to be committed: ", first->what(),
+              repeated ? " (another flush has said so too, but each thread or task is told for itself)" : "");
 }
 
-void LossLog::add(const Error& error, bool unseen) {
+void LossLog::add(const Error& error, std::uint64_t sender, bool unseen) {
+  if (untold_senders_.size() >= kMostUntoldSenders && !untold_senders_.contains(sender)) sender = kNobody;
+  if (untold_senders_.try_emplace(sender, next_->number).second) untold_.emplace(next_->number, next_);
   next_->error = error;
   next_ = std::make_shared<Entry>(Entry{next_->number + 1});
   if (unseen && unseen_.count++ == 0) unseen_.first = error;
@@ -19,7 +29,7 @@ LossLog::Cursor& LossLog::cursor_in(Cursors& cursors) const {
   auto& all = cursors.by_first_entry;
   if (const auto found = all.find(first_); found != all.end()) return found->second;
   std::erase_if(all, [](const auto& known) { return known.first.expired(); });
-  return all[first_] = unheard_;
+  return all[first_] = untold_.empty() ? next_ : untold_.begin()->second;
 }
 
 void LossLog::meet(Caller& caller) const {
@@ -31,21 +41,13 @@ void LossLog::meet(Caller& caller) const {
 Losses LossLog::take(Caller& caller) {
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
-  return take_from(std::exchange(cursor_in(cursors), next_));
-}
-
-Losses LossLog::take_for(Caller& principal) {
-  auto& own = principal.get<Cursors>();
-  auto& deputies = principal.get<DeputiesCursors>();
-  const std::scoped_lock lock(own.mutex, deputies.mutex);
-  const Cursor heard = cursor_in(own);
-  const bool known = deputies.by_first_entry.contains(first_);
-  const Cursor told = std::exchange(cursor_in(deputies), next_);
-  return take_from(known && told->number > heard->number ? told : heard);
+  const Cursor heard = std::exchange(cursor_in(cursors), next_);
+  if (const auto own = untold_senders_.extract(caller.serial)) untold_.erase(own.mapped());
+  return take_from(heard);
 }
 
 Losses LossLog::take_from(const Cursor& cursor) {
-  Losses losses{next_->number - cursor->number, cursor->error};
+  Losses losses{next_->number - cursor->number, cursor->error, unheard_ == next_};
   unheard_ = next_;
   unseen_ = {};
   return losses;

@@ -1,5 +1,6 @@
-// A peer's submissions that were not committed, and how far each caller has heard of them. Each loss has a
-// number and each caller a cursor, so one caller's flush hides nothing from another.
+// A peer's submissions that were not committed, and who has heard of them. A flush passes over a loss only if
+// its own caller has been told of it, or if the row's sender had been before that caller came. So telling a
+// third party never hides one.
 #pragma once
 
 #include <map>
@@ -15,6 +16,7 @@ namespace fablock::detail {
 struct Losses {
   std::uint64_t count = 0;
   std::optional<Error> first{};
+  bool repeated = false;  // Some flush has reported them all before.
 
   std::string describe() const;
 };
@@ -22,15 +24,13 @@ struct Losses {
 // The backlog's lock guards it.
 class LossLog {
  public:
-  // It is `unseen` if nobody can look at its receipt.
-  void add(const Error& error, bool unseen);
-  // A caller that is new to the log starts at the first loss of which nobody has heard.
+  // `sender` is the serial of a Caller. It is `unseen` if nobody can look at its receipt.
+  void add(const Error& error, std::uint64_t sender, bool unseen);
+  // A caller that is new to the log starts at the first loss of which the sender has not heard.
   void meet(Caller& caller) const;
 
   // These hand over the losses of which that caller, or every caller, has yet to hear.
   Losses take(Caller& caller);
-  // For a thread that a binding runs for `principal`. It leaves the principal its own news.
-  Losses take_for(Caller& principal);
   Losses take_unheard() { return take_from(unheard_); }
   // Those of the latter that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
@@ -49,9 +49,6 @@ class LossLog {
     std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
   };
 
-  // Those that the threads which work for one caller share.
-  struct DeputiesCursors : Cursors {};
-
   Cursor& cursor_in(Cursors& cursors) const;
   Losses take_from(const Cursor& cursor);
 
@@ -59,6 +56,9 @@ class LossLog {
   const Cursor first_ = next_;
   Cursor unheard_ = next_;
   Losses unseen_;
+  // The first loss of each sender that has yet to hear of it: by number, and those numbers by sender.
+  std::map<std::uint64_t, Cursor> untold_;
+  std::map<std::uint64_t, std::uint64_t> untold_senders_;
 };
 
 }  // namespace fablock::detail

@@ -186,7 +186,7 @@ def test_to_thread_flush_confirms_lost_row(table):
     async def store():
         await outcome(aio.append(column, bytes(3000)))
         await flushed.wait()
-        return [await flush(), await flush()]
+        return [await flush(), await flush(), await outcome(aio.flush(table)), await flush()]
 
     async def main():
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
@@ -196,12 +196,11 @@ def test_to_thread_flush_confirms_lost_row(table):
         flushed.set()
         return await storing
 
-    first, second = run(main())
+    first, *later = run(main())
     promised(first is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
-    assert second is None
+    assert later == [fablock.errors.ColumnFull, fablock.errors.ColumnFull, None]
 
 
-@known_bug
 def test_threaded_submit_hides_lost_row(table):
     """A task hears of each lost row at its own flush, whichever thread it had submit the row."""
     column = table.column("small", 4096)
@@ -218,7 +217,6 @@ def test_threaded_submit_hides_lost_row(table):
     promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
 
 
-@known_bug
 def test_timed_out_threaded_flush_eats_loss(table, other):
     """A flush whose answer its task never got has told it nothing."""
     column = table.column("small", 4096)
@@ -239,6 +237,76 @@ def test_timed_out_threaded_flush_eats_loss(table, other):
 
     flushed = threading.Event()
     promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+@pytest.mark.parametrize("helper_submits", [False, True])
+def test_helpers_flush_misses_reported_loss(table, helper_submits):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    async def helper(submits):
+        if submits:
+            column.submit(b"fits")
+        return await outcome(aio.flush(table))
+
+    async def main():
+        column.submit(bytes(3000))
+        assert await asyncio.ensure_future(helper(False)) is fablock.errors.ColumnFull
+        return await asyncio.ensure_future(helper(helper_submits))
+
+    promised(run(main()) is fablock.errors.ColumnFull, "the helper's flush succeeded")
+
+
+def test_wait_for_helper_hides_lost_row(table):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    async def store():
+        await aio.submit(column, bytes(3000))
+
+    async def flush():
+        return await outcome(aio.flush(table))
+
+    async def main():
+        await asyncio.ensure_future(store())
+        assert await asyncio.ensure_future(flush()) is fablock.errors.ColumnFull
+        return await flush()
+
+    promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+def test_child_flush_eats_parents_loss(table):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    async def flush():
+        return await outcome(asyncio.to_thread(table.flush))
+
+    async def main():
+        column.submit(bytes(3000))
+        assert await asyncio.ensure_future(flush()) is fablock.errors.ColumnFull
+        return await flush()
+
+    promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
+
+
+def test_a_pools_thread_hides_no_loss_from_its_next_user(table):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(column.submit, bytes(3000)).result()
+        errors = [type(pool.submit(table.flush).exception()) for _ in range(2)]
+    promised(errors == [fablock.errors.ColumnFull] * 2, errors)
+
+
+def test_a_loss_that_its_task_has_heard_of_fails_no_later_task(table):
+    column = table.column("small", 4096)
+
+    async def store(size):
+        await aio.submit(column, bytes(size))
+        return await outcome(aio.flush(table))
+
+    assert [run(store(size)) for size in (3000, 3000, 1)] == [None, fablock.errors.ColumnFull, None]
 
 
 @known_bug

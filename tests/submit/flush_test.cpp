@@ -51,6 +51,16 @@ TEST_F(Flushes, ANewThreadIsSparedWhatHasBeenReported) {
   EXPECT_TRUE(flush_in_a_new_thread());
 }
 
+TEST_F(Flushes, EveryNewThreadHearsOfALossUntilItsSenderHas) {
+  column.submit(bytes(half)).value();
+  EXPECT_TRUE(flush_in_a_new_thread().is(Errc::column_full));
+  const Result<> second = flush_in_a_new_thread();
+  ASSERT_TRUE(second.is(Errc::column_full));
+  EXPECT_THAT(second.error().what(), HasSubstr("another flush has said so"));
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_TRUE(flush_in_a_new_thread());
+}
+
 TEST_F(Flushes, EachThreadIsToldItsOwnFirstErrorAndCount) {
   const Column gone = ann.column("gone");
   bob.table.remove("gone").value();
