@@ -91,24 +91,39 @@ bool erase_some(Holding& holding, const StoredShape& stored) {
   return erase_up_to(holding, store, heads, heads.erased + bytes / kLineBytes).erased != heads.first_block;
 }
 
+// A write that was refused or cut short leaves blocks there, and they may be copies of rows in the log.
+Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& manifest) {
+  Heads heads = store.read_heads();
+  if (heads.written <= manifest.tail) return heads;
+  store.erase(holding.tenure().member->pool, manifest.tail, heads.written);
+  heads.written = manifest.tail;
+  store.write_heads(heads);
+  return heads;
+}
+
 // Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
 // again.
 template <class Body>
 Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body&& body) {
   const auto write = [&](Heads heads) {
-    BlockWriter writer(store, heads, log.manifest, Owner(holding).tail());
-    body(writer);
-    heads.written = writer.manifest().tail;
-    store.write_heads(heads);
-    return writer.manifest();
+    Result<Manifest> written = attempt([&] {
+      BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), [&](Position end) {
+        heads.written = end;
+        store.write_heads(heads);
+      });
+      body(writer);
+      return writer.manifest();
+    });
+    store.log.fabric.fence();
+    if (!written) erase_past_tail(holding, store, log.manifest);
+    return written;
   };
-  const Heads heads = store.read_heads();
-  const Result<Manifest> written = attempt([&] { return write(heads); });
-  if (!written) store.log.fabric.fence();
+  const Heads heads = erase_past_tail(holding, store, log.manifest);
+  const Result<Manifest> written = write(heads);
   if (!written.is(Errc::column_full)) return *written;
   const Heads passed = pass_dropped_blocks(store, heads, log.manifest);
   const Heads reclaimed = erase_up_to(holding, store, passed, passed.first_block);
-  return reclaimed.erased == heads.erased ? *written : write(reclaimed);
+  return reclaimed.erased == heads.erased ? *written : *write(reclaimed);
 }
 
 }  // namespace
@@ -155,7 +170,9 @@ void BlockWriter::add(const Bulk& bulk) {
 }
 
 void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued) {
-  require_room(lines_for(columns));
+  const std::uint64_t lines = lines_for(columns);
+  require_room(lines);
+  announce_(manifest_.tail + lines);
   extend(manifest_, post_block(store_,
                                {.position = manifest_.tail,
                                 .first_row = first_row,
@@ -270,6 +287,9 @@ void Packer::drop_before(Holding& holding, RowNumber row) {
       holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
       holding.work_until_wanted();
     };
+    // On a full disk, the rest of them was never written.
+    const Result<Heads> erased = attempt([&] { return erase_past_tail(holding, store, log.manifest); });
+    if (!erased.is(Errc::no_space)) erased.value();
     move_log_head(owner, *log.manifest_at);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
       erase_blocks();  // On a full disk, the packing needs their pages.

@@ -11,8 +11,12 @@ namespace fablock::detail {
 // `commit`. Whatever does not fit fails with Errc::column_full.
 class BlockWriter {
  public:
-  BlockWriter(const Store& store, const Heads& heads, const Manifest& manifest, Position commit)
-      : store_(store), heads_(heads), manifest_(manifest), commit_(commit) {}
+  // Hears where each block will end, before it is written.
+  using Announce = std::function<void(Position)>;
+
+  BlockWriter(const Store& store, const Heads& heads, const Manifest& manifest, Position commit,
+              Announce announce)
+      : store_(store), heads_(heads), manifest_(manifest), commit_(commit), announce_(std::move(announce)) {}
 
   // The log's loose rows, but for frames that have been dropped. Later rows are numbered from the log's end.
   void add(const Log& log);
@@ -27,6 +31,7 @@ class BlockWriter {
   Heads heads_;
   Manifest manifest_;
   Position commit_;
+  Announce announce_;
 };
 
 // One peer's way of writing a dataset. Only the thread that holds the lock uses it.

@@ -21,7 +21,7 @@ struct Heads {
   RowNumber first_row = 0;
   Position first_block = 0;
   Position erased = 0;   // The space before it is free.
-  Position written = 0;  // No committed block ends later. It tells the space in use without reading the log.
+  Position written = 0;  // No block ends later, committed or not. It tells the space in use.
 
   bool same_rows(const Heads& other) const {
     return first_row == other.first_row && first_block == other.first_block;

@@ -13,6 +13,14 @@ bool is_among(std::span<const Block> sorted, const Block& block) {
   return std::ranges::binary_search(sorted, block.position, {}, &Block::position);
 }
 
+// Whether it is from a packing that was never committed, of rows that this whole log still has.
+bool is_copied_from(const Log& log, const Block& block) {
+  return block.position >= log.manifest.tail && block.commit > log.manifest_at &&
+         std::ranges::any_of(log.loose, [&](const LooseFrame& frame) {
+           return log.frames.rows[frame.index].position < block.commit && block.end_row() <= frame.end_row();
+         });
+}
+
 // The heads fail their check from its first write until its last, so a second run comes back to it.
 class Mender {
  public:
@@ -80,7 +88,10 @@ class Mender {
       others->insert(others->end(), unsealed.begin(), unsealed.end());
       std::erase_if(*others, is_kept);
     }
-    std::erase_if(intact, [&](const Block& block) { return block.end_row() <= first_row(); });
+    const bool log_is_whole = log_.manifest_at && damage_.empty();
+    std::erase_if(intact, [&](const Block& block) {
+      return block.end_row() <= first_row() || (log_is_whole && is_copied_from(log_, block));
+    });
     take_blocks(store_, intact, losses_);
     return sealed;
   }
@@ -198,7 +209,7 @@ class Mender {
 
   // Gives the blocks' new tail, unless there is no room.
   std::optional<Position> pack_loose_rows(const Heads& heads, const Manifest& manifest) {
-    BlockWriter writer(store_, heads, manifest, bounds_.tail);
+    BlockWriter writer(store_, heads, manifest, bounds_.tail, [](Position) {});  // run() writes the heads.
     const Result<> packed = attempt([&] { writer.add(log_); });
     if (packed.is(Errc::column_full)) return {};
     packed.value();
@@ -275,9 +286,11 @@ class Mender {
 };
 
 // A later restore must not take them for blocks whose manifest was lost.
-void take_out_blocks_past_tail(Pool& pool, const Store& store, Position tail, Losses& losses) {
+void take_out_blocks_past_tail(Pool& pool, const Store& store, const Log& log, Losses& losses) {
+  const Position tail = log.manifest.tail;
   std::vector<Block> blocks = find_blocks(pool, store).sealed;
-  std::erase_if(blocks, [&](const Block& block) { return block.position < tail; });
+  std::erase_if(blocks,
+                [&](const Block& block) { return block.position < tail || is_copied_from(log, block); });
   take_blocks(store, blocks, losses);
   losses.keep();
   store.erase(pool, tail, store.read_heads().first_block + store.capacity());
@@ -297,7 +310,7 @@ void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& los
   const Store store(log, *stored);
   if (!store.has_both_copies_of_shape()) store.write_shape();
   if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses, move).run();
-  take_out_blocks_past_tail(pool, store, read_log(log, bounds).manifest.tail, losses);
+  take_out_blocks_past_tail(pool, store, read_log(log, bounds), losses);
 }
 
 }  // namespace fablock::detail

@@ -41,6 +41,49 @@ void expect_sound(Scene& scene) {
   EXPECT_NO_THROW(detail::verify_dataset({scene.world.memory(), scene.world.layout(), entry}));
 }
 
+bool blocks_are_blank(Scene& scene) {
+  const detail::DomainEntry entry = scene.entry("events");
+  const detail::Ring log{scene.world.memory(), scene.world.layout(), entry};
+  const auto stored = detail::StoredShape::read(log);
+  const detail::Store store(log, *stored);
+  std::vector<std::byte> bytes(store.capacity() * detail::kLineBytes);
+  store.request(0, bytes.size());
+  log.fabric.fence();
+  store.load(0, bytes);
+  return std::ranges::all_of(bytes, [](std::byte each) { return each == std::byte{0}; });
+}
+
+TEST(DatasetCrash, RefusedAppendKeepsDroppedRows) {
+  constexpr std::size_t kOverHalf = 3000;
+  Scene scene(0);
+  const Dataset dataset = samples(scene.join().table, 8 * kMinDatasetBytes);
+  for (int lap = 0; lap < 2; ++lap) {  // The ring starts with garbage.
+    append_samples(dataset, 0, kOverHalf).value();
+    dataset.drop_before(dataset.bounds()->end).value();
+  }
+  append_samples(dataset, 0, kOverHalf).value();
+  append_singly(dataset, 0, 5);
+  ASSERT_TRUE(append_samples(dataset, 0, kOverHalf).is(Errc::column_full));
+  dataset.drop_before(dataset.bounds()->end).value();
+  scene.world.run_for(100ms);
+  EXPECT_TRUE(blocks_are_blank(scene));
+}
+
+TEST(DatasetCrash, ADropErasesWhatAWriterKilledAtAnyStepHadPacked) {
+  at_each_step([](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer& victim = scene.join();
+    const Dataset next = samples(scene.join().table, kMinDatasetBytes);
+    const Dataset dataset = samples(victim.table, 0);
+    furnish(next);
+    const bool struck =
+        scene.crash(victim, step, fate, [&] { std::ignore = append_samples(dataset, kEnd, kSeveralBlocks); });
+    next.drop_before(next.bounds()->end).value();
+    scene.world.run_for(100ms);
+    EXPECT_TRUE(blocks_are_blank(scene));
+    return struck;
+  });
+}
+
 TEST(DatasetCrash, AnAppendWhoseWriterIsKilledAtAnyStepIsWholeOrAbsent) {
   for (const std::size_t count : {std::size_t{1}, kSeveralBlocks}) {
     at_each_step([&](Scene& scene, std::uint64_t step, sim::Fate fate) {

@@ -5,6 +5,8 @@
 namespace fablock::test {
 namespace {
 
+using testing::Contains;
+using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -140,7 +142,18 @@ TEST(DatasetRestore, SavesBlocksThatAnOlderRecordDoesNotCover) {
   EXPECT_TRUE(names(rig.restore(), "events"));
   EXPECT_EQ(ids_in(events(rig)), ids_from(0, 100));
   const sim::SampleId last = 149;
-  EXPECT_THAT(rig.saved, testing::Contains(HasSubstr(std::string(reinterpret_cast<const char*>(&last), 8))));
+  EXPECT_THAT(rig.saved, Contains(HasSubstr(std::string(reinterpret_cast<const char*>(&last), 8))));
+}
+
+TEST(DatasetRestore, RestoreCallsKeptRowsLost) {
+  Rig rig;
+  append_samples(events(rig), 0, 100).value();
+  append_singly(events(rig), 100, 103);
+  const Rig::Copy table = rig.copy(0, rig.layout.table_bytes());
+  append_samples(events(rig), 103, 50).value();  // It packs the three loose rows first.
+  rig.put_back(table);
+  EXPECT_THAT(rig.restore().losses, Contains(Field(&detail::Loss::what, HasSubstr("took out 50 rows"))));
+  EXPECT_EQ(ids_in(events(rig)), ids_from(0, 103));
 }
 
 TEST(DatasetRestore, PagesOfDifferentAgesLeaveOnlyWholeAppendsUnderTheirOwnNumbersOrNewOnes) {
