@@ -164,3 +164,19 @@ At e4f4fa1, `swarm/raw/110944/16/1000` breaks promise 5: a waiter is passed 17 t
 7 ms before, and one holder passed over its seat twice. In that trial, peers change between the paths for memory and for a network, which
 no real region allows. The search waits out the longer notice of such a mix at a peer's first join, but not at a later one. That is the
 cause: see [search-passes-waiter-17-times](bugs/search-passes-waiter-17-times.md).
+
+## A stricter judge of revocations
+
+The search used to excuse any revocation of a process that had ever been held up, for however short a time, or had ever closed a table. One stall of a microsecond therefore excused all of
+that process's later lives, and the promise that a pause shorter than the lease costs nothing was not judged. `sim/check/excuses.hpp` now asks for a cause in the life that ended: a hold-up as long as the lease, a cut link
+to memory, or a close. A revocation as `exited` of a process that runs is never excused.
+
+The rule took three tries, and each failure was the judge's.
+
+| Rule | What it flagged |
+|---|---|
+| The cause must come after the process's last revocation | 3 of 600 seeds. A process can have two tables, and an accuser that is paused completes an old life's revocation after a newer one's |
+| After the life's first write to its door | 9 of about 1,600. A peer that closes gives up on a revocation that does not complete, and is later revoked as silent. And two resets of a connection 260 us apart cost a lease of 2 ms, since a link looks for its server only every 10 ms |
+| The same, with a close as a cause, and a reset as a hold-up of 10 ms | None in 2,100 seeds of three mixes |
+
+So it found no fault in the library. `orders` holds every peer up without limit, and so still does not judge this.

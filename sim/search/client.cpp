@@ -20,7 +20,8 @@ constexpr milliseconds kPatienceWithServers{250};  // A wait for one may run so 
 
 }  // namespace
 
-Client::Client(Stage& stage, Process& process) : stage_(stage), world_(stage.world), process_(process) {}
+Client::Client(Stage& stage, Process& process)
+    : stage_(stage), world_(stage.world), process_(process), excuses_(stage.setting.format.dead_after) {}
 
 void Client::explain(const Error& error, std::initializer_list<Errc> excuses) {
   if (error.code() == Errc::revoked || std::ranges::find(excuses, error.code()) != excuses.end()) return;
@@ -78,6 +79,11 @@ Deadline Client::pick_deadline() {
                                                           : Deadline::never();
 }
 
+void Client::held_up_until(Time time) {
+  held_up_until_ = std::max(held_up_until_, time);
+  excuses_.held_up(world_.now(), time);
+}
+
 void Client::join() {
   std::vector<std::string> names;
   for (std::uint32_t i = 0; i < stage_.setting.plain_domains; ++i) names.push_back(Stage::plain_name(i));
@@ -89,6 +95,7 @@ void Client::join() {
 // The members are empty before any destructor waits, since other threads go on meanwhile.
 void Client::leave() {
   ever_left_ = true;
+  excuses_.cut_off(world_.now());
   const auto session = std::exchange(session_, nullptr);
   const auto kept = std::exchange(kept_, {});
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fablock/submit.hpp"
+#include "sim/check/excuses.hpp"
 #include "sim/search/dataset_book.hpp"
 #include "sim/search/registers.hpp"
 #include "sim/search/reigns.hpp"
@@ -18,9 +19,8 @@ class Client {
   Process& process() const { return process_; }
   bool joined() const { return session_ != nullptr; }
   // Says that its threads are kept from running until then, so that they may miss their deadlines.
-  void held_up_until(Time time) { held_up_until_ = std::max(held_up_until_, time); }
-  bool ever_held_up() const { return held_up_until_ != Time{}; }
-  bool ever_left() const { return ever_left_; }
+  void held_up_until(Time time);
+  Excuses& excuses() { return excuses_; }
   // Drops every handle.
   void leave();
 
@@ -159,6 +159,7 @@ class Client {
   World& world_;
   Process& process_;
   Time held_up_until_{};
+  Excuses excuses_;
   bool joining_ = false;
   bool ever_left_ = false;
   std::shared_ptr<Session> session_;

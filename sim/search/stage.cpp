@@ -14,6 +14,7 @@ namespace {
 using std::chrono::microseconds;
 
 constexpr Duration kLongestElection = std::chrono::milliseconds(500);
+constexpr Duration kLongestReconnection = std::chrono::milliseconds(10);
 // Far more than any wait once faults have stopped: detection, the 250 ms for reclaiming, and a rejoin.
 constexpr Duration kProgressLimit = std::chrono::seconds(1);
 
@@ -44,6 +45,8 @@ Stage::Stage(const Setting& setting, Tally& tally)
   world.on_mark([&tally](Process&, std::string_view branch, std::uint64_t) { tally.count_mark(branch); });
   world.on_revoked([this](Seat seat, const detail::Revocation& ended) { check_revocation(seat, ended); });
   world.on_landing([this](const Landing& landing) {
+    if (landing.seat != detail::kNoSeat && landing.line == detail::Layout::seat(landing.seat).door())
+      first_written_.try_emplace({landing.seat, landing.life}, world.now());
     const Address offset = landing.line - detail::Layout::seat(0).swept();
     const Address stride = detail::Layout::seat(1).swept() - detail::Layout::seat(0).swept();
     if (offset % stride == 0 && offset / stride < world.layout().seats()) note_sweeps();
@@ -72,15 +75,17 @@ void Stage::note_sweeps() {
   }
 }
 
-// A needless revocation breaks no promise, so nothing else would notice that heartbeats had stopped working.
 void Stage::check_revocation(Seat seat, const detail::Revocation& revocation) {
   const Process* victim = checker.process_of(seat, revocation.life);
   const bool asked_for =
       revocation.cause == detail::Cause::left || revocation.cause == detail::Cause::by_operator;
-  if (victim == nullptr || !victim->alive() || asked_for) return;
-  const Client& client = clients_.at(victim->number());
-  if (client.ever_held_up() || client.ever_left()) return;
-  checker.fail(fmt::format("p{} was revoked, though no fault had struck it", victim->number()));
+  if (victim == nullptr || !victim->alive()) return;
+  const Time began = first_written_.at({seat, revocation.life});
+  const bool excused = revocation.cause != detail::Cause::exited &&
+                       clients_.at(victim->number()).excuses().cover_life_begun_at(began);
+  if (!asked_for && !excused)
+    checker.fail(
+        fmt::format("p{} was revoked, though no fault had silenced it for its lease", victim->number()));
 }
 
 Stage::~Stage() {
@@ -142,6 +147,7 @@ void Stage::inject(Process& process, Fault fault) {
     hold_up(process, length);
     process.pause_for(length);
   };
+  Excuses& excuses = clients_.at(process.number()).excuses();
   switch (fault) {
     case Fault::kill_losing:
       return process.kill(Fate::lost);
@@ -156,6 +162,9 @@ void Stage::inject(Process& process, Fault fault) {
     case Fault::revoke:
       return process.revoke();
     case Fault::cut_link:
+      // A connection to a server is made again, and a link to memory is not.
+      if (setting.world.servers) excuses.held_up(world.now(), world.now() + kLongestReconnection);
+      if (!setting.world.servers) excuses.cut_off(world.now());
       return process.cut_link();
     case Fault::stall:
       return pause_for(up_to(dead_after / 2));

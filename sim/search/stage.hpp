@@ -90,6 +90,7 @@ class Stage {
   std::deque<Client> clients_;  // By process number.
   std::vector<Client*> peers_;
   std::map<std::string, DomainIndex> indexes_;
+  std::map<std::pair<Seat, Life>, Time> first_written_;  // To the life's door.
   std::vector<Thread*> threads_;
   Time faults_until_{}, servers_whole_at_{};
   bool calm_ = false;
