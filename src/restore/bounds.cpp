@@ -95,14 +95,22 @@ Position find_head(Pool& pool, const Ring& ring, const Testimony& said, const Fr
 
 }  // namespace
 
+// Only rows move a position off its origin, but for format 2's restores, which moved both to the grid.
+bool shows_rows(const Ring& ring, const Testimony& said) {
+  const std::optional<Position> origin = said.origin.mended;
+  if (!origin || origin == said.tail) return false;
+  const std::optional<Position> end = said.tail ? said.tail : said.head.intact;
+  return (said.origin.intact && end > origin && *end % kGapGrid != 0) || has_first_row(ring, *origin, said);
+}
+
 // An intact origin may be wrong too: format 2's restores moved it, and it lies on another stripe.
 Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said) {
   const std::optional<Position> origin = said.origin.mended;
   if (origin && (origin == said.tail || has_first_row(ring, *origin, said))) return *origin;
   const std::optional<Position> end = said.tail ? said.tail : said.head.intact;
-  if (said.plain && end) return *end;
   const bool may_have_rows = !said.tail || said.tail != said.head.intact;
   const auto by_rows = may_have_rows ? origin_by_rows(pool, ring, said) : std::nullopt;
+  if (said.plain && end && !by_rows) return *end;
   const Position highest = std::min(said.head.intact.value_or(kMaxPosition), end.value_or(kMaxPosition));
   const auto fits = [&](Position at) {
     return (std::max(at, *by_rows) - std::min(at, *by_rows)) % ring.capacity() == 0;

@@ -22,6 +22,10 @@ struct Testimony {
   Position floor = 0;    // The root's.
 };
 
+// Whether it has had rows, whatever `plain` says. Format 1 counted unwritten bytes back from the extent's
+// end, so a column of that age seems to have plain data once it has grown.
+bool shows_rows(const Ring& ring, const Testimony& said);
+
 // These write nothing. The first ignores the origin of the ring's entry, and the second needs it to be right.
 Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said);
 Bounds salvage_bounds(Pool& pool, const Ring& ring, const Testimony& said, Losses& losses);

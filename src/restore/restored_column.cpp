@@ -74,7 +74,11 @@ void RestoredColumn::salvage(const Root& root) {
   if (has_lines) salvage_blank_start(second);
   if (!has_lines && foreign) blank_start_ = 0;
 
-  const Testimony said = hear_lines(root, first, second);
+  Testimony said = hear_lines(root, first, second);
+  if (said.plain && shows_rows(ring_, said)) {
+    said.plain = false;
+    blank_start_ = 0;
+  }
   domain_.entry.origin = salvage_origin(pool_, ring_, said);
   const Bounds found = salvage_bounds(pool_, ring_, said, losses_);
   line_.head = found.head;

@@ -133,6 +133,43 @@ TEST(Salvage, RestoreBlanksGrownDomain) {
   }
 }
 
+// Its count of unwritten bytes reads as that of a column that format 1 made, and that has grown by a page.
+struct GrownColumnOfFormat1 : Rig {
+  GrownColumnOfFormat1() {
+    fill(*this, "x", numbered(0, 3), 2 * kPage);
+    const detail::Address address = delivery_line(layout, entry("x").index);
+    detail::Line line;
+    std::ranges::copy(copy(address, kLineBytes).second, std::as_writable_bytes(std::span(line)).begin());
+    put_blank_start(layout, entry("x"), kPage, line);
+    const Bytes stored = std::as_bytes(std::span(line));
+    put_back({address, {stored.begin(), stored.end()}});
+  }
+};
+
+TEST(Salvage, RestoreTurnsGrownColumnPlain) {
+  GrownColumnOfFormat1 rig;
+  drop(rig, "x", 3);
+  for (int restores = 0; restores < 2; ++restores) EXPECT_THAT(rig.restore().losses, IsEmpty());
+  fill(rig, "x", {"later"});
+  EXPECT_THAT(rig.rows("x"), ElementsAre("later"));
+}
+
+TEST(Salvage, RestoreDropsGrownColumnsRows) {
+  GrownColumnOfFormat1 rig;
+  rig.flip(rig.entry("x").extent.address, 24);
+  EXPECT_TRUE(names(rig.restore(), "x"));
+  EXPECT_EQ(texts_of(ColumnReader::open(rig.path(), "x").value(), {.skip_damage = true}), numbered(1, 3));
+}
+
+TEST(Salvage, KeepsTheRowsOfAGrownColumnOfFormat1WhoseRecordOrOriginIsLost) {
+  for (const bool record : {true, false}) {
+    GrownColumnOfFormat1 rig;
+    rig.zero(record ? lines_of(rig, "x").record() : state_line(rig.layout, rig.entry("x").index));
+    rig.restore();
+    EXPECT_EQ(rig.rows("x"), numbered(0, 3));
+  }
+}
+
 TEST(Salvage, RestoreLosesRowsAcrossGap) {
   for (const std::string_view part : {"head", "origin", "record", "lines"}) {
     SCOPED_TRACE(part);
