@@ -1,7 +1,7 @@
 """The drills for each promise. They share nothing, so they run at once."""
 
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit.drills import (
@@ -21,6 +21,8 @@ from audit.drills import (
 )
 from audit.drills.drill import Drill
 from audit.record import Recorder
+
+SIDE_BY_SIDE = 16
 
 DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "short-pause": [commands.short_pause_costs_nothing, stripes.cut_off_stripe_costs_no_life],
@@ -90,14 +92,25 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
 
 
 def run_drills(folder: Path) -> None:
+    """Each has a thread of its own, since the manual has other rules for `flush` on a pool's."""
     folder.mkdir()
-    recorder = Recorder(folder / "drills.jsonl", "drills", "here")
-    with ThreadPoolExecutor(16) as pool:
-        started = [
-            (drill, script, pool.submit(script, drill))
-            for promise, scripts in DRILLS.items()
-            for script in scripts
-            for drill in [Drill(promise, folder, recorder)]
-        ]
-    for drill, script, future in started:
-        drill.expect(f"{script.__name__} runs to its end", repr(future.exception()), "None")
+    recorder, turn = Recorder(folder / "drills.jsonl", "drills", "here"), threading.Semaphore(SIDE_BY_SIDE)
+
+    def run(script: Callable[[Drill], None], drill: Drill) -> None:
+        failure = None
+        try:
+            with turn:
+                script(drill)
+        except Exception as error:
+            failure = error
+        drill.expect(f"{script.__name__} runs to its end", repr(failure), "None")
+
+    threads = [
+        threading.Thread(target=run, args=(script, Drill(promise, folder, recorder)))
+        for promise, scripts in DRILLS.items()
+        for script in scripts
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
