@@ -7,6 +7,7 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/redo.hpp"
+#include "column/ring_copy.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -126,18 +127,35 @@ auto unless_deleted(const Ring& ring, Read&& read) {
   return std::move(result).value();
 }
 
-// The head comes first, so that it cannot have passed the tail. It may be older than the tail, unless a
-// transaction is in sight, which may move both.
-Bounds look_at_bounds(const Ring& ring) {
-  Position head = ring.read_head();
-  const Cargo cargo = ring.read_cargo();
-  Position tail = committed_tail(ring, tail_of(cargo));
-  if (phase_of(cargo) != Phase::redo && tail == tail_of(cargo)) return {head, tail};
-  for (Position later = committed_head(ring); later != head; later = committed_head(ring)) {
-    head = later;
-    tail = committed_tail(ring, tail_of(ring.read_cargo()));
+// Empty if a change to several things was under way, or may have been.
+std::optional<Bounds> bounds_by_a_copy(const Ring& ring) {
+  RingCopy copy(ring);
+  if (!copy.is_of_one_moment()) return {};
+  const Position head = copy.ring().read_head();
+  const Cargo cargo = copy.ring().read_cargo();
+  if (copy.has_read_afresh() || phase_of(cargo) == Phase::redo) return {};
+  if (committed_tail(ring, tail_of(cargo)) != tail_of(cargo)) return {};
+  return Bounds{head, tail_of(cargo)};
+}
+
+// Both as they were at one moment, since a transaction may move both.
+Bounds bounds_of_one_moment(const Ring& ring) {
+  for (;;) {
+    const Position head = committed_head(ring);
+    const Position tail = committed_tail(ring, tail_of(ring.read_cargo()));
+    if (committed_head(ring) == head) return {head, tail};
+    if (const std::optional<Bounds> bounds = bounds_by_a_copy(ring)) return *bounds;
   }
-  return {head, tail};
+}
+
+// The head comes first, so that it cannot have passed the tail. It may be older than the tail, unless a
+// transaction is in sight.
+Bounds look_at_bounds(const Ring& ring) {
+  const Position head = ring.read_head();
+  const Cargo cargo = ring.read_cargo();
+  const Position tail = committed_tail(ring, tail_of(cargo));
+  return phase_of(cargo) != Phase::redo && tail == tail_of(cargo) ? Bounds{head, tail}
+                                                                  : bounds_of_one_moment(ring);
 }
 
 }  // namespace
@@ -223,7 +241,7 @@ std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std
 Bounds bounds_unlocked(const Ring& ring) {
   return unless_deleted(ring, [&] {
     Bounds bounds = look_at_bounds(ring);
-    while (ring.read_head() > bounds.head) bounds = look_at_bounds(ring);
+    if (ring.read_head() > bounds.head) bounds = bounds_of_one_moment(ring);
     return without_leading_gap(ring, bounds);
   });
 }

@@ -1,5 +1,6 @@
 // Taking bounds and snapshots with no lock.
 #include "column/gaps.hpp"
+#include "column/ring_copy.hpp"
 #include "column/scan.hpp"
 #include "dataset/snapshot.hpp"
 #include "packed/seek.hpp"
@@ -16,29 +17,52 @@ constexpr Duration kShortestPause = 50us;
 constexpr Duration kLongestPause = 5ms;
 constexpr int kShareOfTheWait = 8;
 
-// Runs `body(heads, bounds)` on what was true at one moment, and again if a writer has spoiled what it read.
+// Of the first blocks, a second look over a network copies this much with the log.
+constexpr std::uint64_t kCopiedLines = 4096;
+
+// `heads` are recent ones, and say where the first blocks may be.
+RingCopy copy_of(const Store& store, const Heads& heads) {
+  const Address log = store.log.entry.extent.address;
+  const Address heads_line = store.preamble().begin;
+  std::vector<AddressRange> contents =
+      store.ranges(heads.first_block, heads.first_block + std::min(kCopiedLines, store.capacity()));
+  contents.push_back({log, log + store.log.entry.ring_bytes()});
+  return RingCopy(store.log, std::array{AddressRange{heads_line, heads_line + kLineBytes}}, contents);
+}
+
+// Runs `body(store, heads, bounds)` on what was true at one moment, and again if a writer has spoiled what it
+// read.
 template <class Body>
-auto at_one_moment(const Store& store, Platform& platform, Time deadline, Body&& body) {
+auto at_one_moment(const DatasetSource& source, const Store& store, Time deadline, Body&& body) {
   for (;;) {
     const Heads heads = store.read_heads();
     const Bounds bounds = bounds_unlocked(store.log);
-    if (store.read_heads().same_rows(heads)) {
-      auto result = attempt([&] { return body(heads, bounds); });
+    const Heads later = store.read_heads();
+    if (later.same_rows(heads)) {
+      auto result = attempt([&] { return body(store, heads, bounds); });
       // Checksums cover positions, so what passes them is right. Only a gap is recognised without one.
       if (result && !may_have_gaps(bounds.head, bounds.tail)) return *std::move(result);
       if (store.log.read_head() <= bounds.head && store.read_heads().same_rows(heads))
         return *std::move(result);
     }
-    platform.mark("dataset.look_again", store.log.entry.index);
-    if (platform.expired(deadline))
+    source.platform.mark("dataset.look_again", store.log.entry.index);
+    if (store.log.pool->costs().network) {
+      if (RingCopy copy = copy_of(store, later); copy.is_of_one_moment()) {
+        const Store copied(copy.ring(), *source.stored);
+        auto result = attempt([&] { return body(copied, copied.read_heads(), bounds_unlocked(copied.log)); });
+        // Blocks that it had no copy of may have been erased since.
+        if (!result.is(Errc::corrupt)) return *std::move(result);
+      }
+    }
+    if (source.platform.expired(deadline))
       fail(Errc::timeout, "writers kept overtaking a look at the dataset '", store.name(), "'");
   }
 }
 
 RowRange read_bounds(DatasetSource& source, const Store& store, Time deadline) {
-  const auto [first, cursor] =
-      at_one_moment(store, source.platform, deadline, [&](const Heads& heads, const Bounds& bounds) {
-        const Log log = read_log(store.log, bounds, source.last_bounds.get());
+  const auto [first, cursor] = at_one_moment(
+      source, store, deadline, [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
+        const Log log = read_log(seen.log, bounds, source.last_bounds.get());
         return std::pair(heads.first_row, static_cast<const LogCursor&>(log));
       });
   // Otherwise the frames may have been those of a later domain.
@@ -132,9 +156,10 @@ Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline de
     snapshot->source = source_;
     choose_columns(*snapshot, selection);
     source_->read(until, [&](const Store& store) {
-      return at_one_moment(store, source_->platform, until, [&](const Heads& heads, const Bounds& bounds) {
-        return choose_rows(*snapshot, store, heads, bounds, selection), true;
-      });
+      return at_one_moment(*source_, store, until,
+                           [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
+                             return choose_rows(*snapshot, seen, heads, bounds, selection), true;
+                           });
     });
     source_->last_snapshot.set(snapshot->log);
     return Snapshot(snapshot);

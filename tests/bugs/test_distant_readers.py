@@ -16,27 +16,47 @@ def near_and_far(scene, opening):
     return peers
 
 
-@known_bug(steady=False)
 def test_truncations_hang_distant_reader(scene):
-    """A read keeps to its timeout, however often the column is truncated."""
+    """A read gets its answer, however often the column is truncated."""
     writer, reader = near_and_far(scene, "table.column('events')")
-    writer.begin("while True: events.append(b'row'); fablock.truncate_all([events]); time.sleep(0.002)")
-    promised(reader.attempt("events.bounds(timeout=1)", STUCK) != "hung", "it outlasts its timeout")
+    writer.begin("""
+        while True:
+            events.append(b'row')
+            with events.domain.lock() as guard:
+                guard.truncate()
+            time.sleep(0.002)
+    """)
+    for _ in range(10):
+        promised(reader.attempt("events.bounds()") == "done", "it hangs")
 
 
-@known_bug(steady=False)
+def test_a_distant_reader_never_sees_half_of_a_transaction(scene):
+    """Each transaction replaces the column's one row, so it never has none or two."""
+    writer, reader = near_and_far(scene, "table.column('events')")
+    writer.run("events.append(b'row')")
+    writer.begin("""
+        while True:
+            with events.domain.lock() as guard:
+                fablock.Transaction().append(guard, b'row').truncate(guard, guard.rows().next).commit()
+            time.sleep(0.002)
+    """)
+    seen = [reader.run("events.bounds()") for _ in range(10)]
+    assert {tail - head for head, tail in seen} == {1}
+
+
 def test_busy_dataset_starves_distant_reader(scene):
     """A snapshot can be taken while a writer appends rows and drops old ones."""
     writer, reader = near_and_far(scene, "table.dataset('events', {'number': 'int64'})")
+    writer.run("for number in range(5): events.append((number,))")
     writer.begin("""
-        for number in range(100_000):
-            events.append((number,))
-            events.drop_before(max(0, number - 5))
+        while True:
+            events.append((0,))
+            events.drop_before(events.bounds()[1] - 5)
             time.sleep(0.005)
     """)
-    for _ in range(4):
-        outcome = reader.attempt("len(events.snapshot(timeout=3))", STUCK)
-        promised(outcome == "done", outcome)
+    for _ in range(8):
+        promised(reader.attempt("len(events.snapshot())") == "done", "it starves")
+        assert reader.value in (5, 6)
 
 
 @known_bug(steady=False)

@@ -1,0 +1,64 @@
+#include "column/ring_copy.hpp"
+
+#include "region/cell.hpp"
+
+namespace fablock::detail {
+namespace {
+
+AddressRange line_at(Address address) { return {address, address + kLineBytes}; }
+
+}  // namespace
+
+RingCopy::RingCopy(const Ring& ring, std::span<const AddressRange> steady,
+                   std::span<const AddressRange> contents)
+    : ring_(ring) {
+  const Address record = ring.layout.domain(ring.entry.index).record();
+  std::vector ends{line_at(head_line(ring.layout, ring.entry.index)),
+                   line_at(delivery_line(ring.layout, ring.entry.index))};
+  ends.insert(ends.end(), steady.begin(), steady.end());
+  std::array steps{blank_pieces(ends), blank_pieces(std::array{line_at(record)}), blank_pieces(contents),
+                   blank_pieces(ends)};
+  const std::array copies{copies_into(steps[0]), copies_into(steps[1]), copies_into(steps[2]),
+                          copies_into(steps[3])};
+  ring.fabric.read_in_order(std::vector<Copies>(copies.begin(), copies.end()));
+  const bool stood_still = steps.front() == steps.back();
+  for (std::vector<Piece>& step : steps) std::ranges::move(step, std::back_inserter(pieces_));
+
+  Cell cell(record, ring.layout.salt());
+  cell.read(*this);
+  of_one_moment_ = stood_still && !cell.torn();
+}
+
+std::vector<RingCopy::Piece> RingCopy::blank_pieces(std::span<const AddressRange> ranges) {
+  std::vector<Piece> pieces;
+  for (const auto& [begin, end] : ranges) pieces.push_back({begin, std::vector<std::byte>(end - begin)});
+  return pieces;
+}
+
+std::vector<Copy> RingCopy::copies_into(std::vector<Piece>& pieces) {
+  std::vector<Copy> copies;
+  copies.reserve(pieces.size());
+  for (Piece& piece : pieces) copies.push_back({piece.address, piece.bytes});
+  return copies;
+}
+
+const std::byte* RingCopy::find(Address address, std::size_t size) const {
+  for (const Piece& piece : pieces_) {
+    if (piece.address <= address && address + size <= piece.address + piece.bytes.size())
+      return piece.bytes.data() + (address - piece.address);
+  }
+  return nullptr;
+}
+
+void RingCopy::load(Address address, std::span<std::byte> into) {
+  if (const std::byte* copy = find(address, into.size()))
+    return void(std::copy_n(copy, into.size(), into.begin()));
+  read_afresh_ = true;
+  ring_.fabric.load(address, into);
+}
+
+void RingCopy::invalidate(Address address, std::size_t size) {
+  if (find(address, size) == nullptr) ring_.fabric.invalidate(address, size);
+}
+
+}  // namespace fablock::detail
