@@ -88,8 +88,8 @@ class SimulatedPlatform final : public detail::Platform {
   }
   bool in_task() override { return core_.scheduler.current().core != nullptr; }
   detail::Locals& locals() override { return core_.scheduler.current().locals; }
-  std::unique_ptr<Activity> watch_exit(detail::ProcessId process, std::uint32_t /*lifeline*/,
-                                       std::function<void()> on_exit) override {
+  std::unique_ptr<Activity> watch_exit(const detail::PeerName& peer, std::function<void()> on_exit) override {
+    const detail::ProcessId process = peer.process;
     if (process.number < core_.exited.size() && !core_.exited[process.number]) {
       return std::make_unique<ExitWatch>(core_, Core::ExitWatch{process.number, std::move(on_exit)});
     }

@@ -68,16 +68,13 @@ std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wan
 
 bool is_revoked(Pool& pool, const Who& victim) { return pool.revoked_through(victim.seat) >= victim.life; }
 
-std::optional<JobName> job_of(const Who& victim) {
-  return victim.occupant ? JobName::of_peer(victim.occupant->process, victim.occupant->lifeline)
-                         : std::nullopt;
+bool runs_a_command(const Who& victim) {
+  return victim.occupant && JobName::is_shown_by(victim.occupant->lifeline);
 }
 
-bool runs_a_command(const Who& victim) { return job_of(victim).has_value(); }
-
-void end_job_if_here(const Who& victim) {
-  const std::optional<JobName> job = job_of(victim);
-  if (job && victim.occupant && victim.occupant->process.kernel == system_platform().process().kernel)
+void end_job_if_here(const Region& region, const Who& victim) {
+  if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return;
+  if (const std::optional<JobName> job = JobName::of_peer(victim.occupant->name_in(region.layout)))
     job->end();
 }
 
@@ -100,7 +97,7 @@ void revoke_all(const Region& region, std::span<const Who> victims, Duration gra
     const Time now = Time::clock::now();
     const auto done = [&](const Who& victim) {
       if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim))) {
-        end_job_if_here(victim);
+        end_job_if_here(region, victim);
         pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
       }
       return is_revoked(pool, victim);

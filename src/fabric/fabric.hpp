@@ -24,6 +24,9 @@ inline constexpr std::size_t kLineBytes = 64;
 using Line = std::array<std::uint64_t, kLineBytes / sizeof(std::uint64_t)>;
 using LateLine = std::function<Line()>;  // Waits for a read that is under way, and gives a copy of the line.
 
+// Every format keeps the table's id here. A pool needs it only to name the table's jobs.
+inline constexpr Address kTableIdAddress = 16;
+
 struct AddressRange {
   Address begin = 0;
   Address end = 0;

@@ -65,7 +65,7 @@ void Evictor::watch_exit(SeatedLife who, Suspect& suspect) {
       read_occupants(observer_, layout_, std::span(&who.seat, 1)).front();
   if (!occupant || occupant->life != who.life || !occupant->neighbour_of(me_)) return;
   suspect.exit_watch =
-      platform_.watch_exit(occupant->process, occupant->lifeline, [&suspect] { suspect.exited = true; });
+      platform_.watch_exit(occupant->name_in(layout_), [&suspect] { suspect.exited = true; });
 }
 
 }  // namespace fablock::detail

@@ -19,8 +19,7 @@ std::vector<SeatedLife> JobEnder::clear(std::span<const SeatedLife> dead) {
       ending.activity.reset();
       ending.done = false;
       if (occupant && occupant->life == who.life)
-        ending.activity =
-            platform_.end_job(occupant->process, occupant->lifeline, [&ending] { ending.done = true; });
+        ending.activity = platform_.end_job(occupant->name_in(layout_), [&ending] { ending.done = true; });
     }
     if (!ending.activity || ending.done) cleared.push_back(who);
   }

@@ -129,7 +129,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
   auto member = std::make_unique<Member>(platform, applicant.pool, applicant.layout, std::move(fabric), seat,
                                          life, applicant.lease);
   member->peers_at_join = applicant.peers_seen;
-  member->runs_a_job = JobName::of_peer(applicant.who.process, applicant.who.lifeline).has_value();
+  member->runs_a_job = JobName::is_shown_by(applicant.who.lifeline);
   const ScopedDeadline bounded(member->fabric, platform.now() + patience::kJoin);
   if (!win_life(*member, is_open)) {
     platform.mark("join.lost_seat", seat);

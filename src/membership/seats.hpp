@@ -51,6 +51,7 @@ struct Occupant {
   std::string host;
   std::uint32_t lifeline = 0;  // Of the thread that beats.
 
+  PeerName name_in(const Layout& layout) const { return {layout.salt(), process, lifeline}; }
   // Whether the kernel can tell this one of the other's exit.
   bool neighbour_of(const Occupant& other) const {
     return host == other.host && process.kernel == other.process.kernel && process != other.process;

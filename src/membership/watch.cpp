@@ -226,7 +226,8 @@ void ExitWatch::add_target(SeatedLife who) {
   Target& target = fresh.front();
   target.who = who;
   const Neighbour& neighbour = neighbours_[who.seat];
-  target.watching = member_.platform.watch_exit(*neighbour.process, neighbour.lifeline, [this, &target] {
+  const PeerName name{member_.layout.salt(), *neighbour.process, neighbour.lifeline};
+  target.watching = member_.platform.watch_exit(name, [this, &target] {
     target.exited = true;
     wake_.raise();
   });

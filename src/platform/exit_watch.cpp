@@ -98,19 +98,19 @@ class ProcessWatch : public Activity {
 
 }  // namespace
 
-std::unique_ptr<Activity> start_exit_watch(Platform& platform, ProcessId process, std::uint32_t lifeline,
+std::unique_ptr<Activity> start_exit_watch(Platform& platform, const PeerName& peer,
                                            const std::function<void()>& on_exit) {
-  const std::optional<JobName> job = JobName::of_peer(process, lifeline);
+  const std::optional<JobName> job = JobName::of_peer(peer);
   if (job) {
     // A keeper that has gone already leaves no handle, and the watch then starts with the job.
     Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, job->keeper(), 0))};
     if (!handle && errno != ESRCH) return std::make_unique<Activity>();
     return std::make_unique<ProcessWatch>(platform, std::move(handle), job, on_exit);
   }
-  if (std::optional<Lifeline> found = Lifeline::find(process, lifeline)) {
+  if (std::optional<Lifeline> found = Lifeline::find(peer.process, peer.lifeline)) {
     return std::make_unique<LifelineWatch>(platform, *std::move(found), on_exit);
   }
-  if (Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, process.number, 0))}) {
+  if (Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, peer.process.number, 0))}) {
     return std::make_unique<ProcessWatch>(platform, std::move(handle), std::nullopt, on_exit);
   }
   if (errno == ESRCH) on_exit();

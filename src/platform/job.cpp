@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <thread>
 
+#include "platform/digest.hpp"
 #include "platform/fail.hpp"
 #include "platform/proc.hpp"
 
@@ -35,6 +37,13 @@ class JobEnding : public Activity {
   const std::unique_ptr<Activity> thread_;
 };
 
+bool set_mark(pid_t process, std::uint64_t mark) {
+  rlimit limit{};
+  getrlimit(RLIMIT_LOCKS, &limit);
+  limit.rlim_cur = mark;
+  return prlimit(process, RLIMIT_LOCKS, &limit, nullptr) == 0;
+}
+
 constexpr auto kLocksVariable = "FABLOCK_HELD";
 
 std::string listed_locks() {
@@ -44,33 +53,48 @@ std::string listed_locks() {
 
 }  // namespace
 
-JobName::JobName(pid_t front, pid_t keeper, std::uint64_t keeper_started)
-    : front_(front),
-      lifeline_(kJobBit | static_cast<std::uint32_t>(keeper_started << kNumberBits | keeper)) {}
+// The mark is even, and no shell shows it as negative.
+JobName::JobName(const PeerName& peer) : lifeline_(peer.lifeline) {
+  const std::array<std::uint64_t, 3> name{peer.table, peer.process.kernel, peer.lifeline};
+  mark_ = digest(std::as_bytes(std::span(name))) >> 2 << 1;
+}
 
-std::optional<JobName> JobName::of_peer(ProcessId process, std::uint32_t lifeline) {
-  return (lifeline & kJobBit) == 0 ? std::nullopt : std::optional(JobName(process.number, lifeline));
+std::uint32_t JobName::lifeline_for(pid_t keeper, std::uint64_t keeper_started) {
+  return kJobBit | static_cast<std::uint32_t>(keeper_started << kNumberBits | keeper);
+}
+
+bool JobName::is_shown_by(std::uint32_t lifeline) { return (lifeline & kJobBit) != 0; }
+
+std::optional<JobName> JobName::of_peer(const PeerName& peer) {
+  return is_shown_by(peer.lifeline) ? std::optional(JobName(peer)) : std::nullopt;
+}
+
+JobName JobName::of_keeper(std::uint64_t table, ProcessId keeper, std::uint64_t keeper_started) {
+  return JobName({table, keeper, lifeline_for(static_cast<pid_t>(keeper.number), keeper_started)});
 }
 
 pid_t JobName::keeper() const { return static_cast<pid_t>(lifeline_ % (1U << kNumberBits)); }
 
 void JobName::enlist(pid_t process) const {
-  rlimit limit{};
-  getrlimit(RLIMIT_LOCKS, &limit);
-  limit.rlim_cur = std::uint64_t{front_} << 32 | lifeline_;
-  if (prlimit(process, RLIMIT_LOCKS, &limit, nullptr) != 0 && errno != ESRCH)
+  if (!set_mark(process, mark_) && errno != ESRCH)
     fail_errno("cannot mark the command's processes, for which `ulimit -Hx` must be unlimited");
 }
 
 bool JobName::includes_this_process() const {
   pid_t process = getpid();
-  while (process > 0 && !marks(process)) process = read_stat(process).value_or(ProcessStat{}).parent;
+  while (process > 0 && !is_mark(soft_limit_of_locks(process)))
+    process = read_stat(process).value_or(ProcessStat{}).parent;
   return process > 0;
 }
 
 // A scan can miss a process that is being forked, so it takes two in a row that find nobody.
+//
+// Several of the job's own processes may be ending it. Two that stopped each other would stay so, and two
+// that killed each other would leave the rest. So each changes its mark first, and those are never stopped,
+// and killed last.
 bool JobName::end(const std::atomic<bool>& stop) const {
   if (!has_own_proc()) return false;
+  if (soft_limit_of_locks(getpid()) == mark_) set_mark(getpid(), enders_mark());
   bool inside = false;
   bool out_of_reach = false;
   auto pause = kFirstPause;
@@ -79,7 +103,10 @@ bool JobName::end(const std::atomic<bool>& stop) const {
     empty_scans = found.whole ? empty_scans + 1 : 0;
     out_of_reach = false;
     // Descendants count too, since a job inside this one has a mark of its own.
-    for (const auto& [id, stat] : family_of(found.marked)) {
+    std::vector<Process> family = family_of(found.marked);
+    std::ranges::stable_partition(
+        family, [&](const Process& process) { return std::ranges::count(found.enders, process.id) == 0; });
+    for (const auto& [id, stat] : family) {
       inside |= id == getpid();
       if (id == getpid() || stat.has_exited()) continue;
       if (kill(id, SIGKILL) == 0) {
@@ -96,22 +123,16 @@ bool JobName::end(const std::atomic<bool>& stop) const {
   return !stop && !out_of_reach && sees_every_process();
 }
 
-// No ordinary limit has the job's bit beneath a process's number, so no seat can name a process of no job.
-bool JobName::marks(pid_t process) const {
-  const std::uint64_t limit = soft_limit_of_locks(process).value_or(0);
-  const std::uint64_t front = limit >> 32;
-  return static_cast<std::uint32_t>(limit) == lifeline_ && front != 0 && front >> kNumberBits == 0 &&
-         (front_ == 0 || front == front_);
-}
-
 // A script that starts itself again and exits has a new number every millisecond, and so would be in no
 // listing. The scan goes on through the numbers given out since it began, until it has caught up. It stops
 // what it finds at once, and kills nothing yet, which would hide the descendants.
 JobName::Scan JobName::scan() const {
   Scan found;
   const auto look_at = [&](pid_t process) {
-    if (!marks(process)) return;
+    const std::optional<std::uint64_t> limit = soft_limit_of_locks(process);
+    if (!is_mark(limit)) return;
     found.marked.push_back(process);
+    if (limit == enders_mark()) return found.enders.push_back(process);
     if (tgkill(getpid(), process, 0) == 0) return;
     const std::optional<ProcessStat> stat = read_stat(process);
     if (!stat || (!stat->has_exited() && kill(process, SIGSTOP) == 0)) found.whole = false;
@@ -119,16 +140,16 @@ JobName::Scan JobName::scan() const {
   pid_t reached = newest_process();
   std::ranges::for_each(every_process(), look_at);
   for (pid_t newest = 0; (newest = newest_process()) != reached;) {
-    if (newest < reached) return {found.marked, false};  // The numbers have wrapped.
+    if (newest < reached) return {found.marked, found.enders, false};  // The numbers have wrapped.
     while (reached < newest) look_at(++reached);
   }
   return found;
 }
 
-std::unique_ptr<Activity> start_ending_job(Platform& platform, ProcessId process, std::uint32_t lifeline,
+std::unique_ptr<Activity> start_ending_job(Platform& platform, const PeerName& peer,
                                            const std::function<void()>& on_ended) {
-  const std::optional<JobName> job = JobName::of_peer(process, lifeline);
-  if (!job || process.kernel != platform.process().kernel) return nullptr;
+  const std::optional<JobName> job = JobName::of_peer(peer);
+  if (!job || peer.process.kernel != platform.process().kernel) return nullptr;
   auto ending = attempt([&] { return std::make_unique<JobEnding>(platform, *job, on_ended); });
   if (ending) return *std::move(ending);
   job->end();  // With no thread to spare.

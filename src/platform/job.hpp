@@ -2,7 +2,8 @@
 // the job's peer from the same kernel ends the job first, even if the processes that watched it are gone.
 //
 // Its processes are marked by their soft RLIMIT_LOCKS. Linux has ignored that limit since 2.4, it passes
-// through fork and exec, and unlike the environment no ordinary program clears it.
+// through fork and exec, and unlike the environment no ordinary program clears it. The mark is a digest
+// of the table's id and the keeper, so a seat of one table cannot name a job of another.
 #pragma once
 
 #include <sys/types.h>
@@ -16,13 +17,13 @@ namespace fablock::detail {
 
 class JobName {
  public:
-  // `keeper` is the process that holds the lock, and `front` the one that its seat shows, or 0 for any.
-  JobName(pid_t front, pid_t keeper, std::uint64_t keeper_started);
-  // From what a seat shows. Empty for a peer that runs no job.
-  static std::optional<JobName> of_peer(ProcessId process, std::uint32_t lifeline);
+  // What a seat shows in place of a lifeline's number. `keeper` is the process that holds the lock.
+  static std::uint32_t lifeline_for(pid_t keeper, std::uint64_t keeper_started);
+  static bool is_shown_by(std::uint32_t lifeline);
+  // Empty for a peer that runs no job. Of its process only the kernel counts.
+  static std::optional<JobName> of_peer(const PeerName& peer);
+  static JobName of_keeper(std::uint64_t table, ProcessId keeper, std::uint64_t keeper_started);
 
-  // What the seat shows in place of a lifeline's number.
-  std::uint32_t lifeline() const { return lifeline_; }
   pid_t keeper() const;
 
   // Makes that process, and all that it starts, part of the job.
@@ -36,20 +37,23 @@ class JobName {
  private:
   struct Scan {
     std::vector<pid_t> marked;
-    bool whole = true;  // It stopped nobody, and passed over no number.
+    std::vector<pid_t> enders;  // Those of them that have its mark.
+    bool whole = true;          // It stopped nobody, and passed over no number.
   };
 
-  JobName(std::uint32_t front, std::uint32_t lifeline) : front_(front), lifeline_(lifeline) {}
+  explicit JobName(const PeerName& peer);
 
-  bool marks(pid_t process) const;
+  // That of a process of the job which is ending it.
+  std::uint64_t enders_mark() const { return mark_ + 1; }
+  bool is_mark(std::optional<std::uint64_t> limit) const { return limit == mark_ || limit == enders_mark(); }
   Scan scan() const;
 
-  std::uint32_t front_;
+  std::uint64_t mark_;
   std::uint32_t lifeline_;
 };
 
 // Platform::end_job() on Linux.
-std::unique_ptr<Activity> start_ending_job(Platform& platform, ProcessId process, std::uint32_t lifeline,
+std::unique_ptr<Activity> start_ending_job(Platform& platform, const PeerName& peer,
                                            const std::function<void()>& on_ended);
 
 // A job's environment lists the locks that it runs under.

@@ -33,6 +33,13 @@ struct ProcessId {
   bool operator==(const ProcessId&) const = default;
 };
 
+// A peer, as its seat shows it. Whoever may write the region can have made up all of it.
+struct PeerName {
+  std::uint64_t table = 0;  // Its id.
+  ProcessId process;
+  std::uint32_t lifeline = 0;
+};
+
 // A lock that a `fablock run` holds for the job to which this process belongs.
 struct JobLock {
   std::uint64_t table = 0;
@@ -81,14 +88,13 @@ class Platform {
   virtual Locals& locals() = 0;
   // A number by which other processes of this kernel can hear of the calling thread's end, or 0.
   virtual std::uint32_t lifeline() { return 0; }
-  // Calls `on_exit`, on any thread, once that process of this kernel has exited, or sooner if the thread that
-  // gave `lifeline` has ended. `on_exit` must not block.
-  virtual std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
-                                               std::function<void()> on_exit) = 0;
+  // Calls `on_exit`, on any thread, once that peer of this kernel has exited, or sooner if the thread that
+  // gave its lifeline has ended. `on_exit` must not block.
+  virtual std::unique_ptr<Activity> watch_exit(const PeerName& peer, std::function<void()> on_exit) = 0;
 
   // Null unless that peer is a `fablock run` of this kernel. Then it kills the job, and calls `on_ended` as
   // above. See job.hpp.
-  virtual std::unique_ptr<Activity> end_job(ProcessId /*process*/, std::uint32_t /*lifeline*/,
+  virtual std::unique_ptr<Activity> end_job(const PeerName& /*peer*/,
                                             const std::function<void()>& /*on_ended*/) {
     return nullptr;
   }

@@ -146,17 +146,16 @@ Locals& SystemPlatform::locals() {
 
 std::uint32_t SystemPlatform::lifeline() { return hold_lifeline(); }
 
-std::unique_ptr<Activity> SystemPlatform::watch_exit(ProcessId process, std::uint32_t lifeline,
-                                                     std::function<void()> on_exit) {
+std::unique_ptr<Activity> SystemPlatform::watch_exit(const PeerName& peer, std::function<void()> on_exit) {
   // With no descriptor or thread to spare, the process's silence still tells.
-  auto watch = attempt([&] { return start_exit_watch(*this, process, lifeline, on_exit); });
+  auto watch = attempt([&] { return start_exit_watch(*this, peer, on_exit); });
   if (watch) return *std::move(watch);
   return std::make_unique<Activity>();
 }
 
-std::unique_ptr<Activity> SystemPlatform::end_job(ProcessId process, std::uint32_t lifeline,
+std::unique_ptr<Activity> SystemPlatform::end_job(const PeerName& peer,
                                                   const std::function<void()>& on_ended) {
-  return start_ending_job(*this, process, lifeline, on_ended);
+  return start_ending_job(*this, peer, on_ended);
 }
 
 std::vector<JobLock> SystemPlatform::job_locks() { return inherited_job_locks(); }

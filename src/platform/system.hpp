@@ -24,10 +24,8 @@ class SystemPlatform : public Platform {
   bool in_task() override;
   Locals& locals() override;
   std::uint32_t lifeline() override;
-  std::unique_ptr<Activity> watch_exit(ProcessId process, std::uint32_t lifeline,
-                                       std::function<void()> on_exit) override;
-  std::unique_ptr<Activity> end_job(ProcessId process, std::uint32_t lifeline,
-                                    const std::function<void()>& on_ended) override;
+  std::unique_ptr<Activity> watch_exit(const PeerName& peer, std::function<void()> on_exit) override;
+  std::unique_ptr<Activity> end_job(const PeerName& peer, const std::function<void()>& on_ended) override;
   std::vector<JobLock> job_locks() override;
   std::unique_ptr<Activity> watch_forks(const std::function<void()>& before,
                                         const std::function<void()>& after) override;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kMagic = 0x316b636f'6c626166;  // "fablock1"
 
 enum Word { kMagicWord, kVersion, kTableId, kCounts, kShape, kSize, kDeadAfter, kChecksum };
+static_assert(kTableId * sizeof(std::uint64_t) == kTableIdAddress);
 
 std::uint64_t pair(std::uint32_t low, std::uint32_t high) { return low | std::uint64_t{high} << 32; }
 std::uint32_t low(std::uint64_t word) { return static_cast<std::uint32_t>(word); }

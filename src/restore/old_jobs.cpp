@@ -14,8 +14,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kPause{1};
 
-bool is_orphaned(const Occupant& occupant) {
-  const std::optional<JobName> job = JobName::of_peer(occupant.process, occupant.lifeline);
+bool is_orphaned(const PeerName& peer) {
+  const std::optional<JobName> job = JobName::of_peer(peer);
   return job && has_exited(job->keeper());
 }
 
@@ -34,7 +34,7 @@ std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout)
 void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
   JobEnder ender(platform, fabric, layout);
   for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
-    if (which == OldJobs::orphaned && !is_orphaned(occupant)) continue;
+    if (which == OldJobs::orphaned && !is_orphaned(occupant.name_in(layout))) continue;
     const SeatedLife who{seat, occupant.life};
     while (ender.clear({&who, 1}).empty()) platform.sleep_until(platform.now() + kPause);
   }
@@ -45,12 +45,13 @@ void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJo
 bool is_in_an_old_job(Platform& platform, Pool& pool) {
   const Result<bool> inside = attempt([&] {
     const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+    const Layout layout = read_layout(*fabric, pool.spec());
     const auto includes_me = [&](const auto& seated) {
       const Occupant& occupant = seated.second;
-      const std::optional<JobName> job = JobName::of_peer(occupant.process, occupant.lifeline);
+      const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
       return job && occupant.process.kernel == platform.process().kernel && job->includes_this_process();
     };
-    return std::ranges::any_of(unswept_occupants(*fabric, read_layout(*fabric, pool.spec())), includes_me);
+    return std::ranges::any_of(unswept_occupants(*fabric, layout), includes_me);
   });
   return (inside || inside.is(Errc::unavailable)) && inside.value();
 }

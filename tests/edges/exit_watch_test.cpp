@@ -25,7 +25,7 @@ class ExitWatch : public testing::Test {
     return {system_platform().process().kernel, static_cast<std::uint32_t>(child.pid())};
   }
   std::unique_ptr<detail::Activity> watch(const Child& child, std::uint32_t lifeline) {
-    return system_platform().watch_exit(id_of(child), lifeline, [this] { ++told; });
+    return system_platform().watch_exit({0, id_of(child), lifeline}, [this] { ++told; });
   }
   bool comes_to(int count) const {
     return eventually([&] { return told == count; });

@@ -47,7 +47,7 @@ TEST(AnUnlock, KeepsItsCoreWhileItsThreadHoldsAnotherLock) {
 
 class Keeper : public Rig {
  public:
-  std::uint32_t lifeline() override { return detail::JobName(getpid(), getpid(), 0).lifeline(); }
+  std::uint32_t lifeline() override { return detail::JobName::lifeline_for(getpid(), 0); }
 };
 
 TEST(APeerThatRunsAJob, NeverRepairsAsItselfAndTakesANewLifeIfItMustRepair) {

@@ -171,7 +171,7 @@ TEST_F(Suspects, APeerThatHasBecomeAnotherProgramIsRevokedAndLivesOn) {
 // Most processes have all ones for their limit. These have a lower half of their own, so that a failure kills
 // no others.
 TEST(Jobs, SeatEntryKillsBystanders) {
-  const std::uint32_t lifeline = JobName(0, getpid(), 0).lifeline();
+  const std::uint32_t lifeline = JobName::lifeline_for(getpid(), 0);
   for (const std::uint64_t upper_half : {0U, ~0U}) {
     const auto bystander = start([&] {
       const rlimit limit{upper_half << 32 | lifeline, RLIM_INFINITY};
@@ -179,27 +179,57 @@ TEST(Jobs, SeatEntryKillsBystanders) {
       return nullptr;
     });
     for (const std::uint32_t front : {0U, ~0U}) {
-      if (const auto job = JobName::of_peer({.number = front}, lifeline)) job->end();
+      if (const auto job = JobName::of_peer({0, {.number = front}, lifeline})) job->end();
     }
     EXPECT_TRUE(is_unharmed(*bystander));
   }
 }
 
-// A known issue.
-TEST_F(Suspects, SeatNamesAnotherRegionsJob) {
-  const JobName job(getpid(), getpid(), 0);
+// They have all started to end it at once.
+TEST(Jobs, PeersOfOneJobStopEachOther) {
+  const JobName job = JobName::of_keeper(system_platform().random(), system_platform().process(), 0);
+  for (int round = 0; round < 10; ++round) {
+    const Shared<std::atomic<int>> ready;
+    const auto idle = start([&] {
+      job.enlist(getpid());
+      return nullptr;
+    });
+    const auto end_the_job = [&] {
+      job.enlist(getpid());
+      std::thread([&] {
+        for (++*ready; *ready < 2;) std::this_thread::yield();
+        job.end();
+      }).join();
+      return 0;
+    };
+    const Child one(end_the_job), other(end_the_job);
+    ASSERT_TRUE(eventually(
+        [&] { return has_exited(idle->pid()) && has_exited(one.pid()) && has_exited(other.pid()); }));
+  }
+}
+
+// Gives whether the command of the first region's job outlives the jobs that `named_in` shows.
+bool outlives_a_seat(const std::string& region, const std::string& named_in) {
+  const auto layout_of = [](Pool& pool) { return read_layout(*pool.observe(), pool.spec()); };
+  const ProcessId keeper = system_platform().process();
+  const JobName job = JobName::of_keeper(layout_of(*open_pool(region, {})).salt(), keeper, 0);
   const auto command = start([&] {
     job.enlist(getpid());
     return nullptr;
   });
-  const std::string other = folder_.file("other");
-  Table::format(other, small_table()).value();
-  const auto pool = open_pool(other, {});
-  const auto fabric = pool->administer();
-  write_occupant(*fabric, read_layout(*fabric, pool->spec()), 0,
-                 {kLifeStep, system_platform().process(), "", job.lifeline()});
+  const auto pool = open_pool(named_in, {});
+  write_occupant(*pool->administer(), layout_of(*pool), 0,
+                 {kLifeStep, keeper, "", JobName::lifeline_for(getpid(), 0)});
   end_old_jobs(system_platform(), *pool);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unharmed(*command)), "is_unharmed");
+  return is_unharmed(*command);
+}
+
+TEST_F(Suspects, SeatNamesAnotherRegionsJob) {
+  const std::string own = folder_.file("own"), other = folder_.file("other");
+  Table::format(own, small_table()).value();
+  Table::format(other, small_table()).value();
+  EXPECT_TRUE(outlives_a_seat(own, other));
+  EXPECT_FALSE(outlives_a_seat(own, own));
 }
 
 TEST(Hosts, LocaleHidesHostFromRevoke) {

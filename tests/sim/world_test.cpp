@@ -224,7 +224,7 @@ TEST(World, AWatcherLearnsOfAnExitAtOnce) {
   Process& watched = world.start_process(0);
   bool told = false;
   const auto watch =
-      world.start_process(0).platform().watch_exit(watched.platform().process(), 0, [&] { told = true; });
+      world.start_process(0).platform().watch_exit({0, watched.platform().process()}, [&] { told = true; });
   EXPECT_FALSE(told);
   watched.kill();
   EXPECT_TRUE(told);

@@ -28,23 +28,20 @@ constexpr std::chrono::seconds kLongestConfirmation{2};
 constexpr std::chrono::seconds kWaitForReclaim{1};
 constexpr std::chrono::milliseconds kRetryPause{20};
 
-detail::JobName name_job(const Front& front) {
-  const std::uint64_t started = detail::read_stat(getpid()).value_or(detail::ProcessStat{}).started;
-  return {static_cast<pid_t>(front.process.number), getpid(), started};
-}
-
 // Makes the peer go by the front's process number, and show that it runs a job.
 class KeeperPlatform : public detail::SystemPlatform {
  public:
-  explicit KeeperPlatform(const Front& front) : process_(front.process), job_(name_job(front)) {}
+  explicit KeeperPlatform(const Front& front) : process_(front.process) {}
 
-  const detail::JobName& job() const { return job_; }
+  detail::JobName job_in(std::uint64_t table) const {
+    return detail::JobName::of_keeper(table, detail::system_platform().process(), started_);
+  }
   detail::ProcessId process() override { return process_; }
-  std::uint32_t lifeline() override { return job_.lifeline(); }
+  std::uint32_t lifeline() override { return detail::JobName::lifeline_for(getpid(), started_); }
 
  private:
-  detail::ProcessId process_;
-  detail::JobName job_;
+  const detail::ProcessId process_;
+  const std::uint64_t started_ = detail::read_stat(getpid()).value_or(detail::ProcessStat{}).started;
 };
 
 // One life's try at the job.
@@ -98,7 +95,7 @@ class Keeper {
     const detail::Holding& holding = *detail::Access::holding(guard);
     const Child::Start start{{holding.tenure().member->layout.salt(), holding.entry().index, guard.epoch()},
                              guard.dirty() ? 1U : 0U};
-    platform_.job().enlist(child_.id());
+    platform_.job_in(start.lock.table).enlist(child_.id());
     for (confirm(guard).value(); !supervisor_.start(start) && !Supervisor::wait_is_called_off();) {
       std::this_thread::sleep_for(kRetryPause);
       confirm(guard).value();

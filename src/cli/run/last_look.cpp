@@ -74,12 +74,10 @@ class Notebook {
 struct Suspect {
   SeatedLife who;
   Beat beat;
-  std::optional<Occupant> neighbour;
+  std::optional<PeerName> neighbour;
   Cause cause = Cause::none;  // Of its death.
 
-  std::optional<JobName> job() const {
-    return neighbour ? JobName::of_peer(neighbour->process, neighbour->lifeline) : std::nullopt;
-  }
+  std::optional<JobName> job() const { return neighbour ? JobName::of_peer(*neighbour) : std::nullopt; }
 };
 
 // A job has exited only once all of it is known to have ended.
@@ -135,7 +133,7 @@ class LastLook {
       others[i].beat = beats[i];
       const std::optional<Occupant>& occupant = occupants[i];
       if (occupant && occupant->life == others[i].who.life && occupant->neighbour_of(me))
-        others[i].neighbour = occupant;
+        others[i].neighbour = occupant->name_in(member_.layout);
     }
     return others;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "fabric/access.hpp"
 #include "fabric/direct/seat_latch.hpp"
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
@@ -317,8 +318,10 @@ void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
   const ProcessName& keeper = occupant.process;
   if (request.cause == Cause::left || vacated(seat, occupant, request.life) || taken_in_original(seat))
     return;
-  if (keeper.kernel == this_process().kernel)
-    JobName(0, static_cast<pid_t>(keeper.number), keeper.started).end();
+  if (keeper.kernel != this_process().kernel) return;
+  Unseated observer(file_, true);
+  const std::uint64_t table = read_word(observer, kTableIdAddress);
+  JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started).end();
 }
 
 void DirectPool::serve_requests() {
