@@ -1,4 +1,5 @@
 """On `direct`, a dead or silent holder is fenced, and a healthy one is not."""
+import fcntl
 import os
 import pathlib
 import signal
@@ -8,14 +9,23 @@ import time
 import pytest
 
 from known import known_bug, needs_namespaces, promised
-from peers import CONTAINER, Peer
+from peers import CONTAINER, STUCK, Peer
 from scene import PATIENCE, eventually, within
+from volumes import Overlay
 
 PTRACE_ATTACH = 16
+on_either = pytest.mark.parametrize("overlaid", [False, pytest.param(True, marks=needs_namespaces)],
+                                    ids=["plain", "overlay"])
 
 
 def direct(scene, *options, **shape):
     return scene.region("--fabric", "direct", *options, **shape)
+
+
+def direct_on(scene, overlaid):
+    if overlaid:
+        Overlay(scene)
+    return direct(scene, name="overlay/region" if overlaid else "region")
 
 
 def test_direct_fence_needs_stderr(scene):
@@ -57,9 +67,10 @@ def first_process(container):
 
 
 @needs_namespaces
-def test_direct_paused_container_is_not_taken_for_dead(scene):
+@on_either
+def test_direct_paused_container_is_not_taken_for_dead(scene, overlaid):
     """A peer that another namespace cannot kill keeps its locks, and its host's name, while it can store."""
-    region = direct(scene)
+    region = direct_on(scene, overlaid)
     holder = first_process(Peer(scene, region, inside=CONTAINER, lease=0.1).holding("orders").process)
     os.kill(holder, signal.SIGSTOP)
     eventually(lambda: ") T " in pathlib.Path(f"/proc/{holder}/stat").read_text())
@@ -67,18 +78,33 @@ def test_direct_paused_container_is_not_taken_for_dead(scene):
     assert scene.attempt("revoke", "-w", 0.5, "--pid", 1, region)[0] == 75
 
 
-@needs_namespaces
-def test_direct_container_restart_locked_out(scene):
-    """A container that is killed and started again gets a seat, and its old lock."""
-    region = direct(scene)
+def kill_a_container(scene, region):
     container = Peer(scene, region, inside=CONTAINER, lease=2).holding("orders").process
     # A new namespace might otherwise get the same number.
     scene.enter_context(open(f"/proc/{container.pid}/ns/pid_for_children"))
     os.kill(first_process(container), signal.SIGKILL)
     container.wait()
+
+
+@needs_namespaces
+@on_either
+def test_direct_container_restart_locked_out(scene, overlaid):
+    """A container that is killed and started again gets a seat, and its old lock."""
+    kill_a_container(scene, region := direct_on(scene, overlaid))
     restarted = Peer(scene, inside=CONTAINER)
     outcome = restarted.attempt(f"table = fablock.Table({region!r}, join_timeout={PATIENCE / 2})")
     promised(outcome == "done" and restarted.can_lock("orders", PATIENCE / 2), restarted.value)
+
+
+@known_bug
+@needs_namespaces
+def test_direct_container_restart_on_a_new_mount_locked_out(scene):
+    """The same, if the overlay has been mounted again under another device's number."""
+    overlay = Overlay(scene)
+    kill_a_container(scene, region := direct(scene, name="overlay/region"))
+    overlay.remount()
+    restarted = Peer(scene, inside=CONTAINER)
+    promised(restarted.attempt(f"fablock.Table({region!r}, join_timeout={STUCK})") == "done", restarted.value)
 
 
 def test_direct_debugged_holder_keeps_lock(scene):
@@ -104,16 +130,15 @@ def test_direct_exec_keeps_lock(scene):
     assert holder.process.poll() is None
 
 
-@pytest.mark.parametrize("later", [2, pytest.param(0, marks=known_bug(steady=False))],
-                         ids=["later", "at once"])
-def test_direct_reexec_killed_for_old_life(scene, later):
+@on_either
+def test_direct_reexec_killed_for_old_life(scene, overlaid):
     """A program that execs itself and joins again is not killed by a neighbour that revokes its old life."""
-    region = direct(scene)
-    neighbour, daemon = Peer(scene, region), Peer(scene, region, lease=4).holding("orders")
+    region = direct_on(scene, overlaid)
+    fcntl.lockf(scene.enter_context(open(region, "rb")), fcntl.LOCK_SH)  # As if the old presence lingered.
+    neighbour, daemon = Peer(scene, region, lease=120), Peer(scene, region, lease=120).holding("orders")
     successor = f"import fablock; table = fablock.Table({region!r}); print('joined', flush=True); input()"
     neighbour.process.pause()
     daemon.begin(f"os.execv(sys.executable, [sys.executable, '-c', {successor!r}])").process.expect("joined")
-    time.sleep(later)  # The kernel may take a moment to drop the old program's presence.
     neighbour.process.resume()
     assert neighbour.can_lock("orders", PATIENCE / 2)
     ending = daemon.process.finish(stdin=b"\n")

@@ -69,18 +69,16 @@ def test_copy_fences_originals_host(scene, monkeypatch, command):
     promised(not (scene.folder / "fenced").exists(), ending)
 
 
-@known_bug(steady=False)
 def test_failed_fence_revokes_leader(scene):
     """A pause shorter than the lease costs nothing, even while a fence of the peer's host is failing."""
     region = scene.region(*HOSTS)
-    leader = Peer(scene, region, host="beta").holding("leader")
+    leader = Peer(scene, region, host="beta", lease=120).holding("leader")
     worker = Peer(scene, region, host="beta", lease=1).holding("orders")
-    Peer(scene, region, host="alpha", fence_command=f"touch {scene.folder}/tried; false")
     leader.process.pause()
+    Peer(scene, region, host="alpha", lease=120, fence_command=f"touch {scene.folder}/tried; false")
     worker.process.end()
     assert within(PATIENCE, (scene.folder / "tried").exists)
     leader.process.resume()
-    time.sleep(1)
     promised(leader.attempt("guard.check()") == "done", leader.value)
 
 

@@ -86,6 +86,30 @@ def small_disk(scene, size, name="disk"):
     return disk
 
 
+class Overlay:
+    """On the scene's folder "overlay", for this process and its children alone."""
+
+    def __init__(self, scene):
+        self.scene, self.layers = scene, small_disk(scene, "64M", "layers")
+        self.folder = scene.folder / "overlay"
+        for folder in self.folder, self.layers / "lower", self.layers / "upper", self.layers / "work":
+            folder.mkdir()
+        self.mount()
+
+    def mount(self):
+        layers = ",".join(f"{layer}dir={self.layers / layer}" for layer in ("lower", "upper", "work"))
+        command = "mount", "-t", "overlay", "-o", layers, "overlay", self.folder
+        if subprocess.run(command, capture_output=True).returncode != 0:
+            pytest.skip("needs a kernel with overlayfs")
+        self.scene.callback(subprocess.run, ["umount", "--lazy", self.folder], capture_output=True)
+
+    def remount(self):
+        """The old mount is kept in use, so that the new one has another device's number."""
+        self.scene.callback(os.close, os.open(self.folder, os.O_RDONLY))
+        run("umount", "--lazy", self.folder)
+        self.mount()
+
+
 def fill(disk):
     """Leaves no room. Gives the file that has taken it."""
     room = os.statvfs(disk)

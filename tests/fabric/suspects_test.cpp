@@ -1,6 +1,5 @@
 // A region names processes, and may be wrong about them. Who gets a seat, and who may be killed.
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/resource.h>
@@ -67,7 +66,7 @@ class Suspects : public PoolInFile {
   PoolFile file() const { return {Medium(path_), read_label(Medium(path_))}; }
 
   // It is in the middle of taking seat 0, for which a real joiner has a few microseconds.
-  std::unique_ptr<Child> start_joiner() {
+  std::unique_ptr<Child> start_joiner(std::uint64_t namespaces_away = 0) {
     struct Joiner {
       std::shared_ptr<Pool> pool;
       PoolFile file;
@@ -76,7 +75,9 @@ class Suspects : public PoolInFile {
     return start([&] {
       std::shared_ptr<Joiner> joiner(new Joiner{open({.host = "east"}), file()});
       joiner->pool->attach(1, 1);
-      EXPECT_TRUE(joiner->latch.try_take());
+      ProcessName self = this_process();
+      self.kernel += namespaces_away;
+      EXPECT_TRUE(joiner->latch.try_take(self));
       return joiner;
     });
   }
@@ -119,12 +120,12 @@ TEST_F(Suspects, AJoinerKeepsItsLatchWhilePausedAndLosesItOnceDead) {
 }
 
 TEST_F(Suspects, DirectContainerKilledJoiningLosesSeat) {
-  start_joiner()->kill();
-  // As if it had been in another PID namespace, which the bits above its number name.
-  const PoolFile mapped = file();
-  mapped.control<std::atomic<std::uint64_t>>(SeatLatch::kOffset - kControlOffset, 1)[0] ^= 1U << 22;
-  const bool seated = open({.host = "east"})->attach(0, 1) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seated), "seated");
+  const auto joiner = start_joiner(/*namespaces_away=*/1);
+  joiner->pause();
+  const auto east = open({.host = "east"});
+  EXPECT_EQ(east->attach(0, 1), nullptr);
+  joiner->kill();
+  EXPECT_TRUE(eventually([&] { return east->attach(0, 1) != nullptr; }));
 }
 
 TEST_F(Suspects, PausedJoinerRuinsNewDevice) {
@@ -166,6 +167,20 @@ TEST_F(Suspects, APeerThatHasBecomeAnotherProgramIsRevokedAndLivesOn) {
   ASSERT_TRUE(eventually([&] { return file_contents(text("/proc/", peer.pid(), "/comm")) == "sleep\n"; }));
   revoke_fully(system_platform(), *open({.host = "east"}), 0, kSilent);
   EXPECT_TRUE(is_unharmed(peer));
+}
+
+// Its old threads, the one with the badge among them, may take a while to end.
+TEST_F(Suspects, APeerThatIsReportedToHaveExitedIsNotKilled) {
+  const auto peer = start([&] {
+    const auto pool = open({.host = "east"});
+    return std::make_shared<std::pair<std::shared_ptr<Pool>, std::unique_ptr<Fabric>>>(pool,
+                                                                                       pool->attach(0, 1));
+  });
+  const auto east = open({.host = "east"});
+  peer->pause();
+  east->revoke(0, {1, kNoSeat, Cause::exited});
+  EXPECT_EQ(east->revoked_through(0), 0);
+  EXPECT_TRUE(is_unharmed(*peer));
 }
 
 // Most processes have all ones for their limit. These have a lower half of their own, so that a failure kills

@@ -62,10 +62,9 @@ std::string badge_of(const Medium& medium) {
   return badge_for(medium.is_device() ? medium.status().st_rdev : medium.identity());
 }
 
-// Says that this occupant shows its presence, and on which node: each node of a device has its own locks.
+// Says that this occupant shows its presence, and on which node.
 std::uint64_t presence_note(const Medium& medium, Life life, const ProcessName& process) {
-  const struct stat node = medium.status();
-  const std::array<std::uint64_t, 3> words{node.st_dev, node.st_ino, life};
+  const std::array<std::uint64_t, 2> words{Presence::node(medium), life};
   return hash(std::span(&process, 1), hash(std::span(words))) | 1;
 }
 
@@ -238,14 +237,16 @@ bool DirectPool::has_exited(ProcessFate fate) const {
 
 // Unlike its number, an occupant's presence can be looked for from any namespace of its kernel.
 bool DirectPool::has_gone(Seat seat, const Attachment& occupant) const {
-  return SeatLatch(file_, seat).note() == presence_note(file_.medium(), occupant.life, occupant.process) &&
+  return SeatLatch(file_, seat).note().presence ==
+             presence_note(file_.medium(), occupant.life, occupant.process) &&
          Presence::is_absent(file_.medium(), seat) && occupant.process.boot == this_process().boot;
 }
 
 // A format posts its requests and then looks at the latch. This is the reverse, so one sees the other.
 std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
   SeatLatch latch(file_, seat);
-  if (!latch.try_take() || board_.read(Stage::requested, seat).life == kRetiredLife) return nullptr;
+  const ProcessName self = this_process();
+  if (!latch.try_take(self) || board_.read(Stage::requested, seat).life == kRetiredLife) return nullptr;
   const Attachment last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
   if (last.life > revoked) {
@@ -255,9 +256,8 @@ std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
     return nullptr;
   }
   if (life <= revoked) return nullptr;
-  const ProcessName self = this_process();
   auto presence = std::make_unique<Presence>(file_.medium(), seat);
-  latch.leave_note(presence->shown() ? presence_note(file_.medium(), life, self) : 0);
+  latch.leave_note({presence->shown() ? presence_note(file_.medium(), life, self) : 0, this_program()});
   board_.open_stores(seat).clear();
   board_.occupy(seat, life, self);
   return presence;
@@ -293,14 +293,33 @@ bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause caus
   }
   // A peer that is leaving completes its own revocation. One that has gone may be another program by now.
   const bool spared = cause == Cause::left || has_gone(seat, occupant);
-  const ProcessFate fate = spared ? fate_of(occupant.process) : end_process(occupant.process, badge_);
+  // One whose threads are known to be ending may be in the middle of an exec(2). The next program ends the
+  // old life before it wears the badge, and this looks in the reverse order.
+  const auto is_due = [&] {
+    return cause != Cause::exited && !vacated(seat, board_.occupant(seat), occupant.life);
+  };
+  const ProcessFate fate = spared ? fate_of(occupant.process) : end_process(occupant.process, badge_, is_due);
   if (!has_exited(fate) && !has_gone(seat, occupant)) return false;
   board_.open_stores(seat).write_back(file_);
   return true;
 }
 
+// Those of the program that this process was before an exec(2).
+void DirectPool::end_former_lives() {
+  const ProcessName self = this_process();
+  const auto [first, end] = board_.seats_of(board_.require_here());
+  for (Seat seat = first; seat < end; ++seat) {
+    const Attachment occupant = board_.occupant(seat);
+    if (occupant.process != self || vacated(seat, occupant, kRetiredLife)) continue;
+    if (SeatLatch(file_, seat).note().program == this_program()) continue;
+    board_.open_stores(seat).write_back(file_);
+    revoke(seat, {occupant.life, kNoSeat, Cause::exited});
+  }
+}
+
 void DirectPool::start_fencer() {
   if (fork_check_.forked()) return;
+  end_former_lives();
   std::call_once(fencer_started_, [this] {
     fencer_ = system_platform().start_thread(badge_, [this] {
       while (stopping_ == 0) {

@@ -36,6 +36,7 @@ class DirectPool final : public FilePool {
   bool taken_in_original(Seat seat) const;
   bool fence_joiner(Seat seat, bool own_seat) const;
   bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
+  void end_former_lives();
   void start_fencer();
   void end_job_in(Seat seat, const Revocation& request) const;
   void serve_requests();

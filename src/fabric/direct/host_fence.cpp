@@ -4,6 +4,7 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -92,19 +93,23 @@ void HostFence::run(Host host, const Revocation& revocation, Attempt& attempt) {
   attempt.running = false;
 }
 
-// One fence ends every life on the host. They are requested first, so none of them can attach afterwards.
+// One fence ends every life that the host had before it, and those that were asked for, which cannot attach
+// afterwards. Nothing is posted until it has succeeded: a request alone would end a healthy peer.
 std::string HostFence::fence(Host host, const Revocation& revocation) {
   std::vector<std::pair<Seat, Revocation>> ended;
   const auto [first, end] = board_.seats_of(host);
   for (Seat seat = first; seat < end; ++seat) {
-    board_.post(Stage::requested, seat, {board_.occupant(seat).life, revocation.by, revocation.cause});
-    ended.emplace_back(seat, board_.read(Stage::requested, seat));
+    const Revocation attached{board_.occupant(seat).life, revocation.by, revocation.cause};
+    ended.emplace_back(
+        seat, std::ranges::max(board_.read(Stage::requested, seat), attached, {}, &Revocation::life));
   }
   std::string failure = run_command(command_, board_.name(host));
-  if (failure.empty()) {
-    for (const auto& [seat, requested] : ended) board_.post(Stage::completed, seat, requested);
+  if (!failure.empty()) return failure;
+  for (const auto& [seat, last] : ended) {
+    board_.post(Stage::requested, seat, last);
+    board_.post(Stage::completed, seat, last);
   }
-  return failure;
+  return {};
 }
 
 }  // namespace fablock::detail

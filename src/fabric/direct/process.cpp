@@ -1,11 +1,13 @@
 #include "fabric/direct/process.hpp"
 
 #include <poll.h>
+#include <sys/auxv.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 
 #include "platform/descriptor.hpp"
+#include "platform/digest.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/proc.hpp"
@@ -33,7 +35,8 @@ bool writes_no_shared_memory(pid_t process) {
 
 // The handle is opened before the process is looked at, so a signal cannot reach a successor. With no badge
 // to look for, it sends none.
-ProcessFate examine(const ProcessName& process, const std::string& badge) {
+ProcessFate examine(const ProcessName& process, const std::string& badge,
+                    const std::function<bool()>& is_due) {
   const ProcessName self = this_process();
   if (process.boot != self.boot)
     return process.machine == self.machine ? ProcessFate::other_boot : ProcessFate::out_of_reach;
@@ -48,8 +51,9 @@ ProcessFate examine(const ProcessName& process, const std::string& badge) {
   if (stat && stat->started != process.started) return ProcessFate::exited;
   if (!handle) return ProcessFate::out_of_reach;
   if (stat && stat->exiting && is_past_running(id)) return ProcessFate::exited;
-  const int signal = !badge.empty() && has_thread_named(id, badge) ? SIGKILL : 0;
-  if (!badge.empty() && signal == 0 && writes_no_shared_memory(id)) return ProcessFate::exited;
+  const bool wears_it = !badge.empty() && has_thread_named(id, badge);
+  if (!badge.empty() && !wears_it && writes_no_shared_memory(id)) return ProcessFate::exited;
+  const int signal = wears_it && is_due() ? SIGKILL : 0;
   const bool reached =
       stat && (syscall(SYS_pidfd_send_signal, handle.get(), signal, nullptr, 0) == 0 || errno == ESRCH);
   if (exits_within(handle, reached && !badge.empty() ? kExitWaitMs : 0)) return ProcessFate::exited;
@@ -72,7 +76,14 @@ ProcessName this_process() {
           stat->started};
 }
 
-ProcessFate fate_of(const ProcessName& process) { return examine(process, ""); }
+// The kernel gives each program these bytes, which are also the secret of its stack's guard.
+std::uint64_t this_program() {
+  constexpr std::size_t kRandomBytes = 16;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return digest({reinterpret_cast<const std::byte*>(getauxval(AT_RANDOM)), kRandomBytes});
+}
+
+ProcessFate fate_of(const ProcessName& process) { return examine(process, "", {}); }
 
 // A thread's name has room for 15 characters.
 std::string badge_for(std::uint64_t medium) {
@@ -84,8 +95,9 @@ std::string badge_for(std::uint64_t medium) {
   return badge;
 }
 
-ProcessFate end_process(const ProcessName& process, const std::string& badge) {
-  return examine(process, badge);
+ProcessFate end_process(const ProcessName& process, const std::string& badge,
+                        const std::function<bool()>& is_due) {
+  return examine(process, badge, is_due);
 }
 
 }  // namespace fablock::detail

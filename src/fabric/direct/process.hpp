@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 namespace fablock::detail {
@@ -18,6 +19,8 @@ struct ProcessName {
 };
 
 ProcessName this_process();
+// An exec(2) keeps a process's name, and changes this. Every copy of the library in a process gives the same.
+std::uint64_t this_program();
 
 enum class ProcessFate : std::uint8_t {
   exited,  // Or it is past running.
@@ -32,8 +35,9 @@ ProcessFate fate_of(const ProcessName& process);
 // threads, which only the process itself can set and any user can read. `medium` is the kernel's number for
 // the region.
 std::string badge_for(std::uint64_t medium);
-// Sends SIGKILL if the process wears the badge, and waits a moment for the exit. One that does not has as
-// good as exited if it has no shared memory to write, as after an exec(2).
-ProcessFate end_process(const ProcessName& process, const std::string& badge);
+// Sends SIGKILL if the process wears the badge and `is_due` says so after that, and waits a moment for the
+// exit. One with no badge has as good as exited if it has no shared memory to write, as after an exec(2).
+ProcessFate end_process(const ProcessName& process, const std::string& badge,
+                        const std::function<bool()>& is_due);
 
 }  // namespace fablock::detail

@@ -22,7 +22,9 @@ std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   upgrade();
   file_.admit(life, file_.read(control.requested).life);
   const auto presence = std::make_shared<const Presence>(file_.medium(), seat);
-  for (Life last = 0; !presence->shown() && last < life;) {
+  // This back end notes no node, and the file beneath an overlay has others.
+  const bool shown = presence->shown() && !Presence::is_on_an_overlay(file_.medium());
+  for (Life last = 0; !shown && last < life;) {
     if (control.last_unshown.compare_exchange_weak(last, life)) break;
   }
   return make_mapped_fabric({file_, control, seat, life, gate, false, presence}, spec().profile);
@@ -97,8 +99,8 @@ HazardCounts MappedPool::hazard_counts() const {
 // Whether every process that attached a later life has let go of it. Those of an earlier label showed
 // nothing.
 bool MappedPool::is_deserted(Seat seat, Life completed) const {
-  return read_label(file_.medium()).version == kLabelVersion && Presence::is_absent(file_.medium(), seat) &&
-         control_.seats[seat].last_unshown <= completed;
+  return read_label(file_.medium()).version == kLabelVersion && !Presence::is_on_an_overlay(file_.medium()) &&
+         Presence::is_absent(file_.medium(), seat) && control_.seats[seat].last_unshown <= completed;
 }
 
 void MappedPool::upgrade() {
