@@ -7,6 +7,7 @@
 #include "cli/run/job.hpp"
 #include "cli/run/last_look.hpp"
 #include "cli/run/supervisor.hpp"
+#include "cli/signals.hpp"
 #include "fabric/locate.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
@@ -203,6 +204,8 @@ int run_keeper(const Job& job, const Front& front) {
   adopt_orphans();
   Child child(job.words, front.original_mask);
   setsid();  // Out of reach of what is sent to the front's process group.
+  const sigset_t faults = signal_set({SIGBUS});
+  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);  // See platform/fault_watch.hpp.
   Supervisor supervisor(job, front, child);
   const StopScope scope(Supervisor::calling_off());
   const detail::Time deadline = deadline_after(job.patience).from(Clock::now());

@@ -27,7 +27,10 @@ class DirectFabric : public Fabric {
 
  protected:
   virtual void check_access() {}
-  std::span<std::byte> reach(Address address, std::size_t size, Intent intent) const;
+  // In the mapping. It fails unless this process may use the range.
+  std::uint64_t offset_of(Address address, std::size_t size) const;
+  // The range, ready for a store.
+  std::byte* reach(Address address, std::size_t size) const;
 
   const ForkCheck fork_check_;
 

@@ -158,6 +158,7 @@ void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into) const 
   }
   // A device is formatted in place, and the new pool's rows are not for this one to act on.
   if (refreshed(roll_.pool_id) != file_.label().id) {
+    file_.mapping().require_intact();
     std::ranges::fill(into, Revocation{kRetiredLife, kNoSeat, Cause::reformatted});
     return;
   }

@@ -43,7 +43,8 @@ std::vector<AddressRange> OpenStores::noted() const {
 void OpenStores::write_back(const PoolFile& file) const {
   for (const auto [begin, end] : noted()) {
     if (begin < end && end <= file.spec().size())
-      processor_invalidate({file.region(begin, end - begin, Intent::read), end - begin});
+      file.read_region(begin, end - begin,
+                       [](std::size_t /*offset*/, auto part) { processor_invalidate(part); });
   }
   processor_invalidate(std::as_bytes(std::span(ranges_)));
   processor_fence();

@@ -69,7 +69,7 @@ SeatedFabric::~SeatedFabric() {
 // The flush and the fence are inside, so nothing is left on its way to the memory when the note and the count
 // say so.
 void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
-  std::byte* const start = reach(address, bytes.size(), Intent::write).data();
+  std::byte* const start = reach(address, bytes.size());
   const StoreUnderWay under_way(stores_under_way_);
   for_each_part<OpenStores::kMostBytes>(
       address, bytes, [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
@@ -84,7 +84,7 @@ void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
 }
 
 // Each store has flushed itself.
-void SeatedFabric::flush(Address address, std::size_t size) { reach(address, size, Intent::read); }
+void SeatedFabric::flush(Address address, std::size_t size) { offset_of(address, size); }
 
 // A process is not seen to exit while it is in a system call.
 void SeatedFabric::discard(Address address, std::uint64_t size) {
@@ -107,6 +107,7 @@ bool SeatedFabric::quiet(const PoolFile& file, Seat seat, Life through) {
 }
 
 void SeatedFabric::check_access() {
+  if (file_.mapping().lost()) file_.mapping().fail_lost(Errc::revoked);
   if (closed()) fail(Errc::revoked, "life ", life_, " of seat ", seat_, " is revoked");
   file_.require_present(Errc::revoked);
 }

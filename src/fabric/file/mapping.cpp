@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fabric/lines.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -60,6 +61,7 @@ Mapping::Mapping(const Medium& medium, std::uint64_t size)
       memory_(static_cast<std::byte*>(
                   map(size_, MAP_SHARED, medium.descriptor(), medium.path(), medium.intent())),
               {size_}),
+      faults_({data(), medium.is_device() ? 0 : size_}),
       memos_(static_cast<std::uint64_t*>(map(kMemoBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, medium.path())),
              {kMemoBytes}) {
   if (medium.is_device()) require_huge_pages(medium);
@@ -86,6 +88,7 @@ bool Mapping::punch(std::uint64_t offset, std::uint64_t size) const {
       ++punches_near(group);
   };
   count();
+  if (lost()) return false;
   const int failed = fallocate(medium_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                static_cast<off_t>(offset), static_cast<off_t>(size));
   count();
@@ -93,37 +96,73 @@ bool Mapping::punch(std::uint64_t offset, std::uint64_t size) const {
 }
 
 void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const {
-  if (size == 0 || medium_.is_device()) return;
+  if (try_reserve(offset, size, intent)) return;
+  require_whole_file();
+  fail(Errc::no_space, "no space is left for another page of ", medium_.path());
+}
+
+void Mapping::fail_lost(Errc code) const {
+  fail(code, medium_.path(),
+       " or its mark was truncated while in use, or its disk had no room to rewrite a page: open it again");
+}
+
+// Only the file system can say that a page is a hole, and not one that the disk cannot read. It may have been
+// filled just before the question.
+void Mapping::read_by_pages(std::uint64_t offset, std::size_t size,
+                            const std::function<void(std::size_t, Bytes)>& look) const {
+  constexpr int kMostTries = 8;
+  alignas(kPageBytes) static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  for_each_part<kPageBytes>(offset, Bytes(data() + offset, size),
+                            [&](std::uint64_t page, std::size_t within, Bytes part) {
+                              const std::size_t done = page + within - offset;
+                              for (int tries = 0; tries < kMostTries; ++tries) {
+                                if (try_read(page + within, part.size(), [&] { look(done, part); })) return;
+                                const bool is_hole = medium_.next_data(page) >= page + kPageBytes;
+                                require_whole_file();
+                                if (is_hole) return look(done, Bytes(kZeros).subspan(within, part.size()));
+                              }
+                              fail(Errc::system, "cannot read a page of ", medium_.path());
+                            });
+}
+
+void Mapping::require_whole_file() const {
+  if (medium_.size() < size_) fail(Errc::bad_region, medium_.path(), " was truncated while in use");
+}
+
+bool Mapping::try_reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const {
+  if (size == 0 || medium_.is_device()) return true;
   const std::uint64_t end_page = (offset + size - 1) / kPageBytes + 1;
   for (std::uint64_t page = offset / kPageBytes; page < end_page;) {
     const std::uint64_t count = std::min(end_page - page, kGroupPages - page % kGroupPages);
-    reserve_pages(page / kGroupPages, ((std::uint64_t{1} << count) - 1) << (page % kGroupPages), intent);
+    const std::uint64_t pages = ((std::uint64_t{1} << count) - 1) << (page % kGroupPages);
+    if (!reserve_pages(page / kGroupPages, pages, intent)) return false;
     page += count;
   }
+  return true;
 }
 
-void Mapping::reserve_pages(std::uint64_t group, std::uint64_t pages, Intent intent) const {
+bool Mapping::reserve_pages(std::uint64_t group, std::uint64_t pages, Intent intent) const {
   std::uint64_t known = memo(group).load(std::memory_order_relaxed);
   const std::uint64_t holes = punches_.empty() ? 0 : punches_near(group).load(std::memory_order_relaxed);
   const auto tag = static_cast<std::uint32_t>(group + holes * kScatter);
   if (known >> kGroupShift != tag) known = std::uint64_t{tag} << kGroupShift;
   const std::uint64_t wanted = memo_bits(pages, reads_allocate_ ? Intent::write : intent);
-  if ((known & wanted) == wanted) return;
-  populate(group, pages, intent);
+  if ((known & wanted) == wanted) return true;
+  if (!populate(group, pages, intent)) return false;
   memo(group).store(known | wanted, std::memory_order_relaxed);
+  return true;
 }
 
-void Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) const {
+bool Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) const {
   const std::uint64_t offset = group * kGroupBytes + std::countr_zero(pages) * kPageBytes;
   const std::uint64_t end = offset + std::popcount(pages) * kPageBytes;
   const auto system_page_bytes = static_cast<std::uint64_t>(getpagesize());
   const std::uint64_t first = offset / system_page_bytes * system_page_bytes;
   const int advice =
       std::min(intent, medium_.intent()) == Intent::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
-  if (madvise(data() + first, end - first, advice) == 0) return;
+  if (madvise(data() + first, end - first, advice) == 0) return true;
   if (errno != EFAULT && errno != ENOMEM) fail_errno(text("cannot populate a page of ", medium_.path()));
-  if (medium_.size() < size_) fail(Errc::bad_region, medium_.path(), " was truncated while in use");
-  fail(Errc::no_space, "no space is left for another page of ", medium_.path());
+  return false;
 }
 
 // Neighbouring groups share a page of memos, and distant ones are scattered.

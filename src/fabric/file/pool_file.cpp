@@ -89,6 +89,7 @@ Revocation PoolFile::advance(RevocationWord& word, const Revocation& revocation)
 }
 
 void PoolFile::fail_damaged() const {
+  mapping_.require_intact();
   fail(Errc::corrupt, "the revocations in ", medium_.path(), " are damaged: stop its peers, and ",
        medium_.is_device() ? "format it again" : "run `fablock restore` on it");
 }
@@ -129,7 +130,11 @@ void PoolFile::admit(Life life, Life revoked) {
 }
 
 void PoolFile::count_write(Seat seat) const {
-  if (!visits_ || visits_->count_write(seat) || fate_.exchange(Fate::replaced) != Fate::present) return;
+  if (!visits_) return;
+  const bool counted = visits_->count_write(seat);
+  if (mapping_.lost() || visits_->lost_a_mark()) fate_ = Fate::lost;
+  if (Fate present = Fate::present; counted || !fate_.compare_exchange_strong(present, Fate::replaced))
+    return;
   // Or the writes that are under way could bring the counts of what is there now up to the mark's.
   std::ignore = attempt([&] {
     if (medium_.still_named()) visits_->condemn();
@@ -138,7 +143,8 @@ void PoolFile::count_write(Seat seat) const {
 
 void PoolFile::require_present(Errc code) const {
   const Duration now = coarse_now();
-  if (now < next_look_.load(std::memory_order_relaxed) && fate_ == Fate::present) [[likely]] {
+  if (now < next_look_.load(std::memory_order_relaxed) && fate_ == Fate::present && !mapping_.lost())
+      [[likely]] {
     return;
   }
   if (fate_ == Fate::present) {
@@ -146,6 +152,7 @@ void PoolFile::require_present(Errc code) const {
   }
   if (fate_ == Fate::replaced)
     fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
+  if (fate_ == Fate::lost) mapping_.fail_lost(code);
   if (fate_ == Fate::unsaved) fail_unsaved(medium_, code);
   next_look_ = now + kLookPeriod;
   if (joined_) keep_visits_rising(now);
@@ -191,6 +198,7 @@ bool PoolFile::note_visits(Duration now) const {
 }
 
 Revocation PoolFile::decode(std::uint64_t word) const {
+  mapping_.require_intact();
   if (!is_sound(word) && checked_) [[unlikely]] {
     fail_damaged();
   }
@@ -200,10 +208,13 @@ Revocation PoolFile::decode(std::uint64_t word) const {
 // A device is formatted in place, which its control plane shows.
 PoolFile::Fate PoolFile::look_for_file() const {
   if (!visits_) return Fate::present;
+  if (mapping_.lost()) return Fate::lost;
   if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
   // A label that cannot be read may be one that is being raised.
   const Result<Label> stored = attempt([&] { return read_label(medium_); });
-  if ((stored && stored->id != label_.id) || !note_visits(coarse_now())) return Fate::replaced;
+  const bool went_back = !note_visits(coarse_now());
+  if (mapping_.lost()) return Fate::lost;
+  if ((stored && stored->id != label_.id) || went_back) return Fate::replaced;
   // Whoever only looks at the file may go on.
   return written_back() || !joined_ ? Fate::present : Fate::unsaved;
 }

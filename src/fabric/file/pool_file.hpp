@@ -53,7 +53,12 @@ class PoolFile {
     mapping_.reserve(kRegionOffset + address, size, intent);
     return reserved(address);
   }
-  // The same for an address that region() has given before.
+  // As Mapping::read().
+  template <class Look>
+  void read_region(Address address, std::size_t size, const Look& look) const {
+    mapping_.read(kRegionOffset + address, size, look);
+  }
+  // An address that region() has given before.
   std::byte* reserved(Address address) const { return mapping_.data() + kRegionOffset + address; }
   // Makes whole pages of a file's region a hole. False if the file system cannot.
   bool punch(AddressRange pages) const {
@@ -80,8 +85,8 @@ class PoolFile {
 
   // A life calls it once a write has landed, and before that is confirmed.
   void count_write(Seat seat) const;
-  // Fails with `code` once the file has been deleted, moved or overwritten, or its disk has refused a write.
-  // It looks a few times a second.
+  // Fails with `code` once the file has been deleted, moved, overwritten or cut short, or its disk has
+  // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
   // For the format that replaces the file, and has yet to read who was in it.
   void stop_looking() const { next_look_ = Duration::max(); }
@@ -89,7 +94,7 @@ class PoolFile {
   bool save() const;
 
  private:
-  enum class Fate : std::uint8_t { present, replaced, unsaved };
+  enum class Fate : std::uint8_t { present, replaced, unsaved, lost };
 
   void raise_label(const std::function<void()>& add_checks);
   Revocation decode(std::uint64_t word) const;

@@ -17,6 +17,7 @@ std::byte* page_of_counts(const Mapping& mapping) {
 
 Visits::Visits(const Medium& medium, const Mapping& mapping, const Label& label)
     : medium_(medium),
+      mapping_(mapping),
       label_(label),
       marks_(medium, label.id),
       counts_(reinterpret_cast<CountLine*>(page_of_counts(mapping)), kCountLines) {}
@@ -26,7 +27,7 @@ void Visits::require_latest(Vouched vouched) const { testimony_for_latest(vouche
 Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) const {
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
   Testimony said = marks_.read(reach);
-  const Rank rank{restore_number(medium_), count()};
+  const Rank rank{restore_number(medium_), true_count()};
   if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at})) refuse(*doubt);
   if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
   const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
@@ -70,17 +71,24 @@ void Visits::refuse(const Doubt& doubt) const {
   }
 }
 
+std::uint64_t Visits::true_count() const {
+  const std::uint64_t visits = count();
+  mapping_.require_intact();
+  return visits;
+}
+
 Mark Visits::mark_after(const Testimony& said) const {
-  return {label_.id, {restore_number(medium_), count()}, restored_to(medium_).raised_to(said.floors)};
+  return {label_.id, {restore_number(medium_), true_count()}, restored_to(medium_).raised_to(said.floors)};
 }
 
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
 void Visits::add(Vouched vouched, Marks::Reach reach) const {
   Mark mark = mark_after(testimony_for_latest(vouched, reach));
   mark.rank.count = ++counts_[0].count;
+  mapping_.require_intact();
   const OpenMarks open = marks_.write(mark, Marks::Sync::no, reach);
   while (mark.rank.count < count()) {
-    mark.rank.count = count();
+    mark.rank.count = true_count();
     if (!open.put(mark)) fail_errno(marks_.path());
   }
   beside_.follow(open.beside, mark);

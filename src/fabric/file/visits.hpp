@@ -38,6 +38,8 @@ class Visits {
 
   // After add(), for a write that has landed and is not confirmed yet. False if the file has gone back.
   bool count_write(Seat seat) const;
+  // Then writes are no longer counted there.
+  bool lost_a_mark() const { return beside_.lost() || twin_.lost(); }
 
   // Has the marks refuse the file until it is restored.
   void condemn() const;
@@ -49,11 +51,14 @@ class Visits {
  private:
   Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
   bool lacks_writes(const std::optional<Mark>& mark, const std::string& path) const;
+  // Fails, where count() would give one from a lost mapping.
+  std::uint64_t true_count() const;
   Mark mark_after(const Testimony& said) const;
   std::uint64_t fresh_restore_number() const;
   [[noreturn]] void refuse(const Doubt& doubt) const;
 
   const Medium& medium_;
+  const Mapping& mapping_;
   const Label label_;
   const Marks marks_;
   const CountPage counts_;

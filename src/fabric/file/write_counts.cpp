@@ -40,6 +40,7 @@ bool has_later_writes(const Descriptor& mark_file, const Mark& mark, CountPage f
 }
 
 MarkedWrites::~MarkedWrites() {
+  faults_.reset();
   if (page_ != nullptr) munmap(page_, kMarkBytes);
 }
 
@@ -52,6 +53,7 @@ void MarkedWrites::follow(const Descriptor& mark_file, const Mark& mark) {
   void* const page = mmap(page_, kMarkBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | (page_ != nullptr ? MAP_FIXED : 0), mark_file.get(), 0);
   if (page == MAP_FAILED) fail_errno("cannot map a mark");
+  if (!faults_) faults_ = std::make_unique<FaultWatch>(std::span(static_cast<std::byte*>(page), kMarkBytes));
   tag_ = tag_of(mark);
   inode_ = found.st_ino;
   page_ = static_cast<CountLine*>(page);

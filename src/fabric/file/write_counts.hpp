@@ -7,6 +7,7 @@
 
 #include "fabric/fabric.hpp"
 #include "fabric/file/mark.hpp"
+#include "platform/fault_watch.hpp"
 
 namespace fablock::detail {
 
@@ -33,10 +34,13 @@ class MarkedWrites {
   std::uint64_t peek(std::size_t line) const;
   // False if the mark had that count already, so that the file has gone back.
   bool raise(std::size_t line, std::uint64_t seen, std::uint64_t count) const;
+  // As FaultWatch::lost().
+  bool lost() const { return page_ != nullptr && faults_->lost(); }
 
  private:
   std::mutex following_;
   std::atomic<CountLine*> page_ = nullptr;
+  std::unique_ptr<FaultWatch> faults_;  // Made before the page is set.
   ino_t inode_ = 0;
   std::atomic<std::uint64_t> tag_ = 0;
 };

@@ -13,7 +13,6 @@ namespace {
 
 // Long enough for another processor to take the line in between.
 constexpr Duration kTearGap{40};
-constexpr std::uint64_t kPageBytes = 4096;
 
 }  // namespace
 
@@ -21,14 +20,14 @@ MappedBacking::MappedBacking(const MappedAccess& access)
     : access_(access), map_(access.file.spec()), chance_(system_platform().random()) {}
 
 void MappedBacking::read(Address line, WordMask words, Line& into) {
-  if (line / kPageBytes != readable_page_) access_.file.region(line, kLineBytes, Intent::read);
-  readable_page_ = line / kPageBytes;
-  auto* memory = reinterpret_cast<std::uint64_t*>(access_.file.reserved(line));
   const Line mask = map_.is_table(line) ? access_.file.label().line_garbage(line) : Line{};
-  for (std::size_t word = 0; word < into.size(); ++word) {
-    if ((words >> word & 1) != 0)
-      into[word] = std::atomic_ref(memory[word]).load(std::memory_order_acquire) ^ mask[word];
-  }
+  access_.file.read_region(line, kLineBytes, [&](std::size_t /*offset*/, std::span<const std::byte> bytes) {
+    const auto* memory = reinterpret_cast<const std::uint64_t*>(bytes.data());
+    for (std::size_t word = 0; word < into.size(); ++word) {
+      if ((words >> word & 1) != 0)
+        into[word] = __atomic_load_n(&memory[word], __ATOMIC_ACQUIRE) ^ mask[word];
+    }
+  });
 }
 
 void MappedBacking::write(CacheUser /*writer*/, Address line, WordMask words, const Line& from) {
@@ -55,6 +54,7 @@ void MappedBacking::land(std::uint64_t* memory, WordMask words, const Line& stor
 
 void MappedBacking::check_access() {
   if (access_.gate && (refused_ || access_.gate->closed())) [[unlikely]] {
+    if (access_.file.mapping().lost()) access_.file.mapping().fail_lost(Errc::revoked);
     fail(Errc::revoked, "life ", access_.life, " of seat ", access_.seat, " is revoked");
   }
   access_.file.require_present(access_.gate ? Errc::revoked : Errc::bad_region);
@@ -80,7 +80,6 @@ void MappedBacking::settle() {
     access_.gate->leave();
     access_.file.count_write(access_.seat);
   }
-  readable_page_ = kNoPage;
   publish_counts();
   if (owed_ != Duration::zero()) stopwatch_.spin_until(std::exchange(owed_, Duration::zero()));
 }

@@ -35,14 +35,11 @@ class MappedBacking final : public Backing {
   void count(Hazard hazard) override;
 
  private:
-  static constexpr Address kNoPage = ~Address{0};
-
   void land(std::uint64_t* memory, WordMask words, const Line& stored);
   void publish_counts();
 
   const MappedAccess& access_;
   TableMap map_;
-  Address readable_page_ = kNoPage;  // Reserved since the last settle().
   // It starts at a call's first charge, so that the call's own work hides in the cost.
   Stopwatch stopwatch_;
   Duration owed_{};

@@ -1,0 +1,126 @@
+#include "platform/fault_watch.hpp"
+
+#include <sys/mman.h>
+
+#include <cerrno>
+#include <csetjmp>
+#include <csignal>
+#include <mutex>
+#include <utility>
+
+namespace fablock::detail {
+namespace {
+
+using Range = FaultWatch::Range;
+
+struct Reading {
+  const Range* range;
+  sigjmp_buf way_out;
+};
+
+constinit std::atomic<Range*> ranges{nullptr};
+thread_local constinit Reading* reading = nullptr;
+constinit struct sigaction replaced {};
+
+Range& take_a_range() {
+  for (Range* range = ranges; range != nullptr; range = range->next) {
+    if (!range->taken.exchange(true)) return *range;
+  }
+  auto* const range = new Range{.next = ranges};
+  while (!ranges.compare_exchange_weak(range->next, range)) continue;
+  return *range;
+}
+
+// An entry may be given to another mapping while it is being read.
+Range* range_of(const std::byte* address) {
+  for (Range* range = ranges; range != nullptr; range = range->next) {
+    const std::byte* const begin = range->begin;
+    if (begin != nullptr && address >= begin && address < begin + range->size && range->begin == begin)
+      return range;
+  }
+  return nullptr;
+}
+
+// The zeros are made aside, since after mlockall(MCL_FUTURE) they would be filled at once.
+bool give_up(Range& range) {
+  const int error = errno;
+  const std::size_t size = range.size;
+  range.lost = true;
+  void* const zeros = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (zeros == MAP_FAILED) return false;
+  munlock(zeros, size);
+  madvise(zeros, size, MADV_DONTDUMP);
+  const bool done =
+      mprotect(zeros, size, PROT_READ | PROT_WRITE) == 0 &&
+      mremap(zeros, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, range.begin.load()) != MAP_FAILED;
+  errno = error;
+  return done;
+}
+
+void pass_on(int signal, siginfo_t* cause, void* context) {
+  if (replaced.sa_handler == SIG_IGN && cause->si_code <= 0) return;
+  const bool handled = replaced.sa_handler != SIG_DFL && replaced.sa_handler != SIG_IGN;
+  if (!handled || (replaced.sa_flags & SA_RESETHAND) != 0) std::signal(signal, SIG_DFL);
+  if (!handled) {
+    raise(signal);
+  } else if ((replaced.sa_flags & SA_SIGINFO) != 0) {
+    replaced.sa_sigaction(signal, cause, context);
+  } else {
+    replaced.sa_handler(signal);
+  }
+}
+
+void on_fault(int signal, siginfo_t* cause, void* context) {
+  Range* const range =
+      cause->si_code == BUS_ADRERR ? range_of(static_cast<std::byte*>(cause->si_addr)) : nullptr;
+  if (range != nullptr && reading != nullptr && reading->range == range) {
+    pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
+    siglongjmp(reading->way_out, 1);
+  }
+  if (range == nullptr || !give_up(*range)) pass_on(signal, cause, context);
+}
+
+void install_handler() {
+  sigaction(SIGBUS, nullptr, &replaced);
+  struct sigaction ours = replaced;
+  ours.sa_sigaction = on_fault;
+  ours.sa_flags = SA_SIGINFO | SA_ONSTACK | (replaced.sa_flags & (SA_RESTART | SA_NODEFER));
+  sigaction(SIGBUS, &ours, nullptr);
+}
+
+// This code may be about to be unloaded.
+[[gnu::destructor]] void remove_handler() {
+  struct sigaction present {};
+  sigaction(SIGBUS, nullptr, &present);
+  if (present.sa_sigaction == on_fault) sigaction(SIGBUS, &replaced, nullptr);
+}
+
+}  // namespace
+
+FaultWatch::FaultWatch(std::span<std::byte> mapping) : range_(take_a_range()) {
+  static constinit std::once_flag installed;
+  std::call_once(installed, install_handler);
+  range_.lost = false;
+  range_.size = mapping.size();
+  range_.begin = mapping.data();
+}
+
+FaultWatch::~FaultWatch() {
+  range_.begin = nullptr;
+  range_.taken = false;
+}
+
+bool FaultWatch::survives(void (*read)(const void*), const void* argument) const {
+  Reading mine;  // NOLINT(cppcoreguidelines-pro-type-member-init): sigsetjmp() fills it.
+  mine.range = &range_;
+  if (sigsetjmp(mine.way_out, 0) != 0) {
+    reading = nullptr;
+    return false;
+  }
+  reading = &mine;
+  read(argument);
+  reading = nullptr;
+  return true;
+}
+
+}  // namespace fablock::detail
