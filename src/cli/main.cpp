@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "cli/run/witness.hpp"
 #include "fablock/error.hpp"
 #include "fabric/file/medium.hpp"
 
@@ -120,6 +121,7 @@ int dispatch(int count, char** arguments) {
 }  // namespace fablock::cli
 
 int main(int count, char** arguments) {
+  fablock::cli::act_if_witness({arguments, static_cast<std::size_t>(count)});
   fablock::detail::reserve_standard_streams();  // From sockets and pipes too.
   try {
     return fablock::cli::dispatch(count, arguments);

@@ -8,8 +8,14 @@
 
 #include <climits>
 
+#include "platform/proc.hpp"
+
 namespace fablock::detail {
 namespace {
+
+// Any size within a page costs the same. This one tells a lifeline from other programs' segments.
+constexpr std::size_t kSegmentBytes = 0xFAB;
+constexpr unsigned kSegmentMode = S_IRUSR | S_IWUSR;
 
 // A segment may get the address of an earlier one. The kernel orders their uses, but ThreadSanitizer sees
 // only this.
@@ -29,6 +35,7 @@ class HeldLifeline {
  public:
   HeldLifeline() {
     shmctl(segment_, IPC_RMID, nullptr);  // It goes with its last user, and others can attach until then.
+    remove_abandoned_lifelines();
     if (!mutex_) return;
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
@@ -46,7 +53,7 @@ class HeldLifeline {
   std::uint32_t number() const { return held_ ? static_cast<std::uint32_t>(segment_) + 1 : 0; }
 
  private:
-  const int segment_ = shmget(IPC_PRIVATE, sizeof(pthread_mutex_t), S_IRUSR | S_IWUSR);
+  const int segment_ = shmget(IPC_PRIVATE, kSegmentBytes, kSegmentMode);
   const SharedMutex mutex_ = attach(segment_, 0);
   bool held_ = false;
 };
@@ -63,11 +70,26 @@ std::uint32_t hold_lifeline() {
   return mine.number();
 }
 
+void remove_abandoned_lifelines() {
+  shmid_ds limits{};  // It has room for them.
+  const int last = shmctl(0, IPC_INFO, &limits);
+  for (int index = 0; index <= last; ++index) {
+    shmid_ds facts{};
+    const int segment = shmctl(index, SHM_STAT, &facts);
+    const ipc_perm& rights = facts.shm_perm;
+    const bool unused_lifeline = segment >= 0 && facts.shm_segsz == kSegmentBytes && facts.shm_nattch == 0 &&
+                                 rights.__key == IPC_PRIVATE && rights.mode == kSegmentMode &&
+                                 rights.cuid == geteuid();
+    if (unused_lifeline && facts.shm_cpid > 0 && has_exited(facts.shm_cpid))
+      shmctl(segment, IPC_RMID, nullptr);
+  }
+}
+
 std::optional<Lifeline> Lifeline::find(ProcessId process, std::uint32_t number) {
   const int segment = static_cast<int>(number - 1);
   shmid_ds facts{};
   if (shmctl(segment, IPC_STAT, &facts) != 0 || facts.shm_cpid != static_cast<pid_t>(process.number) ||
-      facts.shm_segsz != sizeof(pthread_mutex_t)) {
+      facts.shm_segsz != kSegmentBytes) {
     return std::nullopt;
   }
   SharedMutex mutex = attach(segment, SHM_RDONLY);

@@ -14,6 +14,9 @@ namespace fablock::detail {
 
 // The number of a lifeline that the calling thread holds until it ends, or 0 if the machine has none to give.
 std::uint32_t hold_lifeline();
+// A process that is killed as it makes its lifeline leaves the segment behind. This removes those of this
+// user and PID namespace. Making a lifeline does so too.
+void remove_abandoned_lifelines();
 
 struct DetachSegment {
   void operator()(pthread_mutex_t* mutex) const;

@@ -131,19 +131,23 @@ def test_run_n_waits_three_seconds_for_stranger(scene):
         time.sleep(0.5)  # A later try finds the stranger silent for its lease.
 
 
-@known_bug
 def test_run_swallows_term_sent_by_program_path(scene):
     """A stop script signals what `pidof /path/to/fablock` lists, which goes by the executable."""
     job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")
     job.expect("held")
-    children = pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
-    for process in [*map(int, children), job.pid]:
-        if os.path.samefile(f"/proc/{process}/exe", FABLOCK):
-            os.kill(process, signal.SIGTERM)
-    promised(within(STUCK, lambda: job.poll() is not None), "the job runs on")
+
+    def children():
+        return list(map(int, pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()))
+
+    def listed():
+        return [one for one in [*children(), job.pid] if os.path.samefile(f"/proc/{one}/exe", FABLOCK)]
+
+    within(PATIENCE / 3, lambda: len(children()) == len(listed()) == 2)  # They may still be starting.
+    for process in listed():
+        os.kill(process, signal.SIGTERM)
+    promised(within(PATIENCE, lambda: job.poll() is not None), "the job runs on")
 
 
-@known_bug
 def test_fence_daemon_dirties_finished_job(scene):
     """The fence command leaves a helper behind, as ssh does with ControlPersist."""
     region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")

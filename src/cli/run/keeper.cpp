@@ -12,6 +12,7 @@
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
+#include "platform/lifeline.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
@@ -38,7 +39,10 @@ class KeeperPlatform : public detail::SystemPlatform {
     return detail::JobName::of_keeper(table, detail::system_platform().process(), started_);
   }
   detail::ProcessId process() override { return process_; }
-  std::uint32_t lifeline() override { return detail::JobName::lifeline_for(getpid(), started_); }
+  std::uint32_t lifeline() override {
+    detail::remove_abandoned_lifelines();
+    return detail::JobName::lifeline_for(getpid(), started_);
+  }
 
  private:
   const detail::ProcessId process_;
@@ -203,6 +207,7 @@ class Keeper {
 int run_keeper(const Job& job, const Front& front) {
   adopt_orphans();
   Child child(job.words, front.original_mask);
+  mark_later_children();
   setsid();  // Out of reach of what is sent to the front's process group.
   const sigset_t faults = signal_set({SIGBUS});
   pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);  // See platform/fault_watch.hpp.

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -26,8 +27,17 @@ bool has_children() {
   return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
+// A soft RLIMIT_RSS, which Linux ignores and children inherit. RLIMIT_LOCKS may have an enclosing job's mark.
+rlim_t helpers_mark() { return (rlim_t{1} << 62) + getpid(); }
+
+bool has_helpers_mark(pid_t process) {
+  rlimit limit{};
+  return prlimit(process, RLIMIT_RSS, nullptr, &limit) == 0 && limit.rlim_cur == helpers_mark();
+}
+
 std::set<pid_t> with_helpers(std::set<pid_t> spared) {
   for (const pid_t helper : detail::children_of_later_threads()) spared.insert(helper);
+  std::ranges::copy_if(detail::own_children(), std::inserter(spared, spared.end()), has_helpers_mark);
   return spared;
 }
 
@@ -55,6 +65,12 @@ std::vector<Process> descendants(const std::set<pid_t>& spared) {
 
 void adopt_orphans() {
   if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) detail::fail_errno("cannot adopt the command's orphans");
+}
+
+void mark_later_children() {
+  const rlimit limit{helpers_mark(), RLIM_INFINITY};
+  if (rlimit before{}; getrlimit(RLIMIT_RSS, &before) == 0 && before.rlim_max == RLIM_INFINITY)
+    setrlimit(RLIMIT_RSS, &limit);
 }
 
 bool is_stopped(pid_t process) {

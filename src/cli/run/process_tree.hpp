@@ -12,6 +12,8 @@
 namespace fablock::cli {
 
 void adopt_orphans();
+// What this process starts from now on is known for a helper, even once it has been orphaned.
+void mark_later_children();
 bool is_stopped(pid_t process);
 // Whether an ancestor of this process has called freeze(), and not yet thaw().
 bool is_in_a_frozen_tree();

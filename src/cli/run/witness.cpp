@@ -1,6 +1,9 @@
 #include "cli/run/witness.hpp"
 
+#include <dlfcn.h>
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -10,6 +13,7 @@
 #include <cstring>
 #include <thread>
 
+#include "cli/run/process_tree.hpp"
 #include "cli/signals.hpp"
 
 namespace fablock::cli {
@@ -19,20 +23,29 @@ namespace {
 constexpr std::chrono::milliseconds kSpread{10};
 // It may have been stopped with the group, and not continued with the front.
 constexpr int kAnswerPatienceMs = 500;
+// One that is not stopped may still be starting.
+constexpr int kMostWaits = 10;
+constexpr std::string_view kName = "run-witness";
 
-// What is sent to every `fablock` by name has not reached the command, so it must not reach the witness.
 void change_name(std::span<char* const> words) {
-  constexpr std::string_view kName = "run-witness";
   const std::span arguments(program_invocation_name, words.back() + std::strlen(words.back()));
   std::ranges::fill(arguments, '\0');
   kName.copy(arguments.data(), arguments.size());
   prctl(PR_SET_NAME, kName.data());
 }
 
-[[noreturn]] void answer_until_closed(int socket) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  dup2(socket, STDIN_FILENO);
-  closefrom(STDOUT_FILENO);
+// The dynamic loader runs this program again, and is then the process's executable. Blocked and pending
+// signals stay as they are. It returns if there is no loader.
+void change_executable() {
+  Dl_info loader{};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  if (dladdr(reinterpret_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
+  const detail::Descriptor program(open("/proc/self/exe", O_RDONLY));
+  const std::string path = detail::text("/proc/self/fd/", program.get());
+  if (program) execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
+}
+
+[[noreturn]] void answer_until_closed() {
   for (int signal = 0; recv(STDIN_FILENO, &signal, sizeof signal, 0) > 0;) {
     const bool had = take_if_pending(signal);
     send(STDIN_FILENO, &had, sizeof had, MSG_NOSIGNAL);
@@ -41,6 +54,12 @@ void change_name(std::span<char* const> words) {
 }
 
 }  // namespace
+
+void act_if_witness(std::span<char* const> arguments) {
+  if (arguments.size() != 1 || arguments.front() != kName) return;
+  prctl(PR_SET_NAME, kName.data());
+  answer_until_closed();
+}
 
 Witness::Witness(std::span<char* const> words) {
   std::array<int, 2> ends{};
@@ -52,7 +71,11 @@ Witness::Witness(std::span<char* const> words) {
   if (id_ < 0) detail::fail_errno("fork");
   if (id_ > 0) return;
   change_name(words);
-  answer_until_closed(far_end.get());
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  dup2(far_end.get(), STDIN_FILENO);
+  closefrom(STDOUT_FILENO);
+  change_executable();
+  answer_until_closed();
 }
 
 Witness::~Witness() {
@@ -66,7 +89,10 @@ bool Witness::had(int signal) const {
   while (recv(socket_.get(), &had, sizeof had, MSG_DONTWAIT) > 0) continue;  // Answers that came too late.
   send(socket_.get(), &signal, sizeof signal, MSG_NOSIGNAL);
   pollfd answer{socket_.get(), POLLIN, 0};
-  return poll(&answer, 1, kAnswerPatienceMs) == 1 && recv(socket_.get(), &had, sizeof had, 0) > 0 && had;
+  for (int waits = 1; poll(&answer, 1, kAnswerPatienceMs) != 1; ++waits) {
+    if (waits == kMostWaits || is_stopped(id_)) return false;
+  }
+  return recv(socket_.get(), &had, sizeof had, 0) > 0 && had;
 }
 
 }  // namespace fablock::cli

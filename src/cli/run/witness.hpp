@@ -1,6 +1,7 @@
 // Tells a signal that went to the whole job from one that went to `fablock run` alone. The kernel does not
 // say, so an idle process stands in the job's process group, with every signal blocked, and is asked what it
-// has had.
+// has had. It goes by another name and another executable than `fablock`, since what is sent to every process
+// of that program has not reached the command.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +11,9 @@
 #include "platform/descriptor.hpp"
 
 namespace fablock::cli {
+
+// main() calls it first. It does not return if this process was started as a witness.
+void act_if_witness(std::span<char* const> arguments);
 
 class Witness {
  public:

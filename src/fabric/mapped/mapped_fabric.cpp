@@ -12,6 +12,8 @@
 namespace fablock::detail {
 namespace {
 
+thread_local constinit bool beats = false;
+
 struct ThreadPort {
   ThreadPort(const MappedAccess& access, const PoolSpec& spec)
       : backing(access), shim(spec, cache, backing, 1) {}
@@ -40,6 +42,7 @@ class MappedFabric final : public Fabric {
   void invalidate(Address address, std::size_t size) override { shim().invalidate(address, size); }
   void fence() override { shim().fence(); }
   void complete() override { shim().complete(); }
+  void expedite() override { beats = true; }
 
   // A full disk fails the store, rather than some later write-back.
   void store(Address address, std::span<const std::byte> bytes) override {
@@ -109,5 +112,7 @@ class MappedFabric final : public Fabric {
 std::unique_ptr<Fabric> make_mapped_fabric(const MappedAccess& access, Profile profile) {
   return std::make_unique<MappedFabric>(access, profile);
 }
+
+bool this_thread_beats() { return beats; }
 
 }  // namespace fablock::detail

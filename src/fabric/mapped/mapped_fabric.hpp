@@ -7,4 +7,7 @@ namespace fablock::detail {
 
 std::unique_ptr<Fabric> make_mapped_fabric(const MappedAccess& access, Profile profile);
 
+// Whether it has called expedite() on such a fabric.
+bool this_thread_beats();
+
 }  // namespace fablock::detail

@@ -4,12 +4,14 @@
 #include "fabric/mapped/mapped_fabric.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
 // Revokers are heartbeat threads, which must not fall silent themselves.
 constexpr std::chrono::milliseconds kPunchPatience{2};
+constexpr std::chrono::milliseconds kVisitPatience{2};
 
 }  // namespace
 
@@ -47,7 +49,13 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
   const Revocation requested = file_.advance(control.requested, revocation);
   const Life completed = file_.read(control.completed).life;
   if (completed >= requested.life) return;
-  if (drain_writers(control_.processors, seat, completed, requested.life) && !is_deserted(seat, completed))
+  const bool must_beat = this_thread_beats() && revocation.cause != Cause::left;
+  const Time deadline = must_beat ? system_platform().now() + kVisitPatience : kNever;
+  const auto saw_a_switch = [&](unsigned processor) {
+    return visitor_.saw_a_switch(processor, writer_word(seat, requested.life), deadline);
+  };
+  if (!drain_writers(control_.processors, seat, completed, requested.life, saw_a_switch) &&
+      !is_deserted(seat, completed))
     return;
   if (try_for(kPunchPatience, [&] { return !may_be_punching(file_, seat); }))
     file_.advance(control.completed, requested);
@@ -72,7 +80,7 @@ std::string MappedPool::revocation_obstacle(Seat seat) {
   if (may_be_punching(file_, seat)) return text("life ", requested, " is still giving back space");
   return text("life ", requested,
               " may be in the middle of a store: its revoker stopped, or is not allowed on ",
-              "the processor that the life last ran on");
+              "the processor that the life last ran on, which is busy");
 }
 
 // Every seat goes on from the highest life of any, which covers one whose words are damaged.

@@ -3,6 +3,7 @@
 
 #include "fabric/file/file_pool.hpp"
 #include "fabric/mapped/control.hpp"
+#include "fabric/mapped/visitor.hpp"
 
 namespace fablock::detail {
 
@@ -33,6 +34,7 @@ class MappedPool final : public FilePool {
   bool is_deserted(Seat seat, Life completed) const;
 
   ControlPlane control_;
+  Visitor visitor_{[this] { vacate(control_.processors); }};
 };
 
 }  // namespace fablock::detail

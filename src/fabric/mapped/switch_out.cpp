@@ -1,12 +1,15 @@
 #include "fabric/mapped/switch_out.hpp"
 
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
+#include <sys/vfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include "fabric/file/revocation_word.hpp"
+#include "platform/fail.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
 
@@ -65,6 +68,22 @@ bool has_left(std::uint64_t thread_word, unsigned processor) {
   if (stat->state == 'Z' || stat->processor != processor) return true;
   const std::string channel = file_contents("/proc/" + std::to_string(thread) + "/wchan");
   return stat->state != 'R' && !channel.empty() && channel != "0";
+}
+
+// A container may be shown figures of somebody's making, from another file system.
+std::optional<std::uint64_t> idle_count(unsigned processor) {
+  constexpr auto kFile = "/proc/stat";
+  struct statfs system {};
+  if (statfs(kFile, &system) != 0 || system.f_type != PROC_SUPER_MAGIC) return std::nullopt;
+  const std::string all = file_contents(kFile);
+  const std::size_t at = all.find(text("\ncpu", processor, " "));
+  if (at == std::string::npos) return std::nullopt;
+  std::istringstream line(all.substr(at));
+  line.imbue(std::locale::classic());
+  std::string other;
+  std::uint64_t idle = 0;
+  // The next field shows that the number is whole.
+  return line >> other >> other >> other >> other >> idle >> other ? std::optional(idle) : std::nullopt;
 }
 
 bool visit(unsigned processor, const std::function<void()>& there) {

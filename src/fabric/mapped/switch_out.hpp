@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 namespace fablock::detail {
 
@@ -12,6 +13,9 @@ std::uint64_t this_thread_word();
 // True if /proc shows that the thread of that word has ended, sleeps, is stopped or has moved. It never
 // waits.
 bool has_left(std::uint64_t thread_word, unsigned processor);
+
+// It changes only while nothing runs on the processor. Empty unless the kernel itself tells it.
+std::optional<std::uint64_t> idle_count(unsigned processor);
 
 // Moves the calling thread to that processor, runs `there` and moves back. Whoever was on the processor has
 // been switched out by then. False if this thread is not allowed on it. It waits behind a real-time thread.

@@ -88,14 +88,6 @@ std::size_t store_unless_closed(const Sequence& /*sequence*/, std::uint64_t* /*t
 
 #endif
 
-// Posts "nobody" in this processor's slot, with a check that always stops the store.
-void vacate(ProcessorSlots slots) {
-  std::uint64_t unused = 0;
-  if (!has_sequences()) return;
-  store_unless_closed({slots.data(), kNoWriter, 0, &unused, 1}, &unused, &unused, 0);
-  forget_sequence();
-}
-
 bool may_show(std::uint64_t word, Seat seat, Life ended, Life life) {
   if (word == kNoWriter) return false;
   return syndrome(word) != 0 ||
@@ -132,16 +124,26 @@ bool WriteGate::store(std::uint64_t thread, std::uint64_t* line, WordMask words,
 
 void WriteGate::leave() const { vacate(slots_); }
 
-std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life) {
+// Its check always stops the store.
+void vacate(ProcessorSlots slots) {
+  std::uint64_t unused = 0;
+  if (!has_sequences()) return;
+  store_unless_closed({slots.data(), kNoWriter, 0, &unused, 1}, &unused, &unused, 0);
+  forget_sequence();
+}
+
+bool drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life,
+                   const std::function<bool(unsigned processor)>& saw_a_switch) {
+  bool drained = true;
   for (unsigned processor = 0; processor < slots.size(); ++processor) {
     const auto occupied = [&] { return may_show(slots[processor].writer.load(), seat, ended, life); };
     if (!occupied()) continue;
     const Time until = std::chrono::steady_clock::now() + kPatience;
     while (occupied() && std::chrono::steady_clock::now() < until) continue;
     if (!occupied() || has_left(slots[processor].thread, processor)) continue;
-    if (!visit(processor, [&] { vacate(slots); })) return processor;
+    drained &= saw_a_switch(processor);
   }
-  return std::nullopt;
+  return drained;
 }
 
 }  // namespace fablock::detail

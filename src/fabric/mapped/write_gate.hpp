@@ -10,7 +10,7 @@
 #include <sched.h>
 
 #include <atomic>
-#include <optional>
+#include <functional>
 
 #include "fabric/file/revocation_word.hpp"
 #include "fabric/shim/backing.hpp"
@@ -53,9 +53,12 @@ class WriteGate {
   std::uint64_t writer_;
 };
 
-// Call it once the revocation is asked for. It gives a processor that may still be running a store of the
-// seat's lives after `ended` and up to `life`, and that this thread is not allowed on, or else nothing: no
-// more can land.
-std::optional<unsigned> drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life);
+// Posts "nobody" in the slot of the processor that this thread is on.
+void vacate(ProcessorSlots slots);
+
+// Call it once the revocation is asked for. True if no more stores of the seat's lives after `ended` and up
+// to `life` can land. `saw_a_switch` is the last resort, for a processor that may still be running one.
+bool drain_writers(ProcessorSlots slots, Seat seat, Life ended, Life life,
+                   const std::function<bool(unsigned processor)>& saw_a_switch);
 
 }  // namespace fablock::detail

@@ -1,0 +1,82 @@
+#include "fabric/mapped/visitor.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "fabric/mapped/switch_out.hpp"
+#include "platform/fail.hpp"
+#include "platform/system.hpp"
+
+namespace fablock::detail {
+namespace {
+
+enum Outcome : std::uint32_t { kUnderWay, kArrived, kRefused };
+
+// Where this process has the right. A limit on real-time work could kill it.
+void outrank_real_time_threads() {
+  rlimit limit{};
+  if (calls_are_filtered() || getrlimit(RLIMIT_RTTIME, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
+    return;
+  const sched_param highest{sched_get_priority_max(SCHED_FIFO)};
+  sched_setscheduler(0, SCHED_FIFO, &highest);
+}
+
+}  // namespace
+
+struct Visitor::Visit {
+  Visit(unsigned processor, const std::function<void()>& there, std::optional<std::uint64_t> idle)
+      : idle_before(idle) {
+    const auto go = [this, processor, &there] {
+      outcome = visit(processor, there) ? kArrived : kRefused;
+      system_platform().wake(&outcome);
+    };
+    const Result<> started = attempt([&] {
+      thread = system_platform().start_thread("fablock-visit", [go] {
+        outrank_real_time_threads();
+        go();
+      });
+    });
+    if (!started) go();  // With no thread to spare.
+  }
+  Visit(const Visit&) = delete;
+  ~Visit() {
+    if (fork_check.forked()) std::ignore = thread.release();
+  }
+
+  bool is_under_way() const { return outcome == kUnderWay && !fork_check.forked(); }
+
+  const ForkCheck fork_check;
+  const std::optional<std::uint64_t> idle_before;  // Once an earlier visit has been refused.
+  std::atomic<std::uint32_t> outcome{kUnderWay};
+  std::unique_ptr<Activity> thread;
+};
+
+Visitor::~Visitor() = default;
+
+bool Visitor::saw_a_switch(unsigned processor, std::uint64_t purpose, Time deadline) {
+  Platform& platform = system_platform();
+  const std::shared_ptr<Visit> visit = find_or_start({processor, purpose});
+  while (visit->is_under_way() && !platform.expired(deadline))
+    platform.wait(visit->outcome, kUnderWay, deadline);
+  if (visit->outcome == kArrived) return true;
+  return visit->idle_before && idle_count(processor).value_or(*visit->idle_before) != visit->idle_before;
+}
+
+// One that was refused is tried again, since a cpuset can change.
+std::shared_ptr<Visitor::Visit> Visitor::find_or_start(const Key& key) {
+  const unsigned processor = key.first;
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(visits_, [&](const auto& other) {
+    return other.first.first == processor && other.first != key && !other.second->is_under_way();
+  });
+  const auto found = visits_.find(key);
+  std::optional<std::uint64_t> idle;
+  if (found != visits_.end()) {
+    const Visit& last = *found->second;
+    if (last.is_under_way() || last.outcome == kArrived) return found->second;
+    idle = last.idle_before ? last.idle_before : idle_count(processor);
+  }
+  return visits_.insert_or_assign(key, std::make_shared<Visit>(processor, there_, idle)).first->second;
+}
+
+}  // namespace fablock::detail
