@@ -77,10 +77,10 @@ void remove_abandoned_lifelines() {
     shmid_ds facts{};
     const int segment = shmctl(index, SHM_STAT, &facts);
     const ipc_perm& rights = facts.shm_perm;
-    const bool unused_lifeline = segment >= 0 && facts.shm_segsz == kSegmentBytes && facts.shm_nattch == 0 &&
-                                 rights.__key == IPC_PRIVATE && rights.mode == kSegmentMode &&
-                                 rights.cuid == geteuid();
-    if (unused_lifeline && facts.shm_cpid > 0 && has_exited(facts.shm_cpid))
+    const bool unmarked_lifeline = segment >= 0 && facts.shm_segsz == kSegmentBytes &&
+                                   rights.__key == IPC_PRIVATE && rights.mode == kSegmentMode &&
+                                   rights.cuid == geteuid();
+    if (unmarked_lifeline && facts.shm_cpid > 0 && has_exited(facts.shm_cpid))
       shmctl(segment, IPC_RMID, nullptr);
   }
 }

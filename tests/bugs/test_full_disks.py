@@ -34,12 +34,12 @@ def test_full_disk_ends_serving_leader(scene):
         promised(leader.attempt("guard.check()", STUCK) != "Revoked", leader.value)
 
 
-@known_bug
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
 @pytest.mark.parametrize("command", ["cat", "rm"])
-def test_full_tmpfs_blocks_reads(scene, command):
+def test_full_tmpfs_blocks_reads(scene, command, fabric):
     """A column that has filled its tmpfs can be read, and removed to make room."""
     small_disk(scene, "12M")
-    region = scene.region(name="disk/region", domains=16, peers=4, size="1G")
+    region = scene.region("--fabric", fabric, name="disk/region", domains=16, peers=4, size="1G")
     writer = Peer(scene, region)
     writer.run("events = table.column('events')")
     for size in 300_000, 1:
@@ -49,7 +49,6 @@ def test_full_tmpfs_blocks_reads(scene, command):
     promised(status == 0, said[-200:])
 
 
-@known_bug(steady=False)
 def test_full_tmpfs_revokes_survivors(scene):
     """An idle holder keeps its lock when a neighbour crashes."""
     disk = small_disk(scene, "16M")
@@ -63,7 +62,6 @@ def test_full_tmpfs_revokes_survivors(scene):
     promised(survivor.attempt("guard.unlock()") == "done", survivor.value)
 
 
-@known_bug(steady=False)
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
 def test_reader_sigbus_on_full_tmpfs(scene, fabric):
     """A reader survives if its rows are dropped in the middle of a read, and others take their room."""
@@ -87,7 +85,6 @@ def test_reader_sigbus_on_full_tmpfs(scene, fabric):
             file.unlink()
 
 
-@known_bug(steady=False)
 @needs_volumes
 @needs_program("mkfs.btrfs")
 def test_full_btrfs_kills_idle_peers(scene):

@@ -55,26 +55,50 @@ def test_confined_survivor_never_revokes(scene):
     promised(survivor.can_lock("busy", PATIENCE / 2), survivor.value)
 
 
-@known_bug(steady=False)
-@needs_namespaces
-@needs_two_processors
-def test_confined_survivor_waits_for_paused_holder(scene):
-    """The same holder is only paused."""
+def survivor_of_a_paused_holder(scene):
     region = scene.region()
     os.killpg(endless_writer(scene, region, (*on(PROCESSORS[0]), *CONTAINER)).process.pid, signal.SIGSTOP)
     confined = *on(PROCESSORS[1]), "env", f"LD_PRELOAD={scene.program('one_processor')}"
-    survivor = Peer(scene, region, inside=confined, lease=60)
+    return Peer(scene, region, inside=confined, lease=60)
+
+
+def idle_count(processor):
+    with open("/proc/stat") as lines:
+        return next(line.split()[4] for line in lines if line.startswith(f"cpu{processor} "))
+
+
+@needs_namespaces
+@needs_two_processors
+def test_confined_survivor_waits_for_paused_holder(scene):
+    """The same holder is only paused, and its processor is idle now and then."""
+    survivor = survivor_of_a_paused_holder(scene).begin("table.lock('busy').unlock()")
+    counts = []
+    while (outcome := survivor.outcome(1)) == "hung" and len(counts) < PATIENCE / 3:
+        counts.append(idle_count(PROCESSORS[0]))
+    if outcome == "hung" and len(set(counts)) < len(counts):
+        pytest.skip("needs a processor that has time to spare")
+    promised(outcome == "done", survivor.value)
+
+
+@known_bug(steady=False)
+@needs_namespaces
+@needs_two_processors
+def test_confined_survivor_waits_for_busy_processor(scene):
+    """The same, on a processor that is never idle."""
+    scene.start(*on(PROCESSORS[0]), "nice", "-19", "sh", "-c", "while :; do :; done")
+    survivor = survivor_of_a_paused_holder(scene)
     promised(survivor.can_lock("busy"), survivor.value)
 
 
 @known_bug(steady=False)
 @needs_two_processors
 @pytest.mark.skipif(not works("chrt", "--fifo", "1", "true"), reason="needs a real-time priority")
-def test_real_time_thread_stalls_revoker(scene):
-    """A real-time thread takes a holder's processor in a write. The takeover does not wait for it."""
+def test_real_time_thread_delays_unprivileged_takeover(scene):
+    """A real-time thread takes a holder's processor in a write. The revoker may not outrank it."""
     hog = "import time; end = time.monotonic() + 0.9\nwhile time.monotonic() < end: pass"
     region = scene.region("--profile", "free", dead_after_ms=200)
-    standby = Peer(scene, region, inside=on(PROCESSORS[0]), lease=10)
+    unprivileged = "prlimit", "--rtprio=0", "setpriv", "--bounding-set=-sys_nice"
+    standby = Peer(scene, region, inside=(*on(PROCESSORS[0]), *unprivileged), lease=10)
     for _ in range(3):
         writer = endless_writer(scene, region, on(PROCESSORS[-1]), lease=0.2)
         standby.begin("table.lock('busy').unlock()")
@@ -109,11 +133,10 @@ def test_stopped_job_keeps_lock(scene):
     promised(not within(12, keeps_the_lock), other.value)
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_killed_joiner_leaks_segment(scene):
     """Workers that are killed as they join leave no System V segment behind."""
-    region = scene.region()
+    region = scene.region(dead_after_ms=1000)  # For those that die before they have shown who they are.
     parent = Peer(scene, inside=("unshare", "--ipc"))
     parent.run(f"""
         import random, signal
@@ -128,7 +151,10 @@ def test_killed_joiner_leaks_segment(scene):
             time.sleep(random.uniform(0, 0.004))
             os.kill(worker, signal.SIGKILL)
             os.waitpid(worker, 0)
-        with fablock.Table({region!r}):
-            time.sleep(1)
     """)
-    promised(not (left := parent.run("open('/proc/sysvipc/shm').readlines()[1:]")), f"{len(left)} are left")
+
+    def none_is_left():
+        parent.run(f"fablock.Table({region!r}).close()")
+        return within(1, lambda: not parent.run("open('/proc/sysvipc/shm').readlines()[1:]"))
+
+    promised(within(PATIENCE / 2, none_is_left), f"{len(parent.value)} are left")

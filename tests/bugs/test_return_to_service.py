@@ -4,6 +4,8 @@ import signal
 import subprocess
 import uuid
 
+import pytest
+
 from files import copy, find_all, overwrite, peek
 from known import known_bug, needs_namespaces, promised
 from mirrors import unpack
@@ -97,17 +99,34 @@ def test_slow_scan_blocks_restore(scene):
     promised(ending[0] == 0, ending)
 
 
-@known_bug(steady=False)
-def test_cut_file_crashes_peers(scene):
+@pytest.mark.parametrize("cut", ["", ".fablock-mark"], ids=["region", "mark"])
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_cut_file_crashes_peers(scene, fabric, cut):
     """A program whose file is cut short, as `cp` over it does, gets an error and lives."""
-    region = scene.region()
+    region = scene.region("--fabric", fabric)
     program = scene.python("""
         events = fablock.Table(sys.argv[1]).column("events")
-        os.truncate(sys.argv[1], 0)
+        os.truncate(sys.argv[2], 0)
         try:
             events.append(b"row", 2)
         except fablock.Error:
             print("told")
-    """, region)
+    """, region, region + cut)
     ending = program.finish()
     promised(ending == (0, "told\n"), ending)
+
+
+@pytest.mark.parametrize("handled", [False, True], ids=["default", "handled"])
+def test_a_fault_in_another_file_is_the_programs_own(scene, handled):
+    (other := scene.folder / "other").write_bytes(bytes(4096))
+    status, said = scene.python(f"""
+        import faulthandler, mmap, resource
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        if {handled}:
+            faulthandler.enable()
+        table = fablock.Table(sys.argv[1])
+        page = mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 4096)
+        os.truncate(sys.argv[2], 0)
+        print(page[0])
+    """, scene.region(), other).finish()
+    assert (status, "Bus error" in said) == (-signal.SIGBUS, handled), said

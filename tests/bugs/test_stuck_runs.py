@@ -1,4 +1,5 @@
 """`fablock run` ends when it should, and gets a dead holder's lock."""
+import itertools
 import os
 import pathlib
 import signal
@@ -7,13 +8,16 @@ import tempfile
 import textwrap
 import time
 
-from known import known_bug, needs_namespaces, needs_root, promised
+import pytest
+
+from known import known_bug, needs_namespaces, needs_root, promised, works
 from peers import CONTAINER, STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
 
 STRANGER = 61201  # A user who owns nothing.
 PR_SET_DUMPABLE = 4
+OWN_CLOCK = "unshare", "--time", "--fork", "--monotonic"
 
 
 def test_run_never_exits_under_kill_loop(scene):
@@ -97,15 +101,30 @@ def test_run_n_spares_a_holder_that_is_paused_within_its_lease(scene):
     holder.run("guard.unlock()")
 
 
-@known_bug(steady=False)
-def test_stateless_tries_never_free_silent_holder(scene):
+@pytest.mark.parametrize("machines", ["one", "many"])
+def test_stateless_tries_never_free_silent_holder(scene, machines):
     """Each try has a new state folder, as in a new container, and lasts less than the holder's lease."""
+    if machines == "many" and not works(*OWN_CLOCK, "1", "true"):
+        pytest.skip("needs time namespaces")
+    region, tries = scene.region(), itertools.count()
+    Peer(scene, region, lease=3).holding("nightly").process.pause()
+
+    def gets_the_lock():
+        state = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=scene.folder)}
+        inside = (*OWN_CLOCK, 1000 * next(tries)) if machines == "many" else ()
+        return scene.start(*inside, FABLOCK, "run", "-n", region, "nightly", "--", "true", env=state).finish()[0] == 0
+
+    promised(within(PATIENCE, gets_the_lock), "every try finds the lock held")
+
+
+@known_bug(steady=False)
+def test_short_lived_programs_never_free_silent_holder(scene):
+    """The same with programs that use the library. Each counts the silence from nothing."""
     region, lease = scene.region(), 2
     Peer(scene, region, lease=lease).holding("nightly").process.pause()
 
     def gets_the_lock():
-        state = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=scene.folder)}
-        return scene.attempt("run", "-n", region, "nightly", "--", "true", env=state)[0] == 0
+        return Peer(scene).attempt(f"with fablock.Table({region!r}) as table: table.lock('nightly', 0.01)") == "done"
 
     promised(within(3 * lease, gets_the_lock), "every try finds the lock held")
 

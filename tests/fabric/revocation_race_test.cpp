@@ -1,9 +1,13 @@
 // Real signals against the mapped back end's stores.
+#include <sys/resource.h>
+
 #include <random>
+#include <semaphore>
 
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/mapped/stopwatch.hpp"
 #include "fabric/mapped/switch_out.hpp"
+#include "fabric/mapped/visitor.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 
@@ -173,6 +177,32 @@ TEST(SwitchOut, IsProvedForAThreadThatIsStoppedOrGoneAndNeverForOneThatRuns) {
   EXPECT_TRUE(eventually([&] { return has_left(*word, processor); }));
   spinner.kill();
   EXPECT_TRUE(has_left(*word, processor));
+}
+
+// The visit is held up where a real-time thread would hold it.
+TEST(Visitor, RealTimeThreadStallsRevoker) {
+  const unsigned processor = sched_getcpu();
+  std::binary_semaphore let_through(0);
+  Visitor visitor([&] { EXPECT_TRUE(let_through.try_acquire_for(60s)); });
+  EXPECT_FALSE(visitor.saw_a_switch(processor, 1, Time::clock::now() + 1ms));
+  let_through.release();
+  EXPECT_TRUE(visitor.saw_a_switch(processor, 1, kNever));
+  // An earlier visit proves nothing about a later request.
+  EXPECT_FALSE(visitor.saw_a_switch(processor, 2, Time::clock::now() + 1ms));
+  let_through.release();
+}
+
+TEST(Visitor, OutranksRealTimeThreadsWhereItMay) {
+  const sched_param highest{sched_get_priority_max(SCHED_FIFO)};
+  bool may = false;
+  std::thread([&] {
+    may = !calls_are_filtered() && sched_setscheduler(0, SCHED_FIFO, &highest) == 0;
+  }).join();
+  if (rlimit limit{}; !may || getrlimit(RLIMIT_RTTIME, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
+    GTEST_SKIP() << "this process may not have a real-time priority";
+  std::atomic<int> policy = -1;
+  EXPECT_TRUE(Visitor([&] { policy = sched_getscheduler(0); }).saw_a_switch(sched_getcpu(), 1, kNever));
+  EXPECT_EQ(policy, SCHED_FIFO);
 }
 
 TEST_F(RevocationRace, AKilledWriterDoesNotHoldUpItsRevocation) {

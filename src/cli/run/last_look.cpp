@@ -1,81 +1,30 @@
 #include "cli/run/last_look.hpp"
 
-#include <fmt/core.h>
-
-#include <fstream>
-#include <map>
-
+#include "cli/run/sightings.hpp"
 #include "fabric/access.hpp"
 #include "fabric/file/medium.hpp"
 #include "membership/seats.hpp"
 #include "membership/silence.hpp"
 #include "platform/job.hpp"
 #include "platform/proc.hpp"
-#include "platform/state_folder.hpp"
-#include "platform/system.hpp"
 
 namespace fablock::cli {
 namespace {
 
 using namespace detail;
-namespace fs = std::filesystem;
 
 // For each batch of reads, and for a revocation.
 constexpr std::chrono::seconds kPatience{1};
 // The region itself may have been away between two tries. So a peer gets this long to show that it is back.
 constexpr std::chrono::seconds kLastChance{1};
-
-struct Sighting {
-  Life life = 0;
-  std::uint32_t count = 0;
-  Time since;  // The beat had that count by then.
-};
-
-using Sightings = std::map<Seat, Sighting>;
-
-// Of one region, by one machine's steady clock. Losing them only costs another lease.
-class Notebook {
- public:
-  explicit Notebook(const Member& member) {
-    if (const fs::path folder = state_folder(); !folder.empty())
-      path_ = folder / fmt::format("{:016x}.{}.beats", member.layout.salt(), member.platform.host_name());
-  }
-
-  Sightings read() const {
-    std::ifstream file(path_);
-    Sightings sightings;
-    if (std::string clock; !std::getline(file, clock) || clock != clock_) return sightings;
-    Seat seat = 0;
-    Duration::rep since = 0;
-    for (Sighting one; file >> seat >> one.life >> one.count >> since && file.get() == '\n';)
-      sightings[seat] = {one.life, one.count, Time(Duration(since))};
-    return sightings;
-  }
-
-  void write(const Sightings& sightings) const {
-    if (path_.empty()) return;
-    std::error_code ignored;
-    fs::create_directories(path_.parent_path(), ignored);
-    const fs::path draft = fmt::format("{}.{:x}", path_.string(), system_platform().random());
-    std::ofstream file(draft);
-    file << clock_ << '\n';
-    for (const auto& [seat, one] : sightings)
-      file << fmt::format("{} {} {} {}\n", seat, one.life, one.count, one.since.time_since_epoch().count());
-    file.close();
-    if (file) fs::rename(draft, path_, ignored);
-    fs::remove(draft, ignored);
-  }
-
- private:
-  fs::path path_;
-  const std::string clock_ = fmt::format("{:x} {}", this_boot(), time_namespace());
-};
+constexpr std::chrono::milliseconds kPause{20};
 
 struct Suspect {
   SeatedLife who;
   Beat beat;
   std::optional<PeerName> neighbour;
   Cause cause = Cause::none;  // Of its death.
+  Sighting seen{};
 
   std::optional<JobName> job() const { return neighbour ? JobName::of_peer(*neighbour) : std::nullopt; }
 };
@@ -91,27 +40,24 @@ class LastLook {
   explicit LastLook(const Member& member) : member_(member) {}
 
   bool take() {
-    const Time began = member_.platform.now();
+    Time until = member_.platform.now();  // Each suspect's beat still had its count then.
     std::vector<Suspect> suspects = read_the_others();
-    const Notebook notebook(member_);
-    const Sightings earlier = notebook.read();
-    Sightings sightings;
+    recall(suspects);
     for (Suspect& suspect : suspects) {
-      Sighting seen{suspect.who.life, suspect.beat.count, member_.platform.now()};
-      const auto known = earlier.find(suspect.who.seat);
-      if (known != earlier.end() && known->second.life == seen.life && known->second.count == seen.count)
-        seen.since = known->second.since;
-      sightings[suspect.who.seat] = seen;
-      if (finish_if_exited(suspect)) {
-        suspect.cause = Cause::exited;
-      } else if (began - seen.since > allowance(suspect)) {
-        suspect.cause = Cause::silent;
-      }
+      if (finish_if_exited(suspect)) suspect.cause = Cause::exited;
     }
-    notebook.write(sightings);
+    // Two machines' clocks do not show how much time has passed between their tries. So each adds a little.
+    const auto needs_watching = [&, began = until](const Suspect& suspect) {
+      return suspect.cause == Cause::none && suspect.seen.foreign && !is_overdue(suspect, began);
+    };
+    until = watch(suspects, needs_watching).value_or(until);
+    keep(suspects, until);
+    for (Suspect& suspect : suspects) {
+      if (suspect.cause == Cause::none && is_overdue(suspect, until)) suspect.cause = Cause::silent;
+    }
     std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cause == Cause::none; });
     std::erase_if(suspects, [&](const Suspect& suspect) { return is_held_up(suspect); });
-    spare_those_that_beat(suspects);
+    watch(suspects, [](const Suspect& suspect) { return suspect.cause == Cause::silent; });
     return revoke(suspects);
   }
 
@@ -131,11 +77,30 @@ class LastLook {
     const Occupant me{.process = member_.platform.process(), .host = own_host()};
     for (std::size_t i = 0; i < others.size(); ++i) {
       others[i].beat = beats[i];
+      others[i].seen = {others[i].who.life, beats[i].count, member_.platform.now()};
       const std::optional<Occupant>& occupant = occupants[i];
       if (occupant && occupant->life == others[i].who.life && occupant->neighbour_of(me))
         others[i].neighbour = occupant->name_in(member_.layout);
     }
     return others;
+  }
+
+  static Sightings sightings_of(const std::vector<Suspect>& suspects) {
+    Sightings sightings;
+    for (const Suspect& suspect : suspects) sightings[suspect.who.seat] = suspect.seen;
+    return sightings;
+  }
+
+  void recall(std::vector<Suspect>& suspects) const {
+    Sightings sightings = sightings_of(suspects);
+    const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+    notebook_.recall(sightings);
+    for (Suspect& suspect : suspects) suspect.seen = sightings.at(suspect.who.seat);
+  }
+
+  void keep(const std::vector<Suspect>& suspects, Time until) const {
+    const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+    notebook_.keep(sightings_of(suspects), until);
   }
 
   std::string own_host() const {
@@ -144,10 +109,10 @@ class LastLook {
   }
 
   // As a watcher counts it, from the beat that was due next.
-  Duration allowance(const Suspect& suspect) const {
+  bool is_overdue(const Suspect& suspect, Time at) const {
     Silence silence(suspect.who.life, member_.layout.geometry().dead_after);
     silence.observe(suspect.beat, member_.platform.now(), member_.pool.recovered_at());
-    return silence.time_left() + silence.interval();
+    return at - suspect.seen.since > silence.time_left() + silence.interval();
   }
 
   // Its revocation was asked for earlier, and is not worth another wait. This try may have a fence command.
@@ -161,16 +126,24 @@ class LastLook {
     return member_.pool.revoked_through(suspect.who.seat) >= suspect.who.life;
   }
 
-  void spare_those_that_beat(std::vector<Suspect>& suspects) const {
-    if (std::ranges::count(suspects, Cause::silent, &Suspect::cause) == 0) return;
-    const Time began = member_.platform.now();
-    member_.platform.sleep_until(began + kLastChance);
-    const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
-    const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, every_seat(member_.layout));
-    const bool interrupted = member_.pool.recovered_at() > began;
-    std::erase_if(suspects, [&](const Suspect& suspect) {
-      return suspect.cause == Cause::silent && (interrupted || beats[suspect.who.seat] != suspect.beat);
-    });
+  // Stays for kLastChance while any suspect is `doubted`. It drops those that beat meanwhile, or that may
+  // have been cut off, unless they have exited. Gives when it last looked, if it did.
+  std::optional<Time> watch(std::vector<Suspect>& suspects,
+                            const std::function<bool(const Suspect&)>& doubted) const {
+    Platform& platform = member_.platform;
+    const Time began = platform.now();
+    std::optional<Time> looked;
+    while (looked < began + kLastChance && std::ranges::any_of(suspects, doubted)) {
+      platform.sleep_until(platform.now() + kPause);
+      looked = platform.now();
+      const OwnDeadline bounded(member_.fabric, *looked + kPatience);
+      const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, every_seat(member_.layout));
+      const bool interrupted = member_.pool.recovered_at() > began;
+      std::erase_if(suspects, [&](const Suspect& suspect) {
+        return suspect.cause != Cause::exited && (interrupted || beats[suspect.who.seat] != suspect.beat);
+      });
+    }
+    return looked;
   }
 
   bool revoke(const std::vector<Suspect>& dead) const {
@@ -186,6 +159,7 @@ class LastLook {
   }
 
   const Member& member_;
+  const Notebook notebook_{member_};
 };
 
 }  // namespace

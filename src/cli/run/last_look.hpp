@@ -1,6 +1,6 @@
 // A `fablock run` that does not wait is a peer for too short a time to see a lease run out, or even to end a
 // dead neighbour's job. Where only such tries use a region, nobody else would. So each takes a last look at
-// the other peers before it gives up, and leaves what it saw in the user's state folder for the next.
+// the other peers before it gives up, and leaves what it saw for the next: see sightings.hpp.
 #pragma once
 
 #include "table/peer.hpp"

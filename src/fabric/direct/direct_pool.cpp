@@ -22,6 +22,8 @@ using Stage = HostBoard::Stage;
 
 constexpr std::chrono::milliseconds kFencerPeriod{20};
 constexpr auto kPulsePatience = 10 * kFencerPeriod;
+// The kernel may keep the memory of a process that has died young, and so its presence, for a while.
+constexpr std::chrono::seconds kPresencePatience{3};
 
 constexpr auto kOutOfReach =
     " is on another machine, in another PID or time namespace, or belongs to another user";
@@ -203,10 +205,14 @@ void DirectPool::require_neighbours_in_reach() const {
       continue;
     const ProcessFate fate = fate_of(other);
     reached_one |= fate == ProcessFate::running;
-    if (fate != ProcessFate::running && !has_exited(fate)) {
-      fail(Errc::invalid_argument, "process ", other.number, " on host ", board_.name(here), kOutOfReach,
-           ", so this one could not fence it: give each a host name of its own");
-    }
+    if (fate == ProcessFate::running || has_exited(fate)) continue;
+    const auto is_out_of_the_way = [&] {
+      return has_gone(seat, occupant) || vacated(seat, board_.occupant(seat), occupant.life);
+    };
+    const bool may_linger = other.kernel != self.kernel && showed_presence_here(seat, occupant);
+    if (try_for(may_linger ? kPresencePatience : Duration::zero(), is_out_of_the_way)) continue;
+    fail(Errc::invalid_argument, "process ", other.number, " on host ", board_.name(here), kOutOfReach,
+         ", so this one could not fence it: give each a host name of its own");
   }
 }
 
@@ -237,9 +243,13 @@ bool DirectPool::has_exited(ProcessFate fate) const {
 
 // Unlike its number, an occupant's presence can be looked for from any namespace of its kernel.
 bool DirectPool::has_gone(Seat seat, const Attachment& occupant) const {
+  return showed_presence_here(seat, occupant) && Presence::is_absent(file_.medium(), seat);
+}
+
+bool DirectPool::showed_presence_here(Seat seat, const Attachment& occupant) const {
   return SeatLatch(file_, seat).note().presence ==
              presence_note(file_.medium(), occupant.life, occupant.process) &&
-         Presence::is_absent(file_.medium(), seat) && occupant.process.boot == this_process().boot;
+         occupant.process.boot == this_process().boot;
 }
 
 // A format posts its requests and then looks at the latch. This is the reverse, so one sees the other.

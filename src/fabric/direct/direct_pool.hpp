@@ -30,6 +30,7 @@ class DirectPool final : public FilePool {
   void require_only_machine_of_host();
   bool has_exited(ProcessFate fate) const;
   bool has_gone(Seat seat, const Attachment& occupant) const;
+  bool showed_presence_here(Seat seat, const Attachment& occupant) const;
   // Null if it is taken.
   std::unique_ptr<Presence> take_seat(Seat seat, Life life);
   bool vacated(Seat seat, const Attachment& occupant, Life through) const;
