@@ -55,7 +55,7 @@ as it is, so that a first program's counter starts from zero; the simulator has 
 
 ## A full disk
 
-Touching a hole on a full disk raises SIGBUS, and a library should not take that signal from its program.
+Touching a hole on a full disk raises SIGBUS, and we did not want to take that signal from the program. [Later we had to](faults-in-a-mapping.md).
 `MADV_POPULATE_READ` and `MADV_POPULATE_WRITE` do the fault's work and return an error instead. A fixed table
 remembers which pages this process has asked for. A bitmap for a 2 TB pool would have taken up to 64 MB a process.
 

@@ -17,15 +17,15 @@ reader can deny it. And another host's format cannot see it.
 | Each word of the name tagged with its life | Not built. It needs no lock at all, but doubles the line, which has no free bit |
 | A latch: one word that names its holder | Kept |
 
-The latch has 22 bits of process number, 21 of PID namespace and 21 of boot. It is taken from a holder only when that has exited, or on a
+The latch has 22 bits of process number, 21 of PID namespace, 20 of boot and one for [its presence](bugs/direct-container-killed-joining-loses-seat.md). It is taken from a holder only when that has exited, or on a
 device when its boot is over. It lies at the end of the control plane, at the same address whatever the number of seats and hosts. Earlier
 formats left zeros there, so nothing migrates. A format posts its requests and reads the latch; a joiner takes the latch and reads the
 requests. A holder that the format finds is fenced like an occupant.
 
 What remains:
 
-- A joiner that dies holding the latch, for a fraction of a millisecond, keeps that one seat from other PID namespaces until a restore or
-  a restart. So does one whose number has been given to another process, for as long as that lives.
+- A joiner that dies holding the latch, for a fraction of a millisecond, and whose presence cannot be seen, keeps that one
+  seat from other PID namespaces until a restore or a restart.
 - A machine that is none of a device's hosts has no row to post in. It refuses to format while a latch is held, but cannot bar a joiner that
   comes a moment later.
 - A tool with no seat that is paused between its look at the pool's id and its post, across a whole format of a device, can still write
@@ -60,10 +60,7 @@ What it finds is stopped at once and killed after the family has been read. A co
 **What cannot be fixed.** If both guardians are dead and the command is on another machine or hidden, it looks the same as one that has
 died. Either it may overlap the next owner or a dead worker's lock is never freed. The lease decides, and `FABLOCK_EPOCH` is the guard.
 
-**Open: a seat can name a job of another region.** A mark is readable, and says nothing of its region. So whoever may write one region
-can have its other users kill their own `fablock run` commands elsewhere. Mixing the table's id into the mark is not enough, since that
-writer chooses the id and XXH3 can be inverted. It needs a one-way hash of all 63 bits, and the table's id in the fencer, which has none.
-`Suspects.SeatNamesAnotherRegionsJob` shows it.
+A mark is a digest that includes the table's id, so [a seat cannot name a job of another region](bugs/seat-names-another-regions-job.md).
 
 ## Locks that a reader can take
 

@@ -13,6 +13,5 @@ complete is now passed over, or it would have held up the seat's later lives too
 
 **Test.** `test_confined_survivor_never_revokes`.
 
-**Cost.** A holder that is only paused in another namespace is still present, and a confined survivor still has no proof for it. Nor has it
-on an overlay.
-`test_confined_survivor_waits_for_paused_holder` shows the first.
+**Cost.** A holder that is only paused in another namespace is still present, and behind the shim an overlay proves nothing. For those see
+[confined-survivor-waits-for-paused-holder](confined-survivor-waits-for-paused-holder.md).

@@ -15,6 +15,5 @@ behind dies with its container.
 
 **Test.** `test_cron_job_never_frees_dead_holder`, and `test_run_n_spares_a_holder_that_is_paused_within_its_lease`.
 
-**Cost.** Three reads and a small file for each try that gives up. It does not help tries that keep no state folder, nor short-lived
-programs that use the library. A sighting kept in the region would, but its time would come from another machine's clock.
-`test_stateless_tries_never_free_silent_holder` shows what is left.
+**Cost.** Three reads and a small file for each try that gives up. For tries that keep no state folder, and short-lived
+programs that use the library, see [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md).

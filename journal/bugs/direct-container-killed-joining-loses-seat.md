@@ -1,6 +1,6 @@
 # direct-container-killed-joining-loses-seat
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes. The latch is new. The release locked out every restarted container.
 
@@ -8,6 +8,12 @@ Found by a model that tried to break the fixes. The latch is new. The release lo
 
 **Cause.** `SeatLatch::free_if_abandoned` cannot see into another PID namespace, and [presence](../presence.md) is taken only after the latch.
 
-**Not fixed yet.** A joiner could show a presence before it takes the latch. The word would then have to say which node of a device that presence is on, and has no bits to spare.
+**Fix.** A joiner shows a presence on a second byte before it takes the latch, and the word's top bit says that it has. That bit came from the boot's 21. The word has no room for the node, so another word of the line has a hash of the holder, the node and the
+boot. A rival can overwrite that, which loses the proof and cannot fake it.
 
-**Test.** `Suspects.DirectContainerKilledJoiningLosesSeat`, an expected failure.
+Seeing the presence gone and then clearing the word is not safe: a holder that had only let go could take the latch again, with the same word, in between. So whoever frees it holds that byte's lock for writing meanwhile. A joiner that comes just then
+shows no presence, and so has another word.
+
+**Test.** `Suspects.DirectContainerKilledJoiningLosesSeat`, which also asks that a paused holder keeps the latch. It used to flip a bit of a dead holder's word, which no real holder does. Now the holder itself goes by another namespace's name.
+
+**Cost.** One more `open`, lock and `mmap` for each join. Where there is no presence the seat is still lost: see [direct-container-restart-locked-out](direct-container-restart-locked-out.md).

@@ -10,7 +10,12 @@ Found by a model whose part was not recorded.
 
 **Fix.** A seat's process shows its presence by a lock that ends with its address space: see [presence.md](../presence.md).
 
-**Test.** `test_direct_container_restart_locked_out`. `test_direct_paused_container_is_not_taken_for_dead` guards the other side.
+An overlay maps the file beneath it, so there a descriptor holds the lock instead. The test then failed once on an ordinary file, which showed that [a presence lingers](../presence.md#it-lingers) after a young process. A joiner now gives
+one 3 s to go before it refuses.
 
-**Cost.** It is not fixed on an overlay, or where the new container has a new node of a DAX device. Those still need a fence from another
-host's name.
+**Test.** `test_direct_container_restart_locked_out`, on a plain file and an overlay. `test_direct_paused_container_is_not_taken_for_dead` guards the other side on both.
+
+**Cost.** Two living containers under one host's name hear of their mistake 3 s later.
+
+**Still open.** A new mount of the overlay, a new node of a device, and NFS. Locks belong to a mount's or a node's own inode, so the old one's cannot be seen, and a paused container there looks just like a dead one. They need a fence from another host's
+name. A robust futex in the region would cross all three, but the kernel marks it when one thread has died, while the others may still be running. `test_direct_container_restart_on_a_new_mount_locked_out` shows it.

@@ -1,6 +1,6 @@
 # fence-daemon-dirties-finished-job
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes. The release has it too.
 
@@ -8,6 +8,10 @@ Found by a model that tried to break the fixes. The release has it too.
 
 **Cause.** The keeper adopts orphans. The fix of [run-kills-its-fence-command](run-kills-its-fence-command.md) knows the fence command's processes only while they are children of its thread.
 
-**Not fixed yet.** The job's mark could tell them apart, but a job inside the job has another mark.
+**Fix.** Once it has forked the command, the keeper marks itself by its soft `RLIMIT_RSS`, which Linux ignores. Whatever it starts later inherits that, and an orphan with that mark is no part of the job.
 
-**Test.** `test_fence_daemon_dirties_finished_job`, an expected failure.
+Sparing whatever lacks the job's mark would have spared a job inside the job, and a command that resets its limits. `RLIMIT_LOCKS` could not carry the new mark, since an enclosing job finds the keeper by it.
+
+**Test.** `test_fence_daemon_dirties_finished_job`.
+
+**Cost.** None that we know of. A helper that changes its user, or a hard `ulimit -m`, brings the old behaviour back.

@@ -1,6 +1,6 @@
 # run-swallows-term-sent-by-program-path
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes. The release has it too.
 
@@ -8,6 +8,14 @@ Found by a model that tried to break the fixes. The release has it too.
 
 **Cause.** The witness has changed its name but not its executable. It got the signal too, so the front believed that the whole group had, and did not pass it on.
 
-**Not fixed yet.** The witness would have to exec another file. Meanwhile signal the process that you started, or its group.
+**Fix.** The witness has the dynamic loader run the program again, so its executable is the loader. Blocked and pending signals survive that.
 
-**Test.** `test_run_swallows_term_sent_by_program_path`, an expected failure.
+| Other option | Why not |
+|---|---|
+| Ask whether the keeper had the signal too | A service manager signals it and the command as well |
+| `cat` as the witness, read through `/proc` | It cannot take a signal off its list, so each would need a new witness |
+| A small program of its own | One more file to install and to find |
+
+**Test.** `test_run_swallows_term_sent_by_program_path`.
+
+**Cost.** Each `run` starts the program once more, beside its other work. Until it has, and in a static build, the witness is listed as before.

@@ -9,7 +9,7 @@ Found by a model whose part was not recorded.
 **Cause.** A job's mark is its `RLIMIT_LOCKS`, any value from a seat was looked for, and all ones is the default.
 
 **Fix.** A limit counts as a mark only if its upper half is a possible process number, which neither the default nor any limit below 2^32
-has. A seat can still name a real job of another region: see [suspects.md](../suspects.md).
+has. The mark has since become [a digest](seat-names-another-regions-job.md), which needs no such rule.
 
 **Test.** `Jobs.SeatEntryKillsBystanders`.
 

@@ -85,10 +85,8 @@ def test_reader_sigbus_on_full_tmpfs(scene, fabric):
             file.unlink()
 
 
-@needs_volumes
-@needs_program("mkfs.btrfs")
-def test_full_btrfs_kills_idle_peers(scene):
-    """A program that only has a table open survives when another fills a copy-on-write disk."""
+def peer_on_full_btrfs(scene):
+    """It has the table open, and does nothing. Gives the ballast too."""
     store = small_disk(scene, "200M")
     image, disk = store / "image", store / "btrfs"
     disk.mkdir()
@@ -96,16 +94,36 @@ def test_full_btrfs_kills_idle_peers(scene):
     run("mkfs.btrfs", "-q", image)
     if subprocess.run(["mount", "-o", "loop", image, disk], capture_output=True).returncode != 0:
         pytest.skip("needs a kernel with btrfs")
-    idle = Peer(scene, scene.region(name="disk/btrfs/region", domains=8, peers=4, dead_after_ms=5000)).process
+    idle = Peer(scene, scene.region(name="disk/btrfs/region", domains=8, peers=4, dead_after_ms=5000))
 
     def dies_of_more_ballast():
         for size in "1M", "4K":
             subprocess.run(["dd", "if=/dev/zero", f"of={disk}/ballast", f"bs={size}", "oflag=append",
                             "conv=notrunc"], capture_output=True)
             subprocess.run(["sync", "--file-system", disk], capture_output=True)
-        return idle.poll() is not None
+        return idle.process.poll() is not None
 
-    promised(not within(STUCK, dies_of_more_ballast), f"it ended with {idle.returncode}")
+    within(STUCK, dies_of_more_ballast)
+    return idle, disk / "ballast"
+
+
+@needs_volumes
+@needs_program("mkfs.btrfs")
+def test_full_btrfs_kills_idle_peers(scene):
+    """A program that only has a table open survives when another fills a copy-on-write disk."""
+    idle, _ = peer_on_full_btrfs(scene)
+    promised(idle.process.poll() is None, f"it ended with {idle.process.returncode}")
+
+
+@known_bug(steady=False)
+@needs_volumes
+@needs_program("mkfs.btrfs")
+def test_full_btrfs_ends_table(scene):
+    """Its table works again once there is room."""
+    idle, ballast = peer_on_full_btrfs(scene)
+    ballast.unlink()
+    run("sync", "--file-system", ballast.parent)
+    promised(within(STUCK, lambda: idle.can_lock("job")), idle.value)
 
 
 @known_bug(steady=False)
