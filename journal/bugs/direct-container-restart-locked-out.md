@@ -11,11 +11,11 @@ Found by a model whose part was not recorded.
 **Fix.** A seat's process shows its presence by a lock that ends with its address space: see [presence.md](../presence.md).
 
 An overlay maps the file beneath it, so there a descriptor holds the lock instead. The test then failed once on an ordinary file, which showed that [a presence lingers](../presence.md#it-lingers) after a young process. A joiner now gives
-one 3 s to go before it refuses.
+one 3 s to go before it refuses. That made a test of 60 living twins take three minutes, so it stops waiting if the host's pulse moves, which files now have too.
 
 **Test.** `test_direct_container_restart_locked_out`, on a plain file and an overlay. `test_direct_paused_container_is_not_taken_for_dead` guards the other side on both.
 
-**Cost.** Two living containers under one host's name hear of their mistake 3 s later.
+**Cost.** A joiner that meets a paused container under its host's name is refused 3 s later.
 
 **Still open.** A new mount of the overlay, a new node of a device, and NFS. Locks belong to a mount's or a node's own inode, so the old one's cannot be seen, and a paused container there looks just like a dead one. They need a fence from another host's
 name. A robust futex in the region would cross all three, but the kernel marks it when one thread has died, while the others may still be running. `test_direct_container_restart_on_a_new_mount_locked_out` shows it.

@@ -104,8 +104,9 @@ bool JobName::end(const std::atomic<bool>& stop) const {
     out_of_reach = false;
     // Descendants count too, since a job inside this one has a mark of its own.
     std::vector<Process> family = family_of(found.marked);
-    std::ranges::stable_partition(
-        family, [&](const Process& process) { return std::ranges::count(found.enders, process.id) == 0; });
+    std::stable_partition(family.begin(), family.end(), [&](const Process& process) {
+      return std::ranges::count(found.enders, process.id) == 0;
+    });
     for (const auto& [id, stat] : family) {
       inside |= id == getpid();
       if (id == getpid() || stat.has_exited()) continue;

@@ -4,7 +4,6 @@ import os
 import pathlib
 import signal
 import textwrap
-import time
 
 import pytest
 

@@ -112,7 +112,8 @@ def test_stateless_tries_never_free_silent_holder(scene, machines):
     def gets_the_lock():
         state = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=scene.folder)}
         inside = (*OWN_CLOCK, 1000 * next(tries)) if machines == "many" else ()
-        return scene.start(*inside, FABLOCK, "run", "-n", region, "nightly", "--", "true", env=state).finish()[0] == 0
+        one_try = scene.start(*inside, FABLOCK, "run", "-n", region, "nightly", "--", "true", env=state)
+        return one_try.finish()[0] == 0
 
     promised(within(PATIENCE, gets_the_lock), "every try finds the lock held")
 
@@ -124,7 +125,8 @@ def test_short_lived_programs_never_free_silent_holder(scene):
     Peer(scene, region, lease=lease).holding("nightly").process.pause()
 
     def gets_the_lock():
-        return Peer(scene).attempt(f"with fablock.Table({region!r}) as table: table.lock('nightly', 0.01)") == "done"
+        one_try = f"with fablock.Table({region!r}) as table: table.lock('nightly', 0.01)"
+        return Peer(scene).attempt(one_try) == "done"
 
     promised(within(3 * lease, gets_the_lock), "every try finds the lock held")
 

@@ -206,14 +206,20 @@ void DirectPool::require_neighbours_in_reach() const {
     const ProcessFate fate = fate_of(other);
     reached_one |= fate == ProcessFate::running;
     if (fate == ProcessFate::running || has_exited(fate)) continue;
-    const auto is_out_of_the_way = [&] {
-      return has_gone(seat, occupant) || vacated(seat, board_.occupant(seat), occupant.life);
-    };
-    const bool may_linger = other.kernel != self.kernel && showed_presence_here(seat, occupant);
-    if (try_for(may_linger ? kPresencePatience : Duration::zero(), is_out_of_the_way)) continue;
+    if (other.kernel != self.kernel && goes_soon(seat, occupant)) continue;
     fail(Errc::invalid_argument, "process ", other.number, " on host ", board_.name(here), kOutOfReach,
          ", so this one could not fence it: give each a host name of its own");
   }
+}
+
+// While the host's pulse goes on, there is nothing to wait for.
+bool DirectPool::goes_soon(Seat seat, const Attachment& occupant) const {
+  if (!showed_presence_here(seat, occupant)) return false;
+  const auto gone = [&] {
+    return has_gone(seat, occupant) || vacated(seat, board_.occupant(seat), occupant.life);
+  };
+  try_for(kPresencePatience, [&, before = board_.pulse()] { return gone() || board_.pulse() != before; });
+  return gone();
 }
 
 // A peer of another boot is taken for dead, unless its host's pulse goes on.

@@ -27,6 +27,7 @@ class DirectPool final : public FilePool {
  private:
   void upgrade();
   void require_neighbours_in_reach() const;
+  bool goes_soon(Seat seat, const Attachment& occupant) const;
   void require_only_machine_of_host();
   bool has_exited(ProcessFate fate) const;
   bool has_gone(Seat seat, const Attachment& occupant) const;

@@ -218,7 +218,7 @@ void HostBoard::detach(Seat seat, Life life) const {
 Pulse HostBoard::pulse() const { return refreshed(pulses_[require_here()]).pulse; }
 
 void HostBoard::beat_pulse() const {
-  if (!file_.medium().is_device() || refreshed(roll_.pool_id) != file_.label().id) return;
+  if (refreshed(roll_.pool_id) != file_.label().id) return;
   PulseLine& line = pulses_[require_here()];
   line.pulse = {static_cast<std::uint32_t>(this_boot()), pulse().count + 1};
   publish(line);

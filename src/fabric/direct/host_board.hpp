@@ -26,7 +26,7 @@ struct Attachment {
   ProcessName process;
 };
 
-// A host's sign of life, which gives away a second machine under the same name.
+// A host's sign of life, which gives away a second machine or container under the same name.
 struct Pulse {
   std::uint32_t boot = 0;
   std::uint32_t count = 0;
