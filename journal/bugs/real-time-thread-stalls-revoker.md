@@ -8,11 +8,11 @@ Found by a model that tried the limits which the manual admits.
 
 **Cause.** The revoker moved its own thread to that processor, and that was the thread which beats.
 
-**Fix.** A [visit](../presence.md#switched-out) has a thread of its own, which takes the highest real-time priority if it may. A heartbeat waits 2 ms for it, and finds its outcome at a later try.
+**Fix.** A heartbeat's [visit](../presence.md#switched-out) has a thread of its own, which takes the highest real-time priority if it may. A heartbeat waits 2 ms for it, and finds its outcome at a later try. Other revokers can wait, and go themselves.
 In the finder's scene, as root and with a lease of 0.2 s, the slowest of 12 takeovers took 0.26 s, and no healthy peer was revoked.
 
 **Test.** `Visitor.RealTimeThreadStallsRevoker` and `Visitor.OutranksRealTimeThreadsWhereItMay`.
 
-**Cost.** Starting a thread for each visit. In the race of revocations, on a crowded machine, the median `revoke()` was 3 to 4 us and the 99th percentile up to 130 us. Closing a table waits for a visit that is under way.
+**Cost.** Starting a thread for each such visit. Closing a table waits for a visit that is under way.
 
 **Still open.** Without that right the takeover waits until the kernel lets an ordinary thread in, though nobody else suffers. `test_real_time_thread_delays_unprivileged_takeover` shows it.

@@ -108,6 +108,16 @@ TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
   EXPECT_EQ(open()->spec().backend, Backend::shim);
 }
 
+TEST_F(Direct, AHostAnswersEvenOnceItHasFoundItsFileGone) {
+  const auto west = open({.host = "west"});
+  const auto fabric = west->attach(kWestSeat, 1);
+  const auto east = open({.host = "east"});
+  std::filesystem::remove(path_);
+  ASSERT_TRUE(eventually([&] { return !attempt([&] { fabric->complete(); }); }));
+  east->revoke(kWestSeat, kSilent);
+  EXPECT_TRUE(eventually([&] { return east->revoked_through(kWestSeat) == 1; }));
+}
+
 TEST_F(Direct, AFileIsOverwrittenEvenIfAnOldPeerCannotBeFenced) {
   create(direct_spec(), true, {system_platform().host_name(), "west"});
   start_western_peer()->kill();

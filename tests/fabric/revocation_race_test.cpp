@@ -201,7 +201,9 @@ TEST(Visitor, OutranksRealTimeThreadsWhereItMay) {
   if (rlimit limit{}; !may || getrlimit(RLIMIT_RTTIME, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
     GTEST_SKIP() << "this process may not have a real-time priority";
   std::atomic<int> policy = -1;
-  EXPECT_TRUE(Visitor([&] { policy = sched_getscheduler(0); }).saw_a_switch(sched_getcpu(), 1, kNever));
+  EXPECT_TRUE(Visitor([&] {
+                policy = sched_getscheduler(0);
+              }).saw_a_switch(sched_getcpu(), 1, Time::clock::now() + 60s));
   EXPECT_EQ(policy, SCHED_FIFO);
 }
 

@@ -354,8 +354,8 @@ void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
   if (request.cause == Cause::left || vacated(seat, occupant, request.life) || taken_in_original(seat))
     return;
   if (keeper.kernel != this_process().kernel) return;
-  Unseated observer(file_, true);
-  const std::uint64_t table = read_word(observer, kTableIdAddress);
+  DirectFabric unchecked(file_);  // A format has replaced the file by the time that it asks.
+  const std::uint64_t table = read_word(unchecked, kTableIdAddress);
   JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started).end();
 }
 

@@ -24,25 +24,25 @@ void outrank_real_time_threads() {
 }  // namespace
 
 struct Visitor::Visit {
-  Visit(unsigned processor, const std::function<void()>& there, std::optional<std::uint64_t> idle)
-      : idle_before(idle) {
-    const auto go = [this, processor, &there] {
-      outcome = visit(processor, there) ? kArrived : kRefused;
-      system_platform().wake(&outcome);
-    };
-    const Result<> started = attempt([&] {
-      thread = system_platform().start_thread("fablock-visit", [go] {
-        outrank_real_time_threads();
-        go();
-      });
-    });
-    if (!started) go();  // With no thread to spare.
-  }
+  explicit Visit(std::optional<std::uint64_t> idle) : idle_before(idle) {}
   Visit(const Visit&) = delete;
   ~Visit() {
     if (fork_check.forked()) std::ignore = thread.release();
   }
 
+  void make(unsigned processor, const std::function<void()>& there) {
+    outcome = visit(processor, there) ? kArrived : kRefused;
+    system_platform().wake(&outcome);
+  }
+  // False if there is no thread to spare.
+  bool make_aside(unsigned processor, const std::function<void()>& there) {
+    const auto body = [this, processor, &there] {
+      outrank_real_time_threads();
+      make(processor, there);
+    };
+    return static_cast<bool>(
+        attempt([&] { thread = system_platform().start_thread("fablock-visit", body); }));
+  }
   bool is_under_way() const { return outcome == kUnderWay && !fork_check.forked(); }
 
   const ForkCheck fork_check;
@@ -55,7 +55,8 @@ Visitor::~Visitor() = default;
 
 bool Visitor::saw_a_switch(unsigned processor, std::uint64_t purpose, Time deadline) {
   Platform& platform = system_platform();
-  const std::shared_ptr<Visit> visit = find_or_start({processor, purpose});
+  const auto [visit, is_new] = find_or_add({processor, purpose});
+  if (is_new && (deadline == kNever || !visit->make_aside(processor, there_))) visit->make(processor, there_);
   while (visit->is_under_way() && !platform.expired(deadline))
     platform.wait(visit->outcome, kUnderWay, deadline);
   if (visit->outcome == kArrived) return true;
@@ -63,7 +64,7 @@ bool Visitor::saw_a_switch(unsigned processor, std::uint64_t purpose, Time deadl
 }
 
 // One that was refused is tried again, since a cpuset can change.
-std::shared_ptr<Visitor::Visit> Visitor::find_or_start(const Key& key) {
+std::pair<std::shared_ptr<Visitor::Visit>, bool> Visitor::find_or_add(const Key& key) {
   const unsigned processor = key.first;
   const std::scoped_lock lock(mutex_);
   std::erase_if(visits_, [&](const auto& other) {
@@ -73,10 +74,10 @@ std::shared_ptr<Visitor::Visit> Visitor::find_or_start(const Key& key) {
   std::optional<std::uint64_t> idle;
   if (found != visits_.end()) {
     const Visit& last = *found->second;
-    if (last.is_under_way() || last.outcome == kArrived) return found->second;
+    if (last.is_under_way() || last.outcome == kArrived) return {found->second, false};
     idle = last.idle_before ? last.idle_before : idle_count(processor);
   }
-  return visits_.insert_or_assign(key, std::make_shared<Visit>(processor, there_, idle)).first->second;
+  return {visits_[key] = std::make_shared<Visit>(idle), true};
 }
 
 }  // namespace fablock::detail

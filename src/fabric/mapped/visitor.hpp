@@ -1,5 +1,5 @@
-// Visits processors for a revoker, on threads of its own. A visit may queue behind a real-time thread, and
-// the revoker may have to go on beating.
+// Visits processors for a revoker. A visit may queue behind a real-time thread, so one with a deadline is
+// made on a thread of its own.
 #pragma once
 
 #include <map>
@@ -25,7 +25,8 @@ class Visitor {
   struct Visit;
   using Key = std::pair<unsigned, std::uint64_t>;
 
-  std::shared_ptr<Visit> find_or_start(const Key& key);
+  // Gives whether it is new, and so for the caller to make.
+  std::pair<std::shared_ptr<Visit>, bool> find_or_add(const Key& key);
 
   const std::function<void()> there_;
   std::mutex mutex_;
