@@ -111,7 +111,8 @@ class Overlay:
 
 
 def fill(disk):
-    """Leaves no room. Gives the file that has taken it."""
-    room = os.statvfs(disk)
-    run("fallocate", "--length", room.f_bavail * room.f_frsize, disk / "ballast")
+    """Leaves no room, even if others are taking some. Gives the file that has the rest."""
+    with open(disk / "ballast", "ab", buffering=0) as ballast, pytest.raises(OSError, match="No space"):
+        while True:
+            ballast.write(bytes(16 * BLOCK))
     return disk / "ballast"
