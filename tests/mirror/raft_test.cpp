@@ -38,5 +38,31 @@ TEST(Raft, TheLogThatItStartsWithDecidesItsVoteAndCanBeOverwritten) {
   EXPECT_EQ(raft.committed(), kBase);
 }
 
+TEST(Raft, AnElectionThatComesToNothingIsFollowedByATrial) {
+  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  raft.campaign(false);
+  const Ballot ballot = raft.ballot();
+  EXPECT_EQ(ballot, (Ballot{kTerm + 3, 0}));
+  EXPECT_TRUE(raft.campaign(true).value_or(VoteRequest{}).trial);
+  EXPECT_EQ(raft.ballot(), ballot);
+}
+
+TEST(Raft, AnInvitationEndsATrial) {
+  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  EXPECT_TRUE(raft.campaign(true).value_or(VoteRequest{}).trial);
+  raft.campaign(false);
+  EXPECT_EQ(raft.term(), kTerm + 3);
+}
+
+TEST(Raft, ALeaderThatHearsNothingStepsDownAfterItsPatience) {
+  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  raft.campaign(false);
+  raft.count(1, {.term = raft.term(), .granted = 1});
+  raft.acknowledged(1, kLast.index);
+  int ticks = 0;
+  for (; raft.leading() && ticks < 100; ++ticks) raft.tick();
+  EXPECT_NEAR(ticks, 20, 1);
+}
+
 }  // namespace
 }  // namespace fablock::detail::server::mirror

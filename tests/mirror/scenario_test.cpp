@@ -50,6 +50,21 @@ TEST_F(Scenario, NoTroubleOfOneFollowerCostsAnElection) {
   EXPECT_EQ(term(), before);
 }
 
+TEST_F(Scenario, CutOffCandidateDeposesLeader) {
+  begin();
+  const Term first = term();
+  stripe_->kill(0);
+  time_to_replace(0);
+  stripe_->start(0);
+  // The preferred mirror has been invited back, and is cut off before it can ask for a vote.
+  run_until([&] { return host(0).report().standing == Standing::candidate; });
+  cut(0, 1, 5s);
+  cut(0, 2, 5s);
+  world_.run_for(4s);
+  EXPECT_EQ(host(0).report().term, first + 2);
+  expect_recovery();
+}
+
 TEST_F(Scenario, FollowersWithStalledDisksKeepTheirLeader) {
   begin();
   const Term before = term();

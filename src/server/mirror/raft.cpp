@@ -138,8 +138,10 @@ void Raft::forget(Position position) {
   step(event);
 }
 
-// The library campaigns only when its timer runs out, so its time jumps there.
+// The library campaigns only when its timer runs out, so its time jumps there. A candidate would only repeat
+// its last step, with a trial or without. So it first follows again, as if it had heard from a leader.
 std::optional<VoteRequest> Raft::campaign(bool with_trial) {
+  if (campaigning()) append(others(self_)[0], {.term = term(), .previous = {}});
   raft_set_pre_vote(raft_.get(), with_trial);
   ticks_ = std::max<std::uint64_t>(ticks_, raft_timeout(raft_.get()));
   return request_in(step(event_of(RAFT_TIMEOUT)));
@@ -186,12 +188,17 @@ void Raft::tick() {
 
 Raft::Match Raft::append(Number leader, const Append& append) {
   raft_entry entry = entry_of(append.entry_term);
+  // The library frees the batch of an entry that it does not take.
+  if (append.has_entry()) entry.batch = raft_malloc(1);
   raft_message message = message_of(RAFT_APPEND_ENTRIES);
   message.append_entries = {
       0,      append.term,       append.previous.index, append.previous.term, append.committed,
       &entry, append.has_entry()};
   const raft_update update = receive(leader, message);
-  if (took_entries(update)) return Match::taken;
+  if (took_entries(update)) {
+    raft_free(entry.batch);
+    return Match::taken;
+  }
   return find(update, RAFT_APPEND_ENTRIES_RESULT)->append_entries_result.rejected == 0 ? Match::held
                                                                                        : Match::none;
 }
