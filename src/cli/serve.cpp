@@ -1,9 +1,12 @@
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -44,6 +47,20 @@ void wait_for_memory() {
   std::this_thread::sleep_for(20ms);
 }
 
+// It runs on the stripes' threads, which must not wait for a reader of standard error that has stopped.
+void tell(const std::string& news) {
+  static constinit std::mutex mutex;
+  static std::uint64_t left_out = 0;
+  const std::lock_guard lock(mutex);
+  if (pollfd errors{STDERR_FILENO, POLLOUT, 0}; poll(&errors, 1, 0) == 0) {
+    ++left_out;
+    return;
+  }
+  const std::uint64_t lines = std::exchange(left_out, 0);
+  const std::string gap = fmt::format(" (standard error was full: {} left out)", counted(lines, "line"));
+  complain("word server: " + news + (lines == 0 ? "" : gap));
+}
+
 // A stop that comes while the server starts is held until it can be obeyed.
 sigset_t hold_stop_signals() {
   const sigset_t stops = signal_set({SIGINT, SIGTERM});
@@ -71,7 +88,7 @@ void announce(const word::ServerOptions& options, const std::string& url, bool m
 
 int serve(ServeArguments& arguments) {
   word::ServerOptions& options = arguments.options;
-  options.report = [](const std::string& news) { complain("word server: " + news); };
+  options.report = tell;
   allow_many_connections();
   std::set_new_handler(wait_for_memory);
   const sigset_t stops = hold_stop_signals();
@@ -132,7 +149,7 @@ Action declare_serve(CLI::App& command) {
   command.add_option("--threads", options.threads, "A stripe's threads for sockets (default: up to 8)")
       ->transform(whole_number())
       ->check(CLI::Range(1, 1024));
-  command.add_option("--max-connections", options.max_connections, "A peer uses up to 3")
+  command.add_option("--max-connections", options.max_connections, "A peer uses up to 4")
       ->transform(whole_number())
       ->check(CLI::PositiveNumber.description(""))
       ->capture_default_str();
