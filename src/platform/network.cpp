@@ -6,6 +6,7 @@
 
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
+#include "platform/names.hpp"
 #include "platform/no_cancel.hpp"
 #include "platform/system.hpp"
 #include "platform/tasks.hpp"
@@ -28,17 +29,13 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   TcpStream(asio::io_context& io, Signal& ready) : io_(io), socket_(io), ready_(&ready) {}
 
   void connect(const HostAndPort& address, std::size_t choice) {
-    std::error_code named;
-    const asio::ip::address number = asio::ip::make_address(address.host, named);
-    if (!named) return connect({number, static_cast<std::uint16_t>(std::stoi(address.port))});
-    resolver_.emplace(io_).async_resolve(
-        address.host, address.port, tcp::resolver::numeric_service,
-        [self = shared_from_this(), choice](const std::error_code& code, const auto& results) {
-          if (code) return self->break_off("its name cannot be looked up");
-          std::vector<tcp::endpoint> found(results.begin(), results.end());
-          std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
-          self->connect(found[choice % found.size()]);
-        });
+    look_up(io_, address.host, address.port, [stream = weak_from_this(), choice](Endpoints found) {
+      const std::shared_ptr<TcpStream> self = stream.lock();
+      if (!self) return;
+      if (found.empty()) return self->break_off("its name cannot be looked up");
+      std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
+      self->connect(found[choice % found.size()]);
+    });
   }
 
   // Asio's own calls on a socket are for one thread. A failure shows in receive().
@@ -70,7 +67,6 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   void close() {
     ready_ = nullptr;
-    if (resolver_) resolver_->cancel();
     std::error_code ignored;
     socket_.close(ignored);
   }
@@ -118,7 +114,6 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   }
 
   asio::io_context& io_;
-  std::optional<tcp::resolver> resolver_;
   tcp::socket socket_;
   Signal* ready_;  // Null once it is closed.
   const Maker maker_{system_platform()};
@@ -149,7 +144,7 @@ class SystemNetwork final : public Network {
     auto stream = std::make_shared<TcpStream>(Task::current()->loop().io(), ready);
     stream->connect(address, choice);
     return std::make_unique<TcpSocket>(std::move(stream));
-  } catch (const std::system_error& error) {  // Asio looks names up on a thread.
+  } catch (const std::system_error& error) {  // Asio may be short of descriptors.
     fail(Errc::unavailable, error.what());
   }
 };

@@ -1,18 +1,21 @@
 #include "restore/orphans.hpp"
 
 #include <map>
-#include <set>
 
 #include "catalogue/erase.hpp"
 
 namespace fablock::detail {
 namespace {
 
-constexpr std::uint64_t kLinesPastTail = 1 << 18;
+constexpr std::uint64_t kLinesPastTail = 1 << 18, kFewestLinesPastTail = 1 << 10;
 // A few seconds' worth. Format 1 did not erase deleted domains, so there may be any number of frames to try.
 constexpr std::uint64_t kMostTries = 1 << 28;
 
-bool lacks(const DamagedColumn& column, Position at) {
+struct Tries {
+  std::uint64_t for_suspects = 0, for_others = 0;
+};
+
+bool lacks(const ScannedColumn& column, Position at) {
   const auto stretch = std::ranges::upper_bound(column.damage, at, {}, &Bounds::tail);
   return at >= column.bounds.tail || (stretch != column.damage.end() && stretch->head <= at);
 }
@@ -20,10 +23,10 @@ bool lacks(const DamagedColumn& column, Position at) {
 // Tells whose frames are, which it is shown in order of address.
 class Claims {
  public:
-  explicit Claims(std::span<const DamagedColumn> columns) : columns_(columns) {}
+  Claims(std::span<const ScannedColumn* const> columns, Tries& tries) : columns_(columns), tries_(tries) {}
 
   struct Claim {
-    const DamagedColumn* column = nullptr;
+    const ScannedColumn* column = nullptr;
     Position position = 0;
   };
 
@@ -32,76 +35,83 @@ class Claims {
     Claim claim = follows ? next_ : Claim{};
     // What follows a stranger's frame is most likely that stranger's too.
     if (!follows || (claim.column != nullptr && !decode_header(claim.column->ring, claim.position, frame)))
-      claim = search(address, frame);
+      claim = search(frame);
     next_ = {claim.column, claim.position + frame.size() / kLineBytes};
     return claim;
   }
 
  private:
   // Rows before a gap are near the head, and those after it near the tail.
-  Claim search(Address address, Bytes frame) {
-    for (const DamagedColumn& column : columns_) {
-      const Layout& layout = column.ring.layout;
-      if (layout.stripe_of(column.ring.entry.index) != address / layout.stripe_bytes()) continue;
-      const auto [head, tail] = column.bounds;
-      const std::uint64_t used = distance_without_gaps(column.ring, head, tail);
-      for (const auto [from, to] :
-           {Bounds{head, head + used}, {std::max(tail - used, head + used), tail + kLinesPastTail}}) {
-        for (Position at = from; at < to && tries_ < kMostTries; ++at, ++tries_) {
-          if (decode_header(column.ring, at, frame)) return {&column, at};
+  Claim search(Bytes frame) {
+    const std::uint64_t share = std::max(kLinesPastTail / columns_.size(), kFewestLinesPastTail);
+    for (const ScannedColumn* column : columns_) {
+      std::uint64_t& tries = column->is_suspect() ? tries_.for_suspects : tries_.for_others;
+      const auto [head, tail] = column->bounds;
+      const std::uint64_t used = distance_without_gaps(column->ring, head, tail);
+      const Position end = tail + (column->is_suspect() ? kLinesPastTail : share);
+      for (const auto [from, to] : {Bounds{head, head + used}, {std::max(tail - used, head + used), end}}) {
+        for (Position at = from; at < to && tries < kMostTries; ++at, ++tries) {
+          if (decode_header(column->ring, at, frame)) return {column, at};
         }
       }
     }
     return {};
   }
 
-  std::span<const DamagedColumn> columns_;
+  std::span<const ScannedColumn* const> columns_;
+  Tries& tries_;
   Address end_ = 0;
   Claim next_;
-  std::uint64_t tries_ = 0;
 };
 
-std::vector<Extent> unowned_pages(const Extent& data, std::span<const Extent> owned) {
+// All of a stripe's data but the extents of columns that are in order.
+std::vector<Extent> pages_in_doubt(const Extent& data, std::vector<const ScannedColumn*> columns) {
+  std::ranges::sort(columns, {},
+                    [](const ScannedColumn* column) { return column->ring.entry.extent.address; });
   std::vector<Extent> gaps;
   Address from = data.address;
-  const Address end = data.address + data.size;
-  for (const Extent& extent : owned) {
-    if (extent.address < from || extent.address >= end) continue;
+  for (const ScannedColumn* column : columns) {
+    const Extent& extent = column->ring.entry.extent;
+    if (column->is_suspect() || extent.address < from) continue;
     gaps.push_back({from, extent.address - from});
     from = first_pages(extent, extent.size).end;
   }
-  gaps.push_back({from, end - from});
+  gaps.push_back({from, data.address + data.size - from});
   return gaps;
 }
 
 }  // namespace
 
-void take_orphaned_rows(Pool& pool, std::span<const DamagedColumn> columns, std::vector<Extent> owned,
-                        Losses& losses) {
-  if (columns.empty()) return;
-  Fabric& fabric = columns.front().ring.fabric;
-  const Layout& layout = columns.front().ring.layout;
-  std::set<std::uint32_t> stripes;
-  for (const DamagedColumn& column : columns) stripes.insert(layout.stripe_of(column.ring.entry.index));
-  std::ranges::sort(owned, {}, &Extent::address);
+void take_orphaned_rows(Pool& pool, std::span<const ScannedColumn> columns, Losses& losses) {
+  std::map<std::uint32_t, std::vector<const ScannedColumn*>> by_stripe;
+  for (const ScannedColumn& column : columns)
+    by_stripe[column.ring.layout.stripe_of(column.ring.entry.index)].push_back(&column);
 
-  Claims claims(columns);
   std::map<std::string, std::size_t> counts;
-  const auto search = [&](const Extent& pages) {
-    const DomainEntry nobody{.name = {}, .extent = pages};
-    const Ring space{fabric, layout, nobody};
+  const auto search = [&](const Ring& space, Claims& claims) {
     for_each_whole_frame(pool, space, 0, space.capacity(), [&](std::uint64_t place, Bytes frame) {
-      const auto [column, at] = claims.find(pages.address + place * kLineBytes, frame);
+      const Address address = space.entry.extent.address + place * kLineBytes;
+      const auto [column, at] = claims.find(address, frame);
       if (column == nullptr || !lacks(*column, at)) return;
-      const FrameHeader header = decode_header(column->ring, at, frame).value();
-      const FrameBody body = decode_body(column->ring, at, frame).value();
+      const Ring& ring = column->ring;
+      if (address == ring.entry.extent.address + ring.place(at) * kLineBytes)
+        return;  // The scan has seen to it.
+      const FrameHeader header = decode_header(ring, at, frame).value();
+      const FrameBody body = decode_body(ring, at, frame).value();
       if (header.promises || body.withdrawn()) return;
-      losses.take(column->ring.entry, {at, header}, body);
-      ++counts[column->ring.entry.name];
+      losses.take(ring.entry, {at, header}, body);
+      ++counts[ring.entry.name];
     });
   };
-  for (const std::uint32_t stripe : stripes)
-    std::ranges::for_each(unowned_pages(layout.data(stripe), owned), search);
+  Tries tries;
+  for (const auto& [stripe, its_columns] : by_stripe) {
+    const Ring& any = its_columns.front()->ring;
+    Claims claims(its_columns, tries);
+    for (const Extent& pages : pages_in_doubt(any.layout.data(stripe), its_columns)) {
+      const DomainEntry nobody{.name = {}, .extent = pages};
+      search({any.fabric, any.layout, nobody}, claims);
+    }
+  }
   for (const auto& [name, count] : counts)
     losses.name(name, "saved ", count_of(count, "row"), " that a growth had left outside its extent");
 }

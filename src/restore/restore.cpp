@@ -148,14 +148,12 @@ class Restorer {
     do {
       for_each_column([&](RestoredColumn& column) { column.scan(split); });
     } while (split.next_round());
-    std::vector<DamagedColumn> damaged;
-    std::vector<Extent> owned;
+    std::vector<ScannedColumn> scanned;
     for (const RestoredColumn& column : columns_) {
       column.take_split_rows();
-      if (const auto damage = column.damage()) damaged.push_back(*damage);
-      owned.push_back(column.entry().extent);
+      scanned.push_back(column.scanned());
     }
-    take_orphaned_rows(pool_, damaged, std::move(owned), losses_);
+    take_orphaned_rows(pool_, scanned, losses_);
     losses_.keep();
   }
 

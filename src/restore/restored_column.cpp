@@ -219,14 +219,15 @@ void RestoredColumn::take_rows_out_of_bounds() {
   if (!has_had_rows() && blank_start_.value_or(0) != 0) return;
   std::size_t count = 0;
   const auto take_from = [&](Position lowest, Position from, std::uint64_t lines) {
-    for_each_row(pool_, ring_, from, lines, [&](const FoundFrame& row, const FrameBody& body) {
-      if (row.position < lowest || body.withdrawn()) return;
-      losses_.take(entry(), row, body);
-      ++count;
-      if (strays_.empty() || strays_.back().tail != row.position)
-        strays_.push_back({row.position, row.position});
-      strays_.back().tail = row.end();
-    });
+    has_misplaced_frames_ |=
+        !for_each_row(pool_, ring_, from, lines, [&](const FoundFrame& row, const FrameBody& body) {
+          if (row.position < lowest || body.withdrawn()) return;
+          losses_.take(entry(), row, body);
+          ++count;
+          if (strays_.empty() || strays_.back().tail != row.position)
+            strays_.push_back({row.position, row.position});
+          strays_.back().tail = row.end();
+        });
   };
   take_from(line_.head, bounds().tail, free_lines());
   for (const auto& [from, to] : damaged_) {
@@ -246,10 +247,7 @@ void RestoredColumn::take_split_rows() const {
                " that other columns have lost their part of");
 }
 
-std::optional<DamagedColumn> RestoredColumn::damage() const {
-  if (damaged_.empty()) return {};
-  return DamagedColumn{ring_, bounds(), damaged_};
-}
+ScannedColumn RestoredColumn::scanned() const { return {ring_, bounds(), damaged_, has_misplaced_frames_}; }
 
 void RestoredColumn::end_phase(Epoch epoch) {
   replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);

@@ -30,8 +30,7 @@ class RestoredColumn {
   // One round of the search for split rows. The first also finds damaged rows, and intact ones out of bounds.
   void scan(SplitRows& split);
   void take_split_rows() const;
-  // Empty unless the scan found damage.
-  std::optional<DamagedColumn> damage() const;
+  ScannedColumn scanned() const;
   // Also begins to withdraw the split rows.
   void end_phase(Epoch epoch);
   // Logs the cut, withdraws the split rows, and erases every row that a lost position could find.
@@ -63,6 +62,7 @@ class RestoredColumn {
   std::optional<std::uint64_t> blank_start_;
 
   bool scanned_ = false;
+  bool has_misplaced_frames_ = false;
   std::vector<Bounds> damaged_;
   std::set<DomainIndex> partners_;
   std::map<Position, SplitRow> split_;

@@ -149,16 +149,19 @@ void for_each_whole_frame(Pool& pool, const Ring& ring, std::uint64_t first, std
   }
 }
 
-void for_each_row(Pool& pool, const Ring& ring, Position from, std::uint64_t lines,
+bool for_each_row(Pool& pool, const Ring& ring, Position from, std::uint64_t lines,
                   const std::function<void(const FoundFrame&, const FrameBody&)>& visit) {
-  if (lines == 0) return;
+  if (lines == 0) return true;
   Locator locator(ring, from);
+  bool all_located = true;
   for_each_whole_frame(pool, ring, ring.place(from), lines, [&](std::uint64_t place, Bytes frame) {
     const std::optional<Position> at = locator.locate(place, frame);
+    all_located &= at.has_value();
     if (!at) return;
     const FrameHeader header = decode_header(ring, *at, frame).value();
     if (!header.promises) visit({*at, header}, decode_body(ring, *at, frame).value());
   });
+  return all_located;
 }
 
 std::vector<FoundFrame> find_rows(Pool& pool, const Ring& ring, Position from) {

@@ -21,9 +21,10 @@ struct FoundFrame {
 };
 
 // Is shown each of this column's rows that starts in the `lines` from the place of `from`. It finds those
-// that are any number of gaps away from there, or up to kMostLaps ahead.
+// that are any number of gaps away from there, or up to kMostLaps ahead. False if it met other whole frames
+// too.
 inline constexpr std::uint64_t kMostLaps = 1 << 18;
-void for_each_row(Pool& pool, const Ring& ring, Position from, std::uint64_t lines,
+bool for_each_row(Pool& pool, const Ring& ring, Position from, std::uint64_t lines,
                   const std::function<void(const FoundFrame&, const FrameBody&)>& visit);
 
 // Every such row of the ring, in order of position.

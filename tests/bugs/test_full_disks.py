@@ -126,7 +126,6 @@ def test_full_btrfs_ends_table(scene):
     promised(within(STUCK, lambda: idle.can_lock("job")), idle.value)
 
 
-@known_bug(steady=False)
 def test_stripes_overfill_shared_disk(scene):
     """After stripes that share a disk have filled it, truncation makes room again."""
     small_disk(scene, "96M")

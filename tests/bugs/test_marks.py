@@ -198,7 +198,7 @@ def test_a_peer_that_stays_keeps_the_second_mark_up(scene):
     promised(within(60, lambda: marks() != joined), "it hears only of joins and closes")
 
 
-@pytest.mark.parametrize("unused, jobs", [(0, 20), (1, 20), pytest.param(0, 1, marks=known_bug())])
+@pytest.mark.parametrize("unused, jobs", [(0, 20), (1, 20), (0, 1), (1, 1)])
 def test_unused_stripe_serves_among_used_ones(scene, unused, jobs):
     used, spare = scene.region("--stripes", 2, **SMALL), scene.folder / "spare"
     copy(used, spare)

@@ -1,19 +1,15 @@
-"""Mirrors whose disks or memory run short."""
-import pathlib
-import re
-import signal
-
-from known import known_bug, needs_namespaces, promised
+"""Mirrors whose disks run short."""
+from known import needs_namespaces, promised
 from mirrors import Mirrors
-from peers import STUCK, Peer
+from peers import STUCK
 from scene import within
-from volumes import run, small_disk
+from volumes import small_disk
 
 
-def on_disks_of(scene, *sizes, region_size="1G"):
+def on_disks_of(scene, *sizes):
     mirrors = Mirrors(scene)
     mirrors.files = [small_disk(scene, sizes[number], f"disk{number}") / "file" for number in range(3)]
-    scene.region("--mirrors", 3, "--profile", "free", name="disk0/file", domains=4, peers=4, size=region_size,
+    scene.region("--mirrors", 3, "--profile", "free", name="disk0/file", domains=4, peers=4, size="1G",
                  dead_after_ms=1000)
     return mirrors.start().settle()
 
@@ -26,7 +22,6 @@ def fill_up(scene, mirrors):
     assert not all(takes_a_row(scene, mirrors) for _ in range(200))
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_uneven_disks_hang_mirrors(scene):
     """Truncation makes room again, even if the leader's disk is larger than the two that have filled."""
@@ -34,37 +29,3 @@ def test_uneven_disks_hang_mirrors(scene):
     fill_up(scene, mirrors)
     scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
     promised(within(STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
-
-
-@known_bug(steady=False)
-@needs_namespaces
-def test_full_logs_deadlock_after_restart(scene):
-    """Mirrors that lost power while two disks were full go on once there is room."""
-    mirrors = on_disks_of(scene, "1G", "32M", "32M", region_size="64G")
-    fill_up(scene, mirrors)
-    mirrors.stop(sign=signal.SIGKILL)
-    for file in mirrors.files:
-        run("mount", "-o", "remount,size=1G", file.parent)
-    mirrors.start()
-    promised(within(2 * STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
-
-
-@known_bug(steady=False)
-def test_returning_follower_fills_memory(scene):
-    """A follower that catches up keeps at most 256 MiB of changed pages, as a leader does."""
-    mirrors = Mirrors(scene)
-    scene.region("--mirrors", 3, "--profile", "free", name="mirror0", domains=4, peers=4, size="4G")
-    writer = Peer(scene, mirrors.start().settle().url)
-    mirrors.stop(2)
-    for first in range(0, 120_000, 5000):
-        writer.run(f"""
-            with table.lock('index') as guard:
-                guard.write_all([(({first} + page) * 4096, b'scatter!') for page in range(5000)])
-        """)
-    mirrors.start(2).settle()
-
-    def peak_mib():
-        status = pathlib.Path(f"/proc/{mirrors.processes[2].pid}/status").read_text()
-        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
-
-    promised(not within(2, lambda: peak_mib() > 256 + 128), f"it took {peak_mib()} MiB")

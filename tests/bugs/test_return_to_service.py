@@ -50,7 +50,6 @@ def test_clean_restart_refuses_region(scene):
     promised(ending == (0, "0\n"), ending)
 
 
-@known_bug
 def test_upgrade_refuses_torn_ledger(scene):
     """Format 1 wrote two copies of its ledger in turn, so a power loss may have torn the spare one."""
     unpack(scene, "format1.tar.xz")
@@ -68,7 +67,6 @@ def test_upgrade_refuses_torn_ledger(scene):
     assert scene.fablock("cat", url, "a").split() == list("12345")
 
 
-@known_bug
 def test_bad_sector_blocks_start_and_restore(scene):
     """An unreadable sector of a log that is no longer needed costs a restore at most."""
     region = scene.region(domains=16, peers=4, size="64M")
@@ -85,7 +83,6 @@ def test_bad_sector_blocks_start_and_restore(scene):
     assert scene.fablock("cat", server.url, "events") == "an intact row"
 
 
-@known_bug
 def test_slow_scan_blocks_restore(scene):
     """A restore waits for a server that takes some seconds to read its file."""
     region = scene.region("--profile", "free", domains=2, peers=4, size="64M")

@@ -1,5 +1,4 @@
 // What a restore makes of damaged lines, and of pages and stripes of different ages.
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <random>
@@ -272,7 +271,6 @@ struct History {
       Guard guard = table.domain(name, Rig::kPage)->lock().value();
       if (const auto choice = random() % 8; choice == 0) {
         guard.grow(table.find(name)->size() + Rig::kPage).value();
-        grown.insert(name);
       } else if (choice == 1) {
         truncate(guard).value();
         rows[name].clear();
@@ -287,12 +285,10 @@ struct History {
   }
 
   std::vector<Age> ages;
-  std::set<std::string> grown;
 };
 
 // Leaves the last of those ages with pages of the others, and restores that.
-void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& random,
-                             const std::set<std::string>& exempt = {}) {
+void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& random) {
   Rig::Copy left{0, ages.back().bytes};
   for (std::uint64_t page = 0; page < left.second.size(); page += Rig::kPage) {
     if (random() % 3 == 0)
@@ -310,7 +306,6 @@ void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& 
   }
   for (const auto& [name, rows] : ages.back().rows) {
     EXPECT_TRUE(rig.open().find(name)) << name;
-    if (exempt.contains(name)) continue;
     for (const std::string& row : rows)
       EXPECT_TRUE(found.contains(row) || stored.find(row) == std::string_view::npos) << row << " of " << name;
   }
@@ -337,14 +332,14 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
 }
 
 // As under a server with --memory. A grown column's rows may then lie where no line that is left points.
-TEST(Salvage, KeepsOrSavesEveryIntactRowOfAnUngrownColumnThoughNothingIsSynced) {
+TEST(Salvage, KeepsOrSavesEveryIntactRowThoughNothingIsSynced) {
   for (unsigned seed = 0; seed < kTrials && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Rig rig;
     History history(rig, random, seed % 2 == 0);
     std::erase_if(history.ages, [](const Age& age) { return age.synced; });
-    expect_every_intact_row(rig, history.ages, random, history.grown);
+    expect_every_intact_row(rig, history.ages, random);
   }
 }
 
@@ -383,8 +378,8 @@ TEST(Salvage, RestoreMissesRowsOfUnseenGrowth) {
   EXPECT_EQ(rig.saved, numbered(5, 8));
 }
 
-// A known issue of servers with --memory. With its old extent still whole, nothing shows that the column has
-// lost anything.
+// As under a server with --memory. With its old extent still whole, nothing shows that the column has lost
+// anything.
 TEST(Salvage, RestoreMissesRowsOfUnsyncedGrowth) {
   Rig rig;
   fill(rig, "x", numbered(0, 5));
@@ -395,7 +390,7 @@ TEST(Salvage, RestoreMissesRowsOfUnsyncedGrowth) {
   rig.put_back(before);
   rig.restore();
   EXPECT_EQ(rig.rows("x"), numbered(0, 5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.saved, numbered(5, 8)), "rig.saved");
+  EXPECT_EQ(rig.saved, numbered(5, 8));
 }
 
 std::uint64_t stored_bytes(const Rig& rig) {

@@ -1,5 +1,4 @@
 // Seeded runs of clients against a server that is killed, loses power and meets failing writes at any step.
-#include <gtest/gtest-spi.h>
 
 #include "tests/store/rig.hpp"
 
@@ -224,7 +223,7 @@ TEST(Checkpoint, ForgottenHoleRefusesSoundFile) {
       ASSERT_TRUE(!reply.ok() || reply.body == expected);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_EQ(refused, 0);
 }
 
 TEST(Checkpoint, ThatIsSlowAndThenFailsKeepsTheLogFromBeingReused) {

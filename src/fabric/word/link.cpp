@@ -161,6 +161,11 @@ Duration Link::waiting_for() const {
   return since == kNever ? 0ns : platform_.now() - since;
 }
 
+Duration Link::quiet() const {
+  const Lock lock(mutex_);
+  return lull_.quiet();
+}
+
 bool Link::silent(Duration at_least) const {
   const Duration patience = round_trips().patience();
   const Lock lock(mutex_);

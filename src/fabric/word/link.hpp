@@ -52,6 +52,8 @@ class Link {
   Welcome welcome() const;
   // How long an answer has been due with none arriving, through any pause of this process.
   Duration waiting_for() const;
+  // For how much of that time the server has been seen to say nothing at all.
+  Duration quiet() const;
   // Whether the server has been seen to stay away for at least so long, and for longer than its distance or
   // its disk explains.
   bool silent(Duration at_least = {}) const;

@@ -115,14 +115,23 @@ struct Redirect {
   Bytes reply(std::uint64_t format = 0) const;
 };
 
-// A Revocation with no padding.
+// How far a region's first use has come on one stripe. No peer attaches until it has been announced on every
+// stripe, and then begun on every stripe. So one that has heard of neither is an unused copy, if another has
+// begun.
+enum class FirstUse : std::uint16_t { none, announced, begun };
+
+// A Revocation with no padding. One of life 0 ends nobody, and has a FirstUse for its cause.
 struct Ended {
   Life life = 0;
   std::uint16_t by = 0;
   std::uint16_t cause = 0;
 
   static Ended from(const Revocation& revocation);
+  static Ended telling(FirstUse stage) { return {.cause = static_cast<std::uint16_t>(stage)}; }
   Revocation revocation() const;
+  bool supersedes(const Ended& other) const {
+    return life > other.life || (other.life == 0 && cause > other.cause);
+  }
 };
 
 // Two varints.

@@ -51,28 +51,42 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   if (spec_.stripes > 1 && !restoring) refuse_unused_stripe();
 }
 
-// An unused copy of a stripe's file looks to its server like a first start. But a revocation reaches stripe 0
-// last, and a seat's second peer joins only after that.
+// An unused copy of a stripe's file looks to its server like a first start, so only a client can tell.
 void WordPool::refuse_unused_stripe() {
   const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
-  const auto highest_in = [&](const Ticket& ticket) {
-    Life highest = 0;
+  const auto stage_of = [&](std::uint32_t stripe, const Ticket& ticket) {
+    // Format 2 announced nothing. But a revocation reaches stripe 0 last, and a seat's second peer joins only
+    // after that.
+    const Life proof = stripe == 0 ? 1 : region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
+    FirstUse stage = FirstUse::none;
     Reader answer(ticket->answer());
-    for (Seat seat = 0; seat < spec_.seats; ++seat) highest = std::max(highest, answer.take<Ended>().life);
-    return highest;
+    for (Seat seat = 0; seat < spec_.seats; ++seat) {
+      const auto ended = answer.take<Ended>();
+      stage = std::max(stage, ended.life >= proof ? FirstUse::begun
+                              : ended.life != 0   ? FirstUse::announced
+                                                  : static_cast<FirstUse>(ended.cause));
+    }
+    return stage;
   };
-  const auto refuse = [](std::uint32_t unused, std::uint32_t used) {
-    fail(Errc::bad_region, "stripe ", unused, " is served from a file that was never used, and stripe ", used,
-         " is not: serve the right file, or run `fablock restore`");
-  };
-  const std::vector<Ticket> answers = ask_all(request);
-  const Life first = highest_in(answers[0]);
+  std::vector<FirstUse> stages;
+  for (const Ticket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), ticket));
+  const auto used = std::ranges::find(stages, FirstUse::begun);
   // The answers are of different moments, so the one that accuses is followed by another.
-  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
-    const Life other = highest_in(answers[stripe]);
-    if (first != 0 && other == 0 && highest_in(ask(stripe, request)) == 0) refuse(stripe, 0);
-    if (first == 0 && other >= 2 * kLifeStep && highest_in(ask(0, request)) == 0) refuse(0, stripe);
+  for (std::uint32_t stripe = 0; used != stages.end() && stripe < spec_.stripes; ++stripe) {
+    if (stages[stripe] != FirstUse::none || stage_of(stripe, ask(stripe, request)) != FirstUse::none)
+      continue;
+    fail(Errc::bad_region, "stripe ", stripe, " is served from a file that was never used, and stripe ",
+         used - stages.begin(), " is not: serve the right file, or run `fablock restore`");
   }
+  first_use_due_ = region_.restore != 0 && stages[0] != FirstUse::begun;
+}
+
+// Stripe 0 hears of each stage last.
+void WordPool::begin_first_use() {
+  if (!first_use_due_) return;
+  for (const FirstUse stage : {FirstUse::announced, FirstUse::begun})
+    tell_all({message(Verb::revoke, Seat{0}, Ended::telling(stage))});
+  first_use_due_ = false;
 }
 
 // One link's task may call another link.
@@ -90,6 +104,7 @@ Costs WordPool::costs() const { return {true, true, kWordBytes, remote_.round_tr
 
 std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   spec_.require_seats(seat);
+  begin_first_use();
   Attach attach = attach_as(Role::peer);
   attach.seat = seat;
   attach.life = life;
@@ -268,7 +283,15 @@ void WordPool::begin_restore(Cause cause) {
   region_.restore = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   for (const auto& link : links_)
     region_.restore = std::max(region_.restore, link->welcome().region.restore + 1);
-  tell_all({message(Verb::begin_restore, region_.restore)});
+  // A server first reads all of its file, and says meanwhile that it is working.
+  for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
+    Link& link = *links_[stripe];
+    const Ticket begun = link.call(message(Verb::begin_restore, region_.restore));
+    const Time deadline = this_caller(platform_).deadline;
+    while (!begun->finished() && link.quiet() < kReachTimeout && !platform_.expired(deadline))
+      platform_.wait(begun->done, 0, std::min(deadline, platform_.now() + kSuspectAfter));
+    await(stripe, *begun);
+  }
   remote_.expect(region_);
 
   std::vector<Life> newest(spec_.seats);

@@ -50,6 +50,7 @@ class WordPool : public Pool {
   };
 
   void refuse_unused_stripe();
+  void begin_first_use();
   // Each stripe's answer to a request.
   std::vector<Ticket> ask_all(const Bytes& request);
   Ticket ask(std::uint32_t stripe, Bytes request);
@@ -65,6 +66,7 @@ class WordPool : public Pool {
   Remote remote_;
   PoolSpec spec_;
   RegionId region_;
+  std::atomic<bool> first_use_due_ = false;
   std::vector<std::atomic<Life>> revoked_;
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;

@@ -4,7 +4,7 @@ namespace fablock::detail::server {
 
 void AccessControl::apply(const Command& command) {
   if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
-    if (revoke->ended.life > ended.at(revoke->seat).life) ended[revoke->seat] = revoke->ended;
+    if (revoke->ended.supersedes(ended.at(revoke->seat))) ended[revoke->seat] = revoke->ended;
   } else if (const auto* begin = std::get_if<BeginRestoreCommand>(&command)) {
     restoring |= begin->restore > restore;
     restore = std::max(restore, begin->restore);

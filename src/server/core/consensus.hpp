@@ -9,7 +9,7 @@
 #include <optional>
 #include <utility>
 
-#include "server/core/entry.hpp"
+#include "server/core/room.hpp"
 
 namespace fablock::detail::server {
 
@@ -39,17 +39,19 @@ class Consensus {
   // Deposes the listener and closes the store.
   virtual void stop(std::function<void(Result<>)> done) = 0;
 
-  // These four are called only while it leads.
+  // These are called only while it leads.
 
   // Whether the pipeline has room. While it has none, requests gather for the next entry.
   virtual bool wants_entry() const = 0;
   // Whether another server will take over what a full disk holds up here.
   virtual bool gives_way() const { return false; }
+  // What enough disks have for entries to be committed, given what its own has.
+  virtual Room room(const Room& own) const { return own; }
   virtual Index propose(Bytes payload) = 0;
   // Calls `confirmed`, perhaps at once, when no other server can have led between on_leading() and this call.
   // Confirmations come in the order of asking.
   virtual void confirm(Step confirmed) = 0;
-  // A peer, or one that is about to join, has reached this server while it leads.
+  // A peer, or one that is about to join, reaches this server while it leads, and hears its replies.
   virtual void note_peer() {}
 
   // The whole reply for a client while it does not lead: a redirect, or a refusal.

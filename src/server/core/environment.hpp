@@ -55,6 +55,8 @@ class Disk {
   virtual std::uint64_t next_data(std::uint64_t offset) = 0;
   virtual DiskUse use() = 0;
   std::uint64_t free_bytes() { return use().free_bytes; }
+  // Tells the file's other stripes how much more this one is going to take, and gives the sum of theirs.
+  virtual std::uint64_t share_debt(std::uint64_t /*bytes*/) { return 0; }
 };
 
 using ConnectionId = std::uint64_t;  // Never 0, and never used twice.

@@ -10,6 +10,8 @@ namespace {
 using word::Role;
 using word::Verb;
 
+constexpr std::chrono::milliseconds kFreshReply{100};
+
 // An urgent read is a look at heartbeats. If it passed those that wait for the disk, they would seem to stop.
 bool needs_turn(const word::Attach& client, const Request& request) {
   return request.control || !request.recorded.empty() || (request.verb == Verb::run && client.urgent != 0);
@@ -99,9 +101,7 @@ void FrontEnd::take(Client& client, View message) {
   if (store == nullptr || (store_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *store);
 
-  // A joiner may only watch heartbeats for a whole lease, which it does urgently.
-  if (verb == Verb::run && (client.attach->role == Role::peer || client.attach->urgent != 0))
-    consensus_.note_peer();
+  if (verb == Verb::run && shows_that_replies_arrive(client, request.head)) consensus_.note_peer();
 
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
@@ -113,6 +113,16 @@ void FrontEnd::take(Client& client, View message) {
   line_up(client);
   turn_soon();
   keep_saying_working();
+}
+
+// A request alone shows only that one direction works. But a run says which writes' answers its client has
+// had: more than before, or all. A connection that has been idle may have had them long ago.
+bool FrontEnd::shows_that_replies_arrive(Client& client, const word::RunHead& head) const {
+  // A joiner may only watch heartbeats for a whole lease, which it does urgently, and one look at a time.
+  if (client.attach->role == Role::observer) return client.attach->urgent != 0;
+  const bool has_heard =
+      std::exchange(client.settled, head.settled) != head.settled || head.settled == head.number;
+  return has_heard && (client.attach->urgent != 0 || client.heard < client.spoken + kFreshReply);
 }
 
 // A client that has only tried to attach may try again on the same connection.
@@ -154,7 +164,7 @@ void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { client
 
 void FrontEnd::on_leading(Store& store) {
   store_ = &store;
-  proposer_.emplace(store);
+  proposer_.emplace(store, consensus_);
   settled_at_ = loop_.now() + (store.machine().state().streams.empty() ? Duration{} : kRecoverySpread);
   store.machine().after_each_command([this] { after_command(); });
 }

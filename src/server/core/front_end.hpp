@@ -48,7 +48,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
     std::deque<Pending> pending{};
     std::size_t judged = 0;  // So many of them, from the front.
     std::size_t weight = 0;
-    std::size_t held = 0;  // Its messages in readers_line_.
+    std::size_t held = 0;       // Its messages in readers_line_.
+    std::uint64_t settled = 0;  // As its last run said.
     bool welcomed = false;
     bool in_line = false;
     bool paused = false;
@@ -73,6 +74,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
   void take_from_readers();
+  bool shows_that_replies_arrive(Client& client, const word::RunHead& head) const;
   void turn_away(Client& client);
   void refuse(Client& client, const Error& error);
   void dismiss(Client& client, View reply);

@@ -40,14 +40,25 @@ void gather(View block, BlockNumber first, PiecesByFlush& found) {
   ++pieces.blocks;
 }
 
-PiecesByFlush scan(Disk& disk, const Area& area, BlockNumber first) {
+// Those that cannot be read are left as zeros, and their places in the ring are added to `unreadable`.
+void read_blocks(Disk& disk, const Area& area, std::uint64_t at, std::span<std::byte> into,
+                 std::vector<std::uint64_t>& unreadable) {
+  if (attempt([&] { disk.read(at, into); })) return;
+  for (; !into.empty(); at += kBlockBytes, into = into.subspan(kBlockBytes)) {
+    if (attempt([&] { disk.read(at, into.first(kBlockBytes)); })) continue;
+    std::ranges::fill(into.first(kBlockBytes), std::byte{0});
+    unreadable.push_back((at - area.log_at()) / kBlockBytes);
+  }
+}
+
+PiecesByFlush scan(Disk& disk, const Area& area, BlockNumber first, std::vector<std::uint64_t>& unreadable) {
   PiecesByFlush found;
   Bytes piece(kPieceBytes);
   const std::uint64_t end = area.log_at() + kMaxLogBytes;
   for (std::uint64_t at = disk.next_data(area.log_at()); at < end; at = disk.next_data(at + piece.size())) {
     at -= at % kBlockBytes;
     piece.resize(std::min(kPieceBytes, end - at));
-    disk.read(at, piece);
+    read_blocks(disk, area, at, piece, unreadable);
     for (std::size_t offset = 0; offset < piece.size(); offset += kBlockBytes) {
       const std::span block = std::span(piece).subspan(offset, kBlockBytes);
       if (!is_zero(block) && unseal(block, area.seed() + at + offset)) gather(block, first, found);
@@ -133,11 +144,12 @@ void Ring::write_buffer(BlockNumber first, bool through) {
   }
 }
 
-LogContents read_log(Disk& disk, const Area& area, BlockNumber first) {
+LogContents read_log(Disk& disk, const Area& area, BlockNumber first, std::uint64_t ring_blocks) {
   LogContents log;
   log.unused = first;
   BlockNumber next = first;
-  for (auto& [key, pieces] : scan(disk, area, first)) {
+  std::vector<std::uint64_t> unreadable;
+  for (auto& [key, pieces] : scan(disk, area, first, unreadable)) {
     const auto [block, start] = key;
     const Bytes bytes = std::move(pieces.bytes);
     const std::size_t blocks = Flush::blocks_for(bytes.size());
@@ -147,6 +159,9 @@ LogContents read_log(Disk& disk, const Area& area, BlockNumber first) {
     (log.damaged ? log.stranded : log.flushes).push_back({block, start, entries_in(bytes)});
     next = block + blocks;
   }
+  // Where the log seems to end, such a block may be part of a last flush that was whole.
+  for (BlockNumber block = next; block < std::max(log.unused, next + 1); ++block)
+    log.damaged |= std::ranges::binary_search(unreadable, block % ring_blocks);
   return log;
 }
 

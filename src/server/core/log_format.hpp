@@ -53,7 +53,8 @@ struct LogContents {
   BlockNumber unused = 0;  // No block has this number or a greater one.
 };
 
-LogContents read_log(Disk& disk, const Area& area, BlockNumber first);
+// A block that cannot be read counts as a damaged one.
+LogContents read_log(Disk& disk, const Area& area, BlockNumber first, std::uint64_t ring_blocks);
 
 // The entries above `index` that no later one has overwritten.
 std::vector<Entry> live_entries(const std::vector<Flush>& flushes, Index index);

@@ -194,15 +194,31 @@ void Pages::evict() {
 }
 
 void Pages::redo(const Step& rewrite) {
+  struct Suspect {
+    PageNumber number;
+    Sum sum;
+    Page as_found;
+  };
+  std::vector<Suspect> suspects;
   redoing_ = true;
   rewrite();
-  redoing_ = false;
   for (const Node* node : dirty_) {
     if (node->level > 0 || node->parent == nullptr) continue;
     // A page that has been discarded since it was loaded owes nothing to the file.
     const Sum sum = (*node->parent->page)[node->slot()];
     if (sum == kHole || sum == kUnsummed || sum == sum_of(*node->page, area_, 0, node->number)) continue;
-    note_damage(*node, "are damaged");
+    suspects.push_back({node->number, sum, *node->page});
+  }
+  // Under a hole the file may have anything, as when the power has taken back a punch whose sync failed. So a
+  // page may have to be made from zeros, and its checksum says whether it had.
+  for (const Suspect& suspect : suspects) std::memset(change(suspect.number), 0, kPageBytes);
+  if (!suspects.empty()) rewrite();
+  redoing_ = false;
+  for (const auto& [number, sum, as_found] : suspects) {
+    Page& page = *reinterpret_cast<Page*>(change(number));
+    if (sum == sum_of(page, area_, 0, number)) continue;
+    page = as_found;
+    note_damage(*descend(number, true), "are damaged");
   }
 }
 

@@ -67,7 +67,7 @@ class Pages {
   std::vector<std::string>& damage() { return damage_; }
 
   // A checkpoint that was cut short has left some of its pages torn. `rewrite` makes its changes again, and
-  // only then are they checked.
+  // only then are they checked. It may be called twice.
   void redo(const Step& rewrite);
 
   std::size_t dirty_pages() const { return dirty_.size() + holes_.size(); }

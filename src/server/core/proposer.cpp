@@ -17,7 +17,7 @@ Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) 
     access_.apply(*request.control);
     put_command(payload_, *request.control);
   } else {
-    if (const Result<> room = attempt([&] { require_space(request.recorded); }); !room)
+    if (const Result<> room = attempt([&] { promise_space(request.recorded); }); !room)
       return {false, 0, room.error()};
     const Life life = client.role == word::Role::peer ? client.life : 0;
     put_command(payload_, RunCommand{client.stream, client.seat, life, request.head, request.recorded});
@@ -41,7 +41,7 @@ bool Proposer::is_new(const word::Attach& client, const Request& run) const {
 
 bool Proposer::is_new(const Command& command) const {
   if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
-    return revoke->ended.life > access_.ended[revoke->seat].life;
+    return revoke->ended.supersedes(access_.ended[revoke->seat]);
   }
   if (const auto* begin = std::get_if<BeginRestoreCommand>(&command)) {
     if (begin->restore < access_.restore) fail(Errc::refused, "a later restore has begun");
@@ -50,17 +50,31 @@ bool Proposer::is_new(const Command& command) const {
   return access_.restoring;
 }
 
-// What frees space, a truncation, needs no new page.
-void Proposer::require_space(View accesses) {
-  if (!store_.short_of_space()) return;
+// Heartbeats and locks have the disk's spare pages. What frees space, a truncation, needs no new page.
+std::uint64_t Proposer::count_new_pages(View accesses) const {
+  std::uint64_t count = 0;
+  std::optional<Address> last;
   for (word::AccessReader reader(accesses); !reader.done();) {
     const word::Access access = reader.take();
-    if (access.operation != word::Operation::write || store_.options().label.spec.is_table(access.address) ||
-        store_.machine().words().is_stored(access.address, access.size)) {
+    if (access.operation != word::Operation::write || store_.options().label.spec.is_table(access.address))
       continue;
+    for (Address page = access.address / kPageBytes * kPageBytes; page < access.end(); page += kPageBytes) {
+      if (std::exchange(last, page) != page && !store_.machine().words().is_stored(page)) ++count;
     }
-    fail(Errc::no_space, "the server's disk is full: no space is left for another page");
   }
+  return count;
+}
+
+void Proposer::promise_space(View accesses) {
+  const Room room = consensus_.room(store_.room());
+  for (; !kept_.empty() && kept_.front().entry <= room.after; kept_.pop_front())
+    kept_pages_ -= kept_.front().pages;
+  const std::uint64_t pages = room.pages < Room::kPlenty ? count_new_pages(accesses) : 0;
+  if (pages == 0) return;
+  if (kept_pages_ + promised_pages_ + std::max(pages, Room::kFew) > room.pages)
+    fail(Errc::no_space, "the server's disk is full: no space is left for another page");
+  promises_.push_back({proposed_ + 1, pages});
+  store_.promise_pages(promised_pages_ += pages);
 }
 
 Bytes Proposer::take_payload() {
@@ -71,6 +85,10 @@ Bytes Proposer::take_payload() {
 }
 
 void Proposer::forget_applied() {
+  for (; !promises_.empty() && promises_.front().command <= applied_; promises_.pop_front()) {
+    kept_pages_ += kept_.emplace_back(Kept{store_.applied().index, promises_.front().pages}).pages;
+    store_.promise_pages(promised_pages_ -= promises_.front().pages);
+  }
   std::erase_if(streams_, [this](const auto& stream) { return stream.second.command <= applied_; });
 }
 

@@ -2,8 +2,10 @@
 // applied, so a revoked life's write, or a run that was sent twice, never reaches the log.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
+#include "server/core/consensus.hpp"
 #include "server/core/request.hpp"
 #include "server/core/state_machine.hpp"
 #include "server/core/store.hpp"
@@ -22,7 +24,10 @@ class Proposer {
   };
 
   // Every entry in the log must have been applied.
-  explicit Proposer(Store& store) : store_(store), access_(store.machine().state().access) {}
+  Proposer(Store& store, const Consensus& consensus)
+      : store_(store), consensus_(consensus), access_(store.machine().state().access) {}
+  Proposer(const Proposer&) = delete;
+  ~Proposer() { store_.promise_pages(0); }
 
   bool has_room(const Request& request) const {
     return payload_.size() + kMaxCommandHeadBytes + request.recorded.size() <= kMaxPayloadBytes;
@@ -42,15 +47,30 @@ class Proposer {
     CommandCount command;
   };
 
+  // The new pages of one command.
+  struct Promise {
+    CommandCount command;
+    std::uint64_t pages;
+  };
+  struct Kept {
+    Index entry;
+    std::uint64_t pages;
+  };
+
   bool is_new(const word::Attach& client, const Request& run) const;
   bool is_new(const Command& command) const;
-  void require_space(View accesses);
+  std::uint64_t count_new_pages(View accesses) const;
+  void promise_space(View accesses);
 
   Store& store_;
+  const Consensus& consensus_;
   AccessControl access_;
   std::unordered_map<std::uint64_t, InFlight> streams_;  // The newest run of each that is not applied yet.
   Bytes payload_;
   CommandCount proposed_ = 0, applied_ = 0;
+  std::deque<Promise> promises_;  // They are not applied yet.
+  std::deque<Kept> kept_;         // They are, but a mirror whose room counts may not have come so far.
+  std::uint64_t promised_pages_ = 0, kept_pages_ = 0;
 };
 
 }  // namespace fablock::detail::server

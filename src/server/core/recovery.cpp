@@ -96,7 +96,7 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   found.state = state ? State::load(*state) : blank_state(options.label);
   if (!state) note(found, {Kind::damaged, "its list of revocations is lost"});
 
-  LogContents log = read_log(disk, area, found.ledger.log_first);
+  LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_blocks);
   sort_entries(found, log);
   found.flushes = std::move(log.flushes);
   found.unused_block = log.unused;

@@ -17,9 +17,8 @@ using Kind = Fault::Kind;
 constexpr Duration kEraseSoonest = 1s, kEraseLatest = 30s, kEraseLaterForEachPage = 1ms;
 constexpr Duration kLongestPause = 16ms;  // Between a checkpoint's pieces.
 constexpr Duration kWatchEvery = 500ms;
-constexpr Duration kAskFreeSpaceEvery = 5ms;
-constexpr std::uint64_t kSpareBytes = 2 << 20;
 constexpr std::size_t kPagesScrubbedAtOnce = 256;
+constexpr Duration kLongestScrub = 10ms;  // Of one turn, so that clients go on hearing from the server.
 // Room for the largest entry, twice.
 constexpr std::uint64_t kSpareLogBlocks = 2 * kMaxPayloadBytes / kBlockContentBytes + 8;
 
@@ -59,14 +58,17 @@ class Store::Parts : public Log::Listener {
         pages(std::in_place, disk, area, ledger.root, options.cache_bytes, *options.page_memory),
         machine(*pages, this->options.label, options.stripe, std::move(found.state)) {
     pages->redo([&] {
-      for (const Entry& entry : std::exchange(found.unwritten, {})) machine.redo(entry);
+      for (const Entry& entry : found.unwritten) machine.redo(entry);
     });
+    found.unwritten = {};
     if (!fault && !pages->damage().empty()) fault = {Kind::damaged, pages->damage().front()};
   }
 
   void start();
   void make_mark();
   void keep_watching();
+  void consider_paying();
+  std::uint64_t pages_left();
   void raise(Fault found_now);
   void tidy();
   void after_use();
@@ -142,9 +144,9 @@ class Store::Parts : public Log::Listener {
   std::deque<Step> awaiting_quiet;
   std::function<void(Result<>)> closed;
 
-  std::uint64_t free_bytes = 0;
-  Time free_bytes_due{};
-  bool cramped = false;  // What short_of_space() last said.
+  RoomGauge gauge{disk};
+  std::uint64_t promised = 0;
+  bool cramped = false;  // As room() last found.
 };
 
 void Store::Parts::start() {
@@ -182,9 +184,29 @@ void Store::Parts::make_mark() {
 
 void Store::Parts::keep_watching() {
   loop.post_at(loop.now() + kWatchEvery, [this] {
+    consider_paying();
     const Result<> watched = attempt(options.watch);
     watched ? keep_watching() : raise({Kind::disk_failed, watched.error().what()});
   });
+}
+
+// Pages that are only overwritten count as owed too. An idle stripe must not keep that room from the others.
+void Store::Parts::consider_paying() {
+  const std::uint64_t others = options.label.spec.stripes - 1;
+  if (others == 0 || pages_left() >= others * pages->dirty_pages() || pages->dirty_pages() < Room::kFew)
+    return;
+  checkpoint_wanted = true;
+  consider_checkpoint();
+}
+
+std::uint64_t Store::Parts::pages_left() {
+  // With --memory the log takes its space during its first lap.
+  const std::uint64_t log_blocks = options.memory ? log->blocks() : 0;
+  const std::uint64_t owed = pages->unsaved_pages() + log_blocks - std::min(log_blocks, log->head());
+  const std::uint64_t left =
+      checkpoint_trouble || log->trouble() ? 0 : gauge.pages_left(loop.now(), owed, promised);
+  cramped = left < Room::kFew;
+  return left;
 }
 
 void Store::Parts::raise(Fault found_now) {
@@ -221,9 +243,11 @@ void Store::Parts::consider_erasing(Time discarded_at) {
 }
 
 void Store::Parts::scrub_from(PageNumber page, Step done) {
+  const Time until = loop.now() + kLongestScrub;
   for (std::size_t count = 0; count < kPagesScrubbedAtOnce && page < area.pages(); ++count) {
     page = pages->next_stored({page, area.pages()});
     if (page < area.pages()) pages->find(page++);
+    if (loop.now() > until) break;
   }
   after_use();
   if (fault && !salvaging) return;
@@ -312,6 +336,7 @@ void Store::Parts::end_checkpoint() {
   checkpoint_trouble.reset();
   const std::unique_ptr<UnderWay> job = std::move(under_way);
   pages->finish(job->checkpoint.changes);
+  gauge.expire();
   ledger = job->checkpoint.after;
   if (job->done) job->done();
   log->trim(ledger.log_first);
@@ -436,6 +461,8 @@ bool Store::crowded() const {
   const double load = parts_->load();
   return load > 1 || (parts_->under_way && parts_->under_way->pace.holds_writers(load));
 }
+
+bool Store::memory_is_full() const { return parts_->under_way && parts_->memory_load() > 1; }
 
 std::uint64_t Store::checkpoint_pieces() const { return parts_->pieces; }
 
@@ -582,19 +609,8 @@ std::optional<Error> Store::lack_of_space() const {
 
 DiskUse Store::disk_use() const { return parts_->disk.use(); }
 
-bool Store::short_of_space() {
-  Parts& parts = *parts_;
-  if (const Time now = parts.loop.now(); now >= parts.free_bytes_due) {
-    const Result<std::uint64_t> free = attempt([&] { return parts.disk.free_bytes(); });
-    if (free) parts.free_bytes = *free;
-    parts.free_bytes_due = now + kAskFreeSpaceEvery;
-  }
-  // With --memory the log takes its space during its first lap.
-  const std::uint64_t log_blocks = parts.options.memory ? parts.log->blocks() : 0;
-  const std::uint64_t owed =
-      parts.pages->unsaved_pages() + log_blocks - std::min(log_blocks, parts.log->head());
-  return parts.cramped = parts.checkpoint_trouble || parts.log->trouble() ||
-                         parts.free_bytes < owed * kPageBytes + kSpareBytes;
-}
+Room Store::room() { return {parts_->pages_left(), applied().index}; }
+
+void Store::promise_pages(std::uint64_t pages) { parts_->promised = pages; }
 
 }  // namespace fablock::detail::server

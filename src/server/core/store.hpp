@@ -12,7 +12,7 @@
 #include <optional>
 
 #include "fabric/file/label.hpp"
-#include "server/core/entry.hpp"
+#include "server/core/room.hpp"
 
 namespace fablock::detail::server {
 
@@ -115,6 +115,8 @@ class Store {
   bool congested() const;
   // The checkpoint is not keeping up, so only heartbeats and revocations should be logged for now.
   bool crowded() const;
+  // It has as many changed pages as it should keep, and a checkpoint is writing some of them.
+  bool memory_is_full() const;
   // Grows while checkpoints get anywhere.
   std::uint64_t checkpoint_pieces() const;
 
@@ -154,8 +156,11 @@ class Store {
 
   // Why nothing can be logged for now, which is that the disk is full.
   std::optional<Error> lack_of_space() const;
-  // Whether the disk has no room for a page that is not stored yet.
-  bool short_of_space();
+  // For pages that are not stored yet.
+  Room room();
+  // How many of those the entries need that a leader has yet to apply. The file's other stripes hear of it.
+  void promise_pages(std::uint64_t pages);
+  bool short_of_space() { return room().pages < Room::kFew; }
   DiskUse disk_use() const;
 
  private:

@@ -82,11 +82,9 @@ AddressRange Words::next_written(AddressRange within) const {
   return {address_of(first), address_of(end)};
 }
 
-bool Words::is_stored(Address address, std::uint64_t size) const {
-  for (PageNumber page = page_of(address); page <= page_of(address + size - 1); ++page) {
-    if (pages_.next_stored({page, page + 1}) != page) return false;
-  }
-  return true;
+bool Words::is_stored(Address address) const {
+  const PageNumber page = page_of(address);
+  return pages_.next_stored({page, page + 1}) == page;
 }
 
 }  // namespace fablock::detail::server

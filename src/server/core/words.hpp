@@ -32,7 +32,7 @@ class Words {
   // As Pool::next_written().
   AddressRange next_written(AddressRange within) const;
   // Whether writing there would take no more of the disk.
-  bool is_stored(Address address, std::uint64_t size) const;
+  bool is_stored(Address address) const;
 
  private:
   PageNumber page_of(Address address) const { return (address - start_) / kPageBytes; }

@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 
 #include "fabric/word/url.hpp"
+#include "platform/names.hpp"
 
 namespace fablock::detail::server {
 namespace {
@@ -49,7 +50,7 @@ void Channel::accept(Screen screen) {
   on_own_thread(&Channel::begin);
 }
 
-void Channel::connect(const std::string& address, Screen screen) {
+void Channel::connect(asio::io_context& context, const std::string& address, Screen screen) {
   callee_screen_ = std::move(screen);
   const auto connected = [self = shared_from_this()](const std::error_code& code,
                                                      const tcp::endpoint& theirs) {
@@ -59,14 +60,12 @@ void Channel::connect(const std::string& address, Screen screen) {
     self->end({Errc::unavailable, "nobody listens there"});
   };
   const auto [host, port] = word::split_address(address);
-  const auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(host, port, tcp::resolver::numeric_service,
-                          [self = shared_from_this(), resolver, connected, host = host](
-                              const std::error_code& code, const auto& found) {
-                            if (self->closed_) return;
-                            if (code) return self->end({Errc::unavailable, "cannot find the host " + host});
-                            asio::async_connect(self->socket_, found, connected);
-                          });
+  const auto dial = [self = shared_from_this(), connected, host = host](const Endpoints& found) {
+    if (self->closed_) return;
+    if (found.empty()) return self->end({Errc::unavailable, "cannot find the host " + host});
+    asio::async_connect(self->socket_, found, connected);
+  };
+  look_up(context, host, port, dial);
 }
 
 void Channel::begin() {

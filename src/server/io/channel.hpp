@@ -38,7 +38,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // One of these comes first. The second takes HOST:PORT, and sends no message until the screen has allowed
   // the other end to write.
   void accept(Screen screen);
-  void connect(const std::string& address, Screen screen);
+  // The context is that of its socket.
+  void connect(asio::io_context& context, const std::string& address, Screen screen);
 
   // It reads on only as messages are taken, and past the first one only after let_in().
   // A message lasts until the next is taken.

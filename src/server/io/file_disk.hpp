@@ -5,6 +5,7 @@
 
 #include "fabric/file/medium.hpp"
 #include "server/core/environment.hpp"
+#include "server/io/debts.hpp"
 
 namespace fablock::detail::server {
 
@@ -21,6 +22,10 @@ class FileDisk : public Disk {
   void write_back() override;
   std::uint64_t next_data(std::uint64_t offset) override { return medium_.next_data(offset); }
   DiskUse use() override;
+  std::uint64_t share_debt(std::uint64_t bytes) override { return debts_ ? debts_->share(bytes) : 0; }
+  void share_debts_as(std::uint32_t stripe, std::uint32_t stripes) {
+    debts_.emplace(medium_, stripe, stripes);
+  }
 
   void resize(std::uint64_t size) const;
 
@@ -37,6 +42,7 @@ class FileDisk : public Disk {
   // while it lasts, and none shares that of sync(), which must hear of every write since the last.
   const Descriptor synced_;
   std::array<Syncer, 2> through_;  // One for each worker.
+  std::optional<Debts> debts_;
 };
 
 }  // namespace fablock::detail::server

@@ -114,7 +114,8 @@ ConnectionId Sockets::connect(const std::string& address, Handler& handler) {
   find(id)->to_mirror = true;
   Channel& channel = *find(id)->channel;
   channel.let_in(kMaxMirrorMessageBytes);
-  if (const Result<> begun = attempt([&] { channel.connect(address, screen_); }); !begun) {
+  if (const Result<> begun = attempt([&] { channel.connect(loop_.dialling_context(), address, screen_); });
+      !begun) {
     loop_.post([this, id, begun] { broke(id, begun.error()); });
   }
   return id;

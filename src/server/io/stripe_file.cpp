@@ -57,6 +57,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   if (!try_for(kLocksLinger, [&] { return try_lock_byte(medium_.descriptor(), mine, F_WRLCK); })) {
     fail(Errc::already_exists, "another server is serving stripe ", stripe, " of ", path);
   }
+  disk_.share_debts_as(stripe, label_.spec.stripes);
   raise_label();
   disk_.discard(label_.medium_bytes(), label_.spec.stripes * kServerAreaBytes);
   sync_folder_of(path);

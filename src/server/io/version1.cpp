@@ -34,18 +34,30 @@ T read_at(Disk& disk, std::uint64_t offset) {
   return value;
 }
 
-// The copies were written in turn, so the loss of either may be the loss of a revocation.
+// A save that the power cut short leaves the first sector of the revision before or of the one after.
+bool may_be_torn(const OldLedger& broken, const OldLedger& whole) {
+  const auto verdict = [](const OldLedger& its) {
+    return std::tie(its.condition, its.restore, its.first_served, its.unsynced_on, its.home);
+  };
+  return (broken.revision + 1 == whole.revision || broken.revision == whole.revision + 1) &&
+         verdict(broken) == verdict(whole);
+}
+
+// The copies were written in turn, so the loss of either may be the loss of a fault that only it knew of.
 OldLedger read_ledger(Disk& disk, std::uint64_t area) {
-  OldLedger newest{};
+  OldLedger newest{}, broken{};
   unsigned whole = 0;
   for (const std::uint64_t at : {area, area + kPartBytes}) {
     const auto ledger = read_at<OldLedger>(disk, at);
-    if (read_at<std::uint64_t>(disk, at + sizeof ledger) != hash(std::span(&ledger, 1), 1)) continue;
-    if (whole++ == 0 || ledger.revision > newest.revision) newest = ledger;
+    if (read_at<std::uint64_t>(disk, at + sizeof ledger) != hash(std::span(&ledger, 1), 1)) {
+      broken = ledger;
+    } else if (whole++ == 0 || ledger.revision > newest.revision) {
+      newest = ledger;
+    }
   }
-  const bool never_saved =
-      whole == 1 && newest.revision == 0 && read_at<std::uint64_t>(disk, area + kPartBytes) == 0;
-  if (whole < 2 && !never_saved) newest.condition = Condition::damaged;
+  const bool never_saved = newest.revision == 0 && read_at<std::uint64_t>(disk, area + kPartBytes) == 0;
+  if (whole == 0 || (whole == 1 && !never_saved && !may_be_torn(broken, newest)))
+    newest.condition = Condition::damaged;
   return newest;
 }
 

@@ -23,6 +23,7 @@ void Feed::go_to(Index next) {
 void Feed::hear(const Ack& ack) {
   using enum Ack::Verdict;
   const Tail& tail = replica_.tail();
+  round_answered_ = std::max(round_answered_, ack.round);
   if (ack.attempt != attempt_ || ack.verdict == wiping || (copy_ && !copy_->announced)) return;
   if (copy_ && ack.verdict == copying) {
     if (!std::exchange(copy_->under_way, true)) next_ = replica_.applied() + 1;
@@ -40,6 +41,12 @@ void Feed::hear(const Ack& ack) {
     restart();
     copy_ = Copy{};
   }
+}
+
+// A round may begin only at every heartbeat, so one late tick outweighs the others between two of those.
+void Feed::compare(std::uint64_t round) {
+  late_ticks_ = round_answered_ < round ? std::min(late_ticks_ + tuning_.heartbeat, kLateTicks)
+                                        : std::max<Ticks>(late_ticks_, 1) - 1;
 }
 
 bool Feed::send(Append news, bool may_wipe) {

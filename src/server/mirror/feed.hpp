@@ -27,6 +27,11 @@ class Feed {
   bool wiped() const { return wiped_; }
   bool ever_filled() const { return ever_filled_; }
 
+  // At each tick, with a round that some follower had answered a tick ago.
+  void compare(std::uint64_t round);
+  // It has lately answered about as soon as the other.
+  bool keeps_up() const { return late_ticks_ < kLateTicks / 2; }
+
   // Assumes nothing more about the follower: it may be another process now, with an older disk.
   void restart();
   void hear(const Ack& ack);
@@ -35,6 +40,8 @@ class Feed {
   bool send(Append news, bool may_wipe);
 
  private:
+  static constexpr Ticks kLateTicks = 20;
+
   struct Copy {
     bool announced = false;
     bool under_way = false;
@@ -55,7 +62,8 @@ class Feed {
   std::uint32_t attempt_ = 0;
   Index next_ = 0, matched_ = 0;
   std::uint64_t taken_bytes_ = 0;  // As Tail::bytes_to() counts.
-  std::uint64_t round_sent_ = 0;
+  std::uint64_t round_sent_ = 0, round_answered_ = 0;
+  Ticks late_ticks_ = kLateTicks;  // Less those in which it was not.
   std::optional<Copy> copy_;
   bool wiped_ = false, ever_filled_ = false;
 };

@@ -78,7 +78,9 @@ void Follower::answer() {
   Ack with_old_round = news;
   with_old_round.round = sent_.round;
   if (with_old_round == sent_ && replica_.about_to_store()) return;
-  if (news != std::exchange(sent_, news)) links_.send(leader_, news);
+  if (news == std::exchange(sent_, news)) return;
+  const Room room = replica_.state() == Replica::State::intact ? replica_.store().room() : Room{};
+  links_.send(leader_, news, room.pages < Room::kPlenty ? std::as_bytes(std::span(&room, 1)) : View());
 }
 
 }  // namespace fablock::detail::server::mirror

@@ -14,7 +14,7 @@ class Follower {
 
   Number leader() const { return leader_; }
   // All three have the log up to here.
-  Index shared() const { return shared_; }
+  Index shared() const { return std::min(shared_, matched_); }
 
   void hear(Raft& raft, const Append& append, View payload);
   // Whether it has any use for the copy. If so, the caller wipes the replica.

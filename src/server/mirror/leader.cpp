@@ -37,6 +37,21 @@ bool Leader::must_give_way() const {
   return replica_.store().short_of_space() && std::ranges::any_of(feeds_, has_room);
 }
 
+Room Leader::room(const Room& own) const {
+  const auto stores = [&](const Feed& feed) {
+    return links_.reaches(feed.follower()) && feed.matched() != 0;
+  };
+  if (std::ranges::none_of(feeds_, stores)) return own;
+  const auto room_of = [&](const Feed& feed) {
+    const Room& said = rooms_[feed.follower()];
+    if (!stores(feed)) return Room{0, own.after};
+    return said.pages < Room::kPlenty ? said : Room{.after = own.after};
+  };
+  std::array rooms{own, room_of(feeds_[0]), room_of(feeds_[1])};
+  std::ranges::sort(rooms, {}, &Room::pages);
+  return rooms[1];
+}
+
 Duration Leader::gap() const {
   return std::clamp(commit_time_ / tuning_.in_a_commit, tuning_.shortest_gap, tuning_.longest_gap);
 }
@@ -58,7 +73,6 @@ std::optional<Time> Leader::next_entry() const {
 
 Index Leader::propose(Bytes payload, Time now) {
   proposed_at_ = now;
-  used_at_ = ticks_;
   raft_.submit();
   if (!timed_) timed_ = {replica_.tail().last().index + 1, now};
   return append(Entry::kCommands, std::move(payload));
@@ -73,11 +87,12 @@ std::optional<Time> Leader::next_round() const {
   return answered_ == round_ ? Time{} : round_at_ + gap();
 }
 
-void Leader::hear(Number follower, const Ack& ack) {
+void Leader::hear(Number follower, const Ack& ack, const Room& room) {
   if (ack.index > replica_.tail().last().index || ack.round > round_) {
     word::Reader::malformed("a mirror has acknowledged what was never sent");
   }
   feed(follower).hear(ack);
+  rooms_[follower] = room;
   raft_.acknowledged(follower, feed(follower).matched());
   answered_ = std::max(answered_, ack.round);
   while (!reads_.empty() && reads_.front().round <= answered_) {  // rule: confirming reads
@@ -90,6 +105,8 @@ void Leader::hear(Number follower, const Ack& ack) {
 void Leader::tick() {
   if (++ticks_ % tuning_.heartbeat == 0) ++round_;
   raft_.tick();
+  const std::uint64_t answered = std::exchange(answered_by_last_tick_, answered_);
+  for (Feed& feed : feeds_) feed.compare(answered);
   consider_handing_over();
 }
 
@@ -110,7 +127,7 @@ void Leader::consider_handing_over() {
     const std::optional<Report>& report = heard_.report(candidate.follower());
     const bool failing = stuck_ > tuning_.election || held_up_ > tuning_.calm || must_give_way();
     const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
-    if (!report->bids && !failing && !shunned) continue;
+    if (!(report->bids && candidate.keeps_up()) && !failing && !shunned) continue;
     hand_over_ = {candidate.follower(), ticks_, shunned};
     next_hand_over_ = ticks_ + tuning_.bid;
   }

@@ -33,18 +33,20 @@ class Leader {
 
   // Its disk is full and another's is not, so requests wait for that one.
   bool must_give_way() const;
+  // The second largest, of the mirrors that can store entries now.
+  Room room(const Room& own) const;
   // The earliest time at which it wants another entry, if the pipeline has room.
   std::optional<Time> next_entry() const;
   Index propose(Bytes payload, Time now);
   // The leader is not established again until this entry is applied.
   void interpose(Bytes payload, Time now) { first_ = propose(std::move(payload), now); }
-  // An observer's read is no sign that peers can reach this leader.
+  // An observer's read is no sign that peers can use this leader, and nor is a write whose answer is lost.
   void note_peer() { used_at_ = ticks_; }
   void confirm(Step confirmed);
   // The same for the round that reads are waiting for.
   std::optional<Time> next_round() const;
 
-  void hear(Number follower, const Ack& ack);
+  void hear(Number follower, const Ack& ack, const Room& room);
   void tick();
   // True if it would send more at once.
   bool send(Time now);
@@ -81,10 +83,11 @@ class Leader {
   const Term term_;
   Index first_;
   std::array<Feed, 2> feeds_;
+  std::array<Room, kMirrors> rooms_{};  // As the followers last said.
   Time proposed_at_{}, round_at_{};
   std::optional<Timed> timed_;
   Duration commit_time_{};
-  std::uint64_t round_ = 1, answered_ = 0;
+  std::uint64_t round_ = 1, answered_ = 0, answered_by_last_tick_ = 0;
   std::deque<Read> reads_;
   Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, stuck_ = 0, next_hand_over_ = 0;
   std::uint64_t checkpoint_pieces_ = 0;

@@ -120,6 +120,7 @@ struct Append {
   bool has_entry() const { return entry_term != 0; }
 };
 
+// The body is the follower's Room, unless it has plenty.
 struct Ack {
   static constexpr Kind kKind = Kind::ack;
   enum class Verdict : std::uint32_t {

@@ -132,7 +132,8 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
       }
       return;
     case Kind::ack:
-      if (const auto ack = rest.take<Ack>(); in_term(ack.term) && leader_) leader_->hear(from, ack);
+      if (const auto ack = rest.take<Ack>(); in_term(ack.term) && leader_)
+        leader_->hear(from, ack, rest.rest().empty() ? Room{} : rest.take<Room>());
       return;
     case Kind::copy_begin:
       if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {
@@ -197,8 +198,8 @@ void Mirror::work() {
   // The leader hears first, since it may be waiting.
   if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
   if (!leader_ || found()) apply();
-  const Index shared = leader_ ? leader_->shared() : follower_ ? follower_->shared() : 0;
-  if (replica_.trim(shared, options_.tuning.tail_bytes)) raft_->forget(replica_.tail().base());
+  if (replica_.trim(raft_->committed(), shared(), options_.tuning.tail_bytes))
+    raft_->forget(replica_.tail().base());
   if (leader_) lead();
 }
 
@@ -215,8 +216,18 @@ bool Mirror::found() {
   return alone;
 }
 
+Index Mirror::shared() const { return leader_ ? leader_->shared() : follower_ ? follower_->shared() : 0; }
+
+// Raft commits nothing until a new leader's first entry is stored, and a full log takes that only after a
+// checkpoint of entries that are applied. What all three have stored can never be replaced either.
+Index Mirror::applicable() const {
+  return std::max(raft_->committed(),
+                  replica_.store().congested() ? std::min(shared(), replica_.stored().index) : 0);
+}
+
+// A leader must go on applying heartbeats, and holds its writers back instead.
 void Mirror::apply() {
-  while (replica_.apply_next(raft_->committed())) {
+  while ((leader_ || !replica_.store().memory_is_full()) && replica_.apply_next(applicable())) {
     if (serving_) listener_->on_applied();
     if (serving_ || !leader_ || !leader_->established()) continue;
     serving_ = true;

@@ -41,6 +41,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void stop(std::function<void(Result<>)> done) override;
   bool wants_entry() const override;
   bool gives_way() const override { return leader_->must_give_way(); }
+  Room room(const Room& own) const override { return leader_->room(own); }
   Index propose(Bytes payload) override;
   void confirm(Step confirmed) override;
   void note_peer() override { leader_->note_peer(); }
@@ -73,6 +74,8 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void work();
   void note_founded();
   bool found();
+  Index shared() const;
+  Index applicable() const;
   void apply();
   void lead();
 

@@ -112,9 +112,9 @@ bool Replica::apply_next(Index committed) {
   return !store_.fault();
 }
 
-bool Replica::trim(Index shared, std::size_t limit_bytes) {
+bool Replica::trim(Index committed, Index shared, std::size_t limit_bytes) {
   const Index before = tail_.base().index;
-  for (Index first = before + 1; first <= std::min(applied(), stored_.index); ++first) {
+  for (Index first = before + 1; first <= std::min({committed, applied(), stored_.index}); ++first) {
     if (first > shared && tail_.bytes_after(first - 1) <= limit_bytes) break;
     tail_.drop_first();
   }

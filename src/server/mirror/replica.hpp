@@ -70,7 +70,7 @@ class Replica : private Store::Listener {
   // False if it can apply nothing now.
   bool apply_next(Index committed);
   // Drops the entries that all three have, and more if they weigh too much. False if it dropped none.
-  bool trim(Index shared, std::size_t limit_bytes);
+  bool trim(Index committed, Index shared, std::size_t limit_bytes);
 
   // Counts as empty from now on, but the file stays as it is until a copy begins.
   void disown();

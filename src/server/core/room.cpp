@@ -1,0 +1,27 @@
+#include "server/core/room.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+constexpr std::chrono::milliseconds kAskEvery{5};
+// For heartbeats, truncations and a checkpoint's own pages.
+constexpr std::uint64_t kSparePages = (2 << 20) / kPageBytes;
+// A stripe tells of more than it owes, so that it need not tell of every write.
+constexpr std::uint64_t kMarginPages = (512 << 10) / kPageBytes;
+
+}  // namespace
+
+std::uint64_t RoomGauge::pages_left(Time now, std::uint64_t owed, std::uint64_t promised) {
+  if (now >= due_ || owed + promised > told_) {
+    told_ = owed + promised + kMarginPages;
+    due_ = now + kAskEvery;
+    // A debt that is paid between the two questions counts twice. In the other order it would not count.
+    std::ignore = attempt([&] {
+      const std::uint64_t others = disk_.share_debt(told_ * kPageBytes), free = disk_.free_bytes();
+      free_pages_ = (free - std::min(free, others)) / kPageBytes;
+    });
+  }
+  return std::min(free_pages_ - std::min(free_pages_, owed + kSparePages), Room::kPlenty);
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,37 @@
+// How many more pages a stripe's disk can take. Pages reach the file only at a checkpoint, which cannot
+// refuse any, so what the stripe and its neighbours have yet to write counts as taken.
+#pragma once
+
+#include "server/core/area.hpp"
+#include "server/core/entry.hpp"
+
+namespace fablock::detail::server {
+
+struct Room {
+  // With so many, no writes that are under way can use them up, and nobody counts those.
+  static constexpr std::uint64_t kPlenty = 1 << 20;
+  // Less than the longest run of whole pages needs.
+  static constexpr std::uint64_t kFew = word::kMaxRunBytes / kPageBytes + 2;
+
+  std::uint64_t pages = kPlenty;
+  Index after = 0;  // The entries up to this one have had theirs.
+};
+
+class RoomGauge {
+ public:
+  explicit RoomGauge(Disk& disk) : disk_(disk) {}
+
+  // `owed` is the number of pages that this stripe has yet to write. The others also hear of those that it
+  // has `promised` to entries that it has not applied.
+  std::uint64_t pages_left(Time now, std::uint64_t owed, std::uint64_t promised);
+  // Some of those have been written.
+  void expire() { due_ = {}; }
+
+ private:
+  Disk& disk_;
+  std::uint64_t free_pages_ = 0;  // Less what the others owe.
+  std::uint64_t told_ = 0;        // What they take this one to owe.
+  Time due_{};
+};
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,140 @@
+// Mirrors whose links, disks or memory are not enough for what their clients send.
+#include "tests/mirror/scenario.hpp"
+
+namespace fablock::detail::server::search {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Machine kOwnMachine = 99;
+constexpr Address kUnwatched = 13 << 20;  // The judge looks at nothing from there on.
+
+// A peer that does not wait for one write before it sends the next, as with heartbeats.
+class Sender : public Client {
+ public:
+  // It writes a word of the lock table, and one on each of so many new pages.
+  Sender(World& world, Judge& judge, const std::vector<Machine>& servers, std::size_t pages_in_a_run = 0)
+      : Client(world, judge, kOwnMachine, servers), pages_in_a_run_(pages_in_a_run) {
+    pace_ = 10ms;
+    patience_ = 3s;
+    open_stream(word::Role::peer, kWriters, 1);
+  }
+
+  bool wrote_every_page() const { return next_page_ == kStripeBytes && unanswered() == 0; }
+
+ private:
+  void act() override {
+    if (unanswered() == word::kMaxUnansweredRuns || next_page_ == kStripeBytes) return;
+    Bytes run = word::message(word::Verb::run);
+    ++head_.number;
+    head_.put(run);
+    const Bytes value = word::message(head_.number);
+    word::AccessWriter accesses;
+    accesses.put(run, {word::Operation::write, 0, word::kWordBytes, value.data()});
+    for (std::size_t page = 0; page < pages_in_a_run_; ++page, next_page_ += kPageBytes)
+      accesses.put(run, {word::Operation::write, next_page_, word::kWordBytes, value.data()});
+    request(std::move(run),
+            [this, number = head_.number](const Judge::Past& /*before*/, word::Reader /*answer*/) {
+              head_.settled = number;
+            });
+  }
+  void on_revoked() override { throw Violation("the sender was revoked"); }
+
+  const std::size_t pages_in_a_run_;
+  word::RunHead head_;
+  Address next_page_ = kUnwatched;
+};
+
+class Strain : public Scenario {
+ protected:
+  // Once every mirror has started.
+  const std::vector<Machine>& servers() {
+    servers_ = {host(0).machine, host(1).machine, host(2).machine};
+    return servers_;
+  }
+  Store& store(Number number) { return host(number).mirror->replica().store(); }
+
+ private:
+  std::vector<Machine> servers_;
+};
+
+TEST_F(Strain, LostRepliesStallStripe) {
+  begin();
+  const Sender sender(world_, stripe_->judge(), servers());
+  run_until([&] { return sender.answers() > 10; });
+  world_.cut(host(0).machine, kOwnMachine, 1h);
+  const std::vector<Machine> machines = stripe_->machines();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) {
+    world_.cut(host(0).machine, client, 1h);
+    world_.cut(client, host(0).machine, 1h);
+  }
+  // The others look for a leader all the while, as peers do.
+  const Time began = world_.now();
+  run_until([&] {
+    host(1).mirror->turn_away();
+    return stripe_->leader().value_or(0) != 0;
+  });
+  EXPECT_LT(world_.now() - began, 250ms);
+  expect_recovery();
+}
+
+TEST_F(Strain, SlowFollowerTakesTheLead) {
+  begin();
+  stripe_->kill(0);
+  time_to_replace(0);
+  stripe_->start(0);
+  const Term before = term();
+  for (const Time until = world_.now() + 10s; world_.now() < until; world_.run_for(41ms)) {
+    for (const Number other : {1, 2}) world_.cut(host(0).machine, host(other).machine, 40ms);
+  }
+  EXPECT_EQ(term(), before);
+  run_until([&] { return stripe_->leader() == 0; });
+}
+
+TEST_F(Strain, UnevenDisksHangMirrors) {
+  begin({.cache_bytes = 256 << 10});
+  for (const Number number : {1, 2})
+    host(number).disk.set_capacity(host(number).disk.stored_bytes() + (3 << 20));
+  const Sender sender(world_, stripe_->judge(), servers(), /*pages_in_a_run=*/16);
+  run_until([&] { return !sender.refusal().empty(); });
+  EXPECT_THAT(sender.refusal(), HasSubstr("disk is full"));
+  world_.run_for(2s);
+  for (const Number number : {1, 2}) EXPECT_GT(host(number).disk.free_bytes(), 1 << 20);
+}
+
+TEST_F(Strain, FullLogsDeadlockAfterRestart) {
+  begin();
+  for (const Number number : {1, 2}) host(number).disk.set_capacity(host(number).disk.stored_bytes());
+  const Sender sender(world_, stripe_->judge(), servers());
+  for (int tries = 0; tries < 60 && !(store(1).congested() && store(2).congested()); ++tries)
+    world_.run_for(1s);
+  world_.run_for(5s);
+  ASSERT_FALSE(writes_within(2s));
+  for (const Number number : {0, 1, 2}) {
+    stripe_->cut_power(number);
+    host(number).disk.set_capacity(MemoryDisk::kUnlimited);
+  }
+  stripe_->start_all();
+  const std::uint64_t answers = sender.answers();
+  run_until([&] { return sender.answers() > answers; });
+}
+
+TEST_F(Strain, ReturningFollowerFillsMemory) {
+  begin({.cache_bytes = 512 << 10});
+  stripe_->kill(2);
+  const std::vector<Machine> leader{host(0).machine};
+  const Sender sender(world_, stripe_->judge(), leader, /*pages_in_a_run=*/16);
+  run_until([&] { return sender.wrote_every_page(); });
+  const Index end = host(0).mirror->replica().applied();
+  stripe_->start(2);
+  world_.disk_time = 20ms;
+  bool had_twice_its_share = false;
+  run_until([&] {
+    had_twice_its_share |= store(2).congested();
+    return host(2).mirror->replica().applied() >= end;
+  });
+  EXPECT_FALSE(had_twice_its_share);
+}
+
+}  // namespace
+}  // namespace fablock::detail::server::search
