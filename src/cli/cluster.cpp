@@ -13,9 +13,11 @@
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/word/url.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "region/header.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
@@ -119,7 +121,8 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
       return detail::word::Server({.region = arguments.region,
                                    .memory = arguments.memory,
                                    .stripe = stripe,
-                                   .note_keeper = detail::lone_note_keeper(arguments.region)});
+                                   .note_keeper = detail::lone_note_keeper(arguments.region),
+                                   .table_id_in = detail::table_id_in});
     });
     const std::string address = url.substr(detail::word::kScheme.size());
     fmt::print("server {} is process {}, at {}\n", stripe, process, address);
@@ -128,16 +131,27 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
   return std::string(detail::word::kScheme) + addresses;
 }
 
+std::uint64_t table_id_of(const ClusterArguments& arguments) {
+  std::uint64_t id = 0;
+  for (mirror::Number number = 0; number < mirror::kMirrors && id == 0; ++number) {
+    const std::string file = mirror::local_file(arguments.region, number);
+    if (!mirror::needs_filling(file)) id = detail::stamped_table_id(detail::Medium(file));
+  }
+  return id;
+}
+
 void start_mirrors(Processes& servers, const ClusterArguments& arguments, const detail::Label& label,
                    const std::string& url) {
   for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
     detail::word::ServerOptions options{
         .region = mirror::local_file(arguments.region, number), .listen = "", .memory = arguments.memory};
-    if (mirror::needs_filling(options.region)) mirror::create_blank_file(options, label);
+    if (mirror::needs_filling(options.region))
+      mirror::create_blank_file(options, label, table_id_of(arguments));
     if (detail::read_label(detail::Medium(options.region)).id != label.id) {
       fail(Errc::bad_region, options.region, " is a mirror of another region: move it away");
     }
     options.note_keeper = detail::mirror_note_keeper(options.region);
+    options.table_id_in = detail::table_id_in;
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process = start_server(servers, stripe, [&] {
                               return mirror::Servers(options, {url, number, stripe, /*passing_ports=*/true});

@@ -107,8 +107,10 @@ Restored restore_region(const RegionArguments& region, const RestoreOptions& opt
   const bool copy = !remote && is_copy(Medium(region.path));
   std::optional<word::LocalServers> servers;
   if (!remote && !opens_by_path(region.path))
-    servers.emplace(
-        word::ServerOptions{.region = region.path, .secret_file = region.options.secret_file, .threads = 1});
+    servers.emplace(word::ServerOptions{.region = region.path,
+                                        .secret_file = region.options.secret_file,
+                                        .threads = 1,
+                                        .table_id_in = table_id_in});
   const std::string name = servers ? servers->url() : region.path;
   const bool in_service = refuse_early(name, region.options, here, options);
   const bool original = remote ? in_service : !copy;  // Servers that are out of service may have a copy.

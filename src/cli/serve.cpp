@@ -13,6 +13,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
+#include "region/header.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/servers.hpp"
 
@@ -100,6 +101,7 @@ int serve(ServeArguments& arguments) {
     servers.stop().value();
     return EX_OK;
   };
+  options.table_id_in = detail::table_id_in;
   if (arguments.mirror) {
     if (!arguments.listen_given) options.listen.clear();
     const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};

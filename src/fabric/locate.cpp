@@ -250,6 +250,7 @@ void restore_file(const std::string& path, const OpenOptions& options,
   pool->file().visits()->start_afresh();
   medium.sync();
   stamp_this_boot(medium);
+  pool->file().closing()->close([&] { return pool->file().save(); });
 }
 
 Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
@@ -259,7 +260,7 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
   const PoolFile& file = pool_->file();
   // The server takes what it reads from the file to be on disk.
   if (!file.save()) fail_unsaved(medium);
-  require_every_write(medium);
+  require_every_write(medium, file.closing()->closed());
   // Each mirror may be given a copy.
   if (!moved && !label.mirrored && may_be_backup(medium))
     fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");
@@ -270,7 +271,10 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
 
 std::uint64_t Takeover::visits() const {
   const PoolFile& file = pool_->file();
-  return file.visits()->count() + (restored_to(file.medium()).epoch != 0 ? 1 : 0);
+  // Format 1 counted none.
+  const std::uint64_t count =
+      std::max<std::uint64_t>(file.visits()->count(), was_joined(file.medium()) ? 1 : 0);
+  return count + (restored_to(file.medium()).epoch != 0 ? 1 : 0);
 }
 
 }  // namespace fablock::detail

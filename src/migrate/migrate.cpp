@@ -63,7 +63,6 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
 }
 
 void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from) {
-  note_table_in(pool, layout.salt());
   run_steps(fabric, layout, from, [&](Format next) { change_header(pool, fabric, layout, next); });
 }
 
@@ -119,6 +118,7 @@ class Migration {
   }
 
   void try_once(std::span<const Revocation> revocations) {
+    note_table_in(pool_, layout_.salt());  // A mark of its table may have the file refused.
     const std::unique_ptr<Member> member = take_a_seat(revocations);
     if (!member) return;
     const Result<> led = attempt([&] {

@@ -88,6 +88,13 @@ FileAccess::FileAccess(const std::string& path)
   if (stat(path.c_str(), &status_) != 0) status_ = {};
 }
 
+FileAccess::FileAccess(uid_t owner, gid_t group, mode_t mode, std::vector<char> list)
+    : list_(std::move(list)) {
+  status_.st_uid = owner;
+  status_.st_gid = group;
+  status_.st_mode = mode;
+}
+
 FileAccess::Rights FileAccess::rights_of(uid_t user) const {
   if (!is_stranger(user) || user == status_.st_uid) return {true, true};
   return rights_by(entries_of(list_, status_.st_mode), status_.st_gid, user, groups_of(user));

@@ -28,6 +28,13 @@ class FileAccess {
   explicit FileAccess(int descriptor);
   // As of no file, if there is none.
   explicit FileAccess(const std::string& path);
+  // As another file's owner(), group(), mode() and list() gave them.
+  FileAccess(uid_t owner, gid_t group, mode_t mode, std::vector<char> list);
+
+  uid_t owner() const { return status_.st_uid; }
+  gid_t group() const { return status_.st_gid; }
+  mode_t mode() const { return status_.st_mode; }
+  const std::vector<char>& list() const { return list_; }
 
   // It may look the user's groups up. Whoever is no stranger has every right, and so has the owner.
   Rights rights_of(uid_t user) const;

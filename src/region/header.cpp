@@ -96,6 +96,10 @@ Layout read_layout(Fabric& fabric, const PoolSpec& spec) {
   return header.layout;
 }
 
+std::uint64_t table_id_in(const Line& header) {
+  return attempt([&] { return format_of(header); }) ? header[kTableId] : 0;
+}
+
 void erase_header(Fabric& fabric) {
   post_line(fabric, Layout::header(), {});
   fabric.complete();

@@ -24,6 +24,9 @@ Header read_header(Fabric& fabric, const PoolSpec& spec);
 // The same, and the format must be the current one.
 Layout read_layout(Fabric& fabric, const PoolSpec& spec);
 
+// From the header's line alone, for whoever has no pool. 0 if that is no whole header.
+std::uint64_t table_id_in(const Line& header);
+
 // The first step of formatting: from here on nobody can join.
 void erase_header(Fabric& fabric);
 // The last step of formatting.

@@ -178,7 +178,12 @@ class Restorer {
 }  // namespace
 
 void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
-  const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+  Result<std::unique_ptr<Fabric>> preview = attempt([&] { return observe_as_current(platform, pool); });
+  // An older region cannot be read while it is in use, but its notes can.
+  if (preview.is(Errc::bad_region))
+    noted_floors(notes, read_header(*pool.observe(), pool.spec()).layout, {}, options.above,
+                 /*rehearsal=*/true);
+  const std::unique_ptr<Fabric> fabric = std::move(preview).value();
   const Layout layout = read_layout(*fabric, pool.spec());
   const FoundFloors found = read_floors(*fabric, layout, salvage_highest_index(*fabric, layout));
   noted_floors(notes, layout, found, options.above, /*rehearsal=*/true);

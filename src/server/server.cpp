@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/word/url.hpp"
 #include "platform/system.hpp"
 #include "server/core/front_end.hpp"
@@ -66,6 +67,7 @@ class Server::Parts {
   void start() {
     require_fit(options_);
     file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
+    if (options_.table_id_in) file_->note_table(options_.table_id_in);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
@@ -74,6 +76,11 @@ class Server::Parts {
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
+    store.table_id = stamped_table_id(file_->medium());
+    if (!secret_) {
+      store.describe_access = [this] { return server::describe_access(file_->medium()); };
+      store.take_access = [this](View described) { server::take_access(file_->medium(), described); };
+    }
     consensus_ = options_.make_consensus ? options_.make_consensus(loop_, sockets_, file_->disk(), store)
                                          : make_lone(store);
     front_end_.emplace(loop_, sockets_, *consensus_,

@@ -8,6 +8,7 @@
 //   fake/    hostile ones, for tests and the simulator
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -47,6 +48,8 @@ struct ServerOptions {
   MakeConsensus make_consensus{};  // Empty for a lone server.
   // Answers clients' requests about the restores' notes, which mean nothing to the server.
   std::function<std::vector<std::byte>(std::span<const std::byte>)> note_keeper{};
+  // Given the region's first line, the id of its table, or 0. A mark goes by that id.
+  std::function<std::uint64_t(const std::array<std::uint64_t, 8>&)> table_id_in{};
 };
 
 // Serves one stripe from threads of its own.

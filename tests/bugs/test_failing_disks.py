@@ -13,8 +13,6 @@ from volumes import Volume, needs_volumes
 SMALL = dict(name="volume/region", peers=4, domains=8, size="16M")
 ROW = "confirmed " * 2000
 
-LAST_PEER = ["closed", pytest.param("killed", marks=known_bug(steady=False))]
-
 HOLDER = """
     table = fablock.Table(sys.argv[1])
     print(max(table.column("events").append(b"row").epoch for _ in range(5)))
@@ -53,7 +51,7 @@ def test_remounted_disk_repeats_epochs(scene):
 
 
 @needs_volumes
-@pytest.mark.parametrize("last_peer", LAST_PEER)
+@pytest.mark.parametrize("last_peer", ["closed", "killed"])
 def test_half_written_back_disk_repeats_epochs(scene, last_peer):
     """The disk drops out when it has taken the page of counts, which every mark agrees with, and no other."""
     volume = Volume(scene)
@@ -136,7 +134,7 @@ def test_failed_write_back_loses_writes(scene, watched):
 
 
 @needs_volumes
-@pytest.mark.parametrize("last_peer", LAST_PEER)
+@pytest.mark.parametrize("last_peer", ["closed", pytest.param("killed", marks=known_bug(steady=False))])
 def test_other_programs_sync_hides_failed_write_back(scene, last_peer):
     volume, region = region_on_a_failing_disk(scene, last_peer)
     with open(region, "rb") as file, contextlib.suppress(OSError):

@@ -9,6 +9,7 @@ import pytest
 from files import copy, find_all, overwrite, peek
 from known import known_bug, needs_namespaces, promised
 from mirrors import unpack
+from peers import Peer
 from scene import FABLOCK
 from servers import Server, url_of
 from volumes import BLOCK, Volume, needs_volumes, small_disk
@@ -33,21 +34,57 @@ def test_restores_use_up_seats(scene):
     promised(ending[0] == 0, ending)
 
 
-@known_bug
-@needs_volumes
-def test_clean_restart_refuses_region(scene):
-    """A region whose last peer has closed needs no restore after its machine restarts."""
-    volume = Volume(scene)
-    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
-    scene.fablock("append", region, "events", stdin="row")
-    volume.remount()
+def after_a_restart(scene, region):
+    """Runs a job under another boot id. Gives its status, and what it said."""
     boot = scene.folder / "boot_id"
     boot.write_text(f"{uuid.uuid4()}\n")
     rebooted = "unshare", "--mount", "sh", "-c", f'mount --bind "$0" {BOOT_ID} && "$@"', boot
     assert scene.start(*rebooted, "true").finish() == (0, "")
     job = scene.start(*rebooted, FABLOCK, "run", region, "events", "--", "printenv", "FABLOCK_DIRTY")
-    ending = job.finish()
-    promised(ending == (0, "0\n"), ending)
+    return job.finish()
+
+
+@needs_volumes
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_clean_restart_refuses_region(scene, fabric):
+    """A region whose last peer has closed needs no restore after its machine restarts, or loses its power."""
+    volume = Volume(scene)
+    region = scene.region("--fabric", fabric, name="volume/region", domains=8, peers=4, size="32M")
+    scene.fablock("append", region, "events", stdin="row")
+    for _ in range(2):
+        volume.drop_out()
+        volume.remount()
+        ending = after_a_restart(scene, region)
+        promised(ending == (0, "0\n"), ending)
+    assert scene.fablock("cat", region, "events") == "row"
+
+
+@needs_volumes
+@pytest.mark.parametrize("also_closed", [False, True], ids=["alone", "beside one that closed"])
+def test_a_file_that_was_opened_again_is_refused_after_a_power_loss(scene, also_closed):
+    volume = Volume(scene)
+    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    scene.fablock("append", region, "events", stdin="row")
+    volume.write_back()
+    holder = Peer(scene, region).holding("job")
+    if also_closed:
+        scene.grant(region, "events")
+    holder.process.end()
+    volume.drop_out()
+    volume.remount()
+    status, said = after_a_restart(scene, region)
+    assert status != 0 and "before the machine restarted" in said
+
+
+@needs_volumes
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_a_peer_that_died_before_the_last_one_closed_is_revoked_after_a_restart(scene, fabric):
+    Volume(scene)
+    region = scene.region("--fabric", fabric, name="volume/region", domains=8, peers=4, size="32M",
+                          dead_after_ms=3000)
+    Peer(scene, region).holding("events").process.end()
+    scene.grant(region, "other")
+    assert after_a_restart(scene, region) == (0, "1\n")
 
 
 def test_upgrade_refuses_torn_ledger(scene):

@@ -39,12 +39,24 @@ def test_read_lock_blocks_joins_and_restore(scene, fabric):
     scene.fablock("restore", region)
 
 
-@known_bug
 def test_read_lock_blocks_server_start(scene):
-    """Read permission only lets a user look."""
+    """Read permission only lets a user look, and its lock lets no second server in."""
     server = Server(scene, region := scene.region()).start()
-    server.process.end()
-    lock_as_reader(scene, region)
+    with open(region, "rb") as reader:
+        for _ in range(2):
+            server.process.end()
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            promised(server.try_start(), server.said())
+        assert not Server(scene, region).try_start()
+    assert not Server(scene, region).try_start()
+    assert "stop that first" in scene.attempt("init", "--force", "--above", 9, region)[1]
+    assert scene.grant(server.url, "job")[0] > 0
+
+
+@known_bug
+def test_read_lock_blocks_first_start(scene):
+    lock_as_reader(scene, region := scene.region())
+    server = Server(scene, region)
     promised(server.try_start(), server.said())
 
 

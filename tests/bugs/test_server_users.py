@@ -2,7 +2,7 @@
 import os
 import textwrap
 
-from known import known_bug, needs_root, promised
+from known import needs_root, promised
 from mirrors import Mirrors
 from servers import Server
 
@@ -57,7 +57,6 @@ def test_mirror_dials_other_user(scene):
     promised(listener.hear() == "0", "the mirror told another user more than its greeting")
 
 
-@known_bug
 def test_replaced_mirror_forgets_file_mode(scene):
     """With no secret a mirror admits those whom its file's mode admits, so a new file needs that mode."""
     mirrors = Mirrors(scene).init().start().settle()

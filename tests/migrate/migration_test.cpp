@@ -353,6 +353,24 @@ struct NoNotes final : RestoreNotes {
   void keep(std::uint64_t, const Floors&) override {}
 };
 
+TEST_P(Migration, RefusedRestoreClosesOlderRegion) {
+  struct LostNotes final : RestoreNotes {
+    Recalled recall(std::uint64_t) override { return {}; }
+    void keep(std::uint64_t, const Floors&) override {}
+  } notes;
+  OldWorld world(image, 1);
+  sim::Process& elder = world.start_process();
+  elder.spawn("old", [&, beat = world.attach_old_peer(elder, world.free_seat())] {
+    while (beat()) elder.sleep_for(3ms);
+  });
+  world.run_for(1ms);
+  sim::Process& restorer = world.start_process();
+  const auto pool = restorer.pool();
+  EXPECT_THAT(attempt([&] { require_restorable(restorer.platform(), *pool, notes, {}); }).error().what(),
+              HasSubstr("--above"));
+  elder.kill();
+}
+
 TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
   // The bit that says that the domain exists, and the lowest of its generation.
   for (const unsigned bit : {0, 22}) {

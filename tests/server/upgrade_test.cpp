@@ -1,7 +1,9 @@
 // A server's first start on a file: one that an earlier release served, and one that was used by path.
 #include <sysexits.h>
+#include <fstream>
 
 #include "fablock/column.hpp"
+#include "platform/hash.hpp"
 #include "server/fake/manual_loop.hpp"
 #include "server/io/stripe_file.hpp"
 #include "tests/server/changes.hpp"
@@ -39,10 +41,10 @@ bool dies_starting(const std::string& path, int changes,
 // version1/make says what the files hold. Unpacking them makes them copies.
 class Version1 : public testing::Test {
  protected:
-  std::string unpack(const std::string& name) const {
-    std::filesystem::remove_all(folder.file("files"));
-    std::filesystem::create_directory(folder.file("files"));
-    const std::string into = folder.file("files");
+  // Each time to a new place, or the marks would know it for an older copy.
+  std::string unpack(const std::string& name) {
+    std::filesystem::remove_all(into);
+    std::filesystem::create_directory(into = folder.file(text("files", ++unpacked)));
     EXPECT_EQ(Child([&] {
                 return execlp("tar", "tar", "-xf", FABLOCK_VERSION1_FILES, "-C", into.c_str(), name.c_str(),
                               nullptr);
@@ -69,6 +71,8 @@ class Version1 : public testing::Test {
   }
 
   TemporaryFolder folder{"/dev/shm"};
+  std::string into;
+  int unpacked = 0;
 };
 
 TEST_F(Version1, OpensWholeAfterAKillOrAPowerLossAndThenKeepsOldProgramsOut) {
@@ -110,13 +114,37 @@ TEST_F(Version1, WithEitherLedgerDamagedIsRefused) {
   }
 }
 
+// Format 2 served it for a while, and its mark remembers that.
+TEST_F(Version1, FirstReleasesCopyOutranksMarks) {
+  const std::string path = unpack("region");
+  const Medium medium(path);
+  const Label label = read_label(medium);
+  server::FileDisk disk(medium);
+  for (const std::uint64_t copy : {0, 32 << 10}) {
+    constexpr std::size_t kRestoreWord = 2, kLedgerWords = 2759;
+    std::vector<std::uint64_t> ledger(kLedgerWords + 1);
+    disk.read(server::version1_area(label, 0) + copy, std::as_writable_bytes(std::span(ledger)));
+    ASSERT_EQ(ledger.back(), hash(std::span(ledger).first(kLedgerWords), 1));
+    ledger[kRestoreWord] = 1'700'000'000'000'000'000;
+    ledger.back() = hash(std::span(ledger).first(kLedgerWords), 1);
+    disk.write(server::version1_area(label, 0) + copy, std::as_bytes(std::span(ledger)));
+  }
+  std::array<std::uint64_t, 4> mark{label.id, /*entry=*/1'000'000};
+  mark[3] = hash(std::span(mark).subspan<1, 2>(), label.id);
+  std::ofstream(path + ".fablock-mark.stripe0")
+      .write(reinterpret_cast<const char*>(mark.data()), sizeof mark);
+  EXPECT_THAT(opening(path), fails_with(Errc::refused, "old disk"));
+}
+
 class Version2 : public testing::Test {
  protected:
   Version2() { unpack(); }
 
-  void unpack() const {
-    for (const auto& file : std::filesystem::directory_iterator(folder.path())) std::filesystem::remove(file);
-    const std::string& into = folder.path();
+  void unpack() {
+    std::filesystem::remove_all(into);
+    std::filesystem::create_directory(into = folder.file(text("files", ++unpacked)));
+    lone = into + "/lone";
+    mapped = into + "/mapped";
     EXPECT_EQ(Child([&] {
                 return execlp("tar", "tar", "-xf", FABLOCK_VERSION2_FILES, "--no-same-owner", "-C",
                               into.c_str(), nullptr);
@@ -130,13 +158,14 @@ class Version2 : public testing::Test {
       void on_checkpoint() override {}
       void on_fault() override {}
     } listener;
-    server::StripeFile file(folder.file(name), 0, /*moved=*/true, 0);
+    server::StripeFile file(into + "/" + name, 0, /*moved=*/true, 0);
     server::ManualLoop loop;
     return server::Store(loop, file.disk(), file.store_options(), listener).written();
   }
 
   TemporaryFolder folder{"/dev/shm"};
-  const std::string lone = folder.file("lone"), mapped = folder.file("mapped");
+  std::string into, lone, mapped;
+  int unpacked = 0;
 };
 
 TEST_F(Version2, AServersFileOpensWholeThoughItsFirstStartIsKilledAtAnyStep) {

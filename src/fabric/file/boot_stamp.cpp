@@ -25,6 +25,7 @@ enum Word : std::uint8_t {
   kFloorsSum,
   kTakenWrites,
   kTableId,
+  kMounting,  // It is written before kBoot.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -45,6 +46,7 @@ void stamp(const Medium& medium, std::uint64_t boot) {
   if (medium.is_device()) return;
   const std::uint64_t file = medium.identity();
   put(medium, kVolume, medium.volume());
+  put(medium, kMounting, medium.mounting());
   put(medium, kBoot, boot);
   put(medium, kFile, file);
   put(medium, kJoined, 1);
@@ -79,7 +81,7 @@ void fail_unsaved(const Medium& medium, Errc code) {
   fail(code, medium.path(), " may have lost writes that its disk refused: run `fablock restore` on it");
 }
 
-void require_every_write(const Medium& medium) {
+void require_every_write(const Medium& medium, bool closed) {
   if (medium.is_device()) return;
   const auto refuse = [&](std::string_view why) {
     fail(Errc::bad_region, medium.path(), why, ": run `fablock restore` on it");
@@ -92,9 +94,22 @@ void require_every_write(const Medium& medium) {
   const bool original = !is_copy(medium);
   const std::uint64_t boot = get(medium, kBoot);
   if (stamped && boot == kNoBoot) refuse(" is half restored");
-  if (original && boot != boot_for(medium))
-    refuse(" was in use before the machine restarted, and may have lost writes");
+  // A snapshot of a closed file is closed too, and under another boot only its volume shows it.
+  if (!original || (closed && get(medium, kVolume) == medium.volume())) return;
+  if (boot != boot_for(medium)) refuse(" was in use before the machine restarted, and may have lost writes");
+  const std::uint64_t then = get(medium, kMounting), now = medium.mounting();
+  if (then != 0 && now != 0 && then != now)
+    refuse(" was in use before its disk was mounted again, and may have lost writes");
 }
+
+void stamp_if_remounted(const Medium& medium) {
+  if (get(medium, kBoot) != boot_for(medium) || get(medium, kMounting) != medium.mounting())
+    stamp_this_boot(medium);
+}
+
+std::uint64_t stamped_boot(const Medium& medium) { return get(medium, kBoot); }
+
+bool was_joined(const Medium& medium) { return get(medium, kJoined) != 0; }
 
 void stamp_once(const Medium& medium) {
   const bool whole = get(medium, kJoined) != 0 && get(medium, kVolume) != 0;

@@ -1,6 +1,6 @@
 // Peers do not sync their writes to a file that they map, so what a disk holds after a restart may be old, or
 // a mix of old and new pages. Before a file is first written, it is stamped with its own identity and the
-// kernel's boot.
+// kernel's boot, and with the mounting of its disk, which ends the kernel's cache too.
 //
 // A copy has another identity, and a snapshot another volume. It is taken as it is only if nobody had joined
 // the original, which may since have granted further epochs. A device, which hosts share, has no stamp.
@@ -21,10 +21,16 @@ bool may_be_backup(const Medium& medium);
 [[noreturn]] void fail_unsaved(const Medium& medium, Errc code = Errc::bad_region);
 
 // Fails with Errc::bad_region if it is a backup, a restore of it was cut short, its disk has refused a write,
-// or this very file was written under another boot. Nothing can vouch for such a file.
-void require_every_write(const Medium& medium);
+// or this very file was written under another boot or mounting and not `closed`, as closing.hpp has it. Ask
+// that first. Nothing can vouch for such a file.
+void require_every_write(const Medium& medium, bool closed);
 // Stamps the file, unless that has been done. Call it before joining.
 void stamp_once(const Medium& medium);
+// The same for a closed file, which may have been stamped under another boot or mounting.
+void stamp_if_remounted(const Medium& medium);
+std::uint64_t stamped_boot(const Medium& medium);
+// Whether a peer has joined this file, or the one that it was copied from.
+bool was_joined(const Medium& medium);
 
 // Declares that the file's contents are sound.
 void stamp_this_boot(const Medium& medium);
@@ -47,7 +53,7 @@ void stamp_mark_place(const Medium& medium, std::uint64_t place);
 RestoredTo restored_to(const Medium& medium);
 void stamp_restored_to(const Medium& medium, const RestoredTo& floors);
 // The id of its table, which its backups share. It is 0 in a file of format 2 until that is migrated by path,
-// or restored.
+// served or restored.
 std::uint64_t stamped_table_id(const Medium& medium);
 void stamp_table_id(const Medium& medium, std::uint64_t id);
 // Whether a client has written to any stripe that is served from this file.

@@ -205,6 +205,9 @@ Medium make_draft(const std::string& path, std::string_view suffix) {
 void refuse_served(const Medium& medium) {
   if (locked_from(medium, kRegionOffset))
     fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
+  // One that started beside a reader's lock has only a shared one.
+  if (locked_from(medium, kRegionOffset, 0, ByteLock::Mode::shared))
+    fail(Errc::already_exists, medium.path(), " is locked by a word server or a reader: stop that first");
 }
 
 void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps) {

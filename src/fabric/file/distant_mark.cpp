@@ -6,7 +6,6 @@
 
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
-#include "platform/state_folder.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -38,9 +37,9 @@ bool region_is_deleted(const fs::path& mark) {
 
 }  // namespace
 
-DistantMark::DistantMark(std::string beside, std::uint64_t key) : beside_(std::move(beside)) {
-  if (const fs::path folder = state_folder(); !folder.empty())
-    path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), key));
+DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64_t key)
+    : beside_(std::move(beside)) {
+  if (!folder.empty()) path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), key));
 }
 
 // Anybody may have taken the folder's name.

@@ -11,8 +11,8 @@ namespace fablock::detail {
 // meets that file's.
 class DistantMark {
  public:
-  // In the user's state folder.
-  DistantMark(std::string beside, std::uint64_t key);
+  // In that state folder, which is empty if the user has none.
+  DistantMark(const std::filesystem::path& folder, std::string beside, std::uint64_t key);
   // Its twin in the machine's memory, where no store waits for a disk or fails with one.
   DistantMark in_memory() const;
 

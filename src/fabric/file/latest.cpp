@@ -6,6 +6,7 @@
 #include "fabric/file/distant_mark.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
+#include "platform/state_folder.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
@@ -21,11 +22,12 @@ std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
 
 // Mirrors may share a home and a path, but not a
 // host's name too.
-std::optional<DistantMark> mark_of_path(const Medium& medium, const std::string& beside) {
+std::optional<DistantMark> mark_of_path(const fs::path& folder, const Medium& medium,
+                                        const std::string& beside) {
   const std::uint64_t table_id = stamped_table_id(medium);
   if (table_id == 0) return std::nullopt;
   const std::string host = system_platform().host_name();
-  return DistantMark(beside, hash(std::span(host), table_id));
+  return DistantMark(folder, beside, hash(std::span(host), table_id));
 }
 
 std::string usual_name(const std::string& file) {
@@ -70,7 +72,8 @@ Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uin
       pool_id_(pool_id),
       of_server_(stripe.has_value()),
       path_(path_for(medium.path(), stripe)),
-      place_(place_of(medium, path_)) {}
+      place_(place_of(medium, path_)),
+      state_folder_(state_folder()) {}
 
 std::string Marks::path_for(const std::string& file, std::optional<std::uint32_t> stripe) {
   return text(name_in_use(file), stripe ? text(".stripe", *stripe) : "");
@@ -123,7 +126,7 @@ Testimony Marks::read(Reach reach) const {
   if (!beside && !said.damaged) fail_unusable(beside.error());
   if (beside) said.beside = *beside;
   if (said.beside) hear(*said.beside, path_);
-  const DistantMark distant(path_, place_);
+  const DistantMark distant(state_folder_, path_, place_);
   if (has_twin()) {
     const DistantMark twin = distant.in_memory();
     said.twin_path = twin.path();
@@ -131,7 +134,7 @@ Testimony Marks::read(Reach reach) const {
   }
   if (reach == Reach::all) {
     hear(distant.read().value_or(Mark{}), distant.path());
-    if (const std::optional<DistantMark> of_path = mark_of_path(medium_, path_))
+    if (const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_))
       hear(of_path->read().value_or(Mark{}), of_path->path());
   }
   if (said.twin) hear(*said.twin, said.twin_path);
@@ -141,19 +144,20 @@ Testimony Marks::read(Reach reach) const {
 Descriptor Marks::write_distant(const Mark& mark) const {
   // What has been written over a condemned file may be another table, or an older copy.
   if (mark.rank.count != Rank::kCondemned) mark_path(mark);
-  return DistantMark(path_, place_).write(mark);
+  return DistantMark(state_folder_, path_, place_).write(mark);
 }
 
 void Marks::mark_path(const Mark& mark) const {
-  if (const std::optional<DistantMark> of_path = mark_of_path(medium_, path_))
+  if (const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_))
     of_path->write({mark.pool_id, {mark.rank.restore}, mark.floors});
 }
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   // First, since they are those that can be written when the file's disk has gone.
-  OpenMarks open{.beside = Descriptor(),
-                 .distant = reach == Reach::all ? write_distant(mark) : Descriptor(),
-                 .twin = has_twin() ? DistantMark(path_, place_).in_memory().write(mark) : Descriptor()};
+  OpenMarks open{
+      .beside = Descriptor(),
+      .distant = reach == Reach::all ? write_distant(mark) : Descriptor(),
+      .twin = has_twin() ? DistantMark(state_folder_, path_, place_).in_memory().write(mark) : Descriptor()};
   const FileAccess access = medium_.access();
   Result<Descriptor> beside = attempt([&] { return open_mark_for(mark, path_, access); });
   if (!beside) fail_unusable(beside.error());

@@ -10,7 +10,9 @@
 //      that is outranked is an older copy, and has not lost a race.
 //   2. Nothing is confirmed before the mark beside the file has a rank that every earlier copy is below.
 //   3. Whatever starts afresh takes a restore number above the file's and every mark's: a format, a restore
-//      and a mirror's refill. The date only makes it likely to be above those of other folders too.
+//      and a mirror's refill. So does a file that has none yet, and a server's that makes its mark in a new
+//      place, once it has passed: what it was copied from may come back. The date only makes a number likely
+//      to be above those of other folders too.
 //   4. A file that is known to lack writes is condemned: its marks get a count that no file reaches.
 //
 // The mark beside the file is required. The others do not go back with the file's disk. They can only accuse,
@@ -18,8 +20,7 @@
 //   - the second mark, in the user's state folder;
 //   - its twin in memory, for peers, whose writes must not wait for that folder's disk;
 //   - the path's, in the state folder too, which outlasts the file and its folder. It has only a table's
-//   restore
-//     number and floors.
+//     restore number and floors.
 //
 // What counts as use is in visits.hpp, and for a server it is each block of its log. Whether the file is the
 // one that was in use at all, and not a copy of it, is for boot_stamp.hpp and the server's ledger.
@@ -112,6 +113,8 @@ class Marks {
   const bool of_server_;
   const std::string path_;
   const std::uint64_t place_;
+  const std::filesystem::path
+      state_folder_;  // Read once: a later getenv(3) could race with the program's setenv(3).
 };
 
 // A restore number that is above `highest`: nanoseconds since 1970, unless the clock is behind.

@@ -91,6 +91,10 @@ struct stat Medium::status() const {
 
 bool Medium::in_memory() const { return is_on(descriptor(), {TMPFS_MAGIC}); }
 
+bool Medium::on_local_disk() const {
+  return is_on(descriptor(), {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
+}
+
 std::uint64_t Medium::identity() const { return identity_at(descriptor(), "", path_); }
 
 std::uint64_t identity_of(const std::string& path) { return identity_at(AT_FDCWD, path.c_str(), path); }
@@ -102,6 +106,20 @@ std::uint64_t Medium::volume() const {
   if (fstatfs(descriptor(), &system) != 0) fail_errno(path_);
   const dev_t device = status().st_dev;
   return hash(std::span(&system.f_fsid, 1), major(device) == 0 ? 0 : device) | 1;
+}
+
+// A mount's id would not do, since each container has its own. These file systems make a folder in sysfs as
+// they open a disk, and sysfs numbers its folders in turn.
+std::uint64_t Medium::mounting() const {
+  const dev_t device = status().st_dev;
+  std::error_code unknown;
+  const std::filesystem::path disk = std::filesystem::read_symlink(
+      "/sys/dev/block/" + std::to_string(major(device)) + ":" + std::to_string(minor(device)), unknown);
+  if (unknown) return 0;
+  for (const std::filesystem::path system : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
+    if (struct stat folder{}; stat((system / disk.filename()).c_str(), &folder) == 0) return folder.st_ino;
+  }
+  return 0;
 }
 
 bool Medium::still_named() const {
@@ -133,10 +151,7 @@ std::uint64_t Medium::next_data(std::uint64_t offset) const {
 
 // Others, such as FUSE, may ask a server that has yet to hear of those pages.
 void Medium::reveal_writes() const {
-  if (is_device() || is_on(descriptor(), {TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                          OVERLAYFS_SUPER_MAGIC})) {
-    return;
-  }
+  if (is_device() || in_memory() || on_local_disk()) return;
   // One that cannot be written has no sync.
   if (fdatasync(descriptor()) != 0 && errno != EINVAL && errno != EROFS)
     fail_errno(text("cannot write to ", path_));
@@ -204,16 +219,17 @@ void unlock_byte(int descriptor, std::int64_t byte) {
   fcntl(descriptor, F_OFD_SETLK, &range);
 }
 
-ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode /*mode*/)
+ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode mode)
     : descriptor_(medium.descriptor()), byte_(byte) {
-  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, F_WRLCK); }))
+  const int type = mode == Mode::shared ? F_RDLCK : F_WRLCK;
+  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, type); }))
     fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
 }
 
 ByteLock::~ByteLock() { unlock_byte(descriptor_, byte_); }
 
-bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count) {
-  auto range = byte_range(F_RDLCK, first, count);
+bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count, ByteLock::Mode weakest) {
+  auto range = byte_range(weakest == ByteLock::Mode::shared ? F_WRLCK : F_RDLCK, first, count);
   if (fcntl(medium.descriptor(), F_OFD_GETLK, &range) != 0) fail_errno(medium.path());
   return range.l_type != F_UNLCK;
 }

@@ -40,12 +40,16 @@ class Medium {
   bool is_device() const { return dax_.size != 0; }
   Intent intent() const { return intent_; }
   bool in_memory() const;
+  // On a disk that no other kernel uses at the same time.
+  bool on_local_disk() const;
   struct stat status() const;
   FileAccess access() const { return FileAccess(descriptor()); }
   // A rename or a new mount leaves it as it is. A copy has another.
   std::uint64_t identity() const;
   // Tells the file from its snapshots, which have its identity. Never 0. It may change at a restart.
   std::uint64_t volume() const;
+  // Another each time that the kernel reads its disk afresh, and the same in every container. 0 if unknown.
+  std::uint64_t mounting() const;
   // Whether the path that was opened still leads to this file, as far as this process can see.
   bool still_named() const;
   // A descriptor with locks of its own.
@@ -91,7 +95,7 @@ void unlock_byte(int descriptor, std::int64_t byte);
 // A lock on one byte of a medium, among the processes of this kernel. No such lock decides who owns a domain.
 class ByteLock {
  public:
-  enum class Mode : std::uint8_t { exclusive };
+  enum class Mode : std::uint8_t { exclusive, shared };
   static constexpr std::chrono::seconds kPatience{10};
 
   // Waits for it, and fails with Errc::timeout after kPatience. The medium must outlive the lock.
@@ -104,8 +108,9 @@ class ByteLock {
   std::int64_t byte_;
 };
 
-// Whether someone else has locked any of `count` bytes from `first` on, for writing: any reader could take
-// the other kind. 0 counts to the end.
-bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count = 0);
+// Whether someone else has locked any of `count` bytes from `first` on. 0 counts to the end. Any reader can
+// take a shared lock, so that proves nothing.
+bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count = 0,
+                 ByteLock::Mode weakest = ByteLock::Mode::exclusive);
 
 }  // namespace fablock::detail

@@ -41,6 +41,7 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
   mapping_.keep_sparse();
   mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
   visits_.emplace(medium_, mapping_, label);
+  closing_.emplace(medium_, mapping_);
   if (medium_.intent() == Intent::write && !medium_.in_memory()) write_backs_ = medium_.reopen();
 }
 
@@ -54,8 +55,10 @@ PoolFile::~PoolFile() {
     if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::all);
   });
   // Nobody would hear of a later write-back that failed, or was cut off.
-  if (joined_ && use_.leave_peers() && fate_ == Fate::present)
-    std::ignore = attempt([&] { return medium_.still_named() && save(); });
+  if (!joined_ || !use_.leave_peers() || fate_ != Fate::present) return;
+  std::ignore = attempt([&] {
+    if (medium_.still_named()) closing_->close([&] { return use_.leave_peers() && save(); });
+  });
 }
 
 void PoolFile::upgrade(const std::function<void()>& add_checks) {
@@ -97,7 +100,7 @@ void PoolFile::fail_damaged() const {
 void PoolFile::require_sound() const {
   if (!visits_) return;
   if (!written_back()) fail_unsaved(medium_);
-  require_every_write(medium_);
+  require_every_write(medium_, closing_->closed());
   if (may_be_backup(medium_)) fail_copied(medium_);
   visits_->require_latest();
   visits_->require_never_served();
@@ -120,8 +123,13 @@ void PoolFile::admit(Life life, Life revoked) {
   visits_->require_writable();  // While an earlier release can still open the file.
   raise_label();
   stamp_once(medium_);
-  visits_->add(Visits::Vouched::no, Marks::Reach::all);
   use_.join_peers();
+  closing_->reopen();
+  {
+    const std::scoped_lock one_thread(upgrading_);
+    visits_->take_first_number();
+  }
+  visits_->add(Visits::Vouched::no, Marks::Reach::all);
   if (joined_.exchange(true) || medium_.in_memory()) return;
   // The state folder's disk may stall, which no access and no heartbeat must feel.
   distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this] {

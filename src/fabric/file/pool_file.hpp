@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "fabric/file/closing.hpp"
 #include "fabric/file/revocation_word.hpp"
 #include "fabric/file/use_lock.hpp"
 #include "fabric/file/visits.hpp"
@@ -40,6 +41,7 @@ class PoolFile {
   const PoolSpec& spec() const { return label_.spec; }
   // A device has none.
   const std::optional<Visits>& visits() const { return visits_; }
+  const std::optional<Closing>& closing() const { return closing_; }
 
   // Items of the control plane, from `offset` bytes into it, ready to touch. A new pool's are all zero.
   template <class Item>
@@ -109,6 +111,7 @@ class PoolFile {
   const UseLock use_;
   Mapping mapping_;
   std::optional<Visits> visits_;
+  std::optional<Closing> closing_;
   // The kernel tells each open file of a failed write-back once. Nothing else syncs through this one.
   Descriptor write_backs_;
   const ForkCheck fork_check_;

@@ -50,8 +50,8 @@ bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& pa
 void Visits::require_never_served() const {
   for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
     const Result<Testimony> said = attempt([&] { return Marks(medium_, label_.id, stripe).read(); });
-    if (said && said->highest > Rank{restore_number(medium_)})
-      refuse({Doubt::Kind::outranked, said->highest_mark});
+    const std::optional<Doubt> doubt = said ? said->doubt({{restore_number(medium_)}}) : std::nullopt;
+    if (doubt && doubt->kind != Doubt::Kind::damaged) refuse({Doubt::Kind::outranked, doubt->mark});
   }
 }
 
@@ -79,6 +79,14 @@ std::uint64_t Visits::true_count() const {
 
 Mark Visits::mark_after(const Testimony& said) const {
   return {label_.id, {restore_number(medium_), true_count()}, restored_to(medium_).raised_to(said.floors)};
+}
+
+void Visits::take_first_number() const {
+  if (restore_number(medium_) != 0) return;
+  const ByteLock one_process(medium_, kFormatLockByte);
+  if (restore_number(medium_) != 0) return;
+  stamp_restore_number(medium_, fresh_restore_number());
+  medium_.sync();
 }
 
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.

@@ -2,8 +2,8 @@
 //
 // Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
 // more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
-// the near marks, which are mapped. None of this is synced, since such a file is refused after a restart in
-// any case.
+// the near marks, which are mapped. None of this is synced, since a file that was open is refused after a
+// restart in any case.
 #pragma once
 
 #include "fabric/file/label.hpp"
@@ -27,6 +27,9 @@ class Visits {
   void require_latest(Vouched vouched = Vouched::no) const;
   // The same by the marks of servers, which the file has not heard of if it is a copy from before them.
   void require_never_served() const;
+  // For a file of an earlier format that has been found to be the latest. Without a restore number, it would
+  // tie with every other such file.
+  void take_first_number() const;
   // Counts a visit.
   void add(Vouched vouched, Marks::Reach reach) const;
   // Tells the state folder of the count as it is. It may wait for that disk.

@@ -154,6 +154,8 @@ void Store::Parts::start() {
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = stored(fault ? std::optional(fault->kind) : std::nullopt);
+  if (!fault && options.witness != nullptr && ledger.marked_at != options.witness->testimony().place)
+    ledger.restore = options.witness->next_restore(ledger.restore);
   ledger_record.save(word::message(ledger));
   hard_state_record.save(hard_state);
   // A log that is about to be dropped gets no more than a place.
@@ -391,7 +393,8 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
                      .position = {kFirstPosition.index + entries + visits, kFirstPosition.term},
                      .written = kFirstPosition.index + entries + visits,
                      .log_blocks = log_bytes / kBlockBytes,
-                     .restore = state.access.restore,
+                     // No mark has heard of version 1's restores.
+                     .restore = entries != 0 ? 0 : state.access.restore,
                      .used = entries != 0 ? 1U : 0U,
                      .mapped = visits != 0 ? 1U : 0U};
   TwinRecord record(disk, area.ledger_at(), area.seed());

@@ -57,6 +57,11 @@ struct StoreOptions {
   std::function<void(const Entry&)> note_apply{};
   // Is called twice a second, and throws if the disk may no longer be used.
   Step watch{};
+  std::uint64_t table_id = 0;  // As the file's stamp has it, for a mirror that has no file yet.
+  // Where a file's access says who may connect, a mirror whose file is new takes that of the one that fills
+  // it.
+  std::function<Bytes()> describe_access = [] { return Bytes(); };
+  std::function<void(View)> take_access = [](View) {};
 };
 
 // Consecutive pages of the region, as the file holds them.

@@ -75,4 +75,24 @@ word::Bytes as_readers(word::View message) {
   return word::message(verb, attach);
 }
 
+word::Bytes describe_access(const Medium& file) {
+  const FileAccess access = file.access();
+  word::Bytes described;
+  described.reserve(kLineBytes + access.list().size());
+  word::put(described, access.owner(), access.group(), access.mode());
+  word::put_bytes(described, std::as_bytes(std::span(access.list())));
+  return described;
+}
+
+// While the file is private, only root, its owner and this user can be the other mirror.
+void take_access(const Medium& file, word::View described) {
+  if (described.empty() || (file.status().st_mode & ACCESSPERMS) != kNewFileMode) return;
+  word::Reader reader(described);
+  const auto owner = reader.take<uid_t>();
+  const auto group = reader.take<gid_t>();
+  const auto mode = reader.take<mode_t>();
+  const auto* const list = reinterpret_cast<const char*>(reader.rest().data());
+  FileAccess(owner, group, mode, {list, list + reader.rest().size()}).give_to(file.descriptor());
+}
+
 }  // namespace fablock::detail::server

@@ -16,4 +16,9 @@ Intent local_access(const asio::ip::tcp::socket& socket, const Medium& file);
 // mirror's.
 word::Bytes as_readers(word::View message);
 
+// Who may use the file, for another mirror of this machine.
+word::Bytes describe_access(const Medium& file);
+// Gives a file the same, unless somebody has chosen its mode.
+void take_access(const Medium& file, word::View described);
+
 }  // namespace fablock::detail::server

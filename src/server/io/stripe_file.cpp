@@ -1,7 +1,5 @@
 #include "server/io/stripe_file.hpp"
 
-#include <fcntl.h>
-
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
@@ -9,9 +7,6 @@
 
 namespace fablock::detail::server {
 namespace {
-
-// The kernel may let go of a killed process's locks some time after it has reported the exit.
-constexpr std::chrono::seconds kLocksLinger{2};
 
 std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes(); }
 
@@ -40,7 +35,10 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
     fail(Errc::invalid_argument, path, " has stripes 0 to ", label_.spec.stripes - 1, ", and no stripe ",
          stripe);
   }
-  const ByteLock no_other_start(medium_, kFormatLockByte);
+  // Only a first start changes what the stripes share. A later one takes no lock that a reader can deny.
+  const bool converted = medium_.size() == full_length(label_) && label_.version == kLabelVersion;
+  const ByteLock no_format(medium_, kFormatLockByte,
+                           converted ? ByteLock::Mode::shared : ByteLock::Mode::exclusive);
   label_ = read_label(medium_);
   const std::uint64_t length = medium_.size();
   const bool has_version1_area =
@@ -53,14 +51,20 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
     disk_.resize(full_length(label_));  // The checksums will say what was cut off.
   }
 
-  const auto mine = static_cast<std::int64_t>(version1_area(label_, stripe));
-  if (!try_for(kLocksLinger, [&] { return try_lock_byte(medium_.descriptor(), mine, F_WRLCK); })) {
-    fail(Errc::already_exists, "another server is serving stripe ", stripe, " of ", path);
-  }
+  claim_.emplace(medium_, label_, stripe);
   disk_.share_debts_as(stripe, label_.spec.stripes);
   raise_label();
   disk_.discard(label_.medium_bytes(), label_.spec.stripes * kServerAreaBytes);
   sync_folder_of(path);
+}
+
+void StripeFile::note_table(const std::function<std::uint64_t(const Line&)>& table_id_in) {
+  Line header{};
+  const std::span bytes = std::as_writable_bytes(std::span(header));
+  if (!attempt([&] { disk_.read(kRegionOffset, bytes); })) return;
+  toggle_masks(label_, 0, 0, bytes);
+  const std::uint64_t id = table_id_in(header);
+  if (id != 0 && id != stamped_table_id(medium_)) stamp_table_id(medium_, id);
 }
 
 StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
@@ -83,7 +87,7 @@ void StripeFile::adopt() {
 }
 
 void StripeFile::migrate() {
-  if (!try_for(kLocksLinger, [&] { return !locked_from(medium_, kRegionOffset); })) {
+  if (!try_for(StripeClaim::kLocksLinger, [&] { return !locked_from(medium_, kRegionOffset); })) {
     fail(Errc::already_exists, "a server of version 1 is serving ", medium_.path(),
          ": stop every one of them first");
   }

@@ -7,6 +7,7 @@
 
 #include "server/core/store.hpp"
 #include "server/io/file_disk.hpp"
+#include "server/io/stripe_claim.hpp"
 #include "server/io/version1.hpp"
 
 namespace fablock::detail::server {
@@ -23,6 +24,9 @@ class StripeFile {
   const Label& label() const { return label_; }
   Disk& disk() { return disk_; }
   StoreOptions store_options() const { return store_options(stripe_); }
+  // The path's mark goes by the table, and a file that was upgraded or formatted through its server has not
+  // heard which that is.
+  void note_table(const std::function<std::uint64_t(const Line&)>& table_id_in);
 
  private:
   StoreOptions store_options(std::uint32_t stripe) const;
@@ -37,6 +41,7 @@ class StripeFile {
   const bool moved_;
   const std::size_t log_bytes_;
   FileDisk disk_{medium_};
+  std::optional<StripeClaim> claim_;
 };
 
 }  // namespace fablock::detail::server

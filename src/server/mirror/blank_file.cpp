@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/create.hpp"
 #include "server/core/recovery.hpp"
 #include "server/io/stripe_file.hpp"
@@ -19,7 +20,7 @@ bool needs_filling(const std::string& path) {
 }
 
 // It is made under another name, so that a crash leaves nothing that could pass for an unused region.
-void create_blank_file(const word::ServerOptions& options, const Label& label) {
+void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id) {
   const Medium old = open_to_replace(options.region);
   const ByteLock alone(old, kFormatLockByte);
   if (!old.still_named() || !needs_filling(old.path())) return;
@@ -30,6 +31,7 @@ void create_blank_file(const word::ServerOptions& options, const Label& label) {
   FileDisk disk(blank);
   disk.resize(Area(label, 0).file_bytes());
   write_label(blank, label);
+  stamp_table_id(blank, table_id);
   const std::size_t log_bytes =
       options.log_bytes != 0 ? options.log_bytes : usual_log_bytes(label, disk.free_bytes());
   for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {

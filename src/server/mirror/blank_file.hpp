@@ -11,6 +11,6 @@ namespace fablock::detail::server::mirror {
 bool needs_filling(const std::string& path);
 
 // A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once.
-void create_blank_file(const word::ServerOptions& options, const Label& label);
+void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id);
 
 }  // namespace fablock::detail::server::mirror

@@ -81,7 +81,8 @@ bool Feed::send_copy(Term term, bool may_wipe) {
   using enum CopyPart::Content;
   if (may_wipe && !std::exchange(copy_->announced, true)) {
     wiped_ = true;
-    links_.send(follower_, CopyBegin{term, replica_.tail().base(), attempt_});
+    links_.send(follower_, CopyBegin{term, replica_.tail().base(), attempt_},
+                replica_.store().options().describe_access());
   }
   if (!copy_->under_way) return false;
   const auto has_room = [this](std::size_t window_bytes) {

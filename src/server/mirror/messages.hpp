@@ -140,6 +140,7 @@ struct Ack {
   bool operator==(const Ack&) const = default;
 };
 
+// The body is what StoreOptions::describe_access gives.
 struct CopyBegin {
   static constexpr Kind kKind = Kind::copy_begin;
   Term term = 0;

@@ -137,6 +137,7 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
       return;
     case Kind::copy_begin:
       if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {
+        if (replica_.remains().index == 0) replica_.store().options().take_access(rest.rest());
         take_copy();
       }
       return;

@@ -118,7 +118,8 @@ Status Mirror::status() const {
   Status status{{report(), replica_.applied(), replica_.copied_bytes(), whole(), serving_},
                 replica_.store().options().label,
                 waiting_for(),
-                addresses_};
+                addresses_,
+                replica_.store().options().table_id};
   if (status.note.empty() && !whole()) status.note = "it is catching up";
   if (replica_.short_of_space())
     status.note += status.note.empty() ? "its disk is full" : "; its disk is full";

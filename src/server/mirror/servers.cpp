@@ -40,14 +40,15 @@ void require_stripes(std::size_t in_url, std::uint32_t in_region) {
   }
 }
 
-Label ask_label(const Addresses& addresses, std::uint32_t stripe, Number mirror, const word::Secret& secret) {
-  const Status status = Status::ask(addresses[mirror], secret, 1s);
+Status ask_mirror(const Addresses& addresses, std::uint32_t stripe, Number mirror,
+                  const word::Secret& secret) {
+  Status status = Status::ask(addresses[mirror], secret, 1s);
   const Report& report = status.numbers.report;
   if (report.stripe != stripe || report.mirror != mirror) {
     fail(Errc::refused, "the server at ", addresses[mirror], " is mirror ", report.mirror, " of stripe ",
          report.stripe);
   }
-  return status.label;
+  return status;
 }
 
 std::string port_after(const std::string& address, std::uint32_t steps) {
@@ -63,19 +64,21 @@ bool await_file(const word::ServerOptions& options, const Place& place,
   const word::Secret secret = word::read_secret(options.secret_file);
   for (std::string said; needs_filling(options.region);) {
     std::string news = options.region + " holds no region, so it waits to be filled from another mirror";
-    std::vector<Label> labels;
+    std::vector<Status> answers;
     for (const Number other : others(place.mirror)) {
       const std::uint32_t stripe = place.stripe.value_or(0);
-      const Result<Label> label = attempt([&] { return ask_label(stripes[stripe], stripe, other, secret); });
-      if (label) labels.push_back(*label);
-      if (!label) news += text("; ", label.error().what());
+      const Result<Status> answer =
+          attempt([&] { return ask_mirror(stripes[stripe], stripe, other, secret); });
+      if (answer) answers.push_back(*answer);
+      if (!answer) news += text("; ", answer.error().what());
     }
-    if (!labels.empty() && labels.front().id == labels.back().id) {
-      require_stripes(stripes.size(), labels.front().spec.stripes);
-      create_blank_file(options, labels.front());
+    if (!answers.empty() && answers.front().label.id == answers.back().label.id) {
+      const Label& label = answers.front().label;
+      require_stripes(stripes.size(), label.spec.stripes);
+      create_blank_file(options, label, std::max(answers.front().table_id, answers.back().table_id));
       return true;
     }
-    if (!labels.empty()) news += "; the other two hold different regions";
+    if (!answers.empty()) news += "; the other two hold different regions";
     if (news != std::exchange(said, news)) options.report(news);
     if (give_up()) return false;
   }

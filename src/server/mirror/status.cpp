@@ -10,6 +10,7 @@ Bytes Status::reply() const {
                               spec.profile, spec.seats, spec.stripes, spec.stripe_bytes, spec.table_bytes);
   word::put_text(reply, note);
   for (const std::string& address : addresses) word::put_text(reply, address);
+  word::put(reply, table_id);
   return reply;
 }
 
@@ -24,6 +25,7 @@ Status Status::ask(const std::string& address, const word::Secret& secret, Durat
   status.label.ready = status.label.mirrored = true;
   status.note = reader.take_text();
   for (std::string& its : status.addresses) its = reader.take_text();
+  if (!reader.rest().empty()) status.table_id = reader.take<std::uint64_t>();
   return status;
 }
 

@@ -22,6 +22,7 @@ struct Status {
   Label label;
   std::string note;                               // What it waits for, or empty.
   std::array<std::string, kMirrors> addresses{};  // As each last gave its own.
+  std::uint64_t table_id = 0;                     // 0 if it does not know.
 
   Bytes reply() const;
   static Status ask(const std::string& address, const word::Secret& secret, Duration patience);

@@ -1,0 +1,154 @@
+"""A file that comes back is refused, however the one that took its place was made, moved or upgraded."""
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from files import copy, overwrite
+from known import promised
+from mirrors import Mirrors
+from scene import eventually
+from servers import Server
+
+SMALL = dict(peers=4, domains=8, size="16M")
+FORMAT_2 = pathlib.Path(__file__).parents[1] / "server/version2/marked.tar.xz"
+VISITS_AT = (2 << 20) - 8192
+
+
+def of_format_2(folder, name):
+    """Its column `a` has two rows."""
+    folder.mkdir(exist_ok=True)
+    subprocess.run(["tar", "-xf", FORMAT_2, "--no-same-owner", "-C", folder, name], check=True)
+    return folder / name
+
+
+def assert_refused(scene, region):
+    status, said = scene.attempt("run", region, "a", "--", "printenv", "FABLOCK_EPOCH")
+    promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
+
+
+def go_back_to(scene, backup, region):
+    """Sets the region's folder aside, and gives where that is now."""
+    aside = region.parent.rename(region.parent.with_suffix(".aside"))
+    region.parent.mkdir()
+    backup.rename(region)
+    scene.fablock("restore", "--above", 1 << 36, region)
+    return aside
+
+
+def put_back(aside, folder):
+    shutil.rmtree(folder)
+    aside.rename(folder)
+
+
+def assert_its_set_aside_folder_is_refused(scene, server, region):
+    scene.grant(server.url, "a")
+    scene.fablock("backup", server.url, scene.folder / "backup")
+    server.process.end(signal.SIGTERM)
+    aside = go_back_to(scene, scene.folder / "backup", region)
+    scene.grant(server.start().url, "a")
+    server.process.end(signal.SIGTERM)
+    put_back(aside, region.parent)
+    assert_refused(scene, server.start().url)
+
+
+def test_upgraded_servers_set_aside_folder_serves(scene):
+    region = of_format_2(scene.folder / "live", "lone")
+    assert_its_set_aside_folder_is_refused(scene, Server(scene, region).start("--moved"), region)
+
+
+def test_reformatted_servers_set_aside_folder_serves(scene):
+    (scene.folder / "live").mkdir()
+    region = pathlib.Path(scene.region(name="live/region", **SMALL))
+    server = Server(scene, region).start()
+    scene.fablock("init", "--force", "--peers", 4, "--domains", 8, "--size", "16M", server.url)
+    assert_its_set_aside_folder_is_refused(scene, server, region)
+
+
+def test_filled_mirrors_set_aside_folders_serve(scene):
+    mirrors = Mirrors(scene)
+    mirrors.files = [scene.folder / f"live{number}/region" for number in range(3)]
+    for file in mirrors.files:
+        file.parent.mkdir()
+    scene.region("--mirrors", 3, name="live0/region", **SMALL)
+    scene.grant(mirrors.start().settle().url, "a")
+    scene.fablock("backup", mirrors.url, scene.folder / "backup")
+    mirrors.stop(sign=signal.SIGKILL)
+    asides = [go_back_to(scene, scene.folder / "backup", mirrors.files[0])]
+    for file in mirrors.files[1:]:
+        asides.append(file.parent.rename(file.parent.with_suffix(".aside")))
+        file.parent.mkdir()
+    scene.grant(mirrors.start().settle().url, "a")
+    mirrors.stop(sign=signal.SIGKILL)
+    for aside, file in zip(asides, mirrors.files):
+        put_back(aside, file.parent)
+    mirrors.start()
+    eventually(lambda: mirrors.settled() or any("fablock restore" in mirrors.said(one) for one in range(3)))
+    assert_refused(scene, mirrors.url)
+
+
+def test_moved_servers_old_disk_returns(scene):
+    live = scene.folder / "live"
+    live.mkdir()
+    server = Server(scene, scene.region(name="live/region", **SMALL)).start()
+    scene.grant(server.url, "a")
+    server.process.end(signal.SIGTERM)
+    old_disk = live.rename(scene.folder / "old disk")
+    shutil.copytree(old_disk, live, copy_function=copy)
+    scene.grant(server.start("--moved").url, "a")
+    server.process.end(signal.SIGTERM)
+    put_back(old_disk, live)
+    assert_refused(scene, server.start().url)
+
+
+@pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
+def test_upgraded_set_aside_file_lowers_epochs(scene, served):
+    """Files of format 2 have no restore numbers, so any other one would do for the original of a backup."""
+    live = scene.folder / "live"
+    region, original = of_format_2(live, "lone" if served else "mapped"), scene.folder / "original"
+    if served:
+        server = Server(scene, region, "--moved").start()
+        scene.grant(server.url, "a")
+        server.process.end(signal.SIGTERM)
+        of_format_2(original, "unused").rename(region)
+        assert_refused(scene, server.start().url)
+    else:
+        scene.grant(region, "a")
+        of_format_2(original, "mapped").rename(region)
+        for mark in live.glob("*.fablock-mark"):
+            mark.unlink()
+        assert_refused(scene, region)
+
+
+def test_set_aside_older_file_grants_once(scene):
+    region = of_format_2(scene.folder / "live", "mapped")
+    copy(region, scene.folder / "backup")
+    aside = go_back_to(scene, scene.folder / "backup", region)
+    scene.grant(region, "a")
+    put_back(aside, region.parent)
+    assert_refused(scene, region)
+
+
+def test_copy_from_before_old_server_opens(scene):
+    region = of_format_2(scene.folder, "lone")
+    of_format_2(scene.folder, "lone.fablock-mark.stripe0")
+    os.truncate(region, of_format_2(scene.folder, "mapped").stat().st_size)  # As before its first server.
+    assert_refused(scene, region)
+
+
+def test_unused_copies_wipe_first_releases_file(scene):
+    mirrors = Mirrors(scene)
+    region = pathlib.Path(scene.region(name="mirror2", **SMALL))
+    for file in mirrors.files[:2]:
+        copy(region, file)
+    scene.fablock("append", region, "a", stdin="row")
+    # Format 1 had no marks, and counted no visits.
+    overwrite(region, VISITS_AT, bytes(8))
+    shutil.rmtree(scene.folder / "state")
+    moved = region.rename(scene.folder / "of format 1")
+    mirrors.files[2] = moved
+    read = scene.attempt("cat", mirrors.start().settle().url, "a")
+    promised(read == (0, "row"), read)
