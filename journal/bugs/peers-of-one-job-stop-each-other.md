@@ -11,6 +11,6 @@ Found by a model that fixed the bugs of hosts and processes, by reading.
 **Fix.** A process that ends its own job first changes to a second mark. That still counts as the job's, but is never stopped, and is killed last. Each changes before it looks, so at most one of two can see the other's old mark.
 Dropping the mark instead would have let an outsider call the job gone while that process ran.
 
-**Test.** `Jobs.PeersOfOneJobStopEachOther`.
+**Test.** `Jobs.PeersOfOneJobStopEachOther`. Without the fix it failed in two runs of three.
 
 **Cost.** None.

@@ -91,7 +91,7 @@ def test_failed_fence_revokes_leader(scene):
     worker.process.end()
     assert within(PATIENCE, (scene.folder / "tried").exists)
     leader.process.resume()
-    promised(leader.attempt("guard.check()") == "done", leader.value)
+    promised(not within(1, lambda: leader.attempt("guard.check()") != "done"), leader.value)
 
 
 @needs_namespaces
