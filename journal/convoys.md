@@ -110,3 +110,24 @@ peer's I/O thread and the server's.
 | None | 11 | 2,060 / 1,900 |
 
 With only 3 peers it is 2,000 too. A server that told a waiter of its grant would halve the hand-over, but it may offer only reads and writes.
+
+# An append in the queue
+
+A blocking append used to watch a held column before it queued, which [let it be passed](bugs/append-passed-more-than-n-times.md) more often than the bound allows. These are thousands of rows a second, of 200 offered, by
+`fablock-bench --fabric shm --api append --seconds 2`. Its 64 peers had 20 cores, on a machine with a load of 75 to 110, so only large steps mean anything.
+
+| An append that finds the column held | Rows | Runs |
+|---|---|---|
+| Watches, as before | 59-187 | 11 |
+| Queues at once | 7-23 | 5 |
+| The same, and never leaves the queue twice | 7-8 | 2 |
+| Queues after one look | 15-52 | 4 |
+| The same, with an unlock's back-off | 165-179 at first, and 8-47 with the back-off moved behind the receipts | 5 |
+| Queues at once, with an unlock's back-off | 35-95 | 4 |
+| The same, but a crowded one has one look first | 17-132 | 4 |
+| **Queues at once unless its core is crowded** | **100-162** | 4 |
+| `lock`, for comparison | 82-162 | 6 |
+
+In the slow runs half the calls took seconds, and many timed out. So where cores are crowded the append still watches. On idle cores, in the simulator, queueing at once is the better way: the headline load's p99
+went from 18.5 to 13.5 µs, and one hot column's from 1,499 to 635 µs. Counting such an append as one that *had* to queue, which makes it serve, had instead raised the first to 90 µs. Staying in the queue after
+one refused offer cut the hot column from 990,000 rows a second to 150,000.

@@ -38,6 +38,11 @@ somebody else, it must fail; and the calls are the same. Python's pools are know
 The price is false alarms. While a loss's sender has not heard, each new thread or task fails its first flush, and in Python so does every flush on a pool's thread. The error
 says that it has been reported before. A flush by the sender ends that, and so does opening the table anew.
 
+A service that flushes only on a pool's threads was then stuck: after one loss, 600 flushes of 600 failed. No automatic end is safe. The sender's having ended is the case of a helper that
+sent the row. A flush's context having begun after the loss is the case of a helper that flushes. And a clock would only make both rarer. So the program says when it has dealt with the losses, by
+`Table.forget_losses()`, which spares newcomers those that have been reported. A job that submits and flushes could be told apart by its frame or its context, but that is one more way of
+guessing who works for whom.
+
 ## Places
 
 A submit joined its column's queue when it found room. It now joins at once, and its caller waits until there is room or the row is committed. At its deadline it is taken out, unless it is being committed,
@@ -53,3 +58,18 @@ deadlocked at once: a new thread had got the address of one that had ended. They
 
 A submit takes two more uncontended mutexes. A loss is reported once to each thread that flushes, not once in all. `append_all` can wait for earlier rows, and a thread that has submitted a row for several columns
 while it holds one of them now waits for itself in `append_all`, as it always did in `append`.
+
+## Waits for oneself
+
+A queued row needs its columns' locks, and those of every row for several columns ahead of it. So whoever waits for a row is taking those locks, in no order of its own choosing.
+
+| The waiter | What happens now |
+|---|---|
+| Has pinned one of those locks | Refused at once: a flush, a wait or an await |
+| Has any guard, and appends behind another caller's row for several columns | It takes the lock itself, and passes that row, as `append_all` did already |
+| The same, behind its own | It waits for 3 s, and fails with `busy` |
+
+The last cycle can run through two peers that both keep the lock order, so neither can see it. Passing its own row would break the order of one thread's calls. Refusing at once would fail every leader that
+mixes `submit_all` and `append`, when the wait is nearly always microseconds. The clock decides only who gives up, and the append has then done nothing.
+
+A flush or an `aio.append` under a guard that is not pinned can still close such a cycle, as a `lock` out of order can. Give it a timeout.

@@ -1,8 +1,9 @@
 // What Column::submit gives back: the outcome of rows that are on their way. docs/submit.md is the manual.
 //
 // Order. One peer's rows for a column are committed in the order in which its submits and appends were
-// called, even if a submit must wait for room. Only append_all() from a thread that holds a Guard passes
-// another thread's submit_all(), and the rows behind that, since it may be waiting for the Guard.
+// called, even if a submit must wait for room. Only an append from a thread that holds a Guard passes
+// another thread's submit_all(), and the rows behind that, since it may be waiting for the Guard. If the
+// thread's own rows stay there for 3 s, the append fails with Errc::busy.
 //
 // Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
 // not committed only for a lasting cause, such as a full or deleted column. Rows from a thread that holds a
@@ -46,7 +47,8 @@ class Submission {
  public:
   // Whether the receipt is ready. It never waits.
   bool done() const;
-  // Fails with Errc::timeout if the receipt is not ready by then. The rows stay on their way.
+  // Fails with Errc::timeout if the receipt is not ready by then, and at once with Errc::invalid_argument if
+  // the rows need a lock that this thread has pinned. They stay on their way.
   Result<Receipt> wait(Deadline deadline = Deadline::never()) const;
   // Has the receipt go there too, at once if it is ready.
   Result<> report_to(const Receipts& receipts, std::uint64_t tag) const;

@@ -1,6 +1,6 @@
 # stopped-async-append-still-lands
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes.
 
@@ -8,6 +8,8 @@ Found by a model that tried to break the fixes.
 
 **Cause.** [Stops now end asyncio's waits](stop-misses-asyncio-waits.md). `aio.append` is a submit and a wait, and only the wait ends.
 
-**Not fixed yet.** The row should be withdrawn if it is still queued, as a blocking append's is, and otherwise end with its token. `Submitter::cancel` does the first half. Meanwhile use `aio.submit` under a `Stop`, and keep the submission.
+**Fix.** It now ends as a blocking append does at its deadline. A queued row is taken out, and the call raises `Cancelled`. An offered one is never tried again, and ends as `UnknownOutcome` with its token. One that this peer is committing gets 50 ms, and then the same. No flush tells of either, since its caller has heard.
 
-**Test.** `test_stopped_async_append_still_lands`, an expected failure.
+**Test.** `test_stopped_async_append_still_lands`. `test_stop_misses_asyncio_waits` used to expect `Pending` here, and now expects `Cancelled`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # truncation-leaves-dropped-bytes
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the limits that the docs admit.
 
@@ -10,8 +10,10 @@ Found by a model that tested the limits that the docs admit.
 
 **Fix.** What is left goes to a task of the peer, and closing the table waits up to 10 s for it. Letting any later owner finish was weighed: it would have to learn of the work from the record, and would then do it all in one hold, which the turns are there to avoid.
 
-Rows still stay until the next truncation if the hold outlasts the truncator's close by 10 s, or the truncator dies or is revoked between its turns.
+That left the rows if the hold outlasted the truncator's close by 10 s, or the truncator died between its turns. In both a life has ended, which every peer knows without a read. So the repair that precedes each call under a column's lock
+looks at the head line if any life has ended since it last did, and finishes an erasure that it finds. The record has no bit to spare for this. Marking each turn's release as cut short would have made every appender finish the work, and used up the log of cuts.
 
-**Test.** `ContendedTruncation.TruncationLeavesDroppedBytes`. `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold` shows what is left, as an expected failure.
+**Test.** `ContendedTruncation.TruncationLeavesDroppedBytes` and `WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend`, and `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold`. As an expected failure the last had no call after the hold. It now
+has one: with the truncator gone, a column that nobody uses again keeps the rows, as it does after a death inside a hold.
 
-**Cost.** A close can take 10 s longer.
+**Cost.** A close can take 10 s longer. On memory, one more read for each peer and column after a life has ended. If that meets a living truncator's erasure, the rest is done in one hold.

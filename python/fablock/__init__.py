@@ -8,7 +8,7 @@
         guard.write(0, b"...")
 """
 
-from fablock import errors
+from fablock import _interpreter, errors  # noqa: F401
 from fablock._native import (
     Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
     read_all, submit_all, truncate_all, version,

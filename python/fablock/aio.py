@@ -7,10 +7,11 @@ note their caller at once, and give a coroutine that does the rest.
 from __future__ import annotations
 
 import asyncio
+import functools
 import sys
-from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager, suppress
-from typing import Any
+from typing import Any, TypeVar
 
 from fablock import _native
 from fablock._listener import Listener, listening
@@ -20,7 +21,10 @@ from fablock._native import (
 from fablock.errors import Error, Pending
 from fablock.table import Table
 
-_LOOK_FOR_ROOM_EVERY = 0.002
+R = TypeVar("R")
+T = TypeVar("T")
+
+_LOOK_AGAIN_EVERY = 0.002
 _LOOK_FOR_A_STOP_EVERY = 0.05
 
 
@@ -28,13 +32,23 @@ def _stopped() -> bool:
     return any(stop.requested() for stop in _native.stops.get())
 
 
+async def _until_set(event: asyncio.Event, or_seconds: float | None) -> None:
+    """Before Python 3.12, wait_for() can swallow a cancellation."""
+    timer = None if or_seconds is None else asyncio.get_running_loop().call_later(or_seconds, event.set)
+    try:
+        await event.wait()
+    finally:
+        event.clear()
+        if timer is not None:
+            timer.cancel()
+
+
 async def _until_done(submission: Submission, listener: Listener[Receipts]) -> None:
     """Or until a Stop is requested."""
     if not submission.done():
         ready = listener.expect(submission._report_to)
-        while not ready.is_set() and not _stopped():
-            with suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(ready.wait(), _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
+        while not submission.done() and not _stopped():
+            await _until_set(ready, _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
 
 
 async def receipt(submission: Submission) -> Receipt:
@@ -43,6 +57,7 @@ async def receipt(submission: Submission) -> Receipt:
         return submission.wait()
     with ExitStack() as stack:
         try:
+            submission._check_await()
             listener = stack.enter_context(listening(submission._peer, submission._peer.receipts))
         except (Error, OSError) as error:
             raise Pending(f"the submission is on its way, but cannot be awaited: {error}") from error
@@ -66,7 +81,7 @@ async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Gua
     submission = column._place(caller, row, under)
     try:
         while not submission._has_room() and not _stopped():
-            await asyncio.sleep(_LOOK_FOR_ROOM_EVERY)
+            await asyncio.sleep(_LOOK_AGAIN_EVERY)
     except BaseException as interruption:
         task = asyncio.current_task() if isinstance(interruption, asyncio.CancelledError) else None
         try:
@@ -89,9 +104,15 @@ def submit(
 
 async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
     peer = _native.PeerName(column.domain)
+    _native.require_not_held([column.domain])
     with listening(peer, peer.receipts) as listener:
         submission = await _submit(caller, column, row, under)
         await _until_done(submission, listener)
+    at_any_cost = False
+    while not submission.done():
+        submission._abandon(at_any_cost)
+        await asyncio.sleep(_LOOK_FOR_A_STOP_EVERY)  # It is being committed.
+        at_any_cost = True
     return submission.wait()
 
 
@@ -113,6 +134,19 @@ async def _result_of(errand: Errand, block: Block | None = None) -> tuple[Guard,
         finally:
             errand.cancel()
             errand.discard()
+
+
+async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
+    """A thread that the block has stopped waiting for may still be inside a call of one of the guards."""
+    cancellation = None
+    while (errand := _native.unlocking(caller, guards, dirty)) is None:
+        try:
+            await asyncio.sleep(_LOOK_AGAIN_EVERY)
+        except asyncio.CancelledError as error:
+            cancellation = error
+    await _result_of(errand)
+    if cancellation is not None:
+        raise cancellation
 
 
 @contextmanager
@@ -140,6 +174,7 @@ def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | No
 async def _holding(
     caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain]
 ) -> AsyncIterator[tuple[Guard, ...]]:
+    _native.require_not_held(domains)
     block.enter()
     with listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block)
@@ -148,18 +183,17 @@ async def _holding(
                 yield guards
         except BaseException:
             with suppress(Error):  # It must not hide the block's own exception.
-                await _result_of(_native.unlocking(caller, guards, True))
+                await _unlock(caller, guards, True)
             raise
-        await _result_of(_native.unlocking(caller, guards, False))
+        await _unlock(caller, guards, False)
 
 
-def lock_all(domains: Iterable[Domain]) -> AbstractAsyncContextManager[tuple[Guard, ...]]:
-    """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
+def _for_present_task(domains: list[Domain]) -> AbstractAsyncContextManager[tuple[Guard, ...]]:
     caller, task, block = Caller(), None, Block()
     with suppress(RuntimeError):  # With no loop the caller is the thread.
         task = asyncio.current_task()
     block.enter()
-    return _holding(caller, task, block, list(domains))
+    return _holding(caller, task, block, domains)
 
 
 @asynccontextmanager
@@ -168,9 +202,35 @@ async def _only(holding: AbstractAsyncContextManager[tuple[Guard, ...]]) -> Asyn
         yield guard
 
 
-def lock(domain: Domain) -> AbstractAsyncContextManager[Guard]:
+class _Locking(AbstractAsyncContextManager[T]):
+    """As a decorator it locks anew for each call."""
+
+    def __init__(self, make: Callable[[], AbstractAsyncContextManager[T]]) -> None:
+        self._make, self._block = make, make()
+
+    async def __aenter__(self) -> T:
+        return await self._block.__aenter__()
+
+    async def __aexit__(self, *exception: Any) -> bool | None:
+        return await self._block.__aexit__(*exception)
+
+    def __call__(self, function: Callable[..., Awaitable[R]]) -> Callable[..., Coroutine[Any, Any, R]]:
+        @functools.wraps(function)
+        async def locked(*arguments: Any, **options: Any) -> R:
+            async with self._make():
+                return await function(*arguments, **options)
+
+        return locked
+
+
+def lock_all(domains: Iterable[Domain]) -> _Locking[tuple[Guard, ...]]:
+    """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
+    return _Locking(functools.partial(_for_present_task, list(domains)))
+
+
+def lock(domain: Domain) -> _Locking[Guard]:
     """The same for one."""
-    return _only(lock_all([domain]))
+    return _Locking(lambda: _only(_for_present_task([domain])))
 
 
 async def _flush(caller: Caller, table: Table) -> None:

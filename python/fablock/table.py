@@ -164,9 +164,15 @@ class Table:
     def flush(self, timeout: float | None = None) -> None:
         """Waits for every earlier submission. Each thread or task is told once of any that failed.
 
-        A pool's thread works for anybody, and its answer may be dropped, so there each call is told anew.
+        A pool's thread works for anybody, and its answer may be dropped, so there each call is told anew
+        until the row's sender has been, or forget_losses() is called.
         """
         self._peer.flush(Caller.stranger() if _on_a_pools_thread() else Caller(), timeout)
+
+    def forget_losses(self) -> None:
+        """Says that the lost rows which flushes have reported are dealt with. New threads and tasks, and the
+        threads of pools, are then no longer told of them."""
+        self._peer.forget_losses()
 
     def receipts(self) -> Receipts:
         """A new queue for submissions to send their receipts to."""

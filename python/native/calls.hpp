@@ -84,6 +84,7 @@ class SharedGuard {
 
   // Raises if another thread is inside use().
   Guard& get();
+  bool in_use() const { return in_use_; }
 
   // As call(), with the guard as the argument.
   template <class Body>

@@ -14,7 +14,7 @@ Dataset tied(const Dataset& dataset, Under guard) {
 
 Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
-  PreparedRows prepared(dataset, rows);
+  PreparedRows prepared(dataset, rows, timeout);
   return append_by(dataset.domain(), prepared.input().bytes(), timeout,
                    [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
 }

@@ -69,6 +69,8 @@ class Errand {
         const Acting using_it(user);
         detail::Access::use(guard);
       }
+      const Acting holding_it(taker);
+      detail::Access::pin_to_caller(guard);
       guards.append(SharedGuard(std::move(guard)));
     }
     return guards;
@@ -117,7 +119,20 @@ Owned locking(const SharedCaller& caller, const std::vector<Domain>& domains) {
   return Owned(new Errand(caller, [domains](Deadline deadline) { return lock_all(domains, deadline); }));
 }
 
+// It asks about the task that awaits. The one that made the call may unlock meanwhile.
+void require_not_held(const std::vector<Domain>& domains) {
+  const Acting acting;
+  for (const Domain& domain : domains) {
+    const detail::OpenDomain& open = *detail::Access::open(domain);
+    if (!open.peer().forked()) detail::require_not_pinned(open.peer(), open.entry(), detail::Waiter::caller);
+  }
+}
+
+// Null while another thread is using one of the guards.
 Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty) {
+  for (const py::handle each : guards) {
+    if (each.cast<SharedGuard&>().in_use()) return nullptr;
+  }
   const Acting acting(caller);
   const auto held = std::make_shared<std::vector<Guard>>();
   for (const py::handle each : guards) {
@@ -141,6 +156,8 @@ void fence_thread(const py::tuple& guards) {
 
 // The first look is made here, so that no flush that ends before the errand starts can hide a loss.
 Owned flushing(const SharedCaller& caller, const Table& table) {
+  const Acting awaiting;
+  detail::check_await(table).value();
   const Acting acting(caller);
   std::ignore = detail::wait_for_submissions(table, std::chrono::seconds(0));
   return with_no_result(caller,
@@ -173,6 +190,7 @@ void bind_errand(py::module_& module) {
                       std::optional<const Block*> block) { return errand.take(block.value_or(nullptr)); })
       .def("discard", &Errand::discard);
   module.def("locking", locking);
+  module.def("require_not_held", require_not_held);
   module.def("unlocking", unlocking);
   module.def("fence_thread", fence_thread);
   module.def("flushing", flushing);

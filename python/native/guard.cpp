@@ -42,6 +42,7 @@ void grow(SharedGuard& shared, std::uint64_t size, Timeout timeout) {
 }
 
 py::handle enter(py::handle self) {
+  const Acting acting;
   held(self.cast<SharedGuard&>()).pin();
   return self;
 }

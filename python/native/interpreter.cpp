@@ -58,6 +58,20 @@ bool handler_raises() {
   return raised;
 }
 
+int raise_later(void* error) {
+  const std::unique_ptr<py::error_already_set> raised(static_cast<py::error_already_set*>(error));
+  raised->restore();
+  return -1;
+}
+
+bool handler_raises_later() {
+  const PyGILState_STATE state = PyGILState_Ensure();
+  const bool raised = PyErr_CheckSignals() != 0;
+  if (raised) Py_AddPendingCall(raise_later, new py::error_already_set());
+  PyGILState_Release(state);
+  return raised;
+}
+
 void check_seconds(double seconds, const char* argument) {
   if (std::isnan(seconds) || seconds < 0) {
     detail::fail(Errc::invalid_argument, argument, " must be 0 or more seconds, not ", seconds);
@@ -83,10 +97,10 @@ void drain(const std::function<void(int)>& hear) {
   }
 }
 
-void stop_watching() {
+void stop_watching(Patience& patience) {
   if (!displaced_descriptor) return;
   restore_wakeup(*displaced_descriptor);
-  drain([](int /*signal*/) {});
+  drain([&](int signal) { patience.hear(signal); });
   displaced_descriptor.reset();
 }
 
@@ -158,7 +172,7 @@ void Patience::start_again() {
   due_ = detail::kNever;
 }
 
-SignalWatch::SignalWatch(Patience& patience) {
+SignalWatch::SignalWatch(Patience& patience, bool ends_waits) : patience_(patience) {
   if (!handles_signals()) return;
   if (signal_pipe[0] < 0 && pipe2(signal_pipe.data(), O_NONBLOCK | O_CLOEXEC) != 0)
     detail::fail_errno("pipe");
@@ -166,9 +180,10 @@ SignalWatch::SignalWatch(Patience& patience) {
   if (outermost_) displaced_descriptor = set_wakeup_fd(signal_pipe[1]).cast<int>();
   // A signal that came before now has left nothing in the pipe.
   if (PyErr_CheckSignals() != 0) {
-    if (outermost_) stop_watching();
+    if (outermost_) stop_watching(patience_);
     throw py::error_already_set();
   }
+  if (!ends_waits) return;
   interruption_.emplace([&patience] {
     drain([&](int signal) { patience.hear(signal); });
     return patience.is_over();
@@ -176,11 +191,16 @@ SignalWatch::SignalWatch(Patience& patience) {
 }
 
 SignalWatch::~SignalWatch() {
-  if (outermost_) stop_watching();
+  if (outermost_) stop_watching(patience_);
 }
 
 HandlersInPlace::HandlersInPlace() {
   if (handles_signals()) interruption_.emplace(handler_raises);
+}
+
+HandlersUnderALibrary::HandlersUnderALibrary() {
+  if (handles_signals() && detail::Interruption::current() == nullptr)
+    interruption_.emplace(handler_raises_later);
 }
 
 }  // namespace fablock::python

@@ -57,6 +57,7 @@ class Patience {
  public:
   void hear(int signal);
   bool is_over() const { return Deadline::Clock::now() >= due_; }
+  bool has_heard(int signal) const { return heard_.contains(signal); }
   void start_again();
 
  private:
@@ -70,13 +71,14 @@ class Patience {
 // destroying one needs the interpreter's lock.
 class SignalWatch {
  public:
-  explicit SignalWatch(Patience& patience);
+  explicit SignalWatch(Patience& patience, bool ends_waits = true);
   SignalWatch(const SignalWatch&) = delete;
   ~SignalWatch();
 
   bool interrupted() const { return interruption_ && interruption_->happened(); }
 
  private:
+  Patience& patience_;
   bool outermost_ = false;  // A handler may call the library.
   std::optional<detail::Interruption> interruption_;
 };
@@ -122,6 +124,16 @@ class HandlersInPlace {
   HandlersInPlace();
 
   bool raised() const { return interruption_ && interruption_->happened(); }
+
+ private:
+  std::optional<detail::Interruption> interruption_;
+};
+
+// The same for a wait that another library makes, on any thread and with or without the interpreter's lock.
+// That library would drop a handler's exception, so it is raised when Python next runs.
+class HandlersUnderALibrary {
+ public:
+  HandlersUnderALibrary();
 
  private:
   std::optional<detail::Interruption> interruption_;

@@ -1,5 +1,8 @@
 #include "rows.hpp"
 
+#include <csignal>
+
+#include "dataset/stream.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::python {
@@ -95,7 +98,7 @@ void prepare_rows() {
   note_reading = py::object(py::module_::import("fablock._streams").attr("note_reading")).release();
 }
 
-PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
+PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch) {
   if (PyTuple_Check(rows.ptr()) || PyList_Check(rows.ptr())) {
     input_.emplace(input_from(dataset, py::reinterpret_borrow<py::object>(rows)));
   } else if (PyDict_Check(rows.ptr())) {
@@ -108,7 +111,7 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
     const Unlocked unlocked;
     input_.emplace(dataset, schema, batch);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
-    read_stream(dataset, rows);
+    read_stream(dataset, rows, deadline_for(for_each_batch));
   } else {
     throw py::type_error(
         detail::text("a dataset takes Arrow data, or one row as a tuple, list or dict, and not ",
@@ -116,13 +119,20 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows) {
   }
 }
 
-void PreparedRows::read_stream(const Dataset& dataset, py::handle rows) {
+void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline deadline) {
   capsules_ = call_python(rows.attr("__arrow_c_stream__"));
-  {
-    auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
-    const Unlocked unlocked;
-    input_.emplace(dataset, batches);
+  auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
+  Patience patience;
+  const Result<> read = [&] {
+    const SignalWatch watch(patience, /*ends_waits=*/false);
+    return call([&] { return detail::attempt([&] { input_.emplace(dataset, batches, deadline); }); });
+  }();
+  // Arrow's interface turns the exception of a Python generator into a message.
+  if (!read && patience.has_heard(SIGINT)) {
+    if (PyErr_CheckSignals() == 0) PyErr_SetNone(PyExc_KeyboardInterrupt);
+    throw py::error_already_set();
   }
+  read.value();
   used_stream_ = call_python(note_reading, py::make_tuple(rows, input_->had_batches())).cast<bool>();
 }
 
@@ -159,7 +169,12 @@ py::capsule schema_capsule(const Schema& schema) {
 
 py::capsule stream_capsule(const Snapshot& snapshot) {
   py::capsule capsule = new_capsule<ArrowArrayStream>("arrow_array_stream");
-  snapshot.export_to(*capsule.get_pointer<ArrowArrayStream>());
+  detail::export_stream(snapshot, *capsule.get_pointer<ArrowArrayStream>(),
+                        [stops = Stops()](const auto& read) {
+                          const HandlersUnderALibrary handlers;
+                          const StopScope interruptible({});
+                          stops.around(read);
+                        });
   return capsule;
 }
 

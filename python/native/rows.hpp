@@ -11,7 +11,7 @@ void prepare_rows();
 // Checked rows, with the objects that they borrow from. A stream has been read to its end.
 class PreparedRows {
  public:
-  PreparedRows(const Dataset& dataset, py::handle rows);
+  PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch = {});
   PreparedRows(const PreparedRows&) = delete;
 
   detail::DatasetInput& input() { return *input_; }
@@ -23,7 +23,7 @@ class PreparedRows {
   }
 
  private:
-  void read_stream(const Dataset& dataset, py::handle rows);
+  void read_stream(const Dataset& dataset, py::handle rows, Deadline deadline);
 
   bool used_stream_ = false;
   py::object capsules_;

@@ -34,12 +34,29 @@ SharedSubmission submit_to_all(const std::vector<Column>& columns, const std::ve
       [&](const SubmitOptions& options) { return submit_all(columns, buffers.bytes(), options); });
 }
 
+Receipt outcome_of(const SharedSubmission& shared, Receipt receipt) {
+  return committed(shared.used_stream ? detail::with_stream_used(std::move(receipt)) : std::move(receipt));
+}
+
 Receipt wait(const SharedSubmission& shared, Timeout timeout) {
   const auto within = [&](Deadline deadline) { return shared.submission.wait(deadline); };
   Result<Receipt> receipt =
       shared.submission.done() ? within(deadline_for(timeout)) : wait_in_line(timeout, within);
-  if (receipt.is(Errc::timeout) || receipt.is(Errc::cancelled)) raise("pending", receipt.error());
-  return committed(shared.used_stream ? detail::with_stream_used(*std::move(receipt)) : *std::move(receipt));
+  if (receipt.is(Errc::timeout) || receipt.is(Errc::cancelled) || receipt.is(Errc::invalid_argument))
+    raise("pending", receipt.error());
+  return outcome_of(shared, *std::move(receipt));
+}
+
+void check_await(const SharedSubmission& shared) {
+  const Acting acting;
+  detail::check_await(shared.submission).value();
+}
+
+// It raises unless the rows have their own receipt, or are being committed.
+void abandon(const SharedSubmission& shared, bool at_any_cost) {
+  std::optional<Receipt> left =
+      Stops().around([&] { return detail::abandon(shared.submission, at_any_cost); }).value();
+  if (left) std::ignore = outcome_of(shared, *std::move(left));
 }
 
 SharedSubmission place_row(const Column& column, const SharedCaller& caller, py::handle row, Under under) {
@@ -119,6 +136,8 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
              return py::module_::import("fablock.aio").attr("receipt")(self).attr("__await__")();
            })
       .def_readonly("_peer", &SharedSubmission::peer, py::return_value_policy::copy)
+      .def("_abandon", abandon)
+      .def("_check_await", check_await)
       .def("_has_room", [](const SharedSubmission& shared) { return detail::has_room(shared.submission); })
       .def("_stop_waiting_for_room", stop_waiting_for_room)
       .def("_report_to",

@@ -182,6 +182,7 @@ void bind_table(py::module_& module) {
       .def("settle", settle)
       .def("flush", flush)
       .def("report_losses", report_losses)
+      .def("forget_losses", [](const Table& table) { detail::forget_losses(table).value(); })
       .def("flush_to_close", flush_to_close)
       .def("receipts", [](const Table& table) { return std::make_unique<SharedReceipts>(table); })
       .def("append_counts", counts)

@@ -54,7 +54,7 @@ int fablock_submission_wait(const fablock_submission* submission, int64_t timeou
   return boundary([&] {
     *required(receipt, "receipt") = {};
     const Result<Receipt> ready = required(submission, "submission")->wait(after(timeout));
-    if (ready.is(Errc::timeout) || ready.is(Errc::cancelled))
+    if (ready.is(Errc::timeout) || ready.is(Errc::cancelled) || ready.is(Errc::invalid_argument))
       return report(EAGAIN, ready.error().what(), ready.error().transient());
     if (!ready) return report(ready.error());
     *receipt = convert(*ready);

@@ -46,6 +46,11 @@ void Owner::keep_promises(Time deadline) {
 void Owner::repair(Time deadline) {
   keep_promises(deadline);
   if (phase_of(grant().cargo) == Phase::redo) finish_redo(deadline);
+  adopt_rows_of_the_dead();
+  adopt_erasure_of_the_dead();
+}
+
+void Owner::adopt_rows_of_the_dead() {
   const std::uint64_t cut_short = grant().cargo.value & Cargo::kCutShort;
   if ((!grant().dirty && cut_short == 0) || holding_.repaired_in == grant().epoch) return;
   // An uncommitted row needs no cleaning up: it lies past the tail, and the next row overwrites it.
@@ -57,6 +62,19 @@ void Owner::repair(Time deadline) {
   }
   if (cut_short != 0) note_cut();
   holding_.repaired_in = grant().epoch;
+}
+
+// On memory a truncator erases in turns, and its life may end between two. The record cannot say so.
+void Owner::adopt_erasure_of_the_dead() {
+  const Member& member = *holding_.tenure().member;
+  const std::uint64_t lives_ended = member.roster.lives_revoked();
+  if (std::exchange(memory.lives_ended, lives_ended) == lives_ended) return;
+  if (member.pool.costs().network || ring.entry.dataset || tail() == ring.entry.origin) return;
+  const Result<> erased = attempt([&] {
+    const HeadLine line = ring.read_head_line();
+    if (line.erasing && !settles_tokens(ring, {line.head, tail()})) drop_and_erase(line.head);
+  });
+  if (!erased.is(Errc::corrupt)) erased.value();
 }
 
 void Owner::prepare_for_rows(Time deadline) {

@@ -18,6 +18,7 @@ struct ColumnMemory {
   Position draft_end = 0;
   Extent redo_area{};  // Once it has been looked up.
   std::uint64_t redos = 0;
+  std::uint64_t lives_ended = 0;  // In the whole table, when it last looked for an erasure that was left.
 };
 
 class Owner {
@@ -41,7 +42,8 @@ class Owner {
   // Names the commit of rows that start at the tail.
   Token token() const;
 
-  // Finishes what a crashed writer left. After a clean grant it touches nothing.
+  // Finishes what a crashed writer left. After a clean grant it touches nothing, unless a life has ended
+  // since the last.
   void repair(Time deadline = kNever);
   // The same, before rows are stored. A column that has had none crosses to first_position().
   void prepare_for_rows(Time deadline = kNever);
@@ -76,6 +78,8 @@ class Owner {
   ColumnMemory& memory;
 
  private:
+  void adopt_rows_of_the_dead();
+  void adopt_erasure_of_the_dead();
   void note_cut();
   Redo own_redo() const;
   void finish_redo(Time deadline);

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "dataset/snapshot.hpp"
+#include "dataset/stream.hpp"
 
 namespace fablock {
 
@@ -45,6 +46,8 @@ struct OwnedArray : Owned<ArrowArray> {
 struct OwnedStream {
   Schema schema;
   Scan scan;
+  Platform& platform;
+  AroundRead around;
   std::string error{};
 };
 
@@ -137,20 +140,31 @@ void Batch::export_to(ArrowArray& out) const {
 }
 
 void Snapshot::export_to(ArrowArrayStream& out) const {
-  out.private_data = new OwnedStream{schema(), scan()};
+  out.private_data =
+      new OwnedStream{schema(), scan(), data_->source->platform, [](const auto& read) { read(); }};
   out.get_schema = [](ArrowArrayStream* stream, ArrowSchema* schema) {
     return stream_call(stream, [&](OwnedStream& owned) { export_schema(owned.schema, *schema).value(); });
   };
   out.get_next = [](ArrowArrayStream* stream, ArrowArray* array) {
     return stream_call(stream, [&](OwnedStream& owned) {
       *array = {};
-      if (const std::optional<Batch> batch = owned.scan.next().value()) batch->export_to(*array);
+      owned.around([&] {
+        auto& reading = owned.platform.locals().get<StreamReading>();
+        const Result<std::optional<Batch>> batch = owned.scan.next(reading.for_each_batch);
+        if (!batch) reading.failure = std::make_shared<Error>(batch.error());
+        if (*batch) (*batch)->export_to(*array);
+      });
     });
   };
   out.get_last_error = [](ArrowArrayStream* stream) {
     return static_cast<OwnedStream*>(stream->private_data)->error.c_str();
   };
   out.release = release<OwnedStream>;
+}
+
+void detail::export_stream(const Snapshot& snapshot, ArrowArrayStream& out, AroundRead around) {
+  snapshot.export_to(out);
+  static_cast<OwnedStream*>(out.private_data)->around = std::move(around);
 }
 
 }  // namespace fablock

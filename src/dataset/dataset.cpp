@@ -109,7 +109,7 @@ Receipt Dataset::append(const ArrowSchema& schema, const ArrowArray& batch, Dead
 }
 
 Receipt Dataset::append(ArrowArrayStream& batches, Deadline deadline) const {
-  const Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches); });
+  const Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches, deadline); });
   return input ? with_stream_used(input->append(deadline)) : Receipt{.error = input.error()};
 }
 

@@ -3,7 +3,9 @@
 #include "dataset/arrow_import.hpp"
 #include "dataset/row.hpp"
 #include "dataset/source.hpp"
+#include "dataset/stream.hpp"
 #include "submit/calls.hpp"
+#include "submit/memory.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -52,8 +54,19 @@ DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, co
   take({Importer(shape_of(dataset), schema).view(batch)});
 }
 
-DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches) : dataset_(dataset) {
-  const Importer importer = Importer::of(shape_of(dataset), batches);
+DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline)
+    : dataset_(dataset) {
+  auto& reading = dataset.source()->platform.locals().get<StreamReading>();
+  StreamReading outer = std::exchange(reading, {deadline});
+  const Result<> was_read = attempt_in_memory([&] { read(batches); });
+  const auto failure = std::exchange(reading, std::move(outer)).failure;
+  if (!was_read && failure) throw with_stream_used(*failure);
+  if (was_read.is(Errc::system)) throw with_stream_used(was_read.error());
+  was_read.value();
+}
+
+void DatasetInput::read(ArrowArrayStream& batches) {
+  const Importer importer = Importer::of(shape_of(dataset_), batches);
   std::vector<Slice> slices;
   for (;;) {
     ArrowArray& batch = *batches_.emplace_back(new ArrowArray{});

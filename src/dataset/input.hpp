@@ -14,7 +14,9 @@ class DatasetInput {
   // These fail with Errc::invalid_argument, and name the column. It borrows the dataset and the array.
   DatasetInput(const Dataset& dataset, std::span<const Value> row);
   DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch);
-  DatasetInput(const Dataset& dataset, ArrowArrayStream& batches);
+  // If the stream is a snapshot's, the deadline bounds the wait for each batch, and its errors keep their
+  // codes.
+  DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline = Deadline::never());
 
   static const Shape& shape_of(const Dataset& dataset);
   bool had_batches() const { return batches_.size() > 1; }  // Of a stream, whose end is the last.
@@ -30,6 +32,7 @@ class DatasetInput {
     void operator()(ArrowArray* batch) const;
   };
 
+  void read(ArrowArrayStream& batches);
   void take(std::vector<Slice> slices);
   void copy_into(Job& job);
 

@@ -32,6 +32,8 @@ class Outbox {
   // These start the writes of the parcels that were put. The head must land after them.
   void post_parcels(Fabric& fabric);
   void post_head(Fabric& fabric) const;
+  // After one of those has failed. The parcels stay undecided.
+  void drop_unposted() { unposted_.clear(); }
 
   // Starts a read of the undecided parcels' verdicts, which load_verdicts() ends after a fence.
   void request_verdicts(Fabric& fabric) const;

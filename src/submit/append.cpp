@@ -5,11 +5,12 @@
 
 namespace fablock::detail {
 
-Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
+std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
   const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
   job->blocking = true;
   require_no_revoked_guard(peer_, *tenure->member);
   if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
+  const bool has_guard = job->tied_to != 0;
   job->tied_to = life_id(*tenure->member);
   const Time now = platform_.now();
   if (deadline != kNever &&
@@ -17,10 +18,11 @@ Receipt Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
     job->may_offer = false;
   {
     Lock lock(backlog);
+    if (has_guard && std::ranges::any_of(job->part.column->waiting, &Job::joint)) return std::nullopt;
     enqueue(lock, job, now);
   }
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
-    if (std::optional<Receipt> left = give_up(*job, *tenure->member)) return *std::move(left);
+    if (std::optional<Receipt> left = give_up(*job, *tenure->member)) return left;
   }
   leave_work_to_tasks();
   if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);
@@ -46,7 +48,7 @@ bool Submitter::lead_or_wait(Job& job, Member& member, Time deadline) {
 std::optional<Receipt> Submitter::give_up(Job& job, Member& member) {
   std::optional<Interruption> held_off;
   for (bool waited = false;; waited = true) {
-    std::optional<Receipt> left = withdraw(job, member.fabric, /*at_any_cost=*/waited);
+    std::optional<Receipt> left = withdraw(job, member.fabric.trouble(), /*at_any_cost=*/waited);
     leave_work_to_tasks();
     if (left) return left;
     if (!held_off && Interruption::current() != nullptr) held_off.emplace([] { return false; });
@@ -55,24 +57,31 @@ std::optional<Receipt> Submitter::give_up(Job& job, Member& member) {
   }
 }
 
-std::optional<Receipt> Submitter::withdraw(Job& job, const Fabric& fabric, bool at_any_cost) {
+std::optional<Receipt> Submitter::abandon(const Submission& submission, bool at_any_cost) {
+  Submitter& submitter = *submission.job_->submitter;
+  std::optional<Receipt> left = submitter.withdraw(*submission.job_, {}, at_any_cost);
+  submitter.leave_work_to_tasks();
+  return left;
+}
+
+std::optional<Receipt> Submitter::withdraw(Job& job, const std::string& trouble, bool at_any_cost) {
   ColumnQueue& column = *job.part.column;
-  const std::string trouble = fabric.trouble();
   const auto timeout = [&](const auto&... cause) {
     return Error(Errc::timeout, trouble.empty() ? text(cause...) : trouble);
   };
   const Time now = platform_.now();
   Lock lock(backlog);
   if (job.state == Job::kDone) return std::nullopt;
+  if (job.place == Job::Place::written && (!at_any_cost || !job.stored)) return std::nullopt;
+  job.abandoned = true;
+  job.withdrawn = !job.blocking;
   if (job.place == Job::Place::written) {
-    if (!at_any_cost || !job.stored) return std::nullopt;
     Receipt receipt = job.receipt;
     receipt.outcome = Outcome::unknown;
     receipt.error = timeout("the commit to domain '", column.entry().name, "' has not been confirmed");
     return receipt;
   }
   if (job.place == Job::Place::offered) {
-    job.abandoned = true;
     return Receipt{.outcome = Outcome::unknown,
                    .error = timeout("the holder of domain '", column.entry().name,
                                     "' has not answered, and may still commit the row"),

@@ -11,20 +11,16 @@ using namespace detail;
 
 namespace {
 
-// The caller must follow its own rows, and so every row for several columns that is ahead of one.
-void require_no_wait_for_self(Submitter& submitter, const ColumnQueue& queue, const Peer& peer) {
-  const std::uint64_t caller = Caller::current(peer.platform())->serial;
-  const Backlog::Lock lock(submitter.backlog);
-  bool ahead_of_own = false;
-  std::for_each(queue.waiting.rbegin(), queue.waiting.rend(), [&](const auto& job) {
-    ahead_of_own |= job->caller == caller;
-    if (ahead_of_own)
-      job->for_each_part([&](const Job::Part& part) { require_not_pinned(peer, part.column->entry()); });
-  });
+// A row that has waited this long may be waiting for a peer that waits for the caller's guard.
+constexpr std::chrono::seconds kPatienceUnderAGuard{3};
+
+bool follows_joint_row(const Lock& /*lock*/, const ColumnQueue& queue, std::uint64_t caller) {
+  return std::any_of(std::ranges::find_if(queue.waiting, &Job::joint), queue.waiting.end(),
+                     [&](const auto& job) { return job->caller == caller; });
 }
 
 // A row for several columns may be waiting for a guard of this caller's. So the holder of one waits for such
-// a row only if it must, to stay behind its own.
+// a row only if it must, to stay behind its own, and then not for long.
 void wait_for_earlier_rows(const Column& column, Time deadline) {
   const OpenDomain& open = *Access::open(column.domain());
   Peer& peer = open.peer();
@@ -32,11 +28,21 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
   Submitter& submitter = Submitter::of(peer);
   const ColumnQueue& queue = submitter.queue_of(column.domain());
   if (queue.pending == 0) return;
-  require_no_wait_for_self(submitter, queue, peer);
-  const Backlog::Flush earlier{
-      .column = &queue, .overtaker = earliest_guards(peer) ? Caller::current(peer.platform())->serial : 0};
-  if (submitter.wait_for(earlier, deadline) != 0)
-    fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
+  const std::uint64_t caller = Caller::current(peer.platform())->serial;
+  submitter.require_no_wait_for_self(Lock(submitter.backlog), queue, Waiter::thread,
+                                     [&](const Job& job) { return job.caller == caller; });
+  const Backlog::Flush earlier{.column = &queue, .overtaker = earliest_guards(peer) ? caller : 0};
+  for (;;) {
+    const bool wary = earlier.overtaker != 0 && follows_joint_row(Lock(submitter.backlog), queue, caller);
+    const Time until = wary ? std::min(deadline, submitter.resolve(kPatienceUnderAGuard)) : deadline;
+    if (submitter.wait_for(earlier, until) == 0) return;
+    if (peer.platform().expired(deadline))
+      fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
+    if (follows_joint_row(Lock(submitter.backlog), queue, caller)) {
+      fail(Errc::busy, "this thread has a guard, and its earlier rows for the column '", open.entry().name,
+           "' wait for other locks, whose holders may want that guard: unlock it and try again, or submit");
+    }
+  }
 }
 
 template <class RowOrRows>

@@ -94,7 +94,13 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     const std::shared_ptr<Job> job = job_for(submitter, column, tied);
     fill(*job);
     const Time until = submitter.resolve(deadline);
-    Receipt ended = tied.wait([&] { return submitter.append(job, until); });
+    Receipt ended = tied.wait([&] {
+      std::optional<Receipt> queued = submitter.append(job, until);
+      if (queued) return *std::move(queued);
+      job->for_each_row([&](Bytes row) { queued = append_all({&column, 1}, row, until); });
+      return *std::move(queued);
+    });
+    if (job->serial == 0) return ended;
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
     if (!ended.is(Errc::timeout)) return ended;
     const Error& error = ended.error.value();
@@ -126,6 +132,20 @@ bool detail::has_room(const Submission& submission) {
 
 Result<> detail::wait_for_room(const Submission& submission, Deadline deadline) {
   return Submitter::maker_of(submission).call([&] { Submitter::wait_for_room(submission, deadline); });
+}
+
+Result<> detail::check_await(const Submission& submission) {
+  return Submitter::maker_of(submission).call([&] {
+    Submitter::require_no_wait_for_self(submission, Waiter::caller);
+  });
+}
+
+Result<std::optional<Receipt>> detail::abandon(const Submission& submission, bool at_any_cost) {
+  return Submitter::maker_of(submission).call([&] {
+    std::optional<Receipt> left = Submitter::abandon(submission, at_any_cost);
+    if (left) left->error = Interruption::explain(left->error.value());
+    return left;
+  });
 }
 
 Receipt Column::append(Bytes row, Deadline deadline) const {
@@ -188,8 +208,10 @@ bool Submission::done() const {
 Result<Receipt> Submission::wait(Deadline deadline) const {
   Submitter& submitter = *job_->submitter;
   return submitter.maker.call([&] {
-    if (!submitter.wait(*job_, submitter.resolve(deadline)))
-      fail(Errc::timeout, "the submission is still on its way");
+    const Time until = submitter.resolve(deadline);
+    if (job_->state != Job::kDone && until > submitter.platform().now())
+      submitter.require_no_wait_for_self(*job_, Waiter::thread);
+    if (!submitter.wait(*job_, until)) fail(Errc::timeout, "the submission is still on its way");
     return job_->receipt;
   });
 }

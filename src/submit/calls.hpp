@@ -20,4 +20,10 @@ bool has_room(const Submission& submission);
 // tells of them.
 Result<> wait_for_room(const Submission& submission, Deadline deadline);
 
+// For a caller that awaits a submission for one column. The first fails if it would wait for itself. The
+// second ends the wait as an append's deadline does, with a receipt of which no flush tells. It is empty if
+// the rows have their own receipt, or are being committed and are not to end in doubt `at_any_cost`.
+Result<> check_await(const Submission& submission);
+Result<std::optional<Receipt>> abandon(const Submission& submission, bool at_any_cost);
+
 }  // namespace fablock::detail

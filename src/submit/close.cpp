@@ -22,6 +22,7 @@ std::uint64_t Submitter::await_last_rows() {
 void Submitter::close() {
   await_last_rows();
   stopping_ = true;
+  request_stop(closing_);
   exit_hook_.reset();
   for (Exchange& exchange : exchanges_) exchange.stop();
   wind_down();

@@ -142,8 +142,7 @@ bool Exchange::find_life(Time now) {
   }
   while (!adopting_.empty()) {
     const Adoption& adoption = adopting_.back();
-    if (adoption.tenure == tenure_) {
-      if (!server_) server_.emplace(submitter_, *tenure_->member, *map_);
+    if (adoption.tenure == tenure_ && can_serve(now)) {
       server_->adopt(adoption, now);
     } else {
       submitter_.leave(*adoption.column, adoption.holding);
@@ -151,6 +150,15 @@ bool Exchange::find_life(Time now) {
     adopting_.pop_back();
   }
   return tenure_ != nullptr;
+}
+
+// Its tables may need pages that a full disk does not have.
+bool Exchange::can_serve(Time now) {
+  if (server_) return true;
+  const Result<> made = attempt([&] { server_.emplace(submitter_, *tenure_->member, *map_); });
+  if (!made.is(Errc::no_space)) return made.value(), true;
+  submitter_.pause_offers(now);
+  return false;
 }
 
 void Exchange::pass(Time now) {

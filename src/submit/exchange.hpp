@@ -55,6 +55,7 @@ class Exchange {
   Time pause_after_pass(Time now) const;
   void pass(Time now);
   bool find_life(Time now);
+  bool can_serve(Time now);
   void end_life(const Error& error, Time now);
   void leave(std::vector<Adoption>& adoptions);
   void tidy(Time since);

@@ -54,9 +54,15 @@ Result<> wait_for_submissions(const Table& table, Deadline deadline) {
   return with_submitter(table, [&](Submitter& submitter) {
     Caller& caller = *Caller::current(submitter.platform());
     submitter.backlog.losses(Lock(submitter.backlog)).meet(caller);
-    if (const std::uint64_t left = submitter.wait_for({}, submitter.resolve(deadline)))
-      throw still_on_the_way(left);
+    const Time until = submitter.resolve(deadline);
+    if (until > submitter.platform().now()) submitter.require_no_flush_for_self(Waiter::thread);
+    if (const std::uint64_t left = submitter.wait_for({}, until)) throw still_on_the_way(left);
   });
+}
+
+Result<> check_await(const Table& table) {
+  return with_submitter(table,
+                        [](Submitter& submitter) { submitter.require_no_flush_for_self(Waiter::caller); });
 }
 
 Result<> report_losses(const Table& table) {
@@ -64,6 +70,11 @@ Result<> report_losses(const Table& table) {
     Caller& caller = *Caller::current(submitter.platform());
     require_none(submitter.backlog.losses(Lock(submitter.backlog)).take(caller));
   });
+}
+
+Result<> forget_losses(const Table& table) {
+  return with_submitter(
+      table, [](Submitter& submitter) { submitter.backlog.losses(Lock(submitter.backlog)).forget_heard(); });
 }
 
 Result<> flush_to_close(const Table& table) {

@@ -8,9 +8,13 @@ namespace fablock::detail {
 // Waits until every earlier submission of the peer has its receipt. It hands over no loss. Call it as the
 // caller that will ask for them: from then on no other's flush can hide one from it.
 Result<> wait_for_submissions(const Table& table, Deadline deadline);
+// For a caller that will have a task make that wait. It fails if the caller would wait for itself.
+Result<> check_await(const Table& table);
 // Fails if there are submissions that were not committed, and of which this caller has not heard. It never
 // waits.
 Result<> report_losses(const Table& table);
+// See LossLog::forget_heard().
+Result<> forget_losses(const Table& table);
 
 // A flush before a close. It fails for the losses of which no caller has heard. Its wait counts towards the
 // close's kCloseTimeout, unless another submission comes in between.

@@ -1,6 +1,7 @@
 #include "submit/job.hpp"
 
 #include "column/token.hpp"
+#include "submit/memory.hpp"
 
 namespace fablock::detail {
 
@@ -51,7 +52,7 @@ Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
   const Token token = owner.token();
   for (const auto& job : jobs) {
     job->receipt = {.epoch = token.epoch, .dirty = owner.grant().dirty};
-    const Result<> room = attempt([&] {
+    const Result<> room = attempt_in_memory([&] {
       require_lines(*job->part.column, owner, at, job->lines);
       if (job->bulk) job->part.column->packer.store(holding, *job->bulk);
     });
@@ -70,7 +71,7 @@ Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
     } else {
       job->for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
     }
-    job->stored = job->blocking;
+    job->stored.store(true, std::memory_order_release);
   }
   return at;
 }

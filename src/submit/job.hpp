@@ -73,7 +73,7 @@ struct Job {
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
   std::uint64_t serial = 0;
   std::size_t charge = 0;  // What it counts for in the queue's limits.
-  bool withdrawn = false;  // Its submit() has failed for want of room, so nobody hears of it.
+  bool withdrawn = false;  // Its caller has had its error in another way, so no flush or queue tells of it.
   Place place = Place::queued;
   Token offer_token{};         // The best that is known, while it is offered.
   bool abandoned = false;      // Its caller has left with that token, so it is never tried again.

@@ -19,7 +19,7 @@ std::string Losses::describe() const {
 
 void LossLog::add(const Error& error, std::uint64_t sender, bool unseen) {
   if (untold_senders_.size() >= kMostUntoldSenders && !untold_senders_.contains(sender)) sender = kNobody;
-  if (untold_senders_.try_emplace(sender, next_->number).second) untold_.emplace(next_->number, next_);
+  note_untold(sender, next_);
   next_->error = error;
   next_ = std::make_shared<Entry>(Entry{next_->number + 1});
   if (unseen && unseen_.count++ == 0) unseen_.first = error;
@@ -44,6 +44,16 @@ Losses LossLog::take(Caller& caller) {
   const Cursor heard = std::exchange(cursor_in(cursors), next_);
   if (const auto own = untold_senders_.extract(caller.serial)) untold_.erase(own.mapped());
   return take_from(heard);
+}
+
+void LossLog::forget_heard() {
+  untold_.clear();
+  untold_senders_.clear();
+  if (unheard_ != next_) note_untold(kNobody, unheard_);
+}
+
+void LossLog::note_untold(std::uint64_t sender, const Cursor& loss) {
+  if (untold_senders_.try_emplace(sender, loss->number).second) untold_.emplace(loss->number, loss);
 }
 
 Losses LossLog::take_from(const Cursor& cursor) {

@@ -32,7 +32,9 @@ class LossLog {
   // These hand over the losses of which that caller, or every caller, has yet to hear.
   Losses take(Caller& caller);
   Losses take_unheard() { return take_from(unheard_); }
-  // Those of the latter that are unseen.
+  // From now on a new caller is spared the losses of which any has heard.
+  void forget_heard();
+  // Those of the unheard that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
 
  private:
@@ -50,6 +52,7 @@ class LossLog {
   };
 
   Cursor& cursor_in(Cursors& cursors) const;
+  void note_untold(std::uint64_t sender, const Cursor& loss);
   Losses take_from(const Cursor& cursor);
 
   std::shared_ptr<Entry> next_ = std::make_shared<Entry>();

@@ -29,8 +29,19 @@ bool Sender::send(Member& member, const MailboxMap& map, const pacing::Stay& sta
       return true;
     });
   }
-  take_over_new_mailboxes(member, map);
+  take_over_new_mailboxes(member, map, now);
   if (std::ranges::none_of(busy_, &Mailbox::unposted)) return false;
+  if (const Result<> posted = attempt([&] { post(member); }); posted.is(Errc::no_space)) {
+    lose_unposted(now);
+  } else {
+    posted.value();
+  }
+  member.platform.mark("offer.sent", member.seat);
+  last_sent_ = now;
+  return true;
+}
+
+void Sender::post(Member& member) {
   for (Mailbox* mailbox : busy_) {
     if (!mailbox->unposted) continue;
     if (!mailbox->open) set_open(member, *mailbox, true);
@@ -39,12 +50,20 @@ bool Sender::send(Member& member, const MailboxMap& map, const pacing::Stay& sta
   openings_->post();
   member.fabric.fence();
   for (Mailbox* mailbox : busy_) {
-    if (std::exchange(mailbox->unposted, false)) mailbox->outbox.post_head(member.fabric);
+    if (mailbox->unposted) mailbox->outbox.post_head(member.fabric);
+    mailbox->unposted = false;
   }
   member.fabric.fence();
-  member.platform.mark("offer.sent", member.seat);
-  last_sent_ = now;
-  return true;
+}
+
+// Parcels that a full disk has refused are like damaged ones: they are decided once their holds have ended.
+void Sender::lose_unposted(Time now) {
+  submitter_.pause_offers(now);
+  for (Mailbox* mailbox : busy_) {
+    if (!std::exchange(mailbox->unposted, false)) continue;
+    mailbox->outbox.drop_unposted();
+    for (Offer& offer : mailbox->offers) offer.lost = true;
+  }
 }
 
 Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map, Seat holder, Time now) {
@@ -59,19 +78,28 @@ Sender::Mailbox* Sender::mailbox_for(const Member& member, const MailboxMap& map
   return mailbox.get();
 }
 
-// While a holder may yet answer an earlier life of the seat, its columns are got by their locks.
-void Sender::take_over_new_mailboxes(Member& member, const MailboxMap& map) {
+// False while the holder may yet answer an earlier life of the seat.
+bool Sender::take_over(Member& member, const MailboxMap& map, Seat holder) {
+  if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+  if (!kept_) kept_.emplace(member, map);
+  const Life left_open_by = std::min(openings_->found()[holder].value_or(member.life), member.life - 1);
+  if (left_open_by == 0) return true;
+  const bool drained = has_drained(member, map, holder, left_open_by);
+  if (drained) kept_->inherit(holder);
+  if (!drained) member.platform.mark("offer.mailbox_not_drained", holder);
+  return drained;
+}
+
+// Until a mailbox can be taken over, its holder's columns are got by their locks.
+void Sender::take_over_new_mailboxes(Member& member, const MailboxMap& map, Time now) {
   for (; !new_.empty(); new_.pop_back()) {
-    if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
-    if (!kept_) kept_.emplace(member, map);
     const Seat holder = new_.back()->outbox.holder();
-    const Life left_open_by = std::min(openings_->found()[holder].value_or(member.life), member.life - 1);
-    if (left_open_by == 0) continue;
-    if (has_drained(member, map, holder, left_open_by)) {
-      kept_->inherit(holder);
+    const Result<bool> taken = attempt([&] { return take_over(member, map, holder); });
+    if (taken.is(Errc::no_space)) {
+      submitter_.pause_offers(now);
+    } else if (*taken) {
       continue;
     }
-    member.platform.mark("offer.mailbox_not_drained", holder);
     discard_mailbox(holder);
     const Lock lock(submitter_.backlog);
     for (ColumnQueue* column : listed_) {
@@ -243,7 +271,7 @@ void Sender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, 
     const bool orphan = !mailbox.outbox.belongs_to(member.seat, member.life);
     const bool missed = offer.passes > kPassesForAnAnswer &&
                         now - offer.sent > kDeadAftersForAnAnswer * member.layout.geometry().dead_after;
-    if ((orphan || missed) && !std::exchange(route.forced, true)) {
+    if ((orphan || missed || offer.lost) && !std::exchange(route.forced, true)) {
       submitter_.start_interruption(lock, column);
     }
     return;

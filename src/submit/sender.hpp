@@ -40,6 +40,7 @@ class Sender {
     Time sent;
     bool route_was_fresh;
     std::uint32_t passes = 0;
+    bool lost = false;  // It may never have reached the mailbox.
   };
 
   struct Mailbox {
@@ -57,8 +58,11 @@ class Sender {
             Time now);
   // These two keep O5. The first comes before a mailbox's verdicts are first read, and the second as a parcel
   // is decided.
-  void take_over_new_mailboxes(Member& member, const MailboxMap& map);
+  void take_over_new_mailboxes(Member& member, const MailboxMap& map, Time now);
   void keep_verdict(const Member& member, const Mailbox& mailbox, Offer& offer, Verdict::Kind kind);
+  bool take_over(Member& member, const MailboxMap& map, Seat holder);
+  void post(Member& member);
+  void lose_unposted(Time now);
   void discard_mailbox(Seat holder);
   void set_open(const Member& member, Mailbox& mailbox, bool open);
   void decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now);

@@ -56,8 +56,8 @@ void Server::commit(Time now) {
     if (served.declared && served.own.empty() && !addressed()) continue;
     Owner owner(*served.holding);
     served.token = owner.token();
-    served.end = store_jobs(*served.holding, owner.tail(), served.own);
-    for (; addressed(); ++parcel) store_parcel(served, owner, *parcel);
+    store_own_jobs(served, owner, now);
+    for (; addressed(); ++parcel) store_parcel(served, owner, *parcel, now);
     owner.ring.flush(owner.tail(), *served.end);
     if (*served.end != owner.tail()) {
       served.last_row = now;
@@ -87,7 +87,25 @@ void Server::commit(Time now) {
   if (declares) member_.platform.mark("offer.serving", member_.seat);
 }
 
-void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel) {
+// Rows that meet a full disk leave nothing in doubt. The hold ends, and each peer meets that in a visit.
+bool Server::found_space(Served& served, const Result<>& stored, Time now) {
+  if (!stored.is(Errc::no_space)) return stored.value(), true;
+  member_.platform.mark("offer.no_space", served.column->entry().index);
+  submitter_.pause_offers(now);
+  served.closing = true;
+  return false;
+}
+
+void Server::store_own_jobs(Served& served, const Owner& owner, Time now) {
+  served.end = owner.tail();
+  if (found_space(served,
+                  attempt([&] { served.end = store_jobs(*served.holding, owner.tail(), served.own); }), now))
+    return;
+  Lock lock(submitter_.backlog);
+  submitter_.backlog.give_back(lock, *served.column, std::exchange(served.own, {}));
+}
+
+void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now) {
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
   std::uint64_t lines = 0;
   for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
@@ -99,12 +117,19 @@ void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel) {
     served.closing = true;
     return;
   }
-  inbox_.intend(parcel, *served.end);
-  OfferName name = offer_name(parcel.header.checksum);
-  for_each_row(parcel.rows, [&](Bytes row) {
-    served.end = owner.store(*served.end, {.offer = std::exchange(name, 0)}, row);
-    ++rows_served_;
+  Position end = *served.end;
+  std::uint64_t rows = 0;
+  const Result<> stored = attempt([&] {
+    OfferName name = offer_name(parcel.header.checksum);
+    for_each_row(parcel.rows, [&](Bytes row) {
+      end = owner.store(end, {.offer = std::exchange(name, 0)}, row);
+      ++rows;
+    });
   });
+  if (!found_space(served, stored, now)) return;
+  inbox_.intend(parcel, *served.end);
+  served.end = end;
+  rows_served_ += rows;
 }
 
 void Server::request(const pacing::Stay& stay) {

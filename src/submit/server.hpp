@@ -63,7 +63,9 @@ class Server {
   };
 
   void take_own_jobs();
-  void store_parcel(Served& served, Owner& owner, const Parcel& parcel);
+  void store_own_jobs(Served& served, const Owner& owner, Time now);
+  void store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now);
+  bool found_space(Served& served, const Result<>& stored, Time now);
   bool should_leave(Served& served, const pacing::Stay& stay, Time now);
 
   Submitter& submitter_;

@@ -2,6 +2,7 @@
 // and committing rows to several columns.
 #include "column/tied_call.hpp"
 #include "column/token.hpp"
+#include "submit/memory.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -9,8 +10,17 @@ namespace {
 
 using Stage = ColumnQueue::Stage;
 
+// It ends the waits of a task as the table closes. Otherwise the close would end the life under them.
+class UntilClosed : Interruption {
+ public:
+  explicit UntilClosed(const std::stop_source& closing)
+      : Interruption(closing.get_token(), "the table was closed") {}
+};
+
 // A full disk says nothing of a commit that is in doubt, so the question is asked again.
-auto locate_despite_full_disk(const Domain& column, const Token& token, Time deadline) {
+auto locate_despite_full_disk(const Domain& column, const Token& token, Time deadline,
+                              const std::stop_source& closing) {
+  const UntilClosed until_closed(closing);
   auto position = locate_in(column, token, deadline);
   if (position.is(Errc::no_space)) fail(Errc::unavailable, position.error().what());
   return position.value();
@@ -25,7 +35,8 @@ auto Submitter::through_lives(Body&& body)
     const auto found = life(platform_.now() + pacing::kSlowTick);
     if (found.is(Errc::timeout)) continue;
     if (!found) return found.error();
-    auto result = attempt([&] { return peer_.during(**found, [&] { return body(*found); }); });
+    auto result = attempt_in_memory([&] { return peer_.during(**found, [&] { return body(*found); }); });
+    if (result.is(Errc::cancelled) && stopping_) break;
     if (result || !passes(result.error())) return result;
     if (result.is(Errc::unavailable)) platform_.sleep_until(platform_.now() + pacing::kRetryLife);
   }
@@ -77,7 +88,7 @@ void Submitter::settle_returned(ColumnQueue& column) {
     platform_.mark("submit.settles", column.entry().index);
     const Token token = *returned.doubt;
     const auto position = through_lives([&](const auto&) {
-      return locate_despite_full_disk(Access::domain(column.open), token, resolve(kCloseTimeout));
+      return locate_despite_full_disk(Access::domain(column.open), token, resolve(kCloseTimeout), closing_);
     });
     Lock lock(backlog);
     returned.doubt.reset();
@@ -145,13 +156,14 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
         return Access::open(domain)->entry().index;
       });
-      receipt.outcome = locate_despite_full_disk(*column, receipt.token, resolve(kCloseTimeout))
+      receipt.outcome = locate_despite_full_disk(*column, receipt.token, resolve(kCloseTimeout), closing_)
                             ? Outcome::committed
                             : Outcome::not_committed;
       if (receipt) return receipt.error.reset();
       if (receipt.is(Errc::no_space)) return;
     }
     std::vector<Guard> guards = [&] {
+      const UntilClosed until_closed(closing_);
       const Interruption unlocking(job->unlocking, kGuardUnlocked);
       return lock_all(domains, kCloseTimeout).value();
     }();

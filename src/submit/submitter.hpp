@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <map>
+#include <stop_token>
 
 #include "platform/task_set.hpp"
 #include "submit/burst.hpp"
@@ -34,8 +35,21 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   static void wait_for_room(const Submission& submission, Deadline deadline);
   static const Maker& maker_of(const Submission& submission) { return submission.job_->submitter->maker; }
 
-  // For the other public calls. Each but the first outlives the peer.
-  Receipt append(const std::shared_ptr<Job>& job, Time deadline);
+  // append.cpp. Takes a submission back for a caller that has been stopped, as an append's deadline does.
+  static std::optional<Receipt> abandon(const Submission& submission, bool at_any_cost);
+  // self_waits.cpp. These fail with Errc::invalid_argument if the wait needs a lock that the waiter has
+  // pinned.
+  static void require_no_wait_for_self(const Submission& submission, Waiter waiter) {
+    submission.job_->submitter->require_no_wait_for_self(*submission.job_, waiter);
+  }
+  void require_no_wait_for_self(const Job& job, Waiter waiter);
+  void require_no_wait_for_self(const Lock& lock, const ColumnQueue& column, Waiter waiter,
+                                const std::function<bool(const Job&)>& awaited) const;
+  void require_no_flush_for_self(Waiter waiter);
+
+  // For the other public calls. Each but the first outlives the peer. That one is empty, and has done
+  // nothing, if its caller has a guard and the job would stand behind a joint one, which may need that guard.
+  std::optional<Receipt> append(const std::shared_ptr<Job>& job, Time deadline);
   bool wait(Job& job, Time deadline);
   std::size_t take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
   // flush.cpp. It gives the number of those submissions that are left at the deadline.
@@ -122,9 +136,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   // append.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
   bool lead_or_wait(Job& job, Member& member, Time deadline);
   std::optional<Receipt> give_up(Job& job, Member& member);
-  // Takes a blocking job out at its deadline. Empty if this peer is committing it, unless it is to end
+  // Takes a job out at its deadline. Empty if this peer is committing it, unless it is to end
   // in doubt `at_any_cost` and has a token.
-  std::optional<Receipt> withdraw(Job& job, const Fabric& fabric, bool at_any_cost);
+  std::optional<Receipt> withdraw(Job& job, const std::string& trouble, bool at_any_cost);
 
   // visit.cpp. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief one.
   // It asks for the present life after the job whose serial is `asked_after`. A later job may be tied to a
@@ -157,6 +171,7 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   const bool over_network_;
   std::shared_ptr<void> exit_hook_;  // Until the close.
   std::atomic<bool> stopping_{false};
+  std::stop_source closing_;               // The same, for the waits of public calls.
   std::atomic<std::uint32_t> helpers_{0};  // Callers that are driving an exchange.
   std::atomic<bool> may_serve_{true};      // Not so under a lock that knows nothing of offers.
   Burst burst_;

@@ -1,4 +1,5 @@
 // One try at a column's lock. It ends in a commit, a hold for the exchange, a route, or another try.
+#include "submit/memory.hpp"
 #include "submit/submitter.hpp"
 #include "table/caller_guards.hpp"
 
@@ -23,7 +24,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
   Member& member = *tenure->member;
 
   bool committed = false;
-  const Result<> visited = attempt([&] {
+  const Result<> visited = attempt_in_memory([&] {
     const std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
     if (!call) return;
     const Time until = brief ? kNever : deadline;
@@ -33,8 +34,9 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
 
     platform_.mark("submit.granted", column.entry().index);
     std::optional<CommitRoom> room;
-    const Result<bool> serves = attempt([&] {
-      Owner(*holding).prepare_for_rows(until);
+    const Result<bool> serves = attempt_in_memory([&] {
+      // A repair may need the catalogue's lock, for which a brief visit does not wait.
+      Owner(*holding).prepare_for_rows(brief ? Time{} : until);
       room.emplace(column, *holding);
       return worth_serving(column, *holding, visit);
     });
@@ -70,7 +72,10 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
     return std::nullopt;
   }
   Tries& tries = column.tries;
-  const bool brief = deadline == Time::min() || (leader != nullptr && !needs_patience(column, now));
+  // Where cores are crowded, the queue's members lose theirs and it crawls. See journal/convoys.md.
+  const bool queues = leader != nullptr && !member.yield_policy.crowded();
+  const bool brief =
+      deadline == Time::min() || (leader != nullptr && !queues && !needs_patience(column, now));
   const std::uint32_t earlier = tries.count++;
   if (earlier == 0 || over_network_) tries.look_for = pacing::look_for(member.pool.costs());
   if (earlier == 0) tries.first = tries.still_since = now;
@@ -83,7 +88,7 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
                 tries.watched ? now + (first->blocking ? pacing::kWatchIfBlocking : pacing::kWatch) : now};
   }
   if (tries.must_wait || !first->may_offer) return Call{Manner::wait, deadline, &stopping_};
-  if (tries.need_a_place(now)) return Call{Manner::queue, deadline, &stopping_};
+  if (queues || tries.need_a_place(now)) return Call{Manner::queue, deadline, &stopping_};
   return Call{Manner::look, std::min(deadline, tries.still_since + tries.look_for), &stopping_};
 }
 
@@ -149,7 +154,9 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
     if (exchange.is_resident(lock)) return false;
     // Those who were overtaken with it would soon stand in the lock's queue, and lose their cores there.
     const bool overtaken = crowded && column.tries.grants_missed + visit.passed != 0;
-    const bool queued = column.tries.need_a_place(now) || column.tries.must_wait;
+    // An append queues at once, which says nothing of the demand unless it has waited as long as others look.
+    const bool queued = column.tries.need_a_place(now) || column.tries.must_wait ||
+                        (visit.contended && now - visit.since >= column.tries.look_for);
     if (!over_network_ && !queued && !overtaken && !(is_hot(column) && exchange.has_spare_core(lock, now)))
       return false;
   }
@@ -168,7 +175,7 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
     });
   }();
   std::optional<Token> token;
-  const Result<> committed = attempt([&] {
+  const Result<> committed = attempt_in_memory([&] {
     const Position end = store_jobs(holding, owner.tail(), jobs);
     owner.ring.publish(owner.tail(), end);
     const bool cleans = std::ranges::any_of(jobs, [&](const auto& job) {
@@ -224,6 +231,7 @@ void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* ten
     column.tries.in_task = true;
   } else {
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return &job == leader; });
+    if (leader == nullptr) column.tries.in_task = true;
   }
   dispatch(lock, column, now);
 }

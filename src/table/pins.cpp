@@ -1,5 +1,8 @@
 #include "table/pins.hpp"
 
+#include <algorithm>
+
+#include "platform/caller.hpp"
 #include "table/peer.hpp"
 
 namespace fablock::detail {
@@ -7,17 +10,27 @@ namespace {
 
 using Pins = std::vector<std::shared_ptr<Pin>>;
 
-}  // namespace
-
-std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry) {
-  auto& pins = peer.platform().locals().get<Pins>();
-  std::erase_if(pins, [](const auto& pin) { return !pin->held; });
-  return pins.emplace_back(new Pin{&peer, entry.index, entry.generation});
+bool is_own(const Pin& pin, const Caller& caller, Waiter waiter) {
+  return pin.caller == caller.serial || (pin.holder == Waiter::thread && waiter == Waiter::thread);
 }
 
-void require_not_pinned(const Peer& peer, const DomainEntry& entry) {
+}  // namespace
+
+std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder) {
+  auto& pins = peer.platform().locals().get<Pins>();
+  std::erase_if(pins, [](const auto& pin) { return !pin->held; });
+  return pins.emplace_back(
+      new Pin{&peer, entry.index, entry.generation, Caller::current(peer.platform())->serial, holder});
+}
+
+bool has_pins(Platform& platform) {
+  return std::ranges::any_of(platform.locals().get<Pins>(), [](const auto& pin) { return pin->held.load(); });
+}
+
+void require_not_pinned(const Peer& peer, const DomainEntry& entry, Waiter waiter) {
   for (const auto& pin : peer.platform().locals().get<Pins>()) {
-    if (pin->held && pin->peer == &peer && pin->index == entry.index && pin->generation == entry.generation) {
+    if (pin->held && pin->peer == &peer && pin->index == entry.index && pin->generation == entry.generation &&
+        is_own(*pin, *Caller::current(peer.platform()), waiter)) {
       fail(Errc::invalid_argument, "this thread holds domain '", entry.name,
            "', so it would wait for itself");
     }

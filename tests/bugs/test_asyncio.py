@@ -1,6 +1,7 @@
 """Each asyncio task is a caller of its own, and an await costs no descriptor of its own."""
 import asyncio
 import contextlib
+import contextvars
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import pytest
 from fablock import aio
 
 from known import known_bug, promised
-from scene import PATIENCE
+from scene import PATIENCE, eventually
 from servers import Server
 
 LARGE = bytes(1 << 20)  # Four fill a column's queue.
@@ -299,6 +300,17 @@ def test_a_pools_thread_hides_no_loss_from_its_next_user(table):
     promised(errors == [fablock.errors.ColumnFull] * 2, errors)
 
 
+def test_one_loss_fails_a_pools_flushes_for_good(table):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+    with ThreadPoolExecutor(1) as pool:
+        asyncio.run(outcome(column.submit(bytes(3000))))
+        table.forget_losses()  # No flush has reported it yet.
+        assert isinstance(pool.submit(table.flush).exception(), fablock.errors.ColumnFull)
+        table.forget_losses()
+        pool.submit(table.flush).result()
+
+
 def test_a_loss_that_its_task_has_heard_of_fails_no_later_task(table):
     column = table.column("small", 4096)
 
@@ -309,7 +321,6 @@ def test_a_loss_that_its_task_has_heard_of_fails_no_later_task(table):
     assert [run(store(size)) for size in (3000, 3000, 1)] == [None, fablock.errors.ColumnFull, None]
 
 
-@known_bug
 def test_stopped_async_append_still_lands(table, other):
     """After any error but UnknownOutcome, an append's row was not committed."""
     column, stop = table.column("events"), fablock.Stop()
@@ -324,6 +335,121 @@ def test_stopped_async_append_still_lands(table, other):
     with contextlib.suppress(fablock.Error):
         table.flush()
     promised(error is fablock.UnknownOutcome or len(column.read()) == 0, f"it landed after {error}")
+
+
+def test_stop_swallows_task_cancel(table, other):
+    column = table.column("events")
+
+    async def main(turns):
+        with other.lock("events"), fablock.Stop():
+            appending = await started(aio.append(column, b"row"))
+        table.flush(PATIENCE)
+        for _ in range(turns):  # The receipt is on its way to the task.
+            await asyncio.sleep(0)
+        return appending.cancel() and await cancel(appending)
+
+    promised(not any(run(main(turns)) for turns in range(6)), "a cancelled task went on")
+
+
+def test_cancelled_block_keeps_lock(scene, region):
+    server, writing = Server(scene, region, "--memory").start(), threading.Event()
+
+    async def work(table):
+        async with aio.lock(table.domain("job")) as guard:
+            server.process.pause()
+            threading.Thread(target=write, args=(guard,)).start()
+            eventually(lambda: is_in_use(guard))
+            writing.set()
+            await asyncio.sleep(PATIENCE)
+
+    def write(guard):
+        with contextlib.suppress(fablock.Error):
+            guard.write(0, b"x")
+
+    def is_in_use(guard):
+        with contextlib.suppress(RuntimeError):
+            return guard.dirty is None
+        return True
+
+    async def main(table):
+        task = await started(work(table))
+        await asyncio.to_thread(writing.wait, PATIENCE)
+        task.cancel()
+        await asyncio.sleep(0)
+        server.process.resume()
+        await asyncio.wait([task])
+        promised(task.cancelled(), "the block ended with another error")
+        with table.lock("job", PATIENCE) as guard:
+            assert guard.dirty
+
+    with fablock.Table(server.url, lease=PATIENCE) as table:
+        run(main(table))
+
+
+@pytest.mark.parametrize("outer", ["with", "async with"])
+def test_task_waits_for_own_lock(table, outer):
+    column = table.column("events")
+
+    async def blocking_append():
+        column.append(b"row", PATIENCE)
+
+    async def main():
+        async with contextlib.AsyncExitStack() as stack:
+            if outer == "with":
+                stack.enter_context(table.lock("events"))
+            else:
+                await stack.enter_async_context(aio.lock(column.domain))
+            waits = [aio.lock(column.domain).__aenter__(), aio.append(column, b"row"), blocking_append()]
+            errors = [await outcome(wait) for wait in waits]
+            errors += [await outcome(column.submit(b"own")), await outcome(aio.flush(table))]
+            neighbour = await started(wait_in_turn())
+        await neighbour
+        return errors
+
+    async def wait_in_turn():
+        await aio.append(column, b"another task's")
+
+    refused = fablock.errors.InvalidArgument
+    promised(run(main()) == [refused, refused, refused, fablock.Pending, refused], "it was not refused")
+    assert [bytes(row) for row in column.read()] == [b"own", b"another task's"]
+
+
+def test_lock_decorator_works_once(table, other):
+    @aio.lock(table.domain("job"))
+    async def job():
+        with pytest.raises(fablock.Busy):
+            other.try_lock("job")
+
+    for _ in range(2):
+        run(job())
+
+
+@known_bug
+@pytest.mark.parametrize("start", ["before", "inside"])
+def test_deposed_leaders_tasks_append(scene, region, table, other, start):
+    """A server's handler takes its context from where the server was started, and a task may outlive the block."""
+    column, turn = table.column("events"), asyncio.Event()
+
+    async def work():
+        await turn.wait()
+        for _ in range(3):
+            await outcome(aio.append(column, b"late"))
+
+    async def lead():
+        listening = contextvars.copy_context()
+        with contextlib.suppress(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                context = listening if start == "before" else contextvars.copy_context()
+                worker = context.run(asyncio.ensure_future, work())
+                scene.fablock("revoke", region, table.identity.seat)
+                if start == "before":
+                    turn.set()
+                    await worker
+        turn.set()
+        await worker
+
+    run(lead())
+    promised(len(other.column("events").read()) == 0, "the deposed leader's rows landed")
 
 
 def test_timed_out_awaits_use_up_descriptors(table, other):
@@ -438,7 +564,7 @@ def test_reopened_table_doubles_async_rows(scene, region):
 
 @pytest.mark.parametrize("wait, error", [("lock", fablock.Cancelled), ("wait", fablock.Cancelled),
                                          ("flush", fablock.Cancelled), ("submit", fablock.Cancelled),
-                                         ("append", fablock.Pending)])
+                                         ("append", fablock.Cancelled)])
 def test_stop_misses_asyncio_waits(table, other, wait, error):
     column, events = table.column("held", 32 << 20), table.dataset("events", {"n": "int8"})
     stop = fablock.Stop()

@@ -59,7 +59,6 @@ def test_busy_dataset_starves_distant_reader(scene):
         assert reader.value in (5, 6)
 
 
-@known_bug(steady=False)
 @pytest.mark.parametrize("call", [
     "events.append(snapshot, 0.5)",
     "with fablock.Stop() as stop: threading.Timer(0.5, stop.request).start(); events.append(snapshot)",
@@ -71,4 +70,4 @@ def test_scan_hangs_without_server(scene, call):
     peer.run("events = table.dataset('events', {'page': 'binary'}, 32 << 20)")
     peer.run("events.append((bytes(1 << 20),)); snapshot = events.snapshot()")
     server.process.end()
-    promised(peer.attempt(call, STUCK) != "hung", "it waits for the server")
+    promised(peer.attempt(call) in ("Timeout", "Cancelled"), "it waits for the server")

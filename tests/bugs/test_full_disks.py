@@ -13,7 +13,6 @@ from volumes import fill, needs_volumes, run, small_disk
 pytestmark = needs_namespaces
 
 
-@known_bug(steady=False)
 def test_full_disk_ends_serving_leader(scene):
     """Peers that fill the disk with one column's rows keep their other locks."""
     small_disk(scene, "24M")
@@ -23,15 +22,15 @@ def test_full_disk_ends_serving_leader(scene):
         leader.run("events, refusals = table.column('events'), 0")
     for leader in leaders:
         leader.begin("""
-            while refusals < 5000:
+            while refusals < 1000:
                 try:
                     events.append(bytes(400))
                 except fablock.errors.NoSpace:
                     refusals += 1
         """)
-    outcomes(leaders, 15)
+    assert "hung" not in outcomes(leaders)
     for leader in leaders:
-        promised(leader.attempt("guard.check()", STUCK) != "Revoked", leader.value)
+        promised(leader.attempt("guard.check()") == "done", leader.value)
 
 
 @pytest.mark.parametrize("fabric", ["shim", "direct"])

@@ -33,7 +33,6 @@ def test_signal_in_server_pause_costs_locks(scene):
         promised(leader.attempt("guard.unlock()") == "done", leader.value)
 
 
-@known_bug
 @pytest.mark.skipif(not importlib.util.find_spec("_xxsubinterpreters"), reason="needs _xxsubinterpreters")
 def test_subinterpreter_hangs(scene):
     """In a subinterpreter, as under mod_wsgi, the module works or its import is refused."""
@@ -48,5 +47,5 @@ def test_subinterpreter_hangs(scene):
     """
     host = scene.start(sys.executable, "-c", "import sys, _xxsubinterpreters as interpreters\n"
                        "interpreters.run_string(interpreters.create(isolated=False), sys.argv[1])", program)
-    ending = host.finish(STUCK)
+    ending = host.finish()
     promised(ending[0] == 0, ending)

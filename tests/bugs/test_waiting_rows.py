@@ -1,4 +1,5 @@
 """Rows that wait for a column's lock, and what waits for them."""
+import os
 import time
 
 import pytest
@@ -17,8 +18,8 @@ def with_columns(peer, names):
 
 
 @known_bug(steady=False)
-def test_append_passed_more_than_n_times(scene):
-    """An append that waits is passed no more often than there are peers."""
+def test_crowded_append_passed_more_than_n_times(scene):
+    """Nor is an append whose core is crowded passed more often than there are peers."""
     region = scene.region(peers=3)
     for _ in range(2):
         Peer(scene, region).begin("""
@@ -28,6 +29,9 @@ def test_append_passed_more_than_n_times(scene):
                     time.sleep(0.02)
         """)
     waiter = with_columns(Peer(scene, region), ["events"])
+    core = min(os.sched_getaffinity(0))
+    for crowder in waiter.process, *(scene.python("while True: pass") for _ in range(2)):
+        os.sched_setaffinity(crowder.pid, [core])
     passes = []
     for _ in range(20):
         time.sleep(0.05)
@@ -37,7 +41,6 @@ def test_append_passed_more_than_n_times(scene):
     promised(max(passes) <= 3, passes)
 
 
-@known_bug(steady=False)
 def test_close_revokes_held_guard(scene):
     """A guard outlives its table's close, even if a row for two columns is still waiting."""
     region = scene.region()
@@ -48,7 +51,6 @@ def test_close_revokes_held_guard(scene):
     promised(leader.attempt("guard.check()") == "done", leader.value)
 
 
-@known_bug(steady=False)
 def test_append_deadlocks_behind_joint_row(scene):
     """A thread that holds one column can append to a free one, while another thread's row waits for both."""
     peer = with_columns(Peer(scene, scene.region()), "ab")
@@ -59,10 +61,9 @@ def test_append_deadlocks_behind_joint_row(scene):
             submitter.join()
             b.append(b'audit')
     """)
-    promised(peer.outcome(STUCK) != "hung", "the append and the row wait for each other")
+    promised(peer.outcome() != "hung", "the append and the row wait for each other")
 
 
-@known_bug(steady=False)
 def test_joint_rows_deadlock_two_peers(scene):
     """Peers that take their locks in order do not deadlock through rows that they have only queued."""
     region = scene.region()
@@ -73,19 +74,17 @@ def test_joint_rows_deadlock_two_peers(scene):
         peer.run("fablock.submit_all(joint, [b'1', b'2'])")
     for peer in peers:
         peer.begin("with guard: free.append(b'audit')")
-    promised("hung" not in outcomes(peers, STUCK), "each append waits for the other peer's lock")
+    promised("hung" not in outcomes(peers), "each append waits for the other peer's lock")
 
 
-@known_bug
 @pytest.mark.parametrize("wait", ["table.flush()", "submission.wait()"])
 def test_flush_waits_for_own_lock(scene, wait):
     """A wait for the lock of one's own `with` block is refused."""
     peer = with_columns(Peer(scene, scene.region()), "a")
     peer.begin(f"with table.lock('a'): submission = a.submit(b'row'); {wait}")
-    promised(peer.outcome(STUCK) != "hung", "the thread waits for itself")
+    promised(peer.outcome() != "hung", "the thread waits for itself")
 
 
-@known_bug(steady=False)
 def test_submit_waits_for_catalogue(scene):
     """A submit waits for no other peer, even if the column's last writer died in `append_all`."""
     region = scene.region(domains=80, size="4G")
@@ -102,12 +101,11 @@ def test_submit_waits_for_catalogue(scene):
         scene.attempt("revoke", region, "--pid", writer.process.pid)
         time.sleep(0.25)
         submitter.begin("for column in columns: column.submit(b'mine', 0.1); time.sleep(0.001)")
-        promised(submitter.outcome(STUCK) != "hung", "the submit waits for the paused creator")
+        promised(submitter.outcome() != "hung", "the submit waits for the paused creator")
         if submitter.attempt("fablock.bounds_all(columns, 1)") == "Timeout":
             break  # The repair waits, but it has held up no submit.
 
 
-@known_bug(steady=False)
 def test_memory_shortage_keeps_lock(scene):
     """An append that runs out of memory gives its lock back."""
     region = scene.region(domains=16, size="16G")
@@ -142,3 +140,23 @@ def test_idle_column_refuses_tries(scene):
         time.sleep(0.15)
         tries = (trier.attempt("events.domain.try_lock().unlock()") for _ in range(2))
         promised("done" in tries, trier.value)
+
+
+@known_bug(steady=False)
+def test_harmless_signal_fails_append(scene):
+    """After a signal whose handler raises nothing, an append with no timeout goes on."""
+    url = Server(scene, scene.region(), "--memory").start().url
+    appender, *writers = (with_columns(Peer(scene, url), ["events"]) for _ in range(3))
+    for writer in writers:
+        writer.begin("while True: events.submit(b'other'); time.sleep(0.0002)")
+    appender.run("import signal; signal.signal(signal.SIGALRM, lambda *_: None)")
+    appender.run("signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)")
+    for _ in range(5):
+        promised(appender.attempt("time.sleep(0.1); events.append(b'mine')") == "done", appender.value)
+        for writer in writers:
+            writer.process.pause()
+        appender.begin("events.append(b'mine')")
+        time.sleep(0.3)
+        for writer in writers:
+            writer.process.resume()
+        promised(appender.outcome() == "done", appender.value)

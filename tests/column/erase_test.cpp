@@ -1,5 +1,4 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
-#include <gtest/gtest-spi.h>
 
 #include "tests/column/scene.hpp"
 
@@ -173,8 +172,24 @@ class ClosingTruncator : public ContendedTruncation {
 TEST_F(ClosingTruncator, WaitsForTheErasing) { EXPECT_FALSE(leaves_rows_behind(2s)); }
 
 TEST_F(ClosingTruncator, TruncationLeavesDroppedBytesBehindAVeryLongHold) {
-  const bool left = leaves_rows_behind(11s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(left), "left");
+  ASSERT_TRUE(leaves_rows_behind(11s));
+  theirs.append(bytes("later")).value();
+  EXPECT_FALSE(has_secret());
+  EXPECT_THAT(rows_locked(column), ElementsAre("later"));
+}
+
+TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend) {
+  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
+  truncate(guard).value();
+  guard.unlock().value();
+  Guard kept = staying.get();
+  truncator.process.kill();
+  scene.revoke(truncator);
+  scene.world.run_for(100ms);
+  ASSERT_TRUE(has_secret());
+  Draft(kept, bytes("later")).commit_and_unlock().value();
+  EXPECT_FALSE(has_secret());
+  EXPECT_THAT(rows_locked(theirs), ElementsAre("later"));
 }
 
 TEST_F(ContendedTruncation, LetsInAnAppendThatDoesNotQueue) {

@@ -1,7 +1,10 @@
 // One mailbox, with its two ends worked by hand.
 #include "offer/inbox.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "catalogue/offer_space.hpp"
+#include "offer/kept_verdicts.hpp"
 #include "offer/outbox.hpp"
 #include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
@@ -71,6 +74,28 @@ TEST_F(Mailbox, GivesNothingOfALifeThatHasBeenBidFarewell) {
   ASSERT_TRUE(scene.world.run_until([&] { return inbox.owes_farewells(); }));
   inbox.post_farewells();
   EXPECT_EQ(take(), 0U);
+}
+
+// A known issue. Over a network a mailbox has many slots, and its head does not say how many are in use.
+TEST_F(Mailbox, DeadSendersShortenTokenHorizon) {
+  const detail::MailboxMap served = map.of_other_back_end();
+  const detail::Address slots =
+      served.verdicts(holder.seat) + served.verdict_index(life.seat, 0) * detail::kWordBytes;
+  for (std::size_t at = 0; at < served.window() * sizeof(detail::VerdictWords); at += detail::kLineBytes)
+    detail::write_line(memory, slots + at, {1, 2, 3, 4, 5, 6, 7, 8});
+  detail::Outbox last(served, holder.seat, life.seat, life.life);
+  last.request_verdicts(memory);
+  memory.fence();
+  last.load_verdicts(memory);
+  last.put({}, 0, bytes(pattern(last.room())));
+  last.post_head(memory);
+  memory.fence();
+
+  detail::KeptVerdicts kept(member_of(sender), served);
+  const std::uint64_t before = kept.trail().count;
+  kept.inherit(holder.seat);
+  const std::uint64_t lines = kept.trail().count - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lines, 1U), "lines");
 }
 
 }  // namespace

@@ -108,6 +108,38 @@ TEST_F(Order, ASubmitInTwoStepsHasItsPlaceAfterTheFirst) {
   EXPECT_THAT(sizes(wide), ElementsAre(large.size(), large.size(), 5));
 }
 
+TEST_F(Order, AppendPassedMoreThanNTimes) {
+  const Column column = ann.column("x");
+  bool appended = false;
+  for (Peer* rival : {&bob, &scene.join()}) {
+    rival->process.spawn("rival", [&, rival, domain = rival->column("x").domain()] {
+      while (!appended) {
+        Guard guard = domain.lock().value();
+        rival->process.sleep_for(1ms);
+        Draft(guard, bytes("rival")).commit_and_unlock().value();
+      }
+    });
+  }
+  scene.world.run_for(5500us);
+  for (int round = 0; round < 5; ++round) {
+    const Position before = column.bounds()->tail;
+    EXPECT_LE(column.append(bytes("mine")).position - before, 3U);
+  }
+  appended = true;
+  scene.world.run_for(10ms);
+}
+
+TEST_F(Order, AnAppendUnderAGuardGivesUpBehindItsOwnRowForSeveralColumns) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const Guard leader = ann.table.domain("leader")->lock().value();
+  block("x");
+  submit_all(both, std::array{bytes("joint"), bytes("joint")}).value();
+  EXPECT_TRUE(both[1].append(bytes("later")).is(Errc::busy));
+  unblock();
+  EXPECT_TRUE(both[1].append(bytes("later")));
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("joint", "later"));
+}
+
 TEST_F(Order, CancelledRowStrandsTheNext) {
   const std::vector<Column> both = ann.columns({"x", "y"});
   const std::array rows{bytes("tied"), bytes("tied")};
