@@ -72,17 +72,9 @@ The longest `lock()` of a dead peer's domain took 199, 206 and 308 ms in the thr
 
 The run with no verdict ended before anybody was killed: the cluster committed 1,536 rows a second of the 5,000 offered, with 40% of the cores busy. That happened in one run of three, and in none of the old code's three. Its cause is not known.
 
-## What is still late
+## What was still late
 
-| Scene | Expected failure, in `LateReclaim` |
-|---|---|
-| A link of over about 20 ms | `SlowLinkReclaimsLate` |
-| The sweeper pauses, on a link of over about 5 ms | `PausedSweeperReclaimsLate` |
-| [The sweeper was paused before the death](bugs/paused-sweeper-reclaims-late.md), which is worse than under the old sweep | `PausedSweeperReclaimsLateThoughItNeverBegan` |
-| One survivor has 200,000 records to free | None: [the scene is too large](bugs/lone-survivor-reclaims-late.md) |
-| A peer with no repair life left pauses in a repair | `RepairerWithNoLifeLeftHoldsDomain` |
-
-The mass death and the 192 peers have no expected failure of their own, since the simulator's links have neither queues nor a bandwidth. The slow link's is the nearest.
+Slow links, paused sweepers, mass deaths, large clusters and very large tables. [Fewer round trips and bytes](fewer-round-trips.md) takes them up, and says what remains.
 
 ## Left out
 

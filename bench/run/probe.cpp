@@ -37,6 +37,7 @@ class ProbedFabric final : public detail::Fabric {
     fabric_->invalidate(address, size);
   }
   void fence() override { fabric_->fence(); }
+  void dispatch() override { fabric_->dispatch(); }
   void complete() override { fabric_->complete(); }
   detail::LateLine read_later(Address line) override {
     count(1);
@@ -52,6 +53,7 @@ class ProbedFabric final : public detail::Fabric {
   void shut() override { fabric_->shut(); }
   std::string trouble() const override { return fabric_->trouble(); }
   bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
+  bool write_unanswered(std::uint32_t stripe) const override { return fabric_->write_unanswered(stripe); }
   void expedite() override { fabric_->expedite(); }
 
  private:

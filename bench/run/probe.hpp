@@ -18,6 +18,10 @@ class ProbedPool final : public detail::Pool {
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
   detail::Costs costs() const override { return pool_->costs(); }
   detail::Time recovered_at() const override { return pool_->recovered_at(); }
+  bool silent_for(std::uint32_t stripe, detail::Duration length) const override {
+    return pool_->silent_for(stripe, length);
+  }
+  detail::Duration answering_for(std::uint32_t stripe) override { return pool_->answering_for(stripe); }
   detail::AddressRange next_written(detail::AddressRange within) override {
     return pool_->next_written(within);
   }

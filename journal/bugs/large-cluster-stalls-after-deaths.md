@@ -17,5 +17,9 @@ Found by a model whose part was not recorded.
 **On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), the longest reclaim was 304 and 409 ms in two runs, against 1,855, 1,871 and 2,214 in three before. A third run gave no verdict:
 before anybody was killed, the cluster bore under a third of its load, for a reason that is not known.
 
-**What is left.** The stall of seconds is gone, but even the median reclaim, 269 and 285 ms, misses the promised 250. The simulator's links have no bandwidth, so no test shows just this.
-`LateReclaim.SlowLinkReclaimsLate` is the nearest.
+Even the median reclaim, 269 and 285 ms, missed the promised 250.
+
+**Later.** With [fewer round trips and bytes](../fewer-round-trips.md), 8 deaths among 192 simulated peers on that link took at most 123 ms if they held 168 domains, with no load. That scene takes a minute to set, so
+`ManyDeaths.LargeClusterStallsAfterDeaths` has a third of the peers on a third of the link.
+
+**What is left.** If the dead held thousands of domains, their slots alone take over 250 ms of the link: `ManyDeaths.LargeClusterStallsAfterDeathsThatHeldThousands`, an expected failure.

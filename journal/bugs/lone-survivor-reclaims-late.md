@@ -15,6 +15,9 @@ holder's epoch and `dirty`. The reader of `spec/raw.pml` does the same. One trap
 
 **Cost.** A peek's failed try costs two more reads, each a round trip over a network.
 
-**What is left.** Access no longer waits for the sweep, but freeing H records that nobody asks for takes H writes, so for some H the sweep itself is late: 271 ms for 200,000 in the simulator.
-That scene took 11 to 16 s and 770 MB, so it is not kept as a test. A peek also still waits for the repair of a record that its writer tore.
 On real processes, at a load average of 85, readers of a sample of 200,000 held domains got through in 1 and 2 ms.
+
+**Later.** The sweep itself took 271 ms for 200,000 in the simulator, since a stripe had at most 8 threads. So it was late from about 185,000, and not from the 260,000 that the manual gave. [Now a thread has at most 16,384 domains](../fewer-round-trips.md#threads).
+`PromptReclaim.LoneSurvivorReclaimsLate` times a sample of the largest table.
+
+**What is left.** Freeing H records takes H repairs, so a survivor with less than a core for each 20,000 is late. The simulator gives every thread a core, so no test shows that. A peek also still waits for the repair of a record that its writer tore.

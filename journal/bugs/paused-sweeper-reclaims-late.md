@@ -1,6 +1,6 @@
 # paused-sweeper-reclaims-late
 
-State: open.
+State: partly fixed.
 
 Found by a model that tested the new sweep, which brought it in.
 
@@ -9,7 +9,10 @@ Its domain, which nobody asked for, stayed held for over 250 ms in 16 of 24 tria
 
 **Cause.** The death falls to the paused seat, and peers with long leases do not see in time that it is absent. So a whole turn passes before anybody bids for the baton, and each counts that from when it heard of the death.
 
-**Why it is open.** No fix was tried. A shorter turn brings back the extra sweepers that [one sweeper](../one-sweeper.md) removed, and so needs timing under load. The old sweep was worse: it took up to 2.2 s with nobody paused.
-Counting the turn from the revocation is the first thing to try.
+**Fix.** The watcher expects the beats of a peer that has heard of a death, whatever the sweeper had announced. [Fewer round trips and bytes](../fewer-round-trips.md#a-sweeper-that-has-paused) has the figures, and a design that I dropped.
 
-**Test.** `LateReclaim.PausedSweeperReclaimsLate` and `LateReclaim.PausedSweeperReclaimsLateThoughItNeverBegan`, both expected failures. They use links of 10 and 14 ms.
+**Test.** `PromptReclaim.PausedSweeperReclaimsLateThoughItNeverBegan` and `PromptReclaim.PassesFromARestfulSweeperThatHasPaused`.
+
+**Cost.** Among restful peers a death may get two passes.
+
+**What is left.** The scene that showed the bug is in time up to a round trip of about 15 ms. A sweeper that pauses in mid-repair is still late past about 5 ms, as under the old sweep: `LateReclaim.PausedSweeperReclaimsLate`, an expected failure.

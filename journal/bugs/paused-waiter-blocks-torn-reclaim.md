@@ -1,6 +1,6 @@
 # paused-waiter-blocks-torn-reclaim
 
-State: open.
+State: partly fixed.
 
 Found by a model that tested the admitted limits.
 
@@ -9,9 +9,12 @@ Found by a model that tested the admitted limits.
 **Cause.** A torn record is mended only when every live waiter has said that it is outside (I9). A damaged tag can make a finished grant look torn, and an heir writes nothing as it enters. So a paused waiter's
 lines are the same whether it is waiting or inside, and to go ahead could make two owners.
 
-**Fix.** None. It would take a write by every heir before it enters, or trust in words of a line that is known to be torn or damaged. Neither was tried. A paused waiter is granted the domain within N grants anyway, and then
-keeps it for its lease.
+**Fix.** A waiter on memory no longer waits for a tear to say that it is outside. It says so once it has been behind one holder for 200 accesses, about 120 µs, and stays so until it sees a record that it could enter on.
+Then it takes that back and reads the record again, as after a tear. The model lets a waiter do this at any time, with damage.
 
-**Test.** `test_paused_waiter_blocks_torn_reclaim`, an expected failure.
+**Test.** `PromptReclaim.PausedWaiterBlocksTornReclaim`. It replaces a test on real processes, which needed luck to catch the holder in a write.
 
-**Cost.** That domain waits for the paused peer, or for its lease. A word server never tears a line.
+**Cost.** A hand-over after a long hold takes two more accesses. A hot domain's does not.
+
+**What is left.** A waiter that is paused in its first 120 µs still blocks the repair: `LateReclaim.WaiterThatPausesAtOnceBlocksTornReclaim`, an expected failure. To be outside from the start would close that, for two more accesses in every hand-over.
+It would gain little, since a paused waiter is granted the domain within N grants anyway, and keeps it for its lease. I also weighed reading the heir from the words of the hidden write that did land. That trusts a line that may be damaged, and half of all tears lack the word.

@@ -16,4 +16,7 @@ Found by a model whose part was not recorded.
 
 **On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), the longest reclaim of each of three runs was 229, 307 and 272 ms, against 926, 988 and 1,130 before.
 
-**What is left.** Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 before. The simulator has no load, so no test shows just this. `LateReclaim.SlowLinkReclaimsLate` is the nearest.
+Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 before.
+
+**Later.** The simulator shows the miss once its server's link is narrow enough to queue: 348 ms. Each sweeper searched every shut domain for all of the dead. [Fewer round trips and bytes](../fewer-round-trips.md#bytes) brought that to 109 ms.
+The test is `ManyDeaths.ReclaimLateAfterMassDeath`.

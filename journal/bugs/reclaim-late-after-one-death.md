@@ -16,5 +16,6 @@ Found by a model whose part was not recorded.
 
 **On real processes** ([method and figures](../one-sweeper.md#on-real-processes)), none of 30 deaths in three runs was late, against 14 before. The longest reclaim of each run was 169, 175 and 141 ms, against 380, 386 and 398.
 
-**What is left.** The scene that showed the bug is in time. One death is still reclaimed late on a link of over about 20 ms (`LateReclaim.SlowLinkReclaimsLate`), or of over about 5 ms if its sweeper pauses
-(`LateReclaim.PausedSweeperReclaimsLate`). Both are expected failures.
+**Later.** [Fewer round trips and bytes](../fewer-round-trips.md#round-trips) cut the sweep from 9.5 round trips to 6.5, and the news of a death from 3 to 2. `PromptReclaim.TakesSevenRoundTrips` counts them.
+
+**What is left.** One death is still reclaimed late on a link of over 20 to 30 ms, by who revokes it (`LateReclaim.SlowLinkReclaimsLate`, an expected failure). That page proves that some link is always too slow.

@@ -1,6 +1,6 @@
 # slow-spell-delays-loss-notice
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes. The release loses the lock in the slow spell already, so it never gets this far.
 
@@ -8,7 +8,9 @@ Found by a model that tried to break the fixes. The release loses the lock in th
 
 **Cause.** Since [far-stripe-refuses-tries](far-stripe-refuses-tries.md), a server counts as silent only after four of its recent round trips. The beat waits that out, and `warn_if_cut_off` runs only when a beat has returned.
 
-**Not fixed yet.** A cap on the patience would bring the far stripe's bugs back. The warning should not depend on the beat's return: either the beat gets a hard bound at `unaccused_until()`, which `Link::wait` has no notion of, or a timer
-gives the warning.
+**Fix.** A task of its own, `LinkWatch`, gives and withdraws the warning, so no wait of the beat's can delay it. It warns only if it has itself seen the last half second pass with no answer. Otherwise a process that resumes from a pause would be warned before its first beat.
+A hard bound on the beat was the other way. But behind a link that is slower than the lease, no beat would ever have ended.
 
-**Test.** `SlowLink.SlowSpellDelaysLossNotice`, an expected failure.
+**Test.** `SlowLink.SlowSpellDelaysLossNotice`.
+
+**Cost.** One task for each peer of a word server, which wakes about once in a lease. A link so slow that the last answered beat is a lease old now warns, though the next is answered.

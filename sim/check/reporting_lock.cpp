@@ -112,8 +112,8 @@ class ReportingProtocol final : public detail::Protocol {
 
   std::size_t reclaim(std::span<const detail::Abandoned> domains) const override {
     std::vector<detail::Abandoned> inner;
-    for (const auto& [lock, record, sign] : domains)
-      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record, sign});
+    for (const auto& [lock, record, sign, just_opened] : domains)
+      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record, sign, just_opened});
     return lock_.reclaim(inner);
   }
 

@@ -87,6 +87,9 @@ class SteppedFabric final : public Fabric {
     if (step(Step::read, address, size)) fabric_->invalidate(address, size);
   }
   void fence() override { fabric_->fence(); }
+  void dispatch() override {
+    if (process_.alive()) fabric_->dispatch();
+  }
   void complete() override {
     wait([&] { fabric_->complete(); });
   }
@@ -105,6 +108,7 @@ class SteppedFabric final : public Fabric {
   }
   Time deadline() const override { return fabric_->deadline(); }
   bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
+  bool write_unanswered(std::uint32_t stripe) const override { return fabric_->write_unanswered(stripe); }
   void expedite() override { fabric_->expedite(); }
   void shut() override { fabric_->shut(); }
   std::string trouble() const override { return fabric_->trouble(); }
@@ -146,6 +150,10 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
   detail::Costs costs() const override { return pool_->costs(); }
   Time recovered_at() const override { return pool_->recovered_at(); }
+  bool silent_for(std::uint32_t stripe, Duration length) const override {
+    return pool_->silent_for(stripe, length);
+  }
+  Duration answering_for(std::uint32_t stripe) override { return pool_->answering_for(stripe); }
 
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call([&] { process_.attached({seat, life}); });

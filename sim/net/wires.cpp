@@ -5,8 +5,7 @@
 namespace fablock::sim {
 namespace {
 
-// A machine sends 8 Gbit/s, and each packet costs it a system call.
-constexpr Duration kByteTime{1};
+// Each packet costs its machine a system call.
 constexpr Duration kPacketTime{2000};
 
 void tell(const End& end) {
@@ -115,7 +114,7 @@ std::vector<std::shared_ptr<End>> Wires::ends_of(Machine machine) {
 void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
-         kByteTime * static_cast<Duration::rep>(bytes.size());
+         byte_time_ * static_cast<Duration::rep>(bytes.size());
   const Duration trip = round_trip_ + distances_[from.machine_] + distances_[from.other_->machine_];
   const Duration way = core_.chance.between(trip / 2, trip * 11 / 20);
   from.leaving_.push_back(

@@ -72,6 +72,8 @@ class Wires {
   void heal();
   // Adds so much to every round trip to the machine.
   void set_distance(Machine machine, Duration distance) { distances_[machine] = distance; }
+  // What each machine takes to send a byte. At first they send 8 Gbit/s.
+  void set_byte_time(Duration each) { byte_time_ = each; }
   // Breaks the machine's connections, and loses what was on them. Quietly, the other ends are not told.
   void reset(Machine machine, bool quietly = false);
   // Tells the machine's ends to look again.
@@ -97,6 +99,7 @@ class Wires {
 
   Core& core_;
   const Duration round_trip_;
+  Duration byte_time_{1};
   std::multimap<Time, std::function<void()>> events_;
   Thread& thread_;
   bool stopped_ = false;

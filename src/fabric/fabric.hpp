@@ -62,6 +62,8 @@ class Fabric {
   // Earlier flushes and invalidations take effect before any later access. Over a network they may still be
   // waiting to travel with the next load.
   virtual void fence() = 0;
+  // Lets those accesses travel now, and waits for nothing.
+  virtual void dispatch() {}
   // A fence that returns only when the flushes have landed and the life still had access after them.
   virtual void complete() = 0;
   // A load can see a store that another peer of this host has not flushed yet, and that other hosts therefore
@@ -111,6 +113,8 @@ class Fabric {
   virtual void expedite() {}
   // Whether such an access has been sent to a server and not answered yet. It never waits.
   virtual bool heartbeat_unanswered() const { return false; }
+  // Whether that stripe has yet to answer a write of this life. It never waits.
+  virtual bool write_unanswered(std::uint32_t /*stripe*/) const { return false; }
   // Ends the attachment: every wait on it, now or later, throws Errc::revoked. Only a network has such waits.
   virtual void shut() {}
   // Names a server that has kept this life waiting for longer than is usual, if one has. It never waits.
@@ -177,6 +181,10 @@ class Pool {
   // connection. Every peer was cut off with it, so silence before kRecoverySpread past this accuses nobody.
   // It reads no memory and never waits.
   virtual Time recovered_at() const { return Time::min(); }
+  // While a life beats, the stripes after the first are asked now and then. These say whether one has left
+  // that unanswered for so long, and for how long it has answered without a break. They never wait.
+  virtual bool silent_for(std::uint32_t /*stripe*/, Duration /*length*/) const { return false; }
+  virtual Duration answering_for(std::uint32_t /*stripe*/) { return {}; }
 
   // Access as that life. Several joiners may attach as the same one. Null if this process may never sit
   // there, or not now: real hardware gives seats to hosts.

@@ -1,5 +1,7 @@
 #include "inspect/seats.hpp"
 
+#include "membership/revocations.hpp"
+
 namespace fablock::inspect {
 namespace {
 
@@ -37,13 +39,13 @@ std::vector<SeatView> view_seats(const Region& region) {
   const std::vector<SeatState> states = read_seats(*region.fabric, *region.pool, region.layout);
   const std::vector<Beat> beats = read_beats(*region.fabric, region.layout, seats);
   const auto occupants = read_occupants(*region.fabric, region.layout, seats);
-  std::vector<Revocation> revocations(seats.size());
-  region.pool->read_revocations(0, revocations);
+  const auto revocations = read_sound_revocations(*region.pool, 0, seats.size());
 
   std::vector<SeatView> views;
   views.reserve(seats.size());
   for (const Seat seat : seats)
-    views.push_back({seat, states[seat], beats[seat], occupants[seat], revocations[seat]});
+    views.push_back(
+        {seat, states[seat], beats[seat], occupants[seat], revocations[seat].value_or(Revocation{})});
   return views;
 }
 

@@ -16,6 +16,15 @@ void noting_damage(Census& census, Seat seat, Read&& read) {
   census.damage.push_back(text(line, " cannot be read: ", result.error().what()));
 }
 
+// A sign is one word, and a word server sends no more than is asked for.
+void request_sign(Fabric& fabric, Address line) { fabric.invalidate(line, sizeof(std::uint64_t)); }
+
+Sign load_sign(Fabric& fabric, Address line) {
+  std::uint64_t word = 0;
+  fabric.load(line, std::as_writable_bytes(std::span(&word, 1)));
+  return Sign(word);
+}
+
 }  // namespace
 
 Seats Census::worth_reading(std::span<const Seat> seats) const {
@@ -29,8 +38,8 @@ Survey::Survey(Fabric& fabric, const Layout& layout, std::span<const DomainIndex
   for (const DomainIndex index : domains) {
     const DomainLines lines = layout_.domain(index);
     request_line(fabric_, lines.record());
-    request_line(fabric_, lines.claim());
-    request_line(fabric_, lines.door());
+    request_sign(fabric_, lines.claim());
+    request_sign(fabric_, lines.door());
     censuses_.push_back({.index = index});
   }
   fabric_.fence();
@@ -61,9 +70,9 @@ void Survey::load_record_and_sign(Census& census) {
     census.torn = cell.torn();
     census.flipped_tag = !cell.torn() && cell.has_a_stray_tag();
   });
-  census.sign = Sign(load_word(fabric_, census.record.owned ? lines.claim() : lines.door()));
+  census.sign = load_sign(fabric_, census.record.owned ? lines.claim() : lines.door());
   if (census.record.owned || census.torn || census.idle()) return;
-  const Sign claim(load_word(fabric_, lines.claim()));
+  const Sign claim = load_sign(fabric_, lines.claim());
   if (claim == Sign::inside(census.record.holder_epoch(), claim.seat())) census.inside = claim.seat();
 }
 

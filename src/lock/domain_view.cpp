@@ -1,5 +1,6 @@
 #include "lock/domain_view.hpp"
 
+#include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -25,6 +26,7 @@ Slot DomainView::load_slot(Seat seat) {
   Slot slot = detail::load_slot(fabric(), member_.layout, index_, seat, member_.roster.state(seat).swept);
   // The write that this tear may hide only repeats the flag, or lowers it.
   if (slot.repairing && !member_.roster.known_revoked(seat, slot.life)) slot.torn = false;
+  if (slot.repair_offset != 0 && seat != me()) meet_flag({seat, slot.life - slot.repair_offset});
   const std::uint64_t version = slot.request << kSeatBits | seat;
   if (!slot.torn) {
     slot_tear_.mended(version);
@@ -32,6 +34,14 @@ Slot DomainView::load_slot(Seat seat) {
     limit_tear(slot_tear_, version, lines_.slot(seat));
   }
   return slot;
+}
+
+// A repairer may stop where no death is left to bring a sweep.
+void DomainView::meet_flag(SeatedLife repairer) {
+  if (member_.roster.known_revoked(repairer.seat, repairer.life)) return;
+  flag_met_at_ = std::min(flag_met_at_, now());
+  const bool lasts = now() - flag_met_at_ >= patience::kLastingFlag;
+  if (lasts && member_.met_flags.add({index_, repairer.seat})) member_.roster.changed.raise();
 }
 
 void DomainView::limit_tear(TearWatch& watch, std::uint64_t version, Address line) const {

@@ -153,6 +153,7 @@ class DomainView {
   Fabric& fabric() const { return member_.fabric; }
   Record examine(const Bits& bits) {
     const auto record = unpack<Record>(bits);
+    if (std::exchange(holder_epoch_, record.holder_epoch()) != record.holder_epoch()) flag_met_at_ = kNever;
     if (record_torn()) {
       limit_tear(record_tear_, record.epoch + record.cargo.value, lines_.record());
     } else {
@@ -160,6 +161,7 @@ class DomainView {
     }
     return record;
   }
+  void meet_flag(SeatedLife repairer);
   void limit_tear(TearWatch& watch, std::uint64_t version, Address line) const;
 
   Member& member_;
@@ -168,6 +170,8 @@ class DomainView {
   Cell record_;
   Cell my_slot_;
   Slot mine_;
+  Epoch holder_epoch_ = 0;     // At the last look.
+  Time flag_met_at_ = kNever;  // First, in that epoch.
   TearWatch record_tear_;
   TearWatch slot_tear_;
   std::atomic<std::uint64_t> last_heir_{0};  // Seat and life; life 0 is nobody.

@@ -35,7 +35,6 @@
 #include "lock/handover_lock.hpp"
 
 #include "lock/repair.hpp"
-#include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -78,7 +77,7 @@ bool HandoverLock::lock(const Call& call) {
   require_room();
   if (first_try()) return true;
   attempt_.visit.contended = true;
-  attempt_.visit.since = view_.now();
+  attempt_.behind_since = attempt_.visit.since = view_.now();
   const bool queues = call.manner != Manner::look;
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
@@ -90,9 +89,13 @@ bool HandoverLock::lock(const Call& call) {
     if (pace.expired()) return queues && last_try(/*had_no_time=*/call.deadline <= attempt_.visit.since);
 
     if (!queues || !announce(pace)) pace.pause(view_.index(), record_);
-    if (poll() && try_enter()) return true;
-    if (record_.holder_epoch() != pace.epoch())
+    const bool may_enter = poll();
+    if (may_enter && try_enter()) return true;
+    if (record_.holder_epoch() != pace.epoch()) {
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
+      attempt_.behind_since = view_.now();
+    }
+    if (may_enter && view_.tuning().waits_outside(view_.now() - attempt_.behind_since)) step_outside();
     if (!out_of_patience(call.manner)) continue;
     if (view_.record_torn()) say_outside(true);  // [outside]
     if (stuck()) repair(pace);
@@ -139,7 +142,7 @@ bool HandoverLock::last_try(bool had_no_time) {
     withdraw();
     const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
     if (const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle)) {
-      if (!until) until = view_.now() + a_repair + patience::kRepairUnderWay;
+      if (!until) until = view_.now() + view_.tuning().longest_repair(member_.roster.live_count());
       if (had_no_time && rival->repairer() && outwait_repairer(*until)) continue;
       break;
     }
@@ -183,7 +186,7 @@ bool HandoverLock::poll() {
   }
   if (!record) return false;
   see(*record);
-  return !view_.record_torn() && !say_outside(false);  // [whole]
+  return !view_.record_torn() && !stays_outside() && !say_outside(false);  // [whole]
 }
 
 void HandoverLock::see(const Record& record) {
@@ -254,6 +257,18 @@ void HandoverLock::withdraw() {
 bool HandoverLock::say_outside(bool outside) {
   return view_.mine().waiting() &&
          view_.change_slot([&](Slot& slot) { slot.queue = outside ? Queue::outside : Queue::waiting; });
+}
+
+// Or a pause of this peer would keep a record that its holder tears from being mended. A winner of the
+// splitter may yet be admitted.
+void HandoverLock::step_outside() {
+  if (!splitter_.won(record_) && say_outside(true)) attempt_.lost = record_.holder_epoch();
+}
+
+bool HandoverLock::stays_outside() const {
+  if (view_.mine().queue != Queue::outside) return false;
+  if (!record_.owned) return record_.holder_epoch() == attempt_.lost;
+  return record_.seat != view_.me() || record_.request != attempt_.request;
 }
 
 // The record names no life. Unless the seat has an unswept death, it can only be the present one.
@@ -459,7 +474,7 @@ std::optional<Heir> HandoverLock::waiter_in(Seat seat) {
   const Result<Slot> slot = attempt([&] { return view_.load_slot(seat); });
   if (slot.is(Errc::corrupt) || !slot->waiting()) return std::nullopt;
   const auto dead = attempt([&] {
-    return held_for(view_.tuning().long_hold()) ? member_.roster.ask_revoked(seat, slot->life)
+    return held_for(view_.tuning().long_hold()) ? member_.ask_revoked(seat, slot->life)
                                                 : member_.roster.known_revoked(seat, slot->life);
   });
   if (dead && *dead) {

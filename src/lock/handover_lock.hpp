@@ -43,6 +43,8 @@ class HandoverLock final : public DomainLock {
     Visit visit{};
     Epoch first_seen = 0;
     Epoch rung_for = 0;
+    Time behind_since{};      // The present holder.
+    Epoch lost = 0;           // The last epoch that it has given up on entering without a grant.
     Seat obstacle = kNoSeat;  // Whom to ask first why the record stands still.
     Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
   };
@@ -72,6 +74,8 @@ class HandoverLock final : public DomainLock {
   void drop_lost_claim();
   void withdraw();
   bool say_outside(bool outside);
+  void step_outside();
+  bool stays_outside() const;
   bool served_by_the_living();
   bool out_of_patience(Manner manner);
   bool stuck();

@@ -63,6 +63,7 @@ class HandoverProtocol final : public Protocol {
     // shut a door that the earlier has opened, which takes a third repair.
     const bool look_again = view_of(domains.front()).tuning().network();
     for (const Abandoned& domain : domains) {
+      if (look_again && domain.just_opened && !domain.record.owned) continue;  // open() has read both.
       if (look_again) request_sign(domain);
       view_of(domain).request_record();
     }

@@ -13,6 +13,7 @@ struct ThreadHolds {
 
 // True if the thread that asked for this hold has others.
 bool end_count(LocalLock& local) {
+  local.held.store(false, std::memory_order_relaxed);
   const auto holds = std::exchange(local.holds, nullptr);
   if (holds) local.table->member().holds_ended.fetch_add(1, std::memory_order_relaxed);
   return !holds || --*holds != 0;
@@ -117,6 +118,11 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   return result;
 }
 
+bool LockTable::is_open(DomainIndex index) {
+  const std::lock_guard lock(mutex_);
+  return locks_.contains(index);
+}
+
 namespace {
 
 bool queue_at(LocalLock& local, Member& member, const Call& call) {
@@ -124,8 +130,7 @@ bool queue_at(LocalLock& local, Member& member, const Call& call) {
   Time deadline = call.deadline;
   // Even a call with no time gets a dead holder's domain.
   if (local.being_swept && member.platform.expired(deadline)) {
-    const Duration a_repair = Tuning(member.pool.costs()).brief_repair(member.roster.live_count());
-    deadline = member.platform.now() + a_repair + patience::kRepairUnderWay;
+    deadline = member.platform.now() + Tuning(member.pool.costs()).longest_repair(member.roster.live_count());
   }
   return local.gate.enter(member.platform, deadline, call.cancel);
 }
@@ -159,6 +164,7 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   passage.stay();
   local.holds = member_.platform.locals().get<ThreadHolds>().count;
   ++*local.holds;
+  local.held.store(true, std::memory_order_relaxed);
   member_.holds_begun.fetch_add(1, std::memory_order_relaxed);
   local.owed = false;
   const bool queued = visit.contended && call.manner == Manner::wait;
@@ -191,6 +197,18 @@ std::vector<UnrecordedHold> LockTable::unrecorded_holds() {
   lock.unlock();
   std::ranges::sort(holds, {}, &UnrecordedHold::index);
   return holds;
+}
+
+// An unanswered write may be a release, or the withdrawal of a call that has given up.
+Stake LockTable::stake_in(std::uint32_t stripe) {
+  bool called = member_.fabric.write_unanswered(stripe);
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, local] : locks_) {
+    if (member_.layout.stripe_of(index) != stripe) continue;
+    if (local.held) return Stake::hold;
+    called |= local.gate.taken();
+  }
+  return called ? Stake::call : Stake::none;
 }
 
 // Not every lock's release can stop halfway, so it starts only once the memory has answered a read.

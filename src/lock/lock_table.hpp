@@ -22,6 +22,7 @@ struct LocalLock {
   std::unique_ptr<DomainLock> lock;
   Gate gate;
   std::atomic<bool> being_swept{false};  // The sweeper has passed the gate.
+  std::atomic<bool> held{false};
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
@@ -71,6 +72,9 @@ struct UnrecordedHold {
   bool operator==(const UnrecordedHold&) const = default;
 };
 
+// What a life has under way in some domains.
+enum class Stake { none, call, hold };
+
 class LockTable {
  public:
   LockTable(Member& member, const Protocol& protocol) : member_(member), protocol_(protocol) {}
@@ -81,6 +85,7 @@ class LockTable {
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
   std::vector<LocalLock*> open(std::span<const DomainIndex> domains);
+  bool is_open(DomainIndex index);
 
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
@@ -93,6 +98,8 @@ class LockTable {
 
   // See DomainLock::unrecorded_hold(). In order of domain.
   std::vector<UnrecordedHold> unrecorded_holds();
+
+  Stake stake_in(std::uint32_t stripe);
 
   // Tries the releases that Hold::release_by() put off.
   void release_owed();

@@ -32,7 +32,7 @@ void park(Member& member, DomainIndex index, const Record& record, std::uint32_t
     const Lookout::Post post(member.lookout, address, check);
     if (post.manned()) return news.wait(ticket, until);
   }
-  const Duration between_reads = std::clamp<Duration>(member.lease / 20, 20ms, 500ms);
+  const Duration between_reads = std::clamp<Duration>(member.lease / 20, 20ms, 60ms);
   do {
     news.wait(ticket, std::min(until, platform.now() + between_reads));
   } while (news.ticket() == ticket && !platform.expired(until) &&

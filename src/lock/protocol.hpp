@@ -109,6 +109,7 @@ struct Abandoned {
   DomainLock* lock;
   Record record;              // The one that made it a suspect.
   Sign sign = Sign::blank();  // As it was then.
+  bool just_opened = false;   // By this thread, and since then.
 };
 
 enum class Look {
@@ -128,7 +129,7 @@ class Protocol {
   virtual std::vector<std::unique_ptr<DomainLock>> open(Member& member,
                                                         std::span<const DomainIndex> domains) const = 0;
 
-  // `dead` has every seat with a life that is revoked and not yet swept.
+  // It finds all that the revoked lives of the `dead` seats may hold, and may find more.
   virtual std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
                                               std::span<const Seat> dead, Look look) const = 0;
   // Tries once to free each, without waiting for anybody. Says how many have now moved on from their record.

@@ -8,23 +8,22 @@
 namespace fablock::detail {
 namespace {
 
-bool holds_or_repairs(Roster& roster, Seat seat, const Slot& slot, const Record& record) {
+bool holds_or_repairs(Member& member, Seat seat, const Slot& slot, const Record& record) {
   const std::optional<Life> life = slot.may_hold(seat, record) ? slot.life : slot.repairer();
-  return life && !roster.ask_revoked(seat, *life);
+  return life && !member.ask_revoked(seat, *life);
 }
 
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
 // A dash leaves poor hints, too, so a long hold would be met by needless repairs.
 std::optional<Slot> any_slot_accounts_for(DomainView& view, const Record& record, Seat& likely) {
-  Roster& roster = view.member().roster;
-  std::vector<Seat> seats = roster.present_seats();
+  std::vector<Seat> seats = view.member().roster.present_seats();
   std::erase(seats, view.me());
   view.request_slots(seats);
   view.fence();
   for (const Seat seat : seats) {
     const Result<Slot> slot = attempt([&] { return view.load_slot(seat); });
     if (slot.is(Errc::corrupt)) continue;  // That is for a repair to report.
-    if (!holds_or_repairs(roster, seat, *slot, record)) continue;
+    if (!holds_or_repairs(view.member(), seat, *slot, record)) continue;
     likely = seat;
     return *slot;
   }
@@ -42,7 +41,7 @@ std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& 
       return false;
     slot = view.read_slot(seat);
     if (slot.may_hold(seat, record) || slot.repairer()) likely = seat;
-    return holds_or_repairs(view.member().roster, seat, slot, record);
+    return holds_or_repairs(view.member(), seat, slot, record);
   };
   if (accounts(likely)) return slot;
   if ((record.owned || record.favours()) && accounts(record.seat)) return slot;
@@ -216,7 +215,7 @@ std::size_t Repair::confirm(std::span<Repair* const> repairs) {
 }
 
 bool Repair::revoked(Seat seat, Life life) {
-  return company_ == kInBatch ? roster_.known_revoked(seat, life) : roster_.ask_revoked(seat, life);
+  return company_ == kInBatch ? roster_.known_revoked(seat, life) : view_.member().ask_revoked(seat, life);
 }
 
 // The heir is the first waiter from the cursor on, going round (I5). Seats come in rising order.
@@ -273,7 +272,7 @@ bool Repair::mend() {
   view_.fence();
   const bool anyone_inside = std::ranges::any_of(seats_, [&](Seat seat) {
     const Slot slot = view_.load_slot(seat);
-    return slot.may_hold_after(stuck_) && !roster_.ask_revoked(seat, slot.life);
+    return slot.may_hold_after(stuck_) && !view_.member().ask_revoked(seat, slot.life);
   });
   // A holder that has left since has rewritten the record.
   if (anyone_inside || view_.read_record() != stuck_ || !view_.record_torn()) {

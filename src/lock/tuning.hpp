@@ -32,6 +32,10 @@ class Tuning {
   // After this, a waiter may well have given up or died since it rang.
   Duration long_hold() const { return 40 * costs_.access; }
 
+  // Behind one holder for this long, a waiter says that it is outside, and so pays two more accesses to
+  // enter. A server never tears a record.
+  bool waits_outside(Duration behind) const { return !network() && behind > 200 * costs_.access; }
+
   // How long the record may stand still before a waiter asks why.
   Duration patience() const { return 30 * costs_.access; }
   // If nobody won the splitter, the last claimer asks first, so there is usually one repairer.
@@ -55,6 +59,18 @@ class Tuning {
   // What the other repairers need to see a lower flag and give way.
   Duration brief_repair(std::uint32_t peers) const {
     return 8 * costs_.access + 2 * peers * costs_.next_line;
+  }
+
+  // The most domains that a sweep repairs together. They are all shut meanwhile, which pays only for as many
+  // as it takes to outweigh the round trips.
+  std::size_t largest_batch() const {
+    return network() ? std::max<std::size_t>(64, costs_.access / Duration(500)) : 1;
+  }
+  // How long a caller with no time waits for a repair that is under way, or for such a batch.
+  Duration longest_repair(std::uint32_t peers) const {
+    using std::chrono::milliseconds;
+    return brief_repair(peers) + milliseconds(10) +
+           (network() ? std::min<Duration>(500 * costs_.access, milliseconds(100)) : Duration{});
   }
 
   // Whether a wait behind so many grants was far longer than holds of that length explain.

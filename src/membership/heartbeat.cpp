@@ -35,9 +35,14 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   grace = std::max(grace, strain_grace_);
   note_idleness(began);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
-  post_beat(
-      fabric, member_.layout, member_.seat,
-      {member_.life, member_.beats, member_.lease, grace, announced_, member_.queued_threads.look(began)});
+  post_beat(fabric, member_.layout, member_.seat,
+            {.life = member_.life,
+             .count = member_.beats,
+             .lease = member_.lease,
+             .grace = grace,
+             .interval = announced_,
+             .queue = member_.queued_threads.look(began),
+             .lost_stripe = member_.lost_stripe});
   fabric.fence();
 
   member_.request_roster_bell();

@@ -5,6 +5,7 @@
 #include "fabric/access.hpp"
 #include "membership/evictor.hpp"
 #include "membership/patience.hpp"
+#include "membership/revocations.hpp"
 #include "membership/strain.hpp"
 #include "membership/swept.hpp"
 #include "platform/fail.hpp"
@@ -61,13 +62,13 @@ struct Vacancy {
 };
 
 std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer) {
-  std::vector<Revocation> revocations(applicant.layout.seats());
-  applicant.pool.read_revocations(0, revocations);
+  const auto revocations = read_sound_revocations(applicant.pool, 0, applicant.layout.seats());
   const std::vector<Door> doors = read_doors(observer, applicant.layout, every_seat(applicant.layout));
   std::vector<Vacancy> vacancies;
   for (Seat seat = 0; seat < revocations.size(); ++seat) {
-    if (revocations[seat].life == kRetiredLife) fail_formatted();
-    vacancies.push_back({next_life(revocations[seat].life), doors[seat].life});
+    const std::optional<Revocation>& ended = revocations[seat];
+    if (ended && ended->life == kRetiredLife) fail_formatted();
+    vacancies.push_back({ended ? next_life(ended->life) : std::nullopt, doors[seat].life});
   }
   return vacancies;
 }

@@ -35,6 +35,12 @@ bool Member::keep_roster_recent() {
   return true;
 }
 
+bool Member::ask_revoked(Seat other, Life life) {
+  const ScopedDeadline unless_silent(fabric, platform.now());
+  const Result<bool> revoked = attempt([&] { return roster.ask_revoked(other, life); });
+  return !revoked.is(Errc::timeout) && revoked.value();
+}
+
 // Over a network it is long enough that a peer's beats keep its roster recent, and no release pays a round
 // trip. Every peer of a region must have the same.
 Duration Member::notice() const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "membership/lookout.hpp"
+#include "membership/met_flags.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
@@ -47,6 +48,8 @@ class Member {
   void answer_roster_bell();
   // The same, if that has not been done within the notice. False if the seats may not answer.
   bool keep_roster_recent();
+  // Roster::ask_revoked(), for a lock on any stripe: it takes the silence of the seats' server for a no.
+  bool ask_revoked(Seat other, Life life);
   // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
   Duration notice() const;
   // The longest that any live peer may be silent. It reads their beats.
@@ -67,12 +70,14 @@ class Member {
   bool runs_a_job = false;  // It is a `fablock run`.
   QueuedThreads queued_threads;
   Lookout lookout;
+  MetFlags met_flags;
   Roster roster;
   RepairLives repair_lives{*this};
   YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<std::uint32_t> holds_begun{0}, holds_ended{0};
-  std::atomic<std::uint32_t> parked{0};  // Threads that sleep behind a long hold.
+  std::atomic<std::uint32_t> parked{0};       // Threads that sleep behind a long hold.
+  std::atomic<std::uint32_t> lost_stripe{0};  // For its beats.
   std::atomic<bool> over{false};
 
  private:

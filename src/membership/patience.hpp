@@ -18,7 +18,9 @@ inline constexpr std::chrono::seconds kJoin{3};
 // if not.
 inline constexpr std::chrono::milliseconds kSilentRepairer{50};
 inline constexpr std::chrono::milliseconds kSlowRepairer{100};
-// How long a caller with no time waits for a repair that is under way, besides the repair's accesses.
-inline constexpr std::chrono::milliseconds kRepairUnderWay{10};
+// How long a peer with no repair life left gives those that have one to clear up after a death.
+inline constexpr std::chrono::seconds kLeftToTheFit{1};
+// How long a flag stands in a caller's way before it is watched, and then how often it is read.
+inline constexpr std::chrono::milliseconds kLastingFlag{5};
 
 }  // namespace fablock::detail::patience

@@ -1,6 +1,8 @@
 #include "membership/repair_lives.hpp"
 
+#include "fabric/access.hpp"
 #include "membership/member.hpp"
+#include "membership/patience.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -11,6 +13,25 @@ std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked) {
   const Life next = std::max(revoked, last_ended(peer - 1)) + 1;
   if (revoked >= peer || next == peer || !has_repair_lives(pool)) return std::nullopt;
   return next;
+}
+
+bool out_of_repair_lives(const Member& member, Seat seat) {
+  const SeatState state = member.roster.state(seat);
+  return has_repair_lives(member.pool) && !repair_life(member.pool, state.life, state.revoked);
+}
+
+bool fit_to_repair(const Member& member, Seat seat) {
+  return member.roster.state(seat).live() && member.roster.absence(seat) == Absence::none &&
+         !out_of_repair_lives(member, seat);
+}
+
+// If it stopped in a repair as itself, it would keep that domain from the sweep for its lease.
+bool RepairLives::leaves_it_to_the_fit() const {
+  const Roster& roster = member_.roster;
+  const auto fit = [&](Seat seat) { return fit_to_repair(member_, seat); };
+  return out_of_repair_lives(member_, member_.seat) && roster.lives_swept() != roster.lives_revoked() &&
+         member_.platform.now() < roster.last_death_at() + patience::kLeftToTheFit &&
+         std::ranges::any_of(roster.present_seats(), fit);
 }
 
 // A peer that runs a job has a long lease, and is stopped with its job. So it never repairs as itself.
@@ -25,7 +46,7 @@ void RepairLives::require_one() const {
 
 std::shared_ptr<RepairLife> RepairLives::present() {
   const Life revoked = member_.roster.state(member_.seat).revoked;
-  if (in_doubt() || must_abstain()) return nullptr;
+  if (in_doubt() || must_abstain() || leaves_it_to_the_fit()) return nullptr;
   const Life life = repair_life(member_.pool, member_.life, revoked).value_or(member_.life);
   std::shared_ptr<RepairLife> last;  // Outlives the mutex, since a fabric may go with it.
   std::unique_lock lock(mutex_);
@@ -43,6 +64,17 @@ std::shared_ptr<RepairLife> RepairLives::present() {
   lock.lock();
   last = std::exchange(present_, fresh);
   return fresh;
+}
+
+// A failure here is for the repair to meet.
+void RepairLives::prepare(Address line) {
+  if (!member_.pool.costs().network) return;
+  std::ignore = attempt([&] {
+    const std::shared_ptr<RepairLife> life = present();
+    if (!life || !life->attachment) return;
+    request_line(life->fabric, line);
+    life->fabric.dispatch();
+  });
 }
 
 void RepairLives::give_up(Life life) {

@@ -24,6 +24,10 @@ bool has_repair_lives(const Pool& pool);
 // The repair life that the peer with this life uses while its seat is revoked this far. Empty if there are
 // none, or it has run out. The peer then repairs as itself, and a stall keeps others out for its lease.
 std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked);
+// Whether the seat's peer has used up its repair lives, so that nobody could fence it in a repair.
+bool out_of_repair_lives(const Member& member, Seat seat);
+// Whether it has one, and is not known to be absent.
+bool fit_to_repair(const Member& member, Seat seat);
 
 class RepairLives {
  public:
@@ -31,6 +35,8 @@ class RepairLives {
 
   // For a repair that is about to begin. Null if there is none just now. It may fail with Errc::timeout.
   std::shared_ptr<RepairLife> present();
+  // Starts connecting that life to the server of this line, for a repair that may follow.
+  void prepare(Address line);
   // For a caller that waits for a lock. Fails with Errc::revoked if it needs a new life to repair.
   void require_one() const;
   // After a write that failed, and so may still land. No repair begins until that life is revoked.
@@ -41,6 +47,7 @@ class RepairLives {
 
  private:
   bool must_abstain() const;
+  bool leaves_it_to_the_fit() const;
 
   Member& member_;
   std::atomic<Life> given_up_{0};

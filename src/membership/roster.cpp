@@ -1,10 +1,12 @@
 #include "membership/roster.hpp"
 
+#include "membership/revocations.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
 
-Roster::Roster(Platform& platform, Pool& pool) : changed(platform), pool_(pool), seats_(pool.spec().seats) {}
+Roster::Roster(Platform& platform, Pool& pool)
+    : changed(platform), platform_(platform), pool_(pool), seats_(pool.spec().seats) {}
 
 SeatState Roster::state(Seat seat) const {
   // In the opposite order to update(), so that the three stay ordered.
@@ -39,27 +41,33 @@ bool Roster::ask_revoked(Seat seat, Life life) {
 }
 
 void Roster::ask_about(Seat first, Seat last) {
-  std::vector<Revocation> revocations(last - first + 1);
-  const Result<> answer = attempt([&] { pool_.read_revocations(first, revocations); });
+  const auto answer = attempt([&] { return read_sound_revocations(pool_, first, last - first + 1); });
   if (answer.is(Errc::unavailable)) return;
-  answer.value();
   bool news = false;
   for (Seat seat = first; seat <= last; ++seat) {
-    const Life life = revocations[seat - first].life;
-    if (known_revoked(seat, life)) continue;
-    update(seat, {.life = life, .revoked = life, .revoker = revocations[seat - first].by});
+    const Revocation ended = answer.value()[seat - first].value_or(Revocation{});
+    if (known_revoked(seat, ended.life)) continue;
+    update(seat, {.life = ended.life, .revoked = ended.life, .revoker = ended.by});
     news = true;
   }
   if (news) changed.raise();
 }
 
+Absence Roster::absence(Seat seat) const {
+  const Entry& entry = seats_.at(seat);
+  return entry.watched == entry.life ? entry.absence.load() : Absence::none;
+}
+
 // Only a sweep cares.
-void Roster::note_absence(SeatedLife who, bool absent) {
-  const Life before = seats_.at(who.seat).absent.exchange(absent ? who.life : kRetiredLife);
-  if (absent && before != who.life && lives_swept() != lives_revoked()) changed.raise();
+void Roster::note_absence(SeatedLife who, Absence absence) {
+  const Absence before = this->absence(who.seat);
+  seats_[who.seat].absence = absence;
+  seats_[who.seat].watched = who.life;
+  if (absence > before && lives_swept() != lives_revoked()) changed.raise();
 }
 
 void Roster::update(Seat seat, const SeatState& seen) {
+  if (seen.revoked > seen.swept && !known_revoked(seat, seen.revoked)) last_death_at_ = platform_.now();
   const std::lock_guard lock(updating_);
   const SeatState before = state(seat);
   if (seen.revoked > before.revoked) lives_revoked_ += seen.revoked - before.revoked;

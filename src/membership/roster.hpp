@@ -28,6 +28,13 @@ struct SeatState {
   bool operator==(const SeatState&) const = default;
 };
 
+// What a watcher makes of a peer's beats.
+enum class Absence : std::uint8_t {
+  none,
+  unheeding,  // They are not as prompt as a death would make them.
+  late,       // It has missed them for longer than a busy peer would explain.
+};
+
 class Roster {
  public:
   Roster(Platform& platform, Pool& pool);
@@ -41,6 +48,9 @@ class Roster {
   std::uint64_t lives_revoked() const { return lives_revoked_; }
   std::uint64_t lives_swept() const { return lives_swept_; }
 
+  // When it last heard of a life that needed a sweep.
+  Time last_death_at() const { return last_death_at_; }
+
   // True only if the revocation is complete. The first may lag; the second asks the control plane,
   // and takes no answer for a no.
   bool known_revoked(Seat seat, Life life) const;
@@ -52,9 +62,9 @@ class Roster {
   // Merges in newer knowledge, without raising `changed`.
   void update(Seat seat, const SeatState& seen);
 
-  // Whether this peer watches the seat, and has missed its beats for longer than a busy peer would explain.
-  bool absent(Seat seat) const { return seats_.at(seat).absent == seats_.at(seat).life; }
-  void note_absence(SeatedLife who, bool absent);
+  // None unless this peer has watched the seat's life.
+  Absence absence(Seat seat) const;
+  void note_absence(SeatedLife who, Absence absence);
 
   // Raised after updates.
   Signal changed;
@@ -63,13 +73,16 @@ class Roster {
   struct Entry {
     std::atomic<Life> life, revoked, swept;
     std::atomic<Seat> revoker{kNoSeat};
-    std::atomic<Life> absent{kRetiredLife};
+    std::atomic<Life> watched;
+    std::atomic<Absence> absence;
   };
 
+  Platform& platform_;
   Pool& pool_;
   std::vector<Entry> seats_;
   std::atomic<std::uint32_t> live_count_{0};
   std::atomic<std::uint64_t> lives_revoked_{0}, lives_swept_{0};
+  std::atomic<Time> last_death_at_{Time::min()};
   std::mutex updating_;
 };
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "fabric/access.hpp"
+#include "membership/revocations.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
 
@@ -47,8 +48,9 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 // The pulse needs no check, since a watcher asks only whether it has changed.
 enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait, kWaitedFor };
 
-// It shares a word with the number of queued threads.
+// These share a word with the number of queued threads.
 constexpr std::uint32_t kMigrator = 1U << 24;
+constexpr unsigned kLostStripeAt = 25;
 
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
@@ -69,7 +71,8 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
           milliseconds(*grace),
           std::chrono::microseconds(*interval),
           queue,
-          (threads & kMigrator) != 0};
+          (threads & kMigrator) != 0,
+          threads >> kLostStripeAt};
 }
 
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
@@ -131,7 +134,8 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
   put(line, layout, address, kInterval, beat.interval.count());
-  put(line, layout, address, kQueuedThreads, beat.migrator ? kMigrator : beat.queue.threads % kMigrator);
+  put(line, layout, address, kQueuedThreads,
+      beat.lost_stripe << kLostStripeAt | (beat.migrator ? kMigrator : beat.queue.threads % kMigrator));
   put(line, layout, address, kLongestWait,
       std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));
   put(line, layout, address, kWaitedFor, beat.queue.domain);
@@ -199,19 +203,19 @@ std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layo
     request_line(fabric, Layout::seat(seat).swept());
   }
   fabric.fence();
+  fabric.dispatch();
+  const std::vector<std::optional<Revocation>> revocations = read_sound_revocations(pool, 0, layout.seats());
   std::vector<SeatState> states(layout.seats());
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
-    states[seat] = {.life = load_newest_life(fabric, layout, seat),
-                    .swept = load_swept(fabric, layout, seat).value_or(0)};
-  }
-  std::vector<Revocation> revocations(layout.seats());
-  pool.read_revocations(0, revocations);
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+    const Life newest = load_newest_life(fabric, layout, seat);
+    const Revocation revocation = revocations[seat].value_or(Revocation{});
     SeatState& state = states[seat];
-    state.revoked = std::max(revocations[seat].life, state.swept);
-    state.revoker = revocations[seat].by;
-    // A life begins only after the one before it is revoked.
-    state.life = std::clamp(state.life, state.revoked, next_life(state.revoked).value_or(state.revoked));
+    state.swept = load_swept(fabric, layout, seat).value_or(0);
+    state.revoked = std::max(revocation.life, state.swept);
+    state.revoker = revocation.by;
+    // A life begins only after the one before it is revoked. One that began during these reads rings after
+    // them.
+    state.life = std::clamp(newest, state.revoked, next_life(state.revoked).value_or(state.revoked));
   }
   return states;
 }

@@ -34,6 +34,14 @@ class Silence {
     last_read_ = now;
   }
 
+  // A life that has lost a stripe would keep its domains there for as long as it beats. It cannot tell its
+  // own link's fault from the server's, but an observer that the stripe has been `answering_for` can.
+  void observe_stripe(bool lost, Duration answering_for, Time now) {
+    constexpr std::chrono::seconds kTimeToFindIt{1};
+    stripe_lost_at_ = lost ? std::min(stripe_lost_at_, now) : kNever;
+    cut_off_ = lost && std::min(now - stripe_lost_at_, answering_for) >= kTimeToFindIt;
+  }
+
   // Until the next beat that it observes.
   void allow(Duration grace) { grace_ = std::max(grace_, grace); }
 
@@ -49,7 +57,8 @@ class Silence {
   bool beating() const { return heard_ && !late(); }
   // A pause may begin just before the next beat is due, so the lease runs from then.
   Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }
-  bool dead() const { return time_left() <= Duration::zero(); }
+  bool cut_off() const { return cut_off_; }
+  bool dead() const { return cut_off_ || time_left() <= Duration::zero(); }
 
  private:
   static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
@@ -62,6 +71,8 @@ class Silence {
   Time last_read_{};
   Duration length_{};
   bool heard_ = false;
+  Time stripe_lost_at_ = kNever;
+  bool cut_off_ = false;
 };
 
 }  // namespace fablock::detail

@@ -1,5 +1,7 @@
 #include "membership/watch.hpp"
 
+#include "membership/revocations.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -74,6 +76,8 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
     silence.observe(beats[i], now, member_.pool.recovered_at());
+    const std::uint32_t lost = beats[i].life == life ? beats[i].lost_stripe : 0;
+    silence.observe_stripe(lost != 0, lost != 0 ? member_.pool.answering_for(lost) : Duration{}, now);
     silence.allow(grace);
     silences.emplace(seats[i], silence);
   }
@@ -113,22 +117,28 @@ void SilenceWatch::revoke_the_dead() {
     if (silence.dead()) dead.push_back({seat, silence.life()});
   }
   dead = jobs_.clear(dead);
-  for (std::size_t left = dead.size(); const auto& [seat, life] : dead) {
-    member_.platform.mark("watch.revoking", seat);
-    const Revocation revocation{life, member_.seat, Cause::silent};
-    if (--left > 0) {
-      member_.pool.post_revocation(seat, revocation);
-    } else {
-      member_.pool.revoke(seat, revocation);
-    }
+  Pool& pool = member_.pool;
+  for (const SeatedLife& who : dead) {
+    member_.platform.mark("watch.revoking", who.seat);
+    const Cause cause = silences_.at(who.seat).cut_off() ? Cause::link_lost : Cause::silent;
+    const Revocation revocation{who.life, member_.seat, cause};
+    unless_damaged([&] {
+      who == dead.back() ? pool.revoke(who.seat, revocation) : pool.post_revocation(who.seat, revocation);
+    });
   }
 }
 
 // A beat that finds news takes several round trips, and that must not bring a second sweeper.
 void SilenceWatch::note_absences() {
   const Duration busy = 4 * member_.pool.costs().access;
-  for (const auto& [seat, silence] : silences_)
-    member_.roster.note_absence({seat, silence.life()}, silence.late_by(busy));
+  const Duration two_prompt_beats = 2 * beat_interval(Duration::max());
+  for (const auto& [seat, silence] : silences_) {
+    Absence absence = Absence::none;
+    if (silence.interval() > two_prompt_beats || silence.length() >= two_prompt_beats + busy)
+      absence = Absence::unheeding;
+    if (silence.late_by(busy)) absence = Absence::late;
+    member_.roster.note_absence({seat, silence.life()}, absence);
+  }
 }
 
 // Whoever revokes a life may never get to ring, and nor may this peer. The victim's other watchers still find
@@ -136,7 +146,7 @@ void SilenceWatch::note_absences() {
 void SilenceWatch::ask_about_the_late() {
   std::vector<SeatedLife> late;
   for (const auto& [seat, silence] : silences_) {
-    if (restful_ || silence.late() || silence.length() >= kLongestUnasked)
+    if (restful_ || silence.late() || silence.cut_off() || silence.length() >= kLongestUnasked)
       late.push_back({seat, silence.life()});
   }
   if (!late.empty()) spread_revocations(member_, late);
@@ -172,7 +182,9 @@ void ExitWatch::look(const std::vector<Seat>& late) {
     if (!revoking(target)) continue;
     member_.platform.mark("watch.saw_exit", target.who.seat);
     member_.platform.mark("watch.revoking", target.who.seat);
-    member_.pool.revoke(target.who.seat, {target.who.life, member_.seat, Cause::exited});
+    unless_damaged([&] {
+      member_.pool.revoke(target.who.seat, {target.who.life, member_.seat, Cause::exited});
+    });
     spread_revocations(member_, {target.who});
   }
   const std::uint32_t ticket = member_.roster.changed.ticket();

@@ -13,6 +13,7 @@ class Gate {
   // False if the deadline passed first, `cancel` was set, or the gate is shut.
   bool enter(Platform& platform, Time deadline, const std::atomic<bool>* cancel = nullptr);
   void leave(Platform& platform);
+  bool taken() const { return state_ != kOpen; }
   bool has_waiters() const;
   // Turns away every waiter, now and later.
   void shut(Platform& platform);

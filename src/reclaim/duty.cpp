@@ -2,11 +2,6 @@
 
 namespace fablock::detail {
 
-bool out_of_repair_lives(const Member& member, Seat seat) {
-  const SeatState state = member.roster.state(seat);
-  return has_repair_lives(member.pool) && !repair_life(member.pool, state.life, state.revoked);
-}
-
 Seat sweeper_of(const Member& member, Seat dead) {
   const Roster& roster = member.roster;
   if (roster.live_count() == 1) return member.seat;
@@ -17,7 +12,7 @@ Seat sweeper_of(const Member& member, Seat dead) {
     first = state.revoker < seats && state.revoker != dead ? state.revoker : dead + seats - 1;
   for (std::uint32_t step = 0; step < seats; ++step) {
     const Seat seat = (first + seats - step) % seats;
-    if (roster.state(seat).live() && !roster.absent(seat) && !out_of_repair_lives(member, seat)) return seat;
+    if (fit_to_repair(member, seat)) return seat;
   }
   return kNoSeat;
 }

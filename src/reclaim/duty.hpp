@@ -13,7 +13,4 @@ namespace fablock::detail {
 // which is its watcher.
 Seat sweeper_of(const Member& member, Seat dead);
 
-// Whether the seat's peer has used up its repair lives, so that nobody could fence it in a repair.
-bool out_of_repair_lives(const Member& member, Seat seat);
-
 }  // namespace fablock::detail

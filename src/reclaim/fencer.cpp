@@ -10,7 +10,8 @@ void Fencer::look(const Suspects& found) {
   const Duration patience = patience::kSlowRepairer + 10 * member_.pool.costs().access;
   std::vector<SeatedLife> overdue, others;
   for (const auto& [who, length] : note_flags(found))
-    (length >= patience || member_.roster.absent(who.seat) ? overdue : others).push_back(who);
+    (length >= patience || member_.roster.absence(who.seat) == Absence::late ? overdue : others)
+        .push_back(who);
   fence(overdue);
   fence(silent_among(others));
 }

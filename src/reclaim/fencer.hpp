@@ -1,4 +1,4 @@
-// Revokes the repair lives whose flags stand in a sweep's way for too long. It never ends a peer's own life.
+// Revokes the repair lives whose flags stand in the way for too long. It never ends a peer's own life.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ class Fencer {
  public:
   explicit Fencer(Member& member) : member_(member) {}
 
-  // `found` has all that the sweep has left.
+  // `found` has all the domains that its user still waits for.
   void look(const Suspects& found);
   bool waiting() const { return !in_the_way_since_.empty(); }
 

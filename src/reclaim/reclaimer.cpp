@@ -14,8 +14,8 @@ namespace {
 // A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
 // takes.
 std::size_t batch_size(const Member& member) {
-  if (!member.pool.costs().network) return 1;
-  return std::max<std::size_t>(64, (1U << 16) / (member.roster.live_count() + 2 * Tuning::kFewDead));
+  const std::size_t by_slots = (1U << 16) / (member.roster.live_count() + 2 * Tuning::kFewDead);
+  return std::min(std::max<std::size_t>(64, by_slots), Tuning(member.pool.costs()).largest_batch());
 }
 
 // A quick look reads only a few lines of each domain.
@@ -37,16 +37,10 @@ class SweepersPassage {
   Passage passage_;
 };
 
-std::vector<Seat> dead_seats(const Roster& roster) {
-  std::vector<Seat> seats = roster.present_seats();
-  std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
-  return seats;
-}
-
 }  // namespace
 
-Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, Look look, const Chosen& chosen) {
-  const std::vector<Seat> dead = dead_seats(member_.roster);
+Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
+                            const Chosen& chosen) {
   const std::size_t size = look_size(member_, look);
   Suspects left;
   while (!domains.empty()) {
@@ -94,7 +88,11 @@ Suspects Reclaimer::find(std::span<const DomainIndex> domains, std::span<const S
 bool Reclaimer::repair(std::span<const Suspect> suspects) {
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   Domains domains;
-  for (const Suspect& suspect : suspects) domains.push_back(suspect.index);
+  std::vector<bool> known;
+  for (const Suspect& suspect : suspects) {
+    domains.push_back(suspect.index);
+    known.push_back(locks_.is_open(suspect.index));
+  }
   const std::vector<LocalLock*> opened = locks_.open(domains);
 
   std::deque<SweepersPassage> passages;
@@ -102,7 +100,7 @@ bool Reclaimer::repair(std::span<const Suspect> suspects) {
   for (std::size_t i = 0; i < opened.size(); ++i) {
     if (opened[i]->gate.try_enter()) {
       passages.emplace_back(*opened[i], member_.platform);
-      idle.push_back({opened[i]->lock.get(), suspects[i].record, suspects[i].sign});
+      idle.push_back({opened[i]->lock.get(), suspects[i].record, suspects[i].sign, !known[i]});
     } else {  // One of this peer's own threads is there, and does the repair.
       opened[i]->lock->urge(suspects[i].record.holder_epoch());
     }

@@ -15,9 +15,10 @@ class Reclaimer {
   Reclaimer(LockTable& locks, const std::atomic<std::uint32_t>& stopping)
       : locks_(locks), member_(locks.member()), stopping_(stopping) {}
 
-  // Gives the domains that a life revoked before the call may still hold, in order. Throws Errc::timeout if
-  // it is stopped before it has seen them all.
-  Suspects reclaim(std::span<const DomainIndex> domains, Look look, const Chosen& chosen);
+  // Gives the domains that a life of the `dead` seats, revoked before the call, may still hold, in order.
+  // Throws Errc::timeout if it is stopped before it has seen them all.
+  Suspects reclaim(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
+                   const Chosen& chosen);
 
  private:
   Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,

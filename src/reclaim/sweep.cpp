@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kFirstRetry{1};
 constexpr std::chrono::milliseconds kLeftToOthers{100};
-constexpr std::chrono::seconds kLeftToTheFit{1};
 
 // A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
 // has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
@@ -27,6 +26,12 @@ bool still_held(const Suspect& before, Seat dead, const Suspects& found) {
   return granted_to_the_dead || now->holders.empty() || std::ranges::count(now->holders, dead) > 0;
 }
 
+std::vector<Seat> dead_seats(const Roster& roster) {
+  std::vector<Seat> seats = roster.present_seats();
+  std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
+  return seats;
+}
+
 }  // namespace
 
 Sweep::Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stopping)
@@ -37,6 +42,11 @@ Sweep::Sweep(LockTable& locks, Part part, const std::atomic<std::uint32_t>& stop
       cleared_(member_.layout.seats()) {}
 
 Time Sweep::advance() {
+  const Time due = see_to_deaths();
+  return std::min(due, flag_watch_.look());
+}
+
+Time Sweep::see_to_deaths() {
   const bool news = note_deaths();
   if (news) witness_.start();
   if (const Time until = left_to_others_until(); member_.platform.now() < until)
@@ -77,7 +87,7 @@ bool Sweep::note_deaths() {
 Time Sweep::left_to_others_until() const {
   if (deaths_.empty() || member_.roster.live_count() == 1) return Time::min();
   if (out_of_repair_lives(member_, member_.seat) && sweeper_of(member_, member_.seat) != kNoSeat)
-    return first_death_at_ + kLeftToTheFit;
+    return first_death_at_ + patience::kLeftToTheFit;
   const bool lingers =
       !has_repair_lives(member_.pool) && member_.lease > member_.layout.geometry().dead_after;
   return lingers ? first_death_at_ + kLeftToOthers : Time::min();
@@ -89,7 +99,8 @@ void Sweep::sweep_share() {
   if (survivors <= 1 || !Tuning(member_.pool.costs()).shares_sweeps()) return;
   std::uint32_t rank = 0;
   for (Seat seat = 0; seat < member_.seat; ++seat) rank += roster.state(seat).live() ? 1 : 0;
-  reclaimer_.reclaim(share(rank, survivors), Look::quick, [](const Suspect&) { return true; });
+  reclaimer_.reclaim(share(rank, survivors), dead_seats(roster), Look::quick,
+                     [](const Suspect&) { return true; });
 }
 
 void Sweep::take_duties() {
@@ -110,12 +121,13 @@ Time Sweep::take_over() {
   return due;
 }
 
+bool Sweep::sweeps(Seat seat) const {
+  return std::ranges::any_of(deaths_, [&](const Death& death) { return death.seat == seat && death.mine; });
+}
+
 // Not if all who may have died in it are another sweeper's concern.
 bool Sweep::is_mine(const Suspect& suspect) const {
-  const auto mine = [&](Seat seat) {
-    return !member_.roster.state(seat).needs_sweep() ||
-           std::ranges::any_of(deaths_, [&](const Death& death) { return death.seat == seat && death.mine; });
-  };
+  const auto mine = [&](Seat seat) { return !member_.roster.state(seat).needs_sweep() || sweeps(seat); };
   return suspect.dead.empty() || std::ranges::any_of(suspect.dead, mine);
 }
 
@@ -142,12 +154,16 @@ Domains Sweep::leftovers() const {
 }
 
 void Sweep::pass_over_all() {
+  member_.repair_lives.prepare(member_.layout.domain(part_.number).record());
   Domains domains = share(0, 1);
   // So that survivors whose turns overlap seldom meet.
   const auto start = static_cast<std::ptrdiff_t>(member_.platform.random() % (domains.size() + 1));
   std::rotate(domains.begin(), domains.begin() + start, domains.end());
-  const Suspects found =
-      reclaimer_.reclaim(domains, Look::quick, [&](const Suspect& suspect) { return is_mine(suspect); });
+  // After a mass death, the slots of all the dead would be most of what each sweeper reads.
+  std::vector<Seat> dead = dead_seats(member_.roster);
+  std::erase_if(dead, [&](Seat seat) { return !sweeps(seat); });
+  const Suspects found = reclaimer_.reclaim(domains, dead, Look::quick,
+                                            [&](const Suspect& suspect) { return is_mine(suspect); });
   for (Death& death : deaths_) {
     if (death.needs_a_pass()) death.leftovers = found;
   }
@@ -164,9 +180,9 @@ bool Sweep::retry() {
   std::ranges::copy(leftovers(), std::back_inserter(domains));
   std::ranges::sort(domains);
   domains.erase(std::unique(domains.begin(), domains.end()), domains.end());
-  const Suspects found = reclaimer_.reclaim(domains, Look::thorough, [&](const Suspect& suspect) {
-    return handed.contains(suspect.index) || is_mine(suspect);
-  });
+  const Suspects found = reclaimer_.reclaim(
+      domains, dead_seats(member_.roster), Look::thorough,
+      [&](const Suspect& suspect) { return handed.contains(suspect.index) || is_mine(suspect); });
   keep_only(found);
   fencer_.look(found);
   return found.empty();

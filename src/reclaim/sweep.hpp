@@ -2,7 +2,7 @@
 #pragma once
 
 #include "reclaim/baton.hpp"
-#include "reclaim/fencer.hpp"
+#include "reclaim/flag_watch.hpp"
 #include "reclaim/witness.hpp"
 
 namespace fablock::detail {
@@ -34,11 +34,13 @@ class Sweep {
     bool needs_a_pass() const { return mine && !leftovers; }
   };
 
+  Time see_to_deaths();
   bool note_deaths();
   Time left_to_others_until() const;
   void sweep_share();
   void take_duties();
   Time take_over();
+  bool sweeps(Seat seat) const;
   bool is_mine(const Suspect& suspect) const;
   Domains share(std::uint32_t number, std::uint32_t shares) const;
   Domains leftovers() const;
@@ -53,6 +55,7 @@ class Sweep {
   Reclaimer reclaimer_;
   Baton baton_{member_};
   Fencer fencer_{member_};
+  FlagWatch flag_watch_{member_, part_};
   Witness witness_{locks_, part_};
   std::vector<Death> deaths_;
   std::vector<std::atomic<Life>> cleared_;

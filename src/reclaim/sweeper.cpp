@@ -10,14 +10,12 @@
 namespace fablock::detail {
 namespace {
 
-// One thread reclaims this many in half of the promised time.
+// One thread reclaims this many within the promised time.
 constexpr std::uint32_t kDomainsInAPart = 16384;
-constexpr std::uint32_t kMostPartsInAStripe = 8;
 
 // Domains are dealt to parts as they are to stripes, so no part spans two stripes.
 std::uint32_t part_count(const Geometry& geometry) {
-  const std::uint32_t needed = (geometry.domains - 1) / geometry.stripes / kDomainsInAPart + 1;
-  return geometry.stripes * std::min(needed, kMostPartsInAStripe);
+  return geometry.stripes * ((geometry.domains - 1) / geometry.stripes / kDomainsInAPart + 1);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "migrate/migrate.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
+#include "table/link_watch.hpp"
 #include "table/open_domain.hpp"
 #include "table/scribe.hpp"
 
@@ -26,15 +27,6 @@ std::chrono::milliseconds checked_lease(std::chrono::milliseconds lease) {
          ", not ", lease.count());
   }
   return lease;
-}
-
-// A short lease runs out in every failover, in which nobody is revoked.
-void warn_if_cut_off(Tenure& tenure) {
-  const Member& member = *tenure.member;
-  const Duration beyond_lease = std::max<Duration>(patience::kRelease - member.lease, {});
-  if (member.platform.now() < member.unaccused_until() + beyond_lease) return;
-  tenure.losses.give({Errc::unavailable,
-                      text("this peer is cut off, and may have lost its locks: ", member.fabric.trouble())});
 }
 
 Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
@@ -217,7 +209,12 @@ void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
   std::optional<Scribe> scribe(std::in_place, member, tally, tally_written_);
   std::optional<Sweeper> sweeper;
   const auto beat = [&] { beat_until_leaving(tenure, heartbeat, *scribe, sweeper); };
-  pool_->costs().network ? platform_.run_beside_sockets(beat) : beat();
+  if (pool_->costs().network) {
+    const LinkWatch links(*tenure);
+    platform_.run_beside_sockets(beat);
+  } else {
+    beat();
+  }
   sweeper.reset();
   scribe.reset();
   leave(*tenure);
@@ -231,7 +228,6 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
     const Time began = platform_.now();
     const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
-    answered ? tenure->losses.retract() : warn_if_cut_off(*tenure);
     if (answered) scribe.look();
     Time next_beat = began + heartbeat.interval();
     if (answered && !sweeper) {

@@ -22,7 +22,6 @@ def faulty_reads(scene, **settings):
     return os.environ | {name: str(value) for name, value in preloaded.items()}
 
 
-@known_bug
 @needs_namespaces
 def test_restores_use_up_seats(scene):
     """A restore that succeeds leaves a region that peers can join, however many came before it."""

@@ -20,7 +20,6 @@ def test_dead_holder_waits_for_stripe(scene):
     promised(survivor.can_lock("healthy"), survivor.value)
 
 
-@known_bug(steady=False)
 def test_loss_notice_misses_stripe(scene):
     """on_loss() fires when check() begins to fail, whichever stripe is cut off."""
     first, second = serve_stripes(scene)

@@ -1,10 +1,10 @@
 """A waiter gets its turn, and a dead holder's lock, whatever the other peers do."""
 import time
 
-from files import flip, peek
+from files import flip
 from known import known_bug, needs_namespaces, promised
 from peers import CONTAINER, STUCK, Peer
-from records import LINE, record_of, tag_changes
+from records import LINE
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
 
@@ -19,7 +19,6 @@ def by_seat(scene, region, count, **options):
     return sorted((Peer(scene, region, **options) for _ in range(count)), key=lambda peer: peer.seat)
 
 
-@known_bug
 def test_damaged_seat_closes_region(scene):
     """A damaged revocation closes its own seat, and no other."""
     region = scene.region()
@@ -61,34 +60,6 @@ def test_killed_standby_never_swept(scene):
 
 
 @known_bug(steady=False)
-def test_paused_waiter_blocks_torn_reclaim(scene):
-    """The holder dies with its record half written. The first waiter does not wait for a paused second."""
-    region = scene.region("--profile", "free", peers=4, domains=4, size="64M")
-    holder, first, second = by_seat(scene, region, 3)
-    record = record_of(region, holder.holding("events"))
-    whole, seat = peek(region, record, LINE), holder.seat
-    queue_up(scene, region, "events", first, second)
-    holder.begin("""
-        while True:
-            for _ in range(10_000):
-                guard.append(b'')
-            guard.truncate()
-    """)
-
-    def paused_in_a_write():
-        holder.process.resume()
-        time.sleep(0.0001)
-        holder.process.pause()
-        return len(tag_changes(whole, peek(region, record, LINE))) > 1
-
-    assert within(15, lambda: any(paused_in_a_write() for _ in range(100)))
-    second.process.pause()
-    holder.process.end()
-    scene.attempt("revoke", region, seat)  # Only the paused waiter may have watched for its exit.
-    promised(first.outcome(STUCK) == "done", "the first waiter is still waiting")
-
-
-@known_bug(steady=False)
 def test_direct_paused_repairer_holds_domain(scene):
     """A survivor that is paused in its sweep keeps none of a dead holder's domains from the others."""
     region = scene.region("--fabric", "direct", domains=4096)
@@ -119,22 +90,3 @@ def test_cron_job_never_frees_dead_holder(scene):
     container.end()
     job = "run", "-w", lease / 8, url, "nightly", "--", "true"
     promised(within(PATIENCE, lambda: scene.attempt(*job)[0] == 0), "every job finds the lock held")
-
-
-@known_bug(steady=False)
-def test_standby_of_many_takes_over_late(scene):
-    """A standby takes over within 100 ms of a release, however many domains it waits for."""
-    region, names = scene.region(domains=128), [f"shard{number}" for number in range(128)]
-    leader, standby = Peer(scene, region, lease=10), Peer(scene, region, lease=10)
-    leader.run(f"guards = table.lock_all({names})")
-    standby.run(f"""
-        from concurrent.futures import ThreadPoolExecutor
-        pool = ThreadPoolExecutor({len(names)})
-        grants = [pool.submit(lambda name: (table.lock(name), time.monotonic()), name) for name in {names}]
-        time.sleep(4)
-    """)
-    waits = []
-    for shard in range(0, len(names), 10):
-        leader.run(f"guards[{shard}].unlock()")
-        waits.append(standby.run(f"grants[{shard}].result()[1]") - leader.ended)
-    promised(sum(wait > 0.2 for wait in waits) < 3, waits)

@@ -1,12 +1,16 @@
-// Known issues: reclaims that take longer than promise 4 allows. Each is an expected failure.
+// Promise 4 at its limits: behind slow links and paused sweepers, and at scale. A reclaim that is a known
+// issue is an expected failure.
 #include <gtest/gtest-spi.h>
 
+#include "fablock/column.hpp"
+#include "sim/net/servers.hpp"
 #include "tests/faults/crowd.hpp"
 
 namespace fablock::test {
 namespace {
 
 constexpr Duration kLimit = sim::kReclaimLimit;
+constexpr Duration kByteOfAGigabit{8};
 
 // Kills the first peer, and times the freeing of all that it held, which must happen in the end.
 Duration time_a_reclaim(Crowd& crowd) {
@@ -22,6 +26,17 @@ Duration time_a_reclaim(Crowd& crowd) {
 
 void expect_late(Duration took) { EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, kLimit), "kLimit"); }
 
+// From the sweeper's first access. It has not opened the domains, and has made no repair before.
+TEST(PromptReclaim, TakesSevenRoundTrips) {
+  constexpr Duration kRoundTrip = 10ms;
+  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(kRoundTrip)});
+  std::optional<detail::Time> began;
+  crowd.peers.back()->process.at_step(
+      0, [&] { began = crowd.world.now(); }, "fablock-sweep");
+  time_a_reclaim(crowd);
+  EXPECT_LT(crowd.world.now() - began.value(), 7.5 * kRoundTrip);
+}
+
 TEST(LateReclaim, SlowLinkReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(40ms)});
   expect_late(time_a_reclaim(crowd));
@@ -35,40 +50,189 @@ TEST(LateReclaim, PausedSweeperReclaimsLate) {
 }
 
 // The death falls to a peer that has paused, before anybody has missed its beats.
-TEST(LateReclaim, PausedSweeperReclaimsLateThoughItNeverBegan) {
+TEST(PromptReclaim, PausedSweeperReclaimsLateThoughItNeverBegan) {
   Crowd crowd({.seats = 6, .domains = 3, .dead_after = 10s, .world = served(14ms)});
   crowd.peers.back()->process.pause_for(3s);
-  expect_late(time_a_reclaim(crowd));
+  EXPECT_LT(time_a_reclaim(crowd), kLimit);
 }
 
-// Ann pauses in her own call, where she repairs as herself. Bob sweeps only from then on.
-TEST(LateReclaim, RepairerWithNoLifeLeftHoldsDomain) {
-  Crowd crowd({.seats = 3, .domains = 1});
-  const Peer &eve = *crowd.peers[0], &ann = *crowd.peers[1], &bob = *crowd.peers[2];
-  crowd.world.revoke(ann.seat(), detail::kLifeStep - 1);
-  detail::ring_roster_bell(ann.process.platform(), crowd.world.memory());
-  crowd.await_mark("sweep.finished");
-  crowd.world.run_for(100ms);
+// The same among peers that beat seldom, wherever the pause falls between their beats.
+TEST(PromptReclaim, PassesFromARestfulSweeperThatHasPaused) {
+  for (Duration phase = 0ms; phase < 150ms; phase += 15ms) {
+    Cluster cluster({.seats = 4, .dead_after = 500ms, .world = served(4ms)});
+    std::map<Seat, Peer> peers;
+    while (peers.size() < 4) {
+      sim::Process& process = cluster.world.start_process();
+      const Table table = process.open({.lease = 10s}).value();
+      peers.emplace(table.identity().seat, Peer{process, table, table.domain(kDomainName).value()});
+    }
+    const Guard dead = peers.at(0).lock();
+    cluster.world.run_for(1s + phase);
+    peers.at(3).process.pause_for(3s);
+    std::optional<detail::Time> revoked_at;
+    cluster.world.on_revoked([&](Seat, const detail::Revocation&) { revoked_at = cluster.world.now(); });
+    cluster.crash(peers.at(0));
+    cluster.await([&] { return cluster.record().dirty; });
+    EXPECT_LT(cluster.world.now() - revoked_at.value(), kLimit) << phase / 1ms << " ms";
+    cluster.world.shut_down();
+  }
+}
 
-  const Guard dead = eve.lock();
-  const sim::Task<int> turn = ann.take_turns(1, 5s);
-  bool paused = false;
-  bob.process.at_step(
-      0,
-      [&] {
-        while (!paused && bob.process.alive()) bob.process.sleep_for(100us);
-      },
-      "fablock-sweep");
-  ann.process.at_mark("repair.dead_holder", [&] {
-    paused = true;
-    ann.process.pause_for(1s);
+// Eve dies with her record half written. Bob waits behind Ann, and pauses once he has waited so long.
+Duration time_a_torn_reclaim(Duration waited) {
+  Trio trio({.seats = 3, .world = kSteady});
+  Guard held = trio.eve.lock();
+  append(held, {}).value();
+  Asking first = trio.queue(trio.ann, 5s);
+  const Asking second = trio.queue(trio.bob, 5s);
+  trio.world.run_for(waited);
+  trio.bob.process.pause_for(1s);
+  detail::Cell record(trio.lines().record(), trio.world.layout().salt());
+  record.post(trio.world.memory(), record.read(trio.world.memory()));
+  trio.turn_back(trio.lines().record());
+  trio.crash(trio.eve);
+  const detail::Time revoked_at = trio.world.now();
+  EXPECT_TRUE(first.get().value().dirty());
+  EXPECT_EQ(trio.marks("repair.torn_record"), 1U) << kSceneNotSet;
+  return trio.world.now() - revoked_at;
+}
+
+TEST(PromptReclaim, PausedWaiterBlocksTornReclaim) { EXPECT_LT(time_a_torn_reclaim(1ms), kLimit); }
+
+TEST(LateReclaim, WaiterThatPausesAtOnceBlocksTornReclaim) { expect_late(time_a_torn_reclaim(0ms)); }
+
+// More of its threads sleep behind long holds than its heartbeat looks out for.
+TEST(Standby, StandbyOfManyTakesOverLate) {
+  constexpr std::size_t kShards = 48;
+  Cluster cluster({.seats = 2, .domains = kShards + 1, .dead_after = 10s, .world = kSteady});
+  const Peer &leader = cluster.join(), &standby = cluster.join();
+  std::vector<Guard> held;
+  std::vector<Asking> asking;
+  while (held.size() < kShards) {
+    const std::string name = detail::text("shard", held.size());
+    held.push_back(leader.table.domain(name)->lock().value());
+    asking.push_back(
+        standby.process.async([&standby, name] { return standby.table.domain(name)->lock(60s); }));
+  }
+  cluster.world.run_for(3s);
+  for (std::size_t shard = kShards; shard-- > 0; cluster.world.run_for(7ms)) {
+    held[shard].unlock().value();
+    EXPECT_TRUE(cluster.world.run_until([&] { return asking[shard].done(); }, 101ms)) << shard;
+  }
+}
+
+// Eve has died inside. Ann has no repair life left, and pauses if she repairs in her own call.
+class SpentRepairer : public testing::Test {
+ protected:
+  void use_up_repair_lives(const Peer& peer) {
+    const std::uint64_t sweeps = crowd.marks("sweep.finished");
+    crowd.world.revoke(peer.seat(), detail::kLifeStep - 1);
+    detail::ring_roster_bell(peer.process.platform(), crowd.world.memory());
+    crowd.await_mark("sweep.finished", sweeps + 1);
+    crowd.world.run_for(100ms);
+  }
+
+  // Bob's sweep is slow to begin. Gives the time until he has the lock.
+  Duration time_bobs_turn() {
+    use_up_repair_lives(ann);
+    const Guard dead = eve.lock();
+    const sim::Task<int> turn = ann.take_turns(1, 5s);
+    bob.process.at_step(
+        0, [&] { bob.process.sleep_for(100ms); }, "fablock-sweep");
+    ann.process.at_mark("repair.dead_holder", [&] { ann.process.pause_for(1s); });
+    crowd.crash(eve);
+    const detail::Time revoked_at = crowd.world.now();
+    crowd.world.run_for(150ms);
+    EXPECT_TRUE(bob.domain.lock(5s));
+    return crowd.world.now() - revoked_at;
+  }
+
+  Crowd crowd{{.seats = 3, .domains = 1}};
+  const Peer &eve = *crowd.peers[0], &ann = *crowd.peers[1], &bob = *crowd.peers[2];
+};
+
+TEST_F(SpentRepairer, RepairerWithNoLifeLeftHoldsDomain) { EXPECT_LT(time_bobs_turn(), kLimit); }
+
+TEST_F(SpentRepairer, HoldsDomainIfNoSurvivorHasALifeLeft) {
+  use_up_repair_lives(bob);
+  expect_late(time_bobs_turn());
+}
+
+// Of 64 peers that share one server's link, some die at once and are found by their silence. Gives the
+// longest time from a revocation until all that its life held is free.
+Duration time_deaths(std::size_t deaths, std::uint32_t held_by_each, Duration round_trip,
+                     Duration byte_time) {
+  constexpr std::uint32_t kPeers = 64;
+  Cluster cluster({.seats = kPeers, .domains = 4096, .dead_after = 500ms, .world = served(round_trip)});
+  const std::vector<Peer*> peers = cluster.join_many(kPeers);
+  std::map<Seat, std::vector<detail::DomainIndex>> held;
+  std::vector<std::vector<Guard>> guards;
+  detail::DomainIndex index = kDomainIndex;
+  for (Seat seat = 0; seat < kPeers; seat += kPeers / deaths) {
+    std::vector<std::string> names;
+    while (names.size() < held_by_each) names.push_back(detail::text("d", held[seat].emplace_back(++index)));
+    guards.push_back(lock_all(peers[seat]->table.domains(names, 4096).value()).value());
+  }
+  cluster.world.servers().wires().set_byte_time(byte_time);
+  std::map<Seat, detail::Time> revoked_at;
+  cluster.world.on_revoked(
+      [&](Seat seat, const detail::Revocation&) { revoked_at.emplace(seat, cluster.world.now()); });
+  for (const auto& victim : held) peers[victim.first]->process.kill();
+
+  Duration longest{};
+  for (const detail::Time end = cluster.world.now() + 5s; !held.empty() && cluster.world.now() < end;) {
+    cluster.world.run_for(2ms);
+    for (const auto& [seat, since] : revoked_at) {
+      if (!held.contains(seat)) continue;
+      std::vector<detail::DomainIndex>& left = held.at(seat);
+      while (!left.empty() && cluster.record(left.back()).dirty) left.pop_back();
+      longest = std::max(longest, cluster.world.now() - since);
+      if (left.empty()) held.erase(seat);
+    }
+  }
+  EXPECT_TRUE(held.empty());
+  cluster.world.shut_down();
+  return longest;
+}
+
+class ManyDeaths : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  }
+};
+
+TEST_F(ManyDeaths, ReclaimLateAfterMassDeath) {
+  EXPECT_LT(time_deaths(32, 62, 2ms, kByteOfAGigabit), kLimit);
+}
+
+// A third of 192 peers, on a third of their link: a repair's reads take as long.
+TEST_F(ManyDeaths, LargeClusterStallsAfterDeaths) {
+  EXPECT_LT(time_deaths(8, 21, 4ms, 3 * kByteOfAGigabit), kLimit);
+}
+
+// The slots of these domains alone take 250 ms of the link.
+TEST_F(ManyDeaths, LargeClusterStallsAfterDeathsThatHeldThousands) {
+  expect_late(time_deaths(8, 320, 4ms, 3 * kByteOfAGigabit));
+}
+
+// The peer holds a sample of the largest table, which must be freed in its share of the time.
+TEST(PromptReclaim, LoneSurvivorReclaimsLate) {
+  constexpr std::uint32_t kDomains = 1 << 20, kHeld = 8192;
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  Cluster cluster({.seats = 2, .domains = kDomains});
+  const Peer& victim = *cluster.join_many(2).front();
+  std::vector<Guard> held;
+  while (held.size() < kHeld)
+    held.push_back(victim.table.domain(detail::text("d", held.size()), 4096)->lock().value());
+  std::vector<detail::Time> repairs;
+  cluster.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
+    if (branch == "repair.dead_holder") repairs.push_back(cluster.world.now());
   });
-  crowd.crash(eve);
-  const detail::Time revoked_at = crowd.world.now();
-  crowd.await([&] { return paused; });
-  const Result<Guard> next = bob.domain.lock(5s);
-  ASSERT_TRUE(next);
-  expect_late(crowd.world.now() - revoked_at);
+  cluster.crash(victim);
+  cluster.await_mark("sweep.finished");
+  ASSERT_EQ(repairs.size(), kHeld);
+  EXPECT_LT((repairs.back() - repairs.front()) * (kDomains / kHeld), kLimit);
 }
 
 }  // namespace

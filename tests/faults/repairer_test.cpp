@@ -166,6 +166,32 @@ TEST(Repairers, ThatAreFencedAndHaveNoOtherSurvivorMendWhatTheyTore) {
   });
 }
 
+// Ann has freed the domain, and pauses with her flag up. Only after the sweep does Bob need a repair.
+TEST(Repairers, PausedSweeperBlocksFreeDomain) {
+  for (const sim::WorldOptions& world : {kSteady, served(1ms)}) {
+    for (const Duration timeout : {Duration(0), Duration(kLimit)}) {
+      Trio trio({.seats = 3, .world = world});
+      const Guard dead = trio.bob.lock();
+      trio.eve.process.at_step(
+          0, [&] { trio.eve.process.sleep_for(200ms); }, "fablock-sweep");
+      trio.ann.process.at_mark("repair.dead_holder", [&] {
+        trio.ann.process.before_write(trio.slot(trio.ann), [&] { trio.ann.process.pause_for(5s); });
+      });
+      trio.crash(trio.bob);
+      trio.await_mark("sweep.finished");
+      ASSERT_TRUE(trio.ann.process.paused() && trio.record().dirty) << kSceneNotSet;
+
+      trio.spoil(trio.lines().door());
+      bool granted = false;
+      for (const auto end = trio.world.now() + kLimit; !granted && trio.world.now() < end;
+           trio.world.run_for(20ms))
+        granted = static_cast<bool>(trio.eve.domain.lock(timeout));
+      EXPECT_TRUE(granted);
+      EXPECT_LT(trio.world.revoked_through(trio.ann.seat()), detail::kLifeStep);
+    }
+  }
+}
+
 TEST(Repairers, ThatHaveNoRepairLifeLeftRepairAsThemselves) {
   Cluster cluster;
   const Peer &ann = cluster.join(), &eve = cluster.join();

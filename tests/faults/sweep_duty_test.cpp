@@ -162,6 +162,20 @@ TEST(SweepsDuty, IsNoRivalToACallerWithNoTime) {
   }
 }
 
+// The batch takes as long as one of thousands of domains would.
+TEST(SweepsDuty, TryLockBusyDuringLargeSweep) {
+  for (const std::size_t caller : {1, 2}) {
+    Crowd crowd({.seats = 3, .domains = 1, .world = served(1ms)});
+    const Guard dead = crowd.peers[0]->lock();
+    sim::Process& sweeper = crowd.peers[2]->process;
+    sweeper.at_mark("repair.dead_holder", [&] { sweeper.sleep_for(80ms); });
+    crowd.crash(*crowd.peers[0]);
+    crowd.await_mark("repair.dead_holder");
+    const Result<Guard> next = crowd.peers[caller]->domain.try_lock();
+    EXPECT_TRUE(next && next->dirty());
+  }
+}
+
 // The caller meets the sweeper's flag before it has heard of the death.
 TEST(SweepsDuty, TryLockBusyBeforeHearing) {
   for (const sim::WorldOptions& world : {kSteady, kSteadyNetwork}) {

@@ -202,7 +202,7 @@ TEST(SlowLink, SlowSpellDelaysLossNotice) {
   ASSERT_FALSE(warned());
   process.cut_off_for(60s);
   world.run_for(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(warned()), "warned()");
+  EXPECT_TRUE(warned());
   world.run_for(20s);
   EXPECT_TRUE(warned());
 }

@@ -48,8 +48,10 @@ inline void add_check(RevocationWord& word) {
 
 // What a restore revokes in a seat that the disk shows as revoked through `revoked`.
 constexpr Revocation past_lost_lives(Life revoked) {
-  // More lives than a seat can have had since its revocations last reached the disk.
-  constexpr Life kLostLives = Life{1} << 22;
+  // More lives than a seat can have had since its revocations last reached the disk: 65,536 peers take over
+  // two minutes to join one after another. A column's positions run out before so many restores end the
+  // seats.
+  constexpr Life kLostLives = Life{1} << 20;
   return {std::min(revoked, kRetiredLife - 1 - kLostLives) + kLostLives, kNoSeat, Cause::restored};
 }
 

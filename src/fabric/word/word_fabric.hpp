@@ -26,6 +26,7 @@ class WordFabric final : public Fabric {
   void flush(Address /*address*/, std::size_t /*size*/) override {}
   void invalidate(Address address, std::size_t size) override;
   void fence() override;
+  void dispatch() override { start_trip(accesses()); }
   void complete() override;
   LateLine read_later(Address line) override;
   void read_in_order(std::span<const Copies> groups) override;
@@ -35,6 +36,9 @@ class WordFabric final : public Fabric {
   void secure(Address /*line*/) override {}
   void expedite() override;
   bool heartbeat_unanswered() const override;
+  bool write_unanswered(std::uint32_t stripe) const override {
+    return links_[stripe]->unanswered_write_bytes() > 0;
+  }
   void shut() override { end({Errc::revoked, "the attachment was closed"}); }
   std::string trouble() const override;
 

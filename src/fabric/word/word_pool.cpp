@@ -223,7 +223,9 @@ Revocation WordPool::inquire(Seat seat) {
   Revocation newest;
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     Ticket& asked = inquiry.asked[stripe - 1];
+    if (pending(asked) || (asked && asked->error)) streaks_.erase(stripe);
     if (pending(asked)) continue;
+    streaks_.try_emplace(stripe, Streak{now}).first->second.last = now;
     const Ticket last =
         std::exchange(asked, links_[stripe]->call(message(Verb::read_revocations, seat, Seat{1})));
     if (!last || last->error) continue;
@@ -231,6 +233,12 @@ Revocation WordPool::inquire(Seat seat) {
     if (found.life > newest.life) newest = found;
   }
   return newest;
+}
+
+Duration WordPool::answering_for(std::uint32_t stripe) {
+  const std::lock_guard lock(mutex_);
+  const auto streak = streaks_.find(stripe);
+  return streak == streaks_.end() ? 0ns : streak->second.last - streak->second.first;
 }
 
 void WordPool::read_revocations(Seat first, std::span<Revocation> into) {

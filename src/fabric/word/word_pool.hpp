@@ -22,6 +22,10 @@ class WordPool : public Pool {
   const PoolSpec& spec() const override { return spec_; }
   Costs costs() const override;
   Time recovered_at() const override { return remote_.recovered_at(); }
+  bool silent_for(std::uint32_t stripe, Duration length) const override {
+    return links_[stripe]->silent(length);
+  }
+  Duration answering_for(std::uint32_t stripe) override;
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
@@ -49,6 +53,11 @@ class WordPool : public Pool {
     std::vector<Ticket> asked;  // For each stripe but 0.
   };
 
+  // Of inquiries to one stripe, each of which was answered before the next was due.
+  struct Streak {
+    Time first{}, last{};
+  };
+
   void refuse_unused_stripe();
   void begin_first_use();
   // Each stripe's answer to a request.
@@ -71,6 +80,7 @@ class WordPool : public Pool {
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;
   std::map<Seat, Inquiry> inquiries_;
+  std::map<std::uint32_t, Streak> streaks_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

@@ -1,0 +1,64 @@
+#include "table/link_watch.hpp"
+
+#include "membership/patience.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::milliseconds kWhileCutOff{50};
+constexpr std::chrono::milliseconds kBetweenLooksAtStripes{250};
+
+}  // namespace
+
+LinkWatch::LinkWatch(Tenure& tenure)
+    : tenure_(tenure),
+      member_(*tenure.member),
+      patience_(std::max<Duration>(member_.lease, patience::kRelease)),
+      task_(member_.platform.start_task([this] { run(); })) {}
+
+LinkWatch::~LinkWatch() {
+  stopping_ = true;
+  stop_.raise();
+}
+
+void LinkWatch::run() {
+  for (std::uint32_t ticket = stop_.ticket(); !stopping_; ticket = stop_.ticket()) stop_.wait(ticket, look());
+}
+
+Time LinkWatch::look() {
+  const Time now = member_.platform.now();
+  const Time lapse = beats_lapse_at(now);
+  if (look_at_stripes() == Stake::hold || now >= lapse) {
+    tenure_.losses.give({Errc::unavailable, text("this peer is cut off, and may have lost its locks: ",
+                                                 member_.fabric.trouble())});
+    return now + kWhileCutOff;
+  }
+  tenure_.losses.retract();
+  const Time due = in_doubt_since_ == kNever ? lapse - patience::kBeat : lapse;
+  return member_.layout.geometry().stripes > 1 ? std::min(due, now + kBetweenLooksAtStripes) : due;
+}
+
+// It must have seen the doubt begin, so that a process which was only paused has the time for a beat.
+Time LinkWatch::beats_lapse_at(Time now) {
+  const Time lapse = member_.unaccused_until() + (patience_ - member_.lease);
+  if (std::exchange(lapse_, lapse) != lapse) in_doubt_since_ = kNever;
+  if (now < lapse - patience::kBeat) return lapse;
+  in_doubt_since_ = std::min(in_doubt_since_, now);
+  return in_doubt_since_ + patience::kBeat;
+}
+
+Stake LinkWatch::look_at_stripes() {
+  Stake greatest = Stake::none;
+  std::uint32_t lost = 0;
+  for (std::uint32_t stripe = 1; stripe < member_.layout.geometry().stripes; ++stripe) {
+    if (!member_.pool.silent_for(stripe, patience_)) continue;
+    if (const Stake stake = tenure_.locks.stake_in(stripe); stake > greatest) {
+      greatest = stake;
+      lost = stripe;
+    }
+  }
+  member_.lost_stripe = lost;
+  return greatest;
+}
+
+}  // namespace fablock::detail
