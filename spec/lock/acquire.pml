@@ -15,6 +15,11 @@
 #define NEWS \
   (!SAME(record, seen) || \
    (!torn && (mine.outside || GRANTED || (!seen.owned && !tried) || (won && !FAVOURITE_IS_IN))))
+#ifdef DAMAGE
+#define STEPS_OUTSIDE (!calm && !won)  /* Behind a long hold. Only a hidden write could make that unsafe. */
+#else
+#define STEPS_OUTSIDE false
+#endif
 #define ACCOUNTS(at) \
   (at != me && slot[at].life > revoked[at] && (MAY_HOLD(slot[at], at, seen) || slot[at].repairing))
 #define ACCOUNTED_FOR (ACCOUNTS(0) || ACCOUNTS(1) || ACCOUNTS(PEERS - 1))
@@ -145,7 +150,7 @@ not_yet:
          goto not_yet
        }
     :: atomic {
-         SLOT_IS_CURRENT && !MUST_RING && (torn || struck) && !mine.outside && KEEP(SAYING_OUTSIDE) ->
+         SLOT_IS_CURRENT && !MUST_RING && (torn || struck || STEPS_OUTSIDE) && !mine.outside && KEEP(SAYING_OUTSIDE) ->
          mine.outside = 1; write_slot(); goto not_yet
        }
     :: atomic { SLOT_IS_CURRENT && !MUST_RING && NEWS -> goto and_look }

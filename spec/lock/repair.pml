@@ -1,5 +1,5 @@
 /* src/lock/repair.cpp, and the sweep of suspects.cpp and sweep.cpp for one dead life at a time. Any peer may
- * sweep at any time, so it does not matter whose duty that is. */
+ * sweep at any time. sweep.pml has several deaths, and their sweepers' duties. */
 #define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
