@@ -46,6 +46,7 @@ PLAIN_RESULTS = {
     "AddressRange",
     "Costs",
     "Time",
+    "Duration",
     "LateLine",
     "const PoolSpec&",
     "std::string",
