@@ -19,10 +19,10 @@ Waiting and reporting are two steps, and only the second moves the cursor, so a 
 Testers then found six ways to a flush that succeeded past a lost row, all with a task that submits or flushes through a helper. One was patched, with a second cursor for
 a task's threads, and that patch had two holes itself. Each time the library had let a *third party's* hearing count for somebody. Now:
 
-**A flush passes over a loss only if its own caller has been told of it, or if the row's own sender had been before that caller came.**
+**A flush passes over a loss only if its own caller has been told of it, or if, before that caller came, the row's own sender had been or its receipt had been read.**
 
 Nothing asks who works for whom, and the code that did is gone. A helper that is new hears of everything that its sender has not. A helper that sends a row and ends is never
-told, so the loss is news to everybody who comes later. In Python a flush on a pool's thread is a new caller each time, since its answer may go to anybody or to nobody.
+told, so the loss is news to everybody who comes later. In Python each job of a pool is a new caller, since its answer may go to anybody or to nobody.
 
 | Option | Verdict |
 |---|---|
@@ -30,18 +30,18 @@ told, so the loss is news to everybody who comes later. In Python a flush on a p
 | The same, with a call that dismisses the losses | One thread's dismissal hides the loss from another, as its flush did |
 | A mark that the program takes before it submits, and passes to `flush` | Safe and exact, but no program that exists passes one. A `Submission` is such a mark already |
 | A caller that has submitted starts at the first loss that no flush has reported | Spares a task for each request. But a helper that submits a last row and then flushes for its parent misses the parent's loss |
-| A receipt that has been read counts as the sender's hearing | Whoever read it may be an abandoned thread |
+| Only the sender's flush counts, and not a receipt | Our first form, since whoever reads it may be an abandoned thread. But then [one refused `aio.append`](bugs/refused-append-poisons-every-flush.md) failed every later task. A loss is now missed if an abandoned thread has read its receipt, a third party has flushed, and a newcomer then flushes for its sender |
+| A sender's end counts as its hearing | A helper that sends a row for its parent ends at once |
 
 No rule can do more for a thread of a pool in C or C++. It submits, fails a flush, and flushes again. If it did all that for itself, the second flush must succeed; if the first was for
-somebody else, it must fail; and the calls are the same. Python's pools are known by their frames on the stack, and one that is not on that list is in the same position.
+somebody else, it must fail; and the calls are the same. In Python a job ends with its context or with its executor's future. A pool that has neither, as `multiprocessing`'s threads, is in the same position.
 
-The price is false alarms. While a loss's sender has not heard, each new thread or task fails its first flush, and in Python so does every flush on a pool's thread. The error
+The price is false alarms. While a loss's sender has not heard, each new thread or task fails its first flush, and in Python so does each job of a pool. The error
 says that it has been reported before. A flush by the sender ends that, and so does opening the table anew.
 
 A service that flushes only on a pool's threads was then stuck: after one loss, 600 flushes of 600 failed. No automatic end is safe. The sender's having ended is the case of a helper that
 sent the row. A flush's context having begun after the loss is the case of a helper that flushes. And a clock would only make both rarer. So the program says when it has dealt with the losses, by
-`Table.forget_losses()`, which spares newcomers those that have been reported. A job that submits and flushes could be told apart by its frame or its context, but that is one more way of
-guessing who works for whom.
+`Table.forget_losses()`, which spares newcomers those that have been reported.
 
 ## Places
 

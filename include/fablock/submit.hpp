@@ -98,8 +98,8 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
 
 // Waits until every earlier submission of this peer has its receipt. If any since this thread's last flush
 // was not committed, it fails with the first one's error, and says how many there were. So each thread hears
-// of each loss once. One that is new to the table hears also of earlier losses, unless their own senders
-// have.
+// of each loss once. One that is new to the table hears also of earlier losses, unless a flush has reported
+// them and their own senders have flushed or their receipts have been read.
 Result<> flush(const Table& table, Deadline deadline = Deadline::never());
 
 // What Column::submit and Column::append have done in this peer.

@@ -5,22 +5,18 @@ from __future__ import annotations
 import atexit
 import builtins
 import os
-import sys
-import threading
 import time
-import traceback
 import warnings
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Caller, Column, Dataset, Domain, Guard, Receipts
+from fablock._native import Column, Dataset, Domain, Guard, Receipts
 from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
 
 _MOST_NAMES_KEPT = 8192  # Another peer may delete them, and this one would never know.
-_POOLS = {"concurrent.futures.thread", "multiprocessing.pool", "anyio._backends._asyncio", "trio._threads"}
 
 
 class Identity(NamedTuple):
@@ -49,11 +45,6 @@ def _listed(names: Iterable[str]) -> list[str]:
     if isinstance(names, str):
         raise TypeError("this takes a list of names, not one name")
     return list(names)
-
-
-def _on_a_pools_thread() -> bool:
-    modules = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
-    return threading.current_thread() is not threading.main_thread() and not _POOLS.isdisjoint(modules)
 
 
 @atexit.register
@@ -162,16 +153,11 @@ class Table:
         return self._peer.settle(token, timeout)
 
     def flush(self, timeout: float | None = None) -> None:
-        """Waits for every earlier submission. Each thread or task is told once of any that failed.
-
-        A pool's thread works for anybody, and its answer may be dropped, so there each call is told anew
-        until the row's sender has been, or forget_losses() is called.
-        """
-        self._peer.flush(Caller.stranger() if _on_a_pools_thread() else Caller(), timeout)
+        """Waits for every earlier submission. Each thread, task or pool's job is told once of any that failed."""
+        self._peer.flush(timeout)
 
     def forget_losses(self) -> None:
-        """Says that the lost rows which flushes have reported are dealt with. New threads and tasks, and the
-        threads of pools, are then no longer told of them."""
+        """Says that the lost rows which flushes have reported are dealt with, so that no newcomer is told."""
         self._peer.forget_losses()
 
     def receipts(self) -> Receipts:

@@ -16,6 +16,7 @@ SharedSubmission submit_by(const Domain& first, std::size_t bytes, Timeout timeo
     return hand_over(SubmitOptions{room, receipts ? &(*receipts)->receipts : nullptr, tag});
   };
   const PeerName peer(first);
+  const Hearing hearing;
   deadline_for(timeout);  // Refuses a bad one.
   if (bytes <= kQuickBytes) {
     const Acting acting;

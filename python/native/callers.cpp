@@ -1,5 +1,6 @@
 #include "calls.hpp"
 #include "platform/system.hpp"
+#include "submit/losses.hpp"
 
 namespace fablock::python {
 namespace {
@@ -72,7 +73,35 @@ Caller::Pointer present_task() {
   return made;
 }
 
+struct ThreadsJob {
+  py::weakref context;
+  py::object is_running;  // None unless it is an executor's.
+  Caller::Pointer hearer;
+};
+
+py::handle watch_present_job;
+
+Caller::Pointer present_job() {
+  static const Variable<ThreadsJob> variable("fablock.job");
+  const ThreadsJob* const known = variable.get();
+  if (known != nullptr && known->context().is(py::handle(PyThreadState_Get()->context)) &&
+      (known->is_running.is_none() || call_python(known->is_running).cast<bool>()))
+    return known->hearer;
+  std::ignore = checked(PyContext_CopyCurrent());  // It gives the thread a context if it has none.
+  auto hearer = std::make_shared<Caller>();
+  variable.set(
+      {py::weakref(py::handle(PyThreadState_Get()->context)), call_python(watch_present_job), hearer});
+  return hearer;
+}
+
+Caller::Pointer& named_hearer() { return detail::system_platform().locals().get<detail::Hearer>().named; }
+
 }  // namespace
+
+Hearing::Hearing()
+    : before_(std::exchange(named_hearer(), on_main_thread() || present_task() ? nullptr : present_job())) {}
+
+Hearing::~Hearing() { named_hearer() = std::move(before_); }
 
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
@@ -108,9 +137,8 @@ Stops::Stops() {
 }
 
 void bind_callers(py::module_& module) {
-  py::class_<SharedCaller>(module, "Caller")
-      .def(py::init(&SharedCaller::present))
-      .def_static("stranger", &SharedCaller::stranger);
+  watch_present_job = py::object(py::module_::import("fablock._jobs").attr("watch_present_job")).release();
+  py::class_<SharedCaller>(module, "Caller").def(py::init(&SharedCaller::present));
   py::class_<Block>(module, "Block").def(py::init()).def("enter", &Block::enter);
   module.attr("stops") = Stops::variable();
   py::class_<std::stop_source>(module, "StopSource")

@@ -2,7 +2,7 @@
 // own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
 // that it was started in. Context variables carry that into asyncio.to_thread().
 //
-// Everything here needs the interpreter's lock to be made, but runs no Python code.
+// Everything here needs the interpreter's lock to be made, but runs no Python code unless it says so.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -19,8 +19,6 @@ namespace py = pybind11;
 // A caller that Python can name later.
 struct SharedCaller {
   static SharedCaller present();
-  // One that has made no call yet.
-  static SharedCaller stranger() { return {std::make_shared<detail::Caller>()}; }
 
   detail::Caller::Pointer pointer;
 };
@@ -37,6 +35,19 @@ class Acting {
   std::optional<detail::ScopedCaller> scope_;
 };
 
+// A pool's thread works for anybody, and its answers may be dropped. So while this exists, rows are sent and
+// losses heard of by the job that the thread is running. A job ends with its context, or with its future.
+// Making one may run Python code.
+class Hearing {
+ public:
+  Hearing();
+  Hearing(const Hearing&) = delete;
+  ~Hearing();
+
+ private:
+  detail::Caller::Pointer before_;
+};
+
 // The keeper of one `async with` block's guards.
 class Block {
  public:
@@ -45,7 +56,8 @@ class Block {
   const SharedCaller& keeper() const { return *keeper_; }
 
  private:
-  std::shared_ptr<const SharedCaller> keeper_ = std::make_shared<SharedCaller>(SharedCaller::stranger());
+  std::shared_ptr<const SharedCaller> keeper_ =
+      std::make_shared<SharedCaller>(SharedCaller{std::make_shared<detail::Caller>()});
 };
 
 // The Stops of the `with` blocks that the caller is in.

@@ -31,7 +31,7 @@ bool exiting() {
 #endif
 }
 
-bool handles_signals() { return PyThread_get_thread_ident() == main_thread && !exiting(); }
+bool handles_signals() { return on_main_thread() && !exiting(); }
 
 [[noreturn]] void stop_for_good(const std::function<void()>& drop) {
   if (drop) drop();
@@ -129,6 +129,8 @@ void prepare_interpreter() {
   py::module_::import("os").attr("register_at_fork")(py::arg("after_in_child") =
                                                          py::cpp_function(start_as_forked_child));
 }
+
+bool on_main_thread() { return PyThread_get_thread_ident() == main_thread; }
 
 Deadline deadline_for(Timeout timeout) {
   const Seconds longest = exiting() ? kLongestWhileExiting : kLongest;

@@ -23,6 +23,7 @@ namespace fablock::python {
 using Timeout = std::optional<double>;
 
 void prepare_interpreter();
+bool on_main_thread();
 // An exiting interpreter has stopped its other threads, whatever they held, so it never waits for long.
 Deadline deadline_for(Timeout timeout);
 std::chrono::milliseconds milliseconds_for(double seconds, const char* argument);

@@ -106,12 +106,12 @@ void report_losses(const Table& table, const SharedCaller& caller) {
   detail::report_losses(table).value();
 }
 
-void flush(const Table& table, const SharedCaller& caller, Timeout timeout) {
+void flush(const Table& table, Timeout timeout) {
+  const Hearing hearing;
   wait_in_line(timeout, [&](Deadline deadline) {
-    const Acting acting(caller);
     return detail::wait_for_submissions(table, deadline);
   }).value();
-  report_losses(table, caller);  // Not in the wait, whose result Ctrl-C would drop.
+  report_losses(table, SharedCaller::present());  // Not in the wait, whose result Ctrl-C would drop.
 }
 
 void flush_to_close(const Table& table) {

@@ -109,6 +109,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->rows.shrink_to_fit();
     job->bulk.reset();
     if (!job->blocking) account_for(job);
+    if (job->loss && job->receipts) job->receipts->lost.push_back(job);
     report(*job);
     job->admitted = !job->withdrawn;
     job->state = Job::kDone;
@@ -126,7 +127,8 @@ void Backlog::account_for(const std::shared_ptr<Job>& job) {
       --flush->remaining;
   }
   if (job->receipt.error && !job->withdrawn)
-    losses_.add(*job->receipt.error, job->caller, /*unseen=*/!job->receipts && job.use_count() == 1);
+    job->loss =
+        losses_.add(*job->receipt.error, job->sender, /*unseen=*/!job->receipts && job.use_count() == 1);
 }
 
 // It lets go of the queues, so that a Submission which is kept keeps no descriptor open.

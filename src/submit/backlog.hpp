@@ -18,7 +18,8 @@ class ReceiptQueue {
 
   std::shared_ptr<Submitter> submitter;
   std::vector<TaggedReceipt> ready;
-  std::unique_ptr<Beacon> beacon;  // Lit while some are ready.
+  std::vector<std::shared_ptr<Job>> lost;  // Those of them that were submitted with it, and are losses.
+  std::unique_ptr<Beacon> beacon;          // Lit while some are ready.
 };
 
 class Backlog {

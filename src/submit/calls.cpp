@@ -212,6 +212,7 @@ Result<Receipt> Submission::wait(Deadline deadline) const {
     if (job_->state != Job::kDone && until > submitter.platform().now())
       submitter.require_no_wait_for_self(*job_, Waiter::thread);
     if (!submitter.wait(*job_, until)) fail(Errc::timeout, "the submission is still on its way");
+    if (job_->receipt.error) submitter.backlog.losses(Lock(submitter.backlog)).acknowledge(job_->loss);
     return job_->receipt;
   });
 }

@@ -52,7 +52,7 @@ void Submitter::flush_to_close() {
 
 Result<> wait_for_submissions(const Table& table, Deadline deadline) {
   return with_submitter(table, [&](Submitter& submitter) {
-    Caller& caller = *Caller::current(submitter.platform());
+    Caller& caller = Hearer::current(submitter.platform());
     submitter.backlog.losses(Lock(submitter.backlog)).meet(caller);
     const Time until = submitter.resolve(deadline);
     if (until > submitter.platform().now()) submitter.require_no_flush_for_self(Waiter::thread);
@@ -67,7 +67,7 @@ Result<> check_await(const Table& table) {
 
 Result<> report_losses(const Table& table) {
   return with_submitter(table, [&](Submitter& submitter) {
-    Caller& caller = *Caller::current(submitter.platform());
+    Caller& caller = Hearer::current(submitter.platform());
     require_none(submitter.backlog.losses(Lock(submitter.backlog)).take(caller));
   });
 }

@@ -9,6 +9,7 @@
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
+#include "submit/losses.hpp"
 #include "submit/tries.hpp"
 
 namespace fablock::detail {
@@ -68,8 +69,10 @@ struct Job {
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;
   std::uint64_t caller = 0;  // The serial of a submission's Caller.
+  std::uint64_t sender = 0;  // That of its Hearer.
 
   // The backlog's lock guards these.
+  std::optional<LossLog::Loss> loss;  // If it is one, until its receipt has been read.
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
   std::uint64_t serial = 0;
   std::size_t charge = 0;  // What it counts for in the queue's limits.

@@ -17,19 +17,30 @@ std::string Losses::describe() const {
               repeated ? " (another flush has said so too, but each thread or task is told for itself)" : "");
 }
 
-void LossLog::add(const Error& error, std::uint64_t sender, bool unseen) {
-  if (untold_senders_.size() >= kMostUntoldSenders && !untold_senders_.contains(sender)) sender = kNobody;
+LossLog::Loss LossLog::add(const Error& error, std::uint64_t sender, bool unseen) {
+  if (untold_.size() >= kMostUntoldSenders && !untold_.contains(sender)) sender = kNobody;
+  const Loss loss{sender, next_->number};
   note_untold(sender, next_);
   next_->error = error;
   next_ = std::make_shared<Entry>(Entry{next_->number + 1});
   if (unseen && unseen_.count++ == 0) unseen_.first = error;
+  return loss;
+}
+
+void LossLog::acknowledge(std::optional<Loss>& loss) {
+  if (!loss) return;
+  const auto untold = untold_.find(loss->sender);
+  if (untold != untold_.end() && untold->second.first <= loss->number && --untold->second.count == 0)
+    note_told(loss->sender);
+  loss.reset();
 }
 
 LossLog::Cursor& LossLog::cursor_in(Cursors& cursors) const {
   auto& all = cursors.by_first_entry;
   if (const auto found = all.find(first_); found != all.end()) return found->second;
   std::erase_if(all, [](const auto& known) { return known.first.expired(); });
-  return all[first_] = untold_.empty() ? next_ : untold_.begin()->second;
+  const bool earlier = !first_untold_.empty() && first_untold_.begin()->first < unheard_->number;
+  return all[first_] = earlier ? first_untold_.begin()->second : unheard_;
 }
 
 void LossLog::meet(Caller& caller) const {
@@ -42,18 +53,26 @@ Losses LossLog::take(Caller& caller) {
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
   const Cursor heard = std::exchange(cursor_in(cursors), next_);
-  if (const auto own = untold_senders_.extract(caller.serial)) untold_.erase(own.mapped());
+  note_told(caller.serial);
   return take_from(heard);
 }
 
+// The senders of those that are still unheard are forgotten too.
 void LossLog::forget_heard() {
   untold_.clear();
-  untold_senders_.clear();
-  if (unheard_ != next_) note_untold(kNobody, unheard_);
+  first_untold_.clear();
+  if (unheard_ == next_) return;
+  note_untold(kNobody, unheard_);
+  untold_.at(kNobody).count = next_->number - unheard_->number;
 }
 
 void LossLog::note_untold(std::uint64_t sender, const Cursor& loss) {
-  if (untold_senders_.try_emplace(sender, loss->number).second) untold_.emplace(loss->number, loss);
+  if (untold_.try_emplace(sender, Untold{loss->number}).first->second.count++ == 0)
+    first_untold_.emplace(loss->number, loss);
+}
+
+void LossLog::note_told(std::uint64_t sender) {
+  if (const auto untold = untold_.extract(sender)) first_untold_.erase(untold.mapped().first);
 }
 
 Losses LossLog::take_from(const Cursor& cursor) {

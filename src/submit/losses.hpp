@@ -1,6 +1,7 @@
 // A peer's submissions that were not committed, and who has heard of them. A flush passes over a loss only if
-// its own caller has been told of it, or if the row's sender had been before that caller came. So telling a
-// third party never hides one.
+// its own caller has been told of it, or if that loss was dealt with before the caller came: a flush had
+// reported it, and either its sender had been told or its receipt had been read. So telling a third party
+// never hides one.
 #pragma once
 
 #include <map>
@@ -13,6 +14,17 @@
 
 namespace fablock::detail {
 
+// Who sends rows and hears of losses: the present caller, unless a binding has named another for the job
+// that a pool's thread is running.
+struct Hearer {
+  static Caller& current(Platform& platform) {
+    const Caller::Pointer& named = platform.locals().get<Hearer>().named;
+    return named ? *named : *Caller::current(platform);
+  }
+
+  Caller::Pointer named;
+};
+
 struct Losses {
   std::uint64_t count = 0;
   std::optional<Error> first{};
@@ -24,18 +36,25 @@ struct Losses {
 // The backlog's lock guards it.
 class LossLog {
  public:
+  struct Loss {
+    std::uint64_t sender;
+    std::uint64_t number;
+  };
+
   // `sender` is the serial of a Caller. It is `unseen` if nobody can look at its receipt.
-  void add(const Error& error, std::uint64_t sender, bool unseen);
-  // A caller that is new to the log starts at the first loss of which the sender has not heard.
+  Loss add(const Error& error, std::uint64_t sender, bool unseen);
+  // Its own receipt has been read. This empties it.
+  void acknowledge(std::optional<Loss>& loss);
+  // A caller that is new to the log starts at the first loss that has not been dealt with.
   void meet(Caller& caller) const;
 
   // These hand over the losses of which that caller, or every caller, has yet to hear.
   Losses take(Caller& caller);
   Losses take_unheard() { return take_from(unheard_); }
+  // Those of the latter that are unseen.
+  Losses take_unseen() { return std::exchange(unseen_, {}); }
   // From now on a new caller is spared the losses of which any has heard.
   void forget_heard();
-  // Those of the unheard that are unseen.
-  Losses take_unseen() { return std::exchange(unseen_, {}); }
 
  private:
   // Only those at which a cursor stands are kept.
@@ -51,17 +70,23 @@ class LossLog {
     std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
   };
 
+  // A sender's losses of which it has not been told. None is before `first`.
+  struct Untold {
+    std::uint64_t first;
+    std::uint64_t count = 0;
+  };
+
   Cursor& cursor_in(Cursors& cursors) const;
   void note_untold(std::uint64_t sender, const Cursor& loss);
+  void note_told(std::uint64_t sender);
   Losses take_from(const Cursor& cursor);
 
   std::shared_ptr<Entry> next_ = std::make_shared<Entry>();
   const Cursor first_ = next_;
   Cursor unheard_ = next_;
   Losses unseen_;
-  // The first loss of each sender that has yet to hear of it: by number, and those numbers by sender.
-  std::map<std::uint64_t, Cursor> untold_;
-  std::map<std::uint64_t, std::uint64_t> untold_senders_;
+  std::map<std::uint64_t, Untold> untold_;        // By sender.
+  std::map<std::uint64_t, Cursor> first_untold_;  // One for each of those, by number.
 };
 
 }  // namespace fablock::detail

@@ -36,12 +36,13 @@ Submission Submitter::submit(std::shared_ptr<Job> job, const SubmitOptions& opti
 }
 
 bool Submitter::take_place(const std::shared_ptr<Job>& job, Time now, Time deadline) {
-  Caller& caller = *Caller::current(platform_);
-  job->caller = caller.serial;
+  Caller& sender = Hearer::current(platform_);
+  job->sender = sender.serial;
+  job->caller = Caller::current(platform_)->serial;
   call_at_exit_again();  // The row may come from a later handler of exit().
   Lock lock(backlog);
   if (deadline <= now && !backlog.has_room(lock, *job)) return false;
-  backlog.losses(lock).meet(caller);
+  backlog.losses(lock).meet(sender);
   close_by_ = kNever;
   enqueue(lock, job, now);
   return true;

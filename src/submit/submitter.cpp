@@ -189,8 +189,11 @@ bool Submitter::wait(Job& job, Time deadline) {
 std::size_t Submitter::take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline) {
   const std::size_t before = into.size();
   const bool bursts = burst_.under_way(deadline) && deadline <= platform_.now();
-  wait_until(deadline, nullptr, [&](Lock&) {
+  std::vector<std::shared_ptr<Job>> lost;
+  wait_until(deadline, nullptr, [&](Lock& lock) {
     if (queue.ready.empty()) return bursts;
+    lost.swap(queue.lost);
+    for (const auto& job : lost) backlog.losses(lock).acknowledge(job->loss);
     if (queue.beacon) queue.beacon->put_out();
     if (into.empty()) into.swap(queue.ready);
     std::ranges::move(queue.ready, std::back_inserter(into));

@@ -185,7 +185,7 @@ def test_to_thread_flush_confirms_lost_row(table):
         return await outcome(asyncio.to_thread(table.flush))
 
     async def store():
-        await outcome(aio.append(column, bytes(3000)))
+        await aio.submit(column, bytes(3000))
         await flushed.wait()
         return [await flush(), await flush(), await outcome(aio.flush(table)), await flush()]
 
@@ -304,11 +304,47 @@ def test_one_loss_fails_a_pools_flushes_for_good(table):
     column = table.column("small", 4096)
     column.append(bytes(3000))
     with ThreadPoolExecutor(1) as pool:
-        asyncio.run(outcome(column.submit(bytes(3000))))
+        eventually(column.submit(bytes(3000)).done)
         table.forget_losses()  # No flush has reported it yet.
         assert isinstance(pool.submit(table.flush).exception(), fablock.errors.ColumnFull)
         table.forget_losses()
         pool.submit(table.flush).result()
+
+
+@pytest.mark.parametrize("run_job", [lambda job, size: job(size),
+                                     lambda job, size: contextvars.copy_context().run(job, size)])
+def test_pool_worker_flush_fails_for_ever(table, run_job):
+    column = table.column("small", 4096)
+
+    def store(size):
+        column.submit(bytes(size))
+        table.flush()
+
+    with ThreadPoolExecutor(1) as pool:
+        failed = [pool.submit(run_job, store, size).exception() is not None for size in (3000, 3000, 1, 1)]
+        promised(failed == [False, True, False, False], failed)
+        pool.submit(run_job, column.submit, bytes(3000)).result()
+        assert all(pool.submit(run_job, store, 1).exception() for _ in range(2)), "another job hid a loss"
+
+
+@pytest.mark.parametrize("how", ["append", "receipts"])
+def test_refused_append_poisons_every_flush(table, how):
+    column, receipts = table.column("small", 4096), table.receipts()
+    column.append(bytes(3000))
+
+    async def lose():
+        if how == "append":
+            return await outcome(aio.append(column, bytes(3000)))
+        column.submit(bytes(3000), receipts=receipts)
+        return type(receipts.take(PATIENCE)[0][1])
+
+    async def store():
+        await aio.submit(column, b"fits")
+        return await outcome(aio.flush(table))
+
+    assert run(lose()) is fablock.errors.ColumnFull
+    outcomes = [run(store()) for _ in range(3)]
+    promised(outcomes == [fablock.errors.ColumnFull, None, None], outcomes)
 
 
 def test_a_loss_that_its_task_has_heard_of_fails_no_later_task(table):

@@ -61,6 +61,16 @@ TEST_F(Flushes, EveryNewThreadHearsOfALossUntilItsSenderHas) {
   EXPECT_TRUE(flush_in_a_new_thread());
 }
 
+TEST_F(Flushes, AReceiptThatIsReadAnswersForItsOwnRowAlone) {
+  const Submission first = column.submit(bytes(half)).value();
+  const Submission second = column.submit(bytes(half)).value();
+  EXPECT_FALSE(flush_in_a_new_thread());
+  for (int twice = 0; twice < 2; ++twice) EXPECT_FALSE(first.wait().value());
+  EXPECT_FALSE(flush_in_a_new_thread());
+  EXPECT_FALSE(second.wait().value());
+  EXPECT_TRUE(flush_in_a_new_thread());
+}
+
 TEST_F(Flushes, EachThreadIsToldItsOwnFirstErrorAndCount) {
   const Column gone = ann.column("gone");
   bob.table.remove("gone").value();
