@@ -8,4 +8,5 @@ def _state(name: str) -> object:
 
 
 if _state("PyInterpreterState_Get") != _state("PyInterpreterState_Main"):
-    raise ImportError("fablock works only in the main interpreter: under mod_wsgi, set WSGIApplicationGroup %{GLOBAL}")
+    raise ImportError("fablock works only in the main interpreter: "
+                      "under mod_wsgi, set WSGIApplicationGroup %{GLOBAL}")

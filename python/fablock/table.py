@@ -153,7 +153,7 @@ class Table:
         return self._peer.settle(token, timeout)
 
     def flush(self, timeout: float | None = None) -> None:
-        """Waits for every earlier submission. Each thread, task or pool's job is told once of any that failed."""
+        """Waits for every earlier submission. Each thread, task or job is told once of any that failed."""
         self._peer.flush(timeout)
 
     def forget_losses(self) -> None:

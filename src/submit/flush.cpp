@@ -45,7 +45,8 @@ void Submitter::flush_to_close() {
   const Time until = begin_closing();
   const std::uint64_t left = wait_for({}, until);
   if (left != 0 && platform_.now() < until) throw still_on_the_way(left);  // It was interrupted.
-  const Losses losses = backlog.losses(Lock(backlog)).take_unheard();
+  Caller& closer = Hearer::current(platform_);
+  const Losses losses = backlog.losses(Lock(backlog)).take_last(closer);
   if (left == 0) return require_none(losses);
   fail(Errc::timeout, still_on_the_way(left).what(), losses.first ? ", and " + losses.describe() : "");
 }

@@ -16,8 +16,8 @@ Result<> report_losses(const Table& table);
 // See LossLog::forget_heard().
 Result<> forget_losses(const Table& table);
 
-// A flush before a close. It fails for the losses of which no caller has heard. Its wait counts towards the
-// close's kCloseTimeout, unless another submission comes in between.
+// A flush before a close. It fails for the losses that are news to its caller, and to a new one. Its wait
+// counts towards the close's kCloseTimeout, unless another submission comes in between.
 Result<> flush_to_close(const Table& table);
 // The same for every open table of this process, with one error for each that fails.
 std::vector<Error> flush_every_table();

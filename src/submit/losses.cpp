@@ -39,8 +39,12 @@ LossLog::Cursor& LossLog::cursor_in(Cursors& cursors) const {
   auto& all = cursors.by_first_entry;
   if (const auto found = all.find(first_); found != all.end()) return found->second;
   std::erase_if(all, [](const auto& known) { return known.first.expired(); });
+  return all[first_] = first_not_dealt_with();
+}
+
+const LossLog::Cursor& LossLog::first_not_dealt_with() const {
   const bool earlier = !first_untold_.empty() && first_untold_.begin()->first < unheard_->number;
-  return all[first_] = earlier ? first_untold_.begin()->second : unheard_;
+  return earlier ? first_untold_.begin()->second : unheard_;
 }
 
 void LossLog::meet(Caller& caller) const {
@@ -55,6 +59,16 @@ Losses LossLog::take(Caller& caller) {
   const Cursor heard = std::exchange(cursor_in(cursors), next_);
   note_told(caller.serial);
   return take_from(heard);
+}
+
+Losses LossLog::take_last(Caller& caller) {
+  auto& cursors = caller.get<Cursors>();
+  const std::lock_guard lock(cursors.mutex);
+  const Cursor& heard = cursor_in(cursors);
+  const Cursor& open = first_not_dealt_with();
+  Losses losses = take_from(Cursor(heard->number > open->number ? heard : open));
+  forget_heard();
+  return losses;
 }
 
 // The senders of those that are still unheard are forgotten too.

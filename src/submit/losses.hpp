@@ -48,10 +48,11 @@ class LossLog {
   // A caller that is new to the log starts at the first loss that has not been dealt with.
   void meet(Caller& caller) const;
 
-  // These hand over the losses of which that caller, or every caller, has yet to hear.
+  // Hands over the losses of which that caller has yet to hear.
   Losses take(Caller& caller);
-  Losses take_unheard() { return take_from(unheard_); }
-  // Those of the latter that are unseen.
+  // The same for a close, but without those that have been dealt with.
+  Losses take_last(Caller& caller);
+  // Those of which no caller has heard, and that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
   // From now on a new caller is spared the losses of which any has heard.
   void forget_heard();
@@ -76,6 +77,7 @@ class LossLog {
     std::uint64_t count = 0;
   };
 
+  const Cursor& first_not_dealt_with() const;
   Cursor& cursor_in(Cursors& cursors) const;
   void note_untold(std::uint64_t sender, const Cursor& loss);
   void note_told(std::uint64_t sender);

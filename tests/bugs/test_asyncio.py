@@ -291,6 +291,15 @@ def test_child_flush_eats_parents_loss(table):
     promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
 
 
+def test_timed_out_threaded_flush_silences_close(region):
+    table = fablock.Table(region)
+    table.column("small", 4096).submit(bytes(5000))
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(table.flush)  # Nobody looks at its answer.
+    with pytest.warns(RuntimeWarning, match="1 submission was"):
+        table.close()
+
+
 def test_a_pools_thread_hides_no_loss_from_its_next_user(table):
     column = table.column("small", 4096)
     column.append(bytes(3000))
@@ -463,7 +472,7 @@ def test_lock_decorator_works_once(table, other):
 @known_bug
 @pytest.mark.parametrize("start", ["before", "inside"])
 def test_deposed_leaders_tasks_append(scene, region, table, other, start):
-    """A server's handler takes its context from where the server was started, and a task may outlive the block."""
+    """A handler's context is from where its server was started, and a task may outlive the block."""
     column, turn = table.column("events"), asyncio.Event()
 
     async def work():

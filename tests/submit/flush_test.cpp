@@ -92,9 +92,16 @@ TEST_F(Flushes, AWaitWhoseResultIsDroppedUsesUpNoLoss) {
   EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
 }
 
-TEST_F(Flushes, TheLastOneReportsOnlyWhatNobodyHasHeard) {
-  column.submit(bytes(half)).value();
+TEST_F(Flushes, TheLastOneReportsWhatNeitherItsCallerNorTheSenderHasHeard) {
+  const auto send_in_a_new_thread = [&] {
+    ann.process.async([&] { return column.submit(bytes(half)); }).get().value();
+  };
+  send_in_a_new_thread();
+  EXPECT_FALSE(flush(ann.table));
+  EXPECT_TRUE(detail::flush_to_close(ann.table));
+  send_in_a_new_thread();
   EXPECT_FALSE(flush_in_a_new_thread());
+  EXPECT_TRUE(detail::flush_to_close(ann.table).is(Errc::column_full));
   EXPECT_TRUE(detail::flush_to_close(ann.table));
   column.submit(bytes(half)).value();
   EXPECT_TRUE(detail::flush_to_close(ann.table).is(Errc::column_full));
