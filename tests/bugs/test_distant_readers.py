@@ -1,9 +1,9 @@
 """Reads that take no lock, from a word server that is far away or gone."""
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from links import Link
-from peers import STUCK, Peer
+from peers import Peer
 from servers import Server
 
 

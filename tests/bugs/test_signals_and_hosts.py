@@ -7,7 +7,7 @@ import time
 import pytest
 
 from known import known_bug, promised
-from peers import STUCK, Peer, outcomes
+from peers import Peer, outcomes
 from servers import Server
 
 

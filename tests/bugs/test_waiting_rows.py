@@ -6,7 +6,7 @@ import pytest
 
 from known import known_bug, promised
 from links import Link
-from peers import STUCK, Peer, outcomes, pause_in_a_creation
+from peers import Peer, outcomes, pause_in_a_creation
 from servers import Server
 
 
