@@ -45,6 +45,8 @@ class ProbedFabric final : public detail::Fabric {
   }
   void set_deadline(Time deadline) override { fabric_->set_deadline(deadline); }
   Time deadline() const override { return fabric_->deadline(); }
+  detail::Stripes followed() override { return fabric_->followed(); }
+  void follow(detail::Stripes stripes) override { fabric_->follow(stripes); }
   void secure(Address line) override { fabric_->secure(line); }
   void discard(Address address, std::uint64_t size) override {
     count(1);

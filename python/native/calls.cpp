@@ -77,8 +77,10 @@ bool is_quick(const Domain& domain, std::size_t bytes) {
 }
 
 bool is_quick(const Guard& guard, std::size_t bytes) {
-  return bytes <= kQuickBytes && guard.held() &&
-         !detail::Access::holding(guard)->peer().pool().costs().network;
+  detail::Holding* const holding = detail::Access::holding(guard);
+  // To finish a dead owner's commit, a call may have to wait for the catalogue.
+  return bytes <= kQuickBytes && holding != nullptr && !holding->peer().pool().costs().network &&
+         detail::phase_of(holding->hold().grant().cargo) < detail::Phase::promising;
 }
 
 Buffer::Buffer(py::handle object, std::string_view column)

@@ -135,9 +135,8 @@ py::object peek_in_steps(const Domain& domain, const py::function& steps, Timeou
   const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
   py::object answer;
   const Steps run = [&](Moment& moment) { answer = SharedMoment::run(steps, moment, domain.size()); };
-  if (const auto seen = detail::peek_unlocked(domain, run, until)) return seen->value(), answer;
-  Guard guard = wait_in_line({}, [&](Deadline) { return domain.lock(until); }).value();
-  return detail::peek_locked(std::move(guard), run).value(), answer;
+  const auto lock = [&] { return wait_in_line({}, [&](Deadline) { return domain.lock(until); }); };
+  return detail::peek_seated(domain, run, until, lock).value(), answer;
 }
 
 DomainReader open_reader(py::handle region, const std::string& name, py::handle secret_file) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "capacity/locked_domains.hpp"
+#include "capacity/still.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "column/owner.hpp"
@@ -35,11 +36,12 @@ class Backup {
         layout_(layout),
         deadline_(deadline),
         long_hold_(std::min(kLongestHold, kLeasesOfLongHold * layout.geometry().dead_after)),
-        source_(observe_as_current(platform, pool)),
+        source_(std::make_unique<Still>(observe_as_current(platform, pool), layout.stripe_bytes())),
         target_(target.administer()),
         copier_(pool, *source_, layout, target, *target_) {}
 
   BackedUp run(const std::function<Obstacle()>& round) {
+    const SeenThrough seen_through(platform_, *source_, deadline_);
     for (int rounds = 1;; ++rounds) {
       const Result<Obstacle> obstacle = attempt(round);
       if (obstacle && obstacle->empty()) break;
@@ -60,13 +62,15 @@ class Backup {
   Obstacle seated_round(Peer& peer) {
     const std::shared_ptr<Tenure> tenure = peer.tenure(deadline_);
     return peer.during(*tenure, [&] {
-      LockedDomains locks(peer, tenure);
+      LockedDomains locks(peer, tenure, deadline_);
       list();
       copy_ahead({});
       copy_ahead(find_long_holds(locks, *tenure->member));
-      const Entries wanted =
-          those([&](const DomainEntry& entry) { return !long_held_.contains(entry.index); });
-      if (const DomainEntry* busy = locks.take(wanted, long_hold_, deadline_)) return held_by_another(*busy);
+      if (const DomainEntry* busy = locks.take(wanted_locks(), long_hold_)) {
+        std::erase(obstacles_, busy->index);
+        obstacles_.push_back(busy->index);
+        return held_by_another(*busy);
+      }
       Obstacle obstacle;
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
         make_catalogue_whole(*tenure->member, catalogue);
@@ -115,20 +119,37 @@ class Backup {
     return those([](const DomainEntry&) { return true; });
   }
 
+  bool needs_lock(const DomainEntry& entry) const {
+    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0;
+  }
+
+  // The holder that was in the way may have been waiting for a lock that came earlier, so its own goes first.
+  Entries wanted_locks() const {
+    Entries wanted = those([&](const DomainEntry& entry) { return needs_lock(entry); });
+    for (const DomainIndex index : obstacles_)
+      std::ranges::stable_partition(wanted, [&](const DomainEntry* entry) { return entry->index == index; });
+    return wanted;
+  }
+
   std::map<DomainIndex, Epoch> owners() {
     std::map<DomainIndex, Epoch> epochs;
     for (const DomainEntry& entry : entries_) {
-      if (const Record record = read_record(*source_, layout_, entry.index); record.owned)
-        epochs.emplace(entry.index, record.epoch);
+      const Result<Record> record = attempt([&] { return read_record(*source_, layout_, entry.index); });
+      if (!record.is(Errc::corrupt) && record->owned) epochs.emplace(entry.index, record->epoch);
     }
     return epochs;
   }
 
   void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body) {
-    side_by_side(platform_, pool_, entries.size(), [&](std::size_t i) {
+    const auto in_time = [&](std::size_t i) {
       if (platform_.expired(deadline_)) fail(Errc::timeout, "the deadline passed before the copy was whole");
+      const SeenThrough seen_through(platform_, *source_, deadline_);
       body(*entries[i]);
-    });
+    };
+    const Result<> done = attempt([&] { side_by_side(platform_, pool_, entries.size(), in_time); });
+    if (done.is(Errc::timeout))
+      SilenceLimit::spend(platform_, source_->deadline());  // Its tasks have waited.
+    done.value();
   }
 
   void list() {
@@ -148,10 +169,12 @@ class Backup {
     std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
     std::vector<std::optional<Epoch>> holders(grants.size());
     Duration patience{};
+    unlockable_.assign(grants.size(), 0);
     const auto try_lock = [&](const DomainEntry& entry) {
       std::optional<Epoch>& holder = holders[entry.index];
       const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
-      if (holding.is(Errc::deleted)) return holder.reset();
+      if (holding.is(Errc::corrupt)) unlockable_[entry.index] = 1;
+      if (holding.is(Errc::deleted) || holding.is(Errc::corrupt)) return holder.reset();
       // The lock of a `fablock run` that this process is under is refused, and is a long hold like another.
       if (!holding.is(Errc::invalid_argument) && *holding) {
         const Grant grant = (*holding)->hold().grant();
@@ -180,37 +203,48 @@ class Backup {
 
   Obstacle copy_at_the_moment(LockedDomains& locks) {
     list();
-    const auto is_new = [&](const DomainEntry& one) {
-      return !locks.has(one) && !long_held_.contains(one.index);
-    };
+    const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && needs_lock(one); };
     // They are out of order, so their holders may be waiting for this peer.
-    if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64, deadline_))
-      return held_by_another(*busy);
+    if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64)) return held_by_another(*busy);
     platform_.mark("backup.moment", entries_.size());
     if (!copier_.copy_catalogue()) return kChangingCatalogue;
     return copy_if_still(those([&](const DomainEntry& entry) { return !locks.has(entry); }));
   }
 
-  // All are copied before any is compared. If just one column has gained rows, the moment is when its tail
-  // was read, so it is copied again between two comparisons of the rest.
-  Obstacle copy_if_still(const Entries& entries) {
+  // All are copied before any is compared. Those that have changed are copied again at one instant, which is
+  // the moment if the rest are still the same afterwards.
+  Obstacle copy_if_still(Entries resting) {
     const Result<> copied =
-        attempt([&] { for_each(entries, [&](const DomainEntry& one) { copier_.copy(one.index, {}); }); });
+        attempt([&] { for_each(resting, [&](const DomainEntry& one) { copier_.copy(one.index, {}); }); });
     if (copied.is(Errc::truncated) || copied.is(Errc::deleted)) return copied.error().what();
     copied.value();
-    const DomainEntry* moving = nullptr;
-    for (int pass = 0; pass < 2; ++pass) {
-      for (const DomainEntry* entry : entries) {
-        const Copier::Change change = copier_.change_since_copy(entry->index);
-        if (change == Copier::Change::none) continue;
-        if (change == Copier::Change::other || (moving != nullptr && moving != entry))
-          return text("domain '", entry->name, "' keeps changing, and its lock cannot be had");
-        moving = entry;
-      }
-      if (moving == nullptr) break;
-      if (pass == 0) copier_.copy(moving->index, {});
+    for (Entries moving;;) {
+      const std::size_t known = moving.size();
+      std::erase_if(resting, [&](const DomainEntry* entry) {
+        if (copier_.change_since_copy(entry->index) == Copier::Change::none) return false;
+        moving.push_back(entry);
+        return true;
+      });
+      if (moving.size() == known) return {};
+      if (!copy_at_one_instant(moving))
+        return text("domain '", moving.back()->name, "' keeps changing, and its lock cannot be had");
     }
-    return {};
+  }
+
+  // For a column that only gains rows, it is when its tail is read.
+  bool copy_at_one_instant(const Entries& moving) {
+    const DomainIndex first = moving.front()->index;
+    if (moving.size() == 1 && copier_.change_since_copy(first) == Copier::Change::appended) {
+      copier_.copy(first, {});
+      return copier_.change_since_copy(first) != Copier::Change::other;
+    }
+    const auto is_plain = [&](const DomainEntry* entry) { return copier_.is_plain(entry->index); };
+    std::vector<std::function<void()>> copies;
+    for (const DomainEntry* entry : moving) {
+      if (!is_plain(entry) || layout_.stripe_of(entry->index) != layout_.stripe_of(first)) return false;
+      copies.emplace_back([this, entry] { copier_.copy(entry->index, {}); });
+    }
+    return source_->show(layout_.stripe_of(first), copies) && std::ranges::all_of(moving, is_plain);
   }
 
   // Plain bytes that have changed are copied whole, so those domains go last.
@@ -219,7 +253,8 @@ class Backup {
     std::stable_partition(entries.begin(), entries.end(),
                           [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
     locks.release(entries, [&](Holding& holding) {
-      Owner(holding).repair(deadline_);
+      const Result<> repaired = attempt([&] { Owner(holding).repair(deadline_); });
+      if (!repaired.is(Errc::corrupt)) repaired.value();
       if (holding.hold().grant().dirty) holding.fabric().complete();
       copier_.copy(holding.entry().index, holding.hold().grant().epoch);
     });
@@ -230,17 +265,20 @@ class Backup {
   const Layout& layout_;
   const Time deadline_;
   const Duration long_hold_;
-  const std::unique_ptr<Fabric> source_;
+  const std::unique_ptr<Still> source_;
   const std::unique_ptr<Fabric> target_;
   Copier copier_;
   std::vector<DomainEntry> entries_;
   std::set<DomainIndex> long_held_;
+  std::vector<char> unlockable_;        // By index: its lock is damaged.
+  std::vector<DomainIndex> obstacles_;  // Of earlier rounds, the latest last.
 };
 
 }  // namespace
 
 BackedUp back_up_table(Peer& peer, Pool& target, Time deadline) {
   const std::shared_ptr<Tenure> first = peer.tenure(deadline);
+  const SeenThrough seen_through(peer.platform(), first->member->fabric, deadline);
   Backup backup(peer.platform(), first->member->pool, peer.layout(), target, deadline);
   return backup.run([&] { return backup.seated_round(peer); });
 }
@@ -250,10 +288,10 @@ BackedUp back_up_unseated(Platform& platform, Pool& pool, const Layout& layout, 
   return backup.run([&] { return backup.unseated_round(); });
 }
 
-BackedUp write_backup(const std::string& path, const PoolSpec& spec, const Layout& layout,
+BackedUp write_backup(const std::string& path, const Pool& source, const Layout& layout,
                       const std::function<BackedUp(Pool&)>& fill) {
   BackedUp done;
-  create_backup_file(path, spec, [&](Pool& target) {
+  create_backup_file(path, source, [&](Pool& target) {
     format_table(target, layout, default_protocol(), {});
     done = fill(target);
   });
@@ -265,7 +303,7 @@ BackedUp write_backup(const std::string& path, const PoolSpec& spec, const Layou
 Result<BackedUp> Table::back_up(const std::string& path, Deadline deadline) const {
   return peer_->call([&] {
     const detail::Time until = deadline.from(peer_->platform().now());
-    return write_backup(path, peer_->pool().spec(), peer_->layout(),
+    return write_backup(path, peer_->pool(), peer_->layout(),
                         [&](detail::Pool& target) { return back_up_table(*peer_, target, until); });
   });
 }

@@ -19,8 +19,8 @@ BackedUp back_up_table(Peer& peer, Pool& target, Time deadline);
 // The same with no seat, where every domain must stand still.
 BackedUp back_up_unseated(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline);
 
-// Has `fill` write the backup into a new file of that shape, which takes its name only once it is on disk.
-BackedUp write_backup(const std::string& path, const PoolSpec& spec, const Layout& layout,
+// Has `fill` write the backup into a new file like `source`, which takes its name only once it is on disk.
+BackedUp write_backup(const std::string& path, const Pool& source, const Layout& layout,
                       const std::function<BackedUp(Pool&)>& fill);
 
 }  // namespace fablock::detail

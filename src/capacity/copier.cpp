@@ -70,7 +70,11 @@ void Copier::start_again(Progress& progress) {
 }
 
 Copier::Lines Copier::read_lines(const DomainEntry& entry) {
-  Lines lines{.record = read_undamaged_record(source_, layout_, entry.index, &pool_)};
+  return read_column_lines(entry, read_undamaged_record(source_, layout_, entry.index, &pool_));
+}
+
+Copier::Lines Copier::read_column_lines(const DomainEntry& entry, const Record& record) {
+  Lines lines{.record = record};
   const Address heads = entry.extent.address + entry.ring_bytes();
   request_line(source_, head_line(layout_, entry.index));
   request_line(source_, delivery_line(layout_, entry.index));
@@ -88,13 +92,44 @@ Copier::Version Copier::read_version(const DomainEntry& entry) {
           area.size == 0 ? Line{} : read_line(source_, area.address)};
 }
 
+// A copy that a writer overtakes can look damaged too, but seldom twice.
 void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
   Progress& progress = progress_.at(index);
+  for (int tries = 0; tries < 2; ++tries) {
+    const Result<> copied = attempt([&] { copy_intact(progress, grant); });
+    if (!copied.is(Errc::corrupt)) return copied.value();
+  }
+  copy_damaged(progress);
+}
+
+void Copier::read_outcome(Progress& progress, const Ring& ring) {
+  progress.lines = read_lines(ring.entry);
+  progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
+  progress.redo = committed_redo(ring, progress.lines.record);
+}
+
+void Copier::copy_damaged(Progress& progress) {
+  const Ring ring{source_, layout_, progress.entry, &pool_};
+  progress.damaged = true;
+  progress.version = read_version(ring.entry);
+  const Result<> outcome = attempt([&] { read_outcome(progress, ring); });
+  if (outcome.is(Errc::corrupt)) {
+    progress.raw_record = progress.version.record;
+    progress.lines = read_column_lines(ring.entry, {});
+  } else {
+    outcome.value();
+  }
+  progress.plain_bytes = LineRange(0, ring.entry.extent.size).end;
+  copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
+  const Extent area = redo_area(source_, layout_, ring.entry.index);
+  copy_range(source_, {area.address, area.address + area.size}, target_, area.address);
+}
+
+void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant) {
+  if (progress.damaged) start_again(progress);
   const Ring ring{source_, layout_, progress.entry, &pool_};
   const Result<> copied = attempt([&] {
-    progress.lines = read_lines(ring.entry);
-    progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
-    progress.redo = committed_redo(ring, progress.lines.record);
+    read_outcome(progress, ring);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);
     const AddressRange cuts = spilled_cuts_in(ring);
@@ -109,7 +144,8 @@ void Copier::copy_ahead(DomainIndex index, std::optional<Epoch> grant) {
   const Result<> copied = attempt([&] {
     const DomainEntry& entry = progress_.at(index).entry;
     // Nothing would show that plain bytes had stayed as they were.
-    if (grant || tail_of(read_record(source_, layout_, index).cargo) != entry.origin) copy(index, grant);
+    if (grant || tail_of(read_record(source_, layout_, index).cargo) != entry.origin)
+      copy_intact(progress_.at(index), grant);
   });
   const bool overtaken = copied.is(Errc::corrupt) || copied.is(Errc::deleted) || copied.is(Errc::truncated);
   if (!overtaken) copied.value();
@@ -167,11 +203,12 @@ Copier::Change Copier::change_since_copy(DomainIndex index) {
   const Ring ring{source_, layout_, progress.entry};
   if (!has_same_bytes(pool_, ring, target_, progress.plain_bytes)) return Change::other;
   if (progress.plain_bytes != 0 && read_version(ring.entry) != progress.version) return Change::other;
-  const Lines now = read_lines(ring.entry);
+  const Lines now = progress.raw_record ? read_column_lines(ring.entry, {}) : read_lines(ring.entry);
   const Lines& then = progress.lines;
-  if (!is_same_redo(committed_redo(ring, now.record), progress.redo)) return Change::other;
   if (now.head != then.head || now.deliveries != then.deliveries || now.dataset_heads != then.dataset_heads)
     return Change::other;
+  if (progress.raw_record) return Change::none;
+  if (!is_same_redo(committed_redo(ring, now.record), progress.redo)) return Change::other;
   const Position tail = committed_tail(ring, tail_of(now.record.cargo));
   if (tail != progress.tail) return Change::appended;
   return now.record.cargo == then.record.cargo ? Change::none : Change::other;
@@ -221,6 +258,11 @@ void Copier::write_locks() {
     const Record& record = progress.lines.record;
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
+    if (progress.raw_record) {
+      post_lines_of_free_lock(target_, layout_, index, {});
+      post_line(target_, layout_.domain(index).record(), *progress.raw_record);
+      continue;
+    }
     if (progress.redo) post_committed_redo(progress);
     const Cargo cargo{progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()};
     post_lock(index, {.epoch = record.holder_epoch(),

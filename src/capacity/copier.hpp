@@ -5,7 +5,7 @@
 //
 // A column's head and tail only grow, so they show whether it did. Plain bytes can change and change back, so
 // they have a Version. A transaction that is committed and not finished goes into the copy as a redo in
-// force.
+// force. A damaged domain goes into it whole and as it is, for the restore to mend or name.
 #pragma once
 
 #include <map>
@@ -30,7 +30,9 @@ class Copier {
   // The same, for a copy that writers may spoil.
   void copy_ahead(DomainIndex index, std::optional<Epoch> grant);
   const Record& record(DomainIndex index) const { return progress_.at(index).lines.record; }
-  bool is_plain(DomainIndex index) const { return progress_.at(index).rows == Bounds{}; }
+  bool is_plain(DomainIndex index) const {
+    return progress_.at(index).tail <= progress_.at(index).entry.origin;
+  }
   enum class Change : std::uint8_t { none, appended, other };
   // What has happened to the domain since it was copied.
   Change change_since_copy(DomainIndex index);
@@ -64,9 +66,15 @@ class Copier {
     std::optional<Epoch> plain_in{};  // The grant whose bytes those are.
     Version version{};                // Just before they were copied, if that was under no grant.
     std::optional<Redo> redo{};
+    bool damaged = false;
+    std::optional<Line> raw_record{};  // If damage hides what it stands for.
   };
 
+  void copy_intact(Progress& progress, std::optional<Epoch> grant);
+  void copy_damaged(Progress& progress);
+  void read_outcome(Progress& progress, const Ring& ring);
   Lines read_lines(const DomainEntry& entry);
+  Lines read_column_lines(const DomainEntry& entry, const Record& record);
   Version read_version(const DomainEntry& entry);
   void copy_rows(Progress& progress, const Ring& ring);
   void copy_blocks(Progress& progress, const Ring& ring);

@@ -6,7 +6,6 @@
 #include "column/owner.hpp"
 #include "fabric/lines.hpp"
 #include "packed/upkeep.hpp"
-#include "platform/interruption.hpp"
 #include "table/doubt.hpp"
 
 namespace fablock {
@@ -15,6 +14,11 @@ using namespace detail;
 
 namespace {
 
+DomainEntry with_size(DomainEntry entry, std::uint64_t size) {
+  entry.extent.size = size;
+  return entry;
+}
+
 Growth plan_for_rows(const Owner& owner, std::uint64_t size) {
   const Ring& ring = owner.ring;
   const Bounds bounds = owner.bounds();
@@ -22,8 +26,12 @@ Growth plan_for_rows(const Owner& owner, std::uint64_t size) {
   if (bounds.head > bounds.tail || lines > ring.capacity())
     fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
   const bool has_gap = lines != bounds.tail - bounds.head;
-  const bool same_places = lines == 0 || bounds.tail - ring.entry.origin <= ring.capacity();
-  return {.size = has_gap ? size_that_keeps_gaps(ring, size) : size,
+  const DomainEntry longer = with_size(ring.entry, has_gap ? size_that_keeps_gaps(ring, size) : size);
+  const Ring in_place{ring.fabric, ring.layout, longer};
+  const bool same_places = lines == 0 || in_place.capacity() == ring.capacity() ||
+                           (ring.place(bounds.head) + lines <= ring.capacity() &&
+                            in_place.place(bounds.head) == ring.place(bounds.head));
+  return {.size = longer.extent.size,
           // Dropped rows that wait to be erased go with the old extent.
           .may_stay = same_places && !ring.read_head_line().erasing,
           .copy = [&ring, bounds, lines](const DomainEntry& grown) {
@@ -40,7 +48,11 @@ Growth plan_for_dataset(const Owner& owner, std::uint64_t size) {
        grown.extent.size - grown.ring_bytes() < entry.extent.size - entry.ring_bytes();)
     grown.extent.size = entry.extent.size - entry.ring_bytes() + grown.ring_bytes();
   const Growth log = plan_for_rows(owner, grown.extent.size);
-  return {.size = log.size, .copy = [&ring = owner.ring, copy_log = log.copy](const DomainEntry& moved) {
+  const Ring& ring = owner.ring;
+  return {.size = log.size,
+          .may_stay = log.may_stay && stays_beside_log(ring, {ring.fabric, ring.layout, grown}),
+          .copy = [&ring, copy_log = log.copy](const DomainEntry& moved) {
+            if (moved.extent.address == ring.entry.extent.address) return;
             copy_beside_log(ring, {ring.fabric, ring.layout, moved});
             copy_log(moved);
           }};
@@ -62,7 +74,7 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
   return {.size = size, .may_stay = true, .copy = copy};
 }
 
-void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, Doubt& doubt) {
+void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, CallDoubt& doubt) {
   const DomainEntry& entry = holding.entry();
 
   if (size <= entry.extent.size) return owner.ring.fabric.complete();
@@ -78,15 +90,12 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
     member.fabric.complete();
     doubt.begin();
   };
-  // Or the syncs under the catalogue's lock would have all the file's earlier writes to wait for.
-  member.pool.persist();
   Result<> grown;
   const auto grow = [&](Hold& catalogue) {
-    std::optional<Interruption> held_off;
-    if (Interruption::current() != nullptr) held_off.emplace([] { return false; });
     grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
-    // A life that cannot tell where its domain is must not go on holding it.
-    member.or_end([&] { holding.find_extent(); });
+    // A life that cannot tell where its domain is must not go on holding it. After a timeout its caller
+    // unlocks.
+    member.or_end([&] { holding.find_extent(); }, {Errc::timeout});
     if (grown.is(Errc::no_space)) std::ignore = attempt([&] { make_catalogue_whole(member, catalogue); });
   };
   const Result<> ended = attempt([&] { with_catalogue(holding.tenure().locks, deadline, grow); });
@@ -100,13 +109,17 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
 Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
   const Time until = deadline.from(holding_->peer().platform().now());
-  Doubt doubt;
-  return doubt.judge(as_owner(
-      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until));
+  CallDoubt doubt;
+  const std::shared_ptr<Holding> holding = holding_;
+  const SeenThrough seen_through = holding->see_through(until);
+  const Result<> done = as_owner(
+      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until);
+  if (doubt.ran_out(done)) Access::release_unheard(*this);
+  return doubt.judge(done);
 }
 
 Result<> Domain::grow(std::uint64_t size, Deadline deadline) const {
-  Doubt doubt;
+  CallDoubt doubt;
   return doubt.judge(
       with_all_locked(std::array{Column(*this)}, deadline, [&](std::span<Guard> guards, Time until) {
         Holding& holding = holding_of(guards.front());

@@ -15,19 +15,20 @@ LockedDomains::~LockedDomains() {
 
 void LockedDomains::give_back(std::shared_ptr<Holding>& holding) const {
   if (!holding) return;
-  std::ignore = attempt([&] { holding->give_back(peer_.platform().now() + Holding::kChoresPatience); });
+  std::ignore = attempt(
+      [&] { holding->give_back(std::min(deadline_, peer_.platform().now() + Holding::kChoresPatience)); });
   holding.reset();
 }
 
 std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, Time deadline) {
+  const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric, deadline_);
   std::shared_ptr<Holding> holding = peer_.open(entry)->bind(tenure_, kNever);
   return holding->acquire(deadline) ? holding : nullptr;
 }
 
 // Over a network, a window of locks is tried at once. To wait for one while holding later ones could close a
 // circle, so those are given back first.
-const DomainEntry* LockedDomains::take(std::span<const DomainEntry* const> entries, Duration patience,
-                                       Time deadline) {
+const DomainEntry* LockedDomains::take(std::span<const DomainEntry* const> entries, Duration patience) {
   constexpr std::size_t kNetworkWindow = 64;
   Platform& platform = peer_.platform();
   for (const DomainEntry* entry : entries) give_back(held_[entry->index]);
@@ -48,7 +49,7 @@ const DomainEntry* LockedDomains::take(std::span<const DomainEntry* const> entri
       entries = entries.subspan(window.size() - later.size());
       if (later.empty()) continue;
     }
-    if (!take_by(*entries.front(), std::min(deadline, platform.now() + patience))) return entries.front();
+    if (!take_by(*entries.front(), std::min(deadline_, platform.now() + patience))) return entries.front();
     entries = entries.subspan(1);
   }
   return nullptr;
@@ -64,6 +65,7 @@ void LockedDomains::release(std::span<const DomainEntry* const> entries,
                             const std::function<void(Holding&)>& last_use) {
   side_by_side(*tenure_->member, entries.size(), [&](std::size_t i) {
     std::shared_ptr<Holding>& held = held_.at(entries[i]->index);
+    const SeenThrough seen_through = held->see_through(deadline_);
     last_use(*held);
     const std::shared_ptr<Holding> holding = std::move(held);
     holding->release(holding->hold().grant());

@@ -7,16 +7,18 @@ namespace fablock::detail {
 
 class LockedDomains {
  public:
-  LockedDomains(Peer& peer, std::shared_ptr<Tenure> tenure) : peer_(peer), tenure_(std::move(tenure)) {}
+  // `deadline` is the whole call's.
+  LockedDomains(Peer& peer, std::shared_ptr<Tenure> tenure, Time deadline)
+      : peer_(peer), tenure_(std::move(tenure)), deadline_(deadline) {}
   LockedDomains(const LockedDomains&) = delete;
   ~LockedDomains();
 
   // Null if the deadline passes. Fails with Errc::deleted if the domain is gone.
   std::shared_ptr<Holding> take_one(const DomainEntry& entry, Time deadline);
 
-  // Takes them in order of index, passing over any that has been deleted. Gives the first that it has waited
+  // Takes them in that order, passing over any that has been deleted. Gives the first that it has waited
   // for in vain.
-  const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience, Time deadline);
+  const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience);
   bool has(const DomainEntry& entry) const;
 
   // Calls `last_use` for each, in order, and unlocks it.
@@ -27,6 +29,7 @@ class LockedDomains {
 
   Peer& peer_;
   std::shared_ptr<Tenure> tenure_;
+  const Time deadline_;
   std::map<DomainIndex, std::shared_ptr<Holding>> held_;
 };
 

@@ -91,6 +91,7 @@ class Doomed {
 
   Deletion prepare() const {
     Owner owner(*holding_);
+    const SeenThrough seen_through = holding_->see_through(deadline_);
     unless_damaged([&] { return owner.keep_promises(deadline_), 0; }, 0);
     const ScopedDeadline bounded(owner.ring.fabric, deadline_);
     retire_plain_data(*holding_);
@@ -109,7 +110,9 @@ class Doomed {
     Grant outcome = hold.grant();
     outcome.dirty = !certain;  // While the deletion is in doubt, this makes every handle ask the catalogue.
     if (certain) outcome.cargo = {.stamp = deletion.entry.vacant_stamp()};
-    hold.release_by(outcome, certain ? kNever : deadline_);
+    // Another thread may have made the deletion's writes, and none may land under the next owner.
+    if (!certain) holding->fabric().follow(kEveryStripe);
+    hold.release_by(outcome, deadline_);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include "catalogue/plan.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "catalogue/writer.hpp"
+#include "fabric/silence_limit.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -11,13 +12,16 @@ namespace {
 // that one.
 constexpr int kWritesToOutlastDamage = 2;
 
+// A stale handle has an old index's lock only for a moment, unless its peer is paused.
+constexpr std::chrono::milliseconds kPatienceForAnIndex{20};
+
 // Gives `entry` an index and an extent, from the first stripe that has both.
-std::optional<Error> place(Plan& plan, DomainEntry& entry) {
+std::optional<Error> place(Plan& plan, DomainEntry& entry, std::span<const DomainIndex> avoided) {
   const Geometry& geometry = plan.change.layout().geometry();
   const std::uint64_t pages = pages_for(entry.extent.size);
   bool has_index = false;
   for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
-    ExtentAllocator allocator(plan.change, (plan.root.creations + tried) % geometry.stripes);
+    ExtentAllocator allocator(plan.change, (plan.root.creations + tried) % geometry.stripes, avoided);
     plan.change.prefetch(allocator.lines());
     entry.index = allocator.next_index();
     if (entry.index == 0) continue;
@@ -49,16 +53,27 @@ class Creator {
   void run(Time deadline) {
     std::vector<std::string_view> names;
     for (const Creation* creation : creations_) names.push_back(creation->entry.name);
-    Plan plan = make_plan(member_, catalogue_, names, [&](Plan& attempt) { fill(attempt); });
+    Plan plan = plan_with_renewed_indices(names, deadline);
     if (!added_.empty()) {
-      renew_old_indices(plan.root.epoch_floor, deadline);
       open_new_indices(plan);
+      for (std::size_t i = 0; i < creations_.size(); ++i) creations_[i]->begun = answers_[i].begun = true;
       while_changing(member_.fabric, layout_, plan.root, [&] { write(plan.change); });
     }
     for (std::size_t i = 0; i < creations_.size(); ++i) *creations_[i] = std::move(answers_[i]);
   }
 
  private:
+  Plan plan_with_renewed_indices(std::span<const std::string_view> names, Time deadline) {
+    for (;;) {
+      Plan plan = make_plan(member_, catalogue_, names, [&](Plan& attempt) { fill(attempt); });
+      const std::size_t known = busy_.size();
+      side_by_side(member_, added_.size(), [&](std::size_t i) {
+        if (added_[i].index <= highest_) renew_unless_busy(added_[i], plan.root.epoch_floor, deadline);
+      });
+      if (busy_.size() == known) return plan;
+    }
+  }
+
   void fill(Plan& plan) {
     added_.clear();
     answers_.clear();
@@ -82,7 +97,9 @@ class Creator {
       if (default_bytes_ == 0) default_bytes_ = default_domain_bytes(member_.fabric, layout_);
       entry.extent.size = default_bytes_;
     }
-    if (auto refusal = place(plan, entry)) return refusal;
+    std::optional<Error> refusal = place(plan, entry, busy_);
+    if (refusal && !busy_.empty()) refusal = place(plan, entry, {});
+    if (refusal) return refusal;
     const Address line = state_line(layout_, entry.index);
     entry.generation = entry.index > highest_
                            ? 1
@@ -95,17 +112,22 @@ class Creator {
     return {};
   }
 
-  // Stale handles may still be using these locks, so their records change only through a grant.
-  void renew_old_indices(Epoch floor, Time deadline) {
-    side_by_side(member_, added_.size(), [&](std::size_t i) {
-      const DomainEntry& entry = added_[i];
-      if (entry.index > highest_) return;
-      member_.platform.mark("catalogue.index_reused", entry.index);
-      for (int write = 0; write < kWritesToOutlastDamage; ++write) {
-        Hold hold = acquire_for_catalogue(locks_, entry.index, deadline);
-        hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {entry.origin, entry.stamp()}});
-      }
-    });
+  // One that is known to be busy was chosen for want of any other, and is waited for.
+  void renew_unless_busy(const DomainEntry& entry, Epoch floor, Time deadline) {
+    const SeenThrough seen_through(member_.platform, member_.fabric, deadline);
+    if (std::ranges::count(busy_, entry.index) != 0) return renew(entry, floor, deadline);
+    const Time soon = std::min(deadline, member_.platform.now() + kPatienceForAnIndex);
+    const Result<> renewed = attempt([&] { renew(entry, floor, soon); });
+    renewed.is(Errc::timeout) ? busy_.push_back(entry.index) : renewed.value();
+  }
+
+  // Stale handles may still be using an old index's lock, so its record changes only through a grant.
+  void renew(const DomainEntry& entry, Epoch floor, Time deadline) {
+    member_.platform.mark("catalogue.index_reused", entry.index);
+    for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+      Hold hold = acquire_for_catalogue(locks_, entry.index, deadline);
+      hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {entry.origin, entry.stamp()}});
+    }
   }
 
   // Makes garbage into locks and entries. Nobody looks at them until the catalogue's cargo covers them.
@@ -161,6 +183,7 @@ class Creator {
   std::uint64_t default_bytes_ = 0;
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
+  std::vector<DomainIndex> busy_;  // Free indices whose locks could not be had.
 };
 
 }  // namespace

@@ -10,7 +10,8 @@
 namespace fablock::detail {
 
 struct Creation {
-  DomainEntry entry;  // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
+  DomainEntry entry;   // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
+  bool begun = false;  // If the creation then fails, it may or may not have happened.
   std::optional<Error> refusal{};
 };
 

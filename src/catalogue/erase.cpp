@@ -1,5 +1,7 @@
 #include "catalogue/erase.hpp"
 
+#include "fabric/access.hpp"
+
 namespace fablock::detail {
 
 // The pool gives up on a silent word server sooner than the fabric does, so the fabric has the last word.
@@ -7,8 +9,9 @@ AddressRange next_written(Pool& pool, Fabric& fabric, AddressRange within) {
   for (;;) {
     const Result<AddressRange> found = attempt([&] { return pool.next_written(within); });
     if (found) return *found;
+    request_line(fabric, within.begin - within.begin % kLineBytes);  // So that it asks the same server.
     fabric.complete();
-    if (!found.is(Errc::unavailable)) return found.value();
+    if (!found.is(Errc::unavailable) && !found.is(Errc::timeout)) return found.value();
   }
 }
 

@@ -47,21 +47,30 @@ DomainIndex ExtentAllocator::nth_index(std::uint64_t number) const {
   return (number + (stripe_ == 0 ? 1 : 0)) * layout_.geometry().stripes + stripe_;
 }
 
+std::pair<ExtentAllocator::Node, ExtentAllocator::Node> ExtentAllocator::find_free() {
+  Node free = change_.get<Indices>(indices_line()).first_free;
+  Node before = 0;
+  while (std::ranges::count(avoided_, free) != 0) before = std::exchange(free, links(free).next_free);
+  return {free, before};
+}
+
 DomainIndex ExtentAllocator::next_index() {
-  const auto indices = change_.get<Indices>(indices_line());
-  const Node index = indices.first_free != 0 ? indices.first_free : nth_index(indices.used);
+  const Node free = find_free().first;
+  const Node index = free != 0 ? free : nth_index(change_.get<Indices>(indices_line()).used);
   return index <= layout_.geometry().domains ? index : 0;
 }
 
 DomainIndex ExtentAllocator::take_index() {
   const DomainIndex index = next_index();
-  change_.edit<Indices>(indices_line(), [&](Indices& indices) {
-    if (indices.first_free == 0) {
-      ++indices.used;
-    } else {
-      indices.first_free = links(index).next_free;
-    }
-  });
+  const auto [free, before] = find_free();
+  if (free == 0) {
+    change_.edit<Indices>(indices_line(), [](Indices& indices) { ++indices.used; });
+  } else if (before == 0) {
+    change_.edit<Indices>(indices_line(),
+                          [&](Indices& indices) { indices.first_free = links(index).next_free; });
+  } else {
+    set(before, &Links::next_free, links(index).next_free);
+  }
   return index;
 }
 

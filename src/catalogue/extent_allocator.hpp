@@ -18,8 +18,9 @@ class ExtentAllocator {
   using Node = std::uint64_t;
   static constexpr Node kOffers = kMaxDomains + 2;
 
-  ExtentAllocator(Change& change, std::uint32_t stripe)
-      : change_(change), layout_(change.layout()), stripe_(stripe) {}
+  // It leaves the `avoided` indices free.
+  ExtentAllocator(Change& change, std::uint32_t stripe, std::span<const DomainIndex> avoided = {})
+      : change_(change), layout_(change.layout()), stripe_(stripe), avoided_(avoided) {}
 
   // The lines that taking an index and pages always reads.
   std::vector<Address> lines() const;
@@ -77,6 +78,8 @@ class ExtentAllocator {
   void set_first_in_class(std::size_t size_class, Node node);
 
   DomainIndex nth_index(std::uint64_t number) const;
+  // The first free index that is not avoided, or 0, and the one before it in the list.
+  std::pair<Node, Node> find_free();
   DomainIndex take_index();
   std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains, const Extent& offers) const;
   void insert(Node node, Node host, Address address, std::uint64_t pages);
@@ -87,6 +90,7 @@ class ExtentAllocator {
   Change& change_;
   const Layout& layout_;
   std::uint32_t stripe_;
+  std::span<const DomainIndex> avoided_;
 };
 
 }  // namespace fablock::detail

@@ -3,7 +3,6 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/plan.hpp"
-#include "fabric/durable.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -35,6 +34,18 @@ void write_delivery_line(const Member& member, DomainIndex index, Edit&& edit) {
   write_line(member.fabric, address, line);
 }
 
+// The whole file would take as long as other domains' owners keep writing. The whole table is needed, or the
+// entry of a deleted domain could come back over the new extent.
+void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index) {
+  const auto persist = [&](std::uint32_t stripe) {
+    pool.persist_part(
+        {stripe * layout.stripe_bytes(), stripe * layout.stripe_bytes() + layout.table_bytes()});
+  };
+  fabric.complete();
+  if (layout.stripe_of(index) != 0) persist(layout.stripe_of(index));
+  persist(0);
+}
+
 }  // namespace
 
 void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry& entry,
@@ -56,7 +67,10 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
     growth.copy(grown);
     write_delivery_line(member, entry.index, clear_extent_copy);
-    make_durable(member.pool, member.fabric);
+    member.fabric.complete();
+    for (const Extent& extent : {entry.extent, grown.extent})
+      member.pool.persist_part(first_pages(extent, extent.size));
+    persist_table(member.pool, member.fabric, member.layout, entry.index);
     member.platform.mark("catalogue.grows", entry.index);
     write_state(plan.change, entry, /*moved=*/true, /*erasing=*/true);
     write_delivery_line(member, entry.index,
@@ -72,7 +86,7 @@ void finish_growth(Pool& pool, Change& change, DomainIndex index) {
   const Line second = change.line(name_line(layout, index));
   const EntryState state = decode_state(layout, index, first);
   const DomainEntry entry = decode_entry(layout, index, first, second).value();
-  if (state.moved) make_durable(pool, change.fabric());
+  if (state.moved) persist_table(pool, change.fabric(), layout, index);
   if (state.erasing) {
     const auto other = decode_name(layout, index, state.generation,
                                    state.moved ? second : with_staged_extent(first, second));

@@ -9,8 +9,8 @@
 //   | yes   | no      | the staged one  |                 |  while the name line is rewritten
 //   | no    | no      | the name line's |                 |
 //
-// A file is synced on both sides of the commit. So whichever pages a power loss leaves, the entry points to
-// the contents.
+// In a file, both extents and the table are synced before the commit, and the table again after it. So
+// whichever pages a power loss leaves, the entry points to the contents.
 #pragma once
 
 #include "catalogue/change.hpp"

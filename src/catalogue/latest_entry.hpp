@@ -26,6 +26,10 @@ class LatestEntry {
     latest_ = &seen_.front();
   }
 
+  // For a process that has opened a later domain at that index.
+  void note_gone() { gone_ = true; }
+  bool is_gone() const { return gone_; }
+
   // Gives `read(entry)`, which must fail with Errc::deleted unless still_exists() holds after its reads. It
   // is called again if the domain has only grown.
   template <class Read>
@@ -44,6 +48,7 @@ class LatestEntry {
   std::mutex mutex_;
   std::forward_list<DomainEntry> seen_;
   std::atomic<const DomainEntry*> latest_;
+  std::atomic<bool> gone_{false};
 };
 
 }  // namespace fablock::detail

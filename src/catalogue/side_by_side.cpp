@@ -1,6 +1,7 @@
 #include "catalogue/side_by_side.hpp"
 
-#include <mutex>
+#include "platform/interruption.hpp"
+#include "platform/side_by_side.hpp"
 
 namespace fablock::detail {
 
@@ -11,20 +12,15 @@ void side_by_side(Platform& platform, const Pool& pool, std::size_t count,
     return;
   }
   constexpr std::size_t kMostTasks = 512;
-  std::atomic<std::size_t> next = 0;
-  std::mutex mutex;
+  // A failure stops no other job, since each may have a lock to give back. Tasks share one thread.
   Result<> outcome;
-  const auto work = [&] {
-    for (std::size_t i = next++; i < count; i = next++) {
-      Result<> done = attempt([&] { body(i); });
-      const std::lock_guard lock(mutex);
-      if (outcome) outcome = std::move(done);
-    }
+  std::size_t left = count;
+  const auto job = [&](std::size_t i) {
+    Result<> done = attempt([&] { body(i); });
+    if (outcome) outcome = std::move(done);
+    if (--left == 0) outcome.value();
   };
-  std::vector<std::unique_ptr<Activity>> tasks;
-  while (tasks.size() < std::min(count, kMostTasks)) tasks.push_back(platform.start_task(work));
-  tasks.clear();
-  outcome.value();
+  side_by_side(platform, count, kFarOff, job, kMostTasks);
 }
 
 }  // namespace fablock::detail

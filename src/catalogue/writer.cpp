@@ -1,9 +1,17 @@
 #include "catalogue/writer.hpp"
 
+#include "fabric/silence_limit.hpp"
+#include "platform/interruption.hpp"
+
 namespace fablock::detail {
 namespace {
 
 [[noreturn]] void fail_late() { fail(Errc::timeout, "the deadline passed while waiting for the catalogue"); }
+
+bool may_be_repeated(std::span<const Creation> /*creations*/) { return true; }
+bool may_be_repeated(std::span<const Deletion> deletions) {
+  return std::ranges::none_of(deletions, &Deletion::begun);
+}
 
 // Runs a function however its scope is left.
 template <class Function>
@@ -21,7 +29,7 @@ class Finally {
 
 Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
   const ScopedDeadline bounded(locks.member().fabric, deadline);
-  std::optional<Hold> hold = locks.acquire(locks.open(index), deadline);
+  std::optional<Hold> hold = locks.acquire(locks.open(index), std::min(deadline, kFarOff));
   if (!hold) fail_late();
   return std::move(*hold);
 }
@@ -29,6 +37,7 @@ Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
 // The root says whether a change was cut short, so the dirty notice is not needed.
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
   Hold hold = acquire_for_catalogue(locks, kCatalogueIndex, deadline);
+  const SeenThrough seen_through(locks.member().platform, locks.member().fabric, deadline);
   const Result<> done = attempt([&] { body(hold); });
   hold.release({.epoch = hold.grant().epoch, .cargo = hold.grant().cargo});
   done.value();
@@ -50,6 +59,7 @@ void CatalogueWriter::share_grant(Queue<Item>& queue, std::span<Item> items, Tim
   if (items.empty()) return;
   const auto me = std::make_shared<Caller<Item>>();
   me->items.assign(items.begin(), items.end());
+  me->deadline = deadline;
   const Finally leave([&] {
     const std::lock_guard lock(mutex_);
     queue.callers.remove(me);
@@ -66,7 +76,7 @@ void CatalogueWriter::share_grant(Queue<Item>& queue, std::span<Item> items, Tim
     lock.lock();
     if (late && !me->taken) {
       queue.callers.remove(me);
-      fail_late();
+      me->outcome = attempt(fail_late);
     }
   }
   lock.unlock();
@@ -83,8 +93,8 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
     {
       const std::lock_guard lock(mutex_);
       for (const auto& caller : batch) {
-        // The deadline was the leader's own, and nothing has been changed.
-        caller->taken = caller == leader || !outcome.is(Errc::timeout);
+        // The deadline was the leader's own.
+        caller->taken = caller == leader || !outcome.is(Errc::timeout) || !may_be_repeated(caller->items);
         if (caller->taken) caller->outcome = outcome;
       }
       queue.led = false;
@@ -97,6 +107,7 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
     const std::lock_guard lock(mutex_);
     for (const auto& caller : queue.callers) {
       if (caller == leader || caller->taken || items.size() + caller->items.size() > kMostAtOnce) continue;
+      if (caller->deadline < deadline) continue;  // Once it is taken, it must wait for the leader.
       caller->taken = true;
       batch.push_back(caller);
       for (Item& item : caller->items) items.push_back(&item);

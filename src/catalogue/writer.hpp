@@ -12,7 +12,8 @@ namespace fablock::detail {
 
 // The catalogue's own lock, or that of an index with no domain. Fails with Errc::timeout.
 Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline);
-// Runs `body` under the catalogue's lock, while no domain is being made or deleted.
+// Runs `body` under the catalogue's lock, while no domain is being made or deleted. It is SeenThrough, and if
+// it is cut short the next owner finishes it, as after a crash.
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body);
 
 class CatalogueWriter {
@@ -22,7 +23,8 @@ class CatalogueWriter {
 
   explicit CatalogueWriter(LockTable& locks) : locks_(locks), changed_(locks.member().platform) {}
 
-  // Each item gets its answer or its refusal. What these throw concerns them all.
+  // Each item gets its answer or its refusal. What these throw concerns them all, and each says if it had
+  // begun.
   void create(std::span<Creation> creations, Time deadline);
   void remove(std::span<Deletion> deletions, Time deadline);
 
@@ -30,6 +32,7 @@ class CatalogueWriter {
   template <class Item>
   struct Caller {
     std::vector<Item> items;
+    Time deadline = kNever;
     bool taken = false;
     std::optional<Result<>> outcome{};
   };

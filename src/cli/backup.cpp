@@ -32,7 +32,7 @@ BackedUp back_up(const BackupArguments& arguments, Deadline deadline) {
   }
   const inspect::Region region(arguments.region.path, arguments.region.options);
   const Time until = deadline.from(system_platform().now());
-  return write_backup(arguments.file, region.pool->spec(), region.layout, [&](Pool& target) {
+  return write_backup(arguments.file, *region.pool, region.layout, [&](Pool& target) {
     return back_up_unseated(system_platform(), *region.pool, region.layout, target, until);
   });
 }

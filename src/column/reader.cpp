@@ -41,7 +41,7 @@ void SeatlessDomain::require_not_replaced() const {
 
 Result<ColumnReader> ColumnReader::open(const std::string& region, std::string_view name,
                                         const OpenOptions& options) {
-  return attempt([&] {
+  return attempt_call([&] {
     std::shared_ptr<SeatlessDomain> domain = SeatlessDomain::open(region, name, options);
     require_no_dataset(*domain->entry());
     return ColumnReader(std::move(domain));

@@ -79,7 +79,7 @@ using namespace detail;
 namespace {
 
 void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline,
-                     Doubt& doubt) {
+                     CallDoubt& doubt) {
   std::vector<Holding*> affected;
   std::vector<DomainEntry> columns;
   std::vector<Position> heads;
@@ -107,7 +107,7 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
 // With no position it drops every row.
 Result<> truncate_held(Guard& guard, std::optional<Position> position) {
   if (Result<> allowed = attempt([&] { require_no_revoked_guard({&guard, 1}); }); !allowed) return allowed;
-  Doubt doubt;
+  CallDoubt doubt;
   return doubt.judge(as_owner(guard, [&](Owner& owner) {
     require_no_dataset(owner.ring.entry);
     owner.require_no_plain_data();
@@ -132,7 +132,7 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
     return Error(Errc::invalid_argument,
                  text("there are ", positions.size(), " positions for ", columns.size(), " columns"));
   }
-  Doubt doubt;
+  CallDoubt doubt;
   return doubt.judge(with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
     truncate_locked(guards, positions, until, doubt);
   }));

@@ -2,6 +2,7 @@
 #include "dataset/input.hpp"
 #include "dataset/source.hpp"
 #include "packed/packer.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock {
 
@@ -132,8 +133,12 @@ Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOption
 }
 
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
-  return with_lock(log_, deadline,
-                   [&](Holding& holding) { Packer(source()->stored).drop_before(holding, row); });
+  CallDoubt doubt;
+  const Result<> done = with_lock(log_, deadline, [&](Holding& holding) {
+    doubt.begin();
+    Packer(source()->stored).drop_before(holding, row);
+  });
+  return doubt.ran_out(done) ? in_doubt(done.error()) : done;
 }
 
 }  // namespace fablock

@@ -137,7 +137,7 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
 
 Result<DatasetReader> DatasetReader::open(const std::string& region, std::string_view name,
                                           const OpenOptions& options) {
-  return attempt([&] { return DatasetReader(DatasetSource::of(region, name, options)); });
+  return attempt_call([&] { return DatasetReader(DatasetSource::of(region, name, options)); });
 }
 
 const Schema& DatasetReader::schema() const noexcept { return source_->stored->shape.schema; }

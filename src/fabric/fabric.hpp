@@ -30,6 +30,8 @@ inline constexpr Address kTableIdAddress = 16;
 struct AddressRange {
   Address begin = 0;
   Address end = 0;
+
+  bool operator==(const AddressRange&) const = default;
 };
 
 // Bytes to read, and where to put them.
@@ -38,6 +40,9 @@ struct Copy {
   std::span<std::byte> into{};
 };
 using Copies = std::span<const Copy>;
+
+using Stripes = std::uint64_t;  // A bit for each.
+inline constexpr Stripes kEveryStripe = ~Stripes{0};
 
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
@@ -85,6 +90,10 @@ class Fabric {
     }
   }
 
+  // Where a file is mapped, makes sure that no store to the range will meet a full disk, or fails as one
+  // would.
+  virtual void reserve(Address /*address*/, std::size_t /*size*/) {}
+
   // A fresh read that comes before the thread's later accesses, though the thread does not wait for it until
   // it calls the result. So a line can be read and then overwritten in one round trip.
   virtual LateLine read_later(Address line) {
@@ -109,6 +118,12 @@ class Fabric {
   // that this life does later, or else the life ends.
   virtual void set_deadline(Time /*deadline*/) {}
   virtual Time deadline() const { return kNever; }
+  // The stripes where the calling thread's writes are still on their way, so that its accesses to the others
+  // must wait. Only a network has any.
+  virtual Stripes followed() { return 0; }
+  // A fence, after which the thread's accesses wait for every write that this life has made to those stripes,
+  // and no longer for its own to the others. Those still land.
+  virtual void follow(Stripes /*stripes*/) {}
   // From now on the calling thread's accesses do not queue behind those of other threads. For heartbeats.
   virtual void expedite() {}
   // Whether such an access has been sent to a server and not answered yet. It never waits.
@@ -197,6 +212,8 @@ class Pool {
 
   // Where a file stands in for the memory, waits until the disk has every write that has landed.
   virtual void persist() {}
+  // The same for one range, so that it does not wait for what others keep writing elsewhere.
+  virtual void persist_part(AddressRange /*range*/) {}
 
   // The first stretch of a range of one stripe's data that may hold anything but zeros. It may stop short of
   // more. If there is none, it is empty and at the range's end. Only a sparse file can tell.

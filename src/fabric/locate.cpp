@@ -141,18 +141,28 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
   create_medium(region, spec, overwrite, {look, open, format_and_fill});
 }
 
-void create_backup_file(const std::string& path, const PoolSpec& spec,
-                        const std::function<void(Pool&)>& fill) {
+void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill) {
   if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
   const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };
   if (std::error_code unknown; std::filesystem::exists(path, unknown)) fail_taken();
   const std::string draft = text(path, ".partial-", std::hex, system_platform().random());
+  const auto* const direct = dynamic_cast<const DirectPool*>(&source);
+  const auto stamp_and_fill = [&](Pool& pool) {
+    stamp_as_backup(Medium(draft));
+    fill(pool);
+  };
   const Result<> made = attempt([&] {
-    create_pool(draft, spec, /*overwrite=*/false, [&](Pool& pool) {
-      stamp_as_backup(Medium(draft));
-      fill(pool);
-    });
-    if (link(draft.c_str(), path.c_str()) != 0) errno == EEXIST ? fail_taken() : fail_errno(path);
+    create_pool(draft, source.spec(), /*overwrite=*/false, stamp_and_fill,
+                direct != nullptr ? direct->named_hosts() : std::vector<std::string>());
+    // Not every file system has hard links, or a rename that refuses to replace. So the name is claimed
+    // first.
+    if (!Descriptor(open(path.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600)))
+      errno == EEXIST ? fail_taken() : fail_errno(path);
+    if (rename(draft.c_str(), path.c_str()) == 0) return;
+    const int cause = errno;
+    unlink(path.c_str());
+    errno = cause;
+    fail_errno(path);
   });
   unlink(draft.c_str());
   unlink(Marks::path_for(draft).c_str());

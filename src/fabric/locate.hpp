@@ -31,10 +31,9 @@ void create_pool(
     const std::vector<std::string>& hosts = {}, const std::function<void()>& look = [] {},
     const std::function<void(Pool&)>& revoked = [](Pool&) {});
 
-// The same for a file that is refused until it has been restored. It takes its name, which must be free, only
-// once it is whole and on disk.
-void create_backup_file(const std::string& path, const PoolSpec& spec,
-                        const std::function<void(Pool&)>& fill);
+// The same for a file like `source`, which is refused until it has been restored. It takes its name, which
+// must be free, only once it is whole and on disk.
+void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill);
 
 // Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes.
 void require_latest_copy(const Pool& pool);

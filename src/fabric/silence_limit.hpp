@@ -1,4 +1,4 @@
-// A bound on the silence of a server, for work that may rightly take any time.
+// Bounds on the silence of a server, for work that may rightly take any time.
 #pragma once
 
 #include <utility>
@@ -7,32 +7,71 @@
 
 namespace fablock::detail {
 
+// Longer than a failover.
+inline constexpr std::chrono::milliseconds kLongestSilence{2000};
+
+// How long a server may be silent once a deadline has passed, and once the thread has been interrupted.
+struct Forbearance {
+  Duration late{};
+  Duration interrupted{};
+};
+
 // While it lives, the calling thread's waits on `fabric` give up only on a server that has been silent for
-// `length`, and no sooner than that from now. An inner scope with another deadline hides it.
+// kLongestSilence, and not before `deadline`, or that of a limit around it. An inner scope with another
+// deadline hides it.
 class SilenceLimit : OwnDeadline {
  public:
-  SilenceLimit(Platform& platform, Fabric& fabric, Duration length)
-      : OwnDeadline(fabric, platform.now() + length),
-        platform_(platform),
-        outer_(std::exchange(innermost(platform), {fabric.deadline(), length})) {}
-  ~SilenceLimit() { innermost(platform_) = outer_; }
+  SilenceLimit(Platform& platform, Fabric& fabric, Time deadline, Duration if_interrupted = {})
+      : SilenceLimit(innermost(platform), fabric, deadline, if_interrupted) {}
+  ~SilenceLimit() {
+    innermost_ = {outer_.deadline, outer_.if_interrupted, outer_.deadline != kNever && innermost_.spent};
+  }
 
-  // The silence that the calling thread puts up with, past that deadline of its own.
-  static Duration past(Platform& platform, Time deadline) {
-    const Innermost& scope = innermost(platform);
-    return scope.deadline == deadline ? scope.length : Duration::zero();
+  // What the calling thread puts up with, under that deadline of its own.
+  static Forbearance past(Platform& platform, Time deadline) {
+    const Limit& limit = innermost(platform);
+    if (deadline == kNever || limit.deadline != deadline) return {};
+    return limit.spent ? Forbearance{kOnceSpent} : Forbearance{kLongestSilence, limit.if_interrupted};
+  }
+  // After a wait has given up. The writes that follow are held back, and would each take as long again.
+  static void spend(Platform& platform, Time deadline) {
+    Limit& limit = innermost(platform);
+    limit.spent |= deadline != kNever && limit.deadline == deadline;
   }
 
  private:
-  struct Innermost {
+  struct Limit {
     Time deadline = kNever;
-    Duration length{};
+    Duration if_interrupted{};
+    bool spent = false;
   };
 
-  static Innermost& innermost(Platform& platform) { return platform.locals().get<Innermost>(); }
+  static constexpr std::chrono::milliseconds kOnceSpent{100};
 
-  Platform& platform_;
-  const Innermost outer_;
+  SilenceLimit(Limit& innermost, Fabric& fabric, Time deadline, Duration if_interrupted)
+      : OwnDeadline(fabric, std::min(deadline, innermost.deadline)),
+        innermost_(innermost),
+        outer_(innermost) {
+    innermost = {std::min(deadline, outer_.deadline), std::max(if_interrupted, outer_.if_interrupted),
+                 outer_.spent};
+  }
+
+  static Limit& innermost(Platform& platform) { return platform.locals().get<Limit>(); }
+
+  Limit& innermost_;
+  const Limit outer_;
+};
+
+// For what a call does once it has its locks. Neither its deadline nor an interruption cuts that short in a
+// failover. After a longer silence it fails with Errc::timeout, and the writes that it has made still land.
+class SeenThrough : SilenceLimit {
+ public:
+  SeenThrough(Platform& platform, Fabric& fabric, Time deadline)
+      : SilenceLimit(platform, fabric, deadline == kNever ? kNever : deadline + kGrace, kLongestSilence) {}
+
+ private:
+  // So a wait for a further lock, which has the call's own deadline, hides this scope.
+  static constexpr std::chrono::milliseconds kGrace{1};
 };
 
 }  // namespace fablock::detail

@@ -85,6 +85,7 @@ bool HandoverLock::lock(const Call& call) {
       if (queues) view_.mark("lock.left_queue");
       return false;
     }
+    if (attempt_.visit.record && call.is_stranger(*attempt_.visit.record)) return false;
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
     if (pace.expired()) return queues && last_try(/*had_no_time=*/call.deadline <= attempt_.visit.since);
 

@@ -38,7 +38,7 @@ Hold::~Hold() {
 
 void Hold::commit(Cargo cargo) {
   grant_.cargo = cargo;  // First, so that a commit in doubt is never rolled back.
-  local_->table->member().or_end([&] { local_->lock->commit(cargo); });
+  local_->table->member().or_end([&] { local_->lock->commit(cargo); }, {Errc::timeout});
 }
 
 void Hold::post_commit(Cargo cargo) {
@@ -52,10 +52,8 @@ bool Hold::wanted() {
 
 void Hold::post_release(const Grant& outcome) {
   LocalLock& local = *std::exchange(local_, nullptr);
-  Member& member = local.table->member();
   end_count(local);
-  const Passage passage(local.gate, member.platform);
-  member.or_end([&] { local.lock->post_release(outcome); });
+  local.table->release_with(&DomainLock::post_release, {&local, outcome});
 }
 
 void Hold::release(const Grant& outcome) {
@@ -64,28 +62,24 @@ void Hold::release(const Grant& outcome) {
   const std::optional<Convoy> convoy = convoy_behind(local);
   const Duration waited = local.waited;
   const bool holds_more = end_count(local);
-  {
-    Passage passage(local.gate, member.platform);
-    const Result<> released = member.or_end([&] {
-      Result<> result = attempt([&] { local.lock->release(outcome); });
-      if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
-      return result;
-    });
-    if (!released) {
-      passage.stay();
-      local.table->owe({&local, outcome});
-      released.value();
-    }
-  }
+  local.table->release_with(&DomainLock::release, {&local, outcome});
   if (holds_more || member.platform.in_task()) return;
   convoy ? member.yield_policy.back_off(*convoy) : member.yield_policy.between_locks(waited);
 }
 
 void Hold::release_by(const Grant& outcome, Time deadline) {
   if (deadline == kNever) return release(outcome);
-  LocalLock& local = *std::exchange(local_, nullptr);
-  local.passed = 0;  // The caller has no time to back off.
-  local.table->try_release({&local, outcome}, deadline);
+  local_->passed = 0;  // The caller has no time to back off.
+  LockTable& table = *local_->table;
+  if (!local_->lock->resumes_release())
+    return table.try_release({std::exchange(local_, nullptr), outcome}, deadline);
+  Member& member = table.member();
+  const ScopedDeadline bounded(member.fabric, deadline);
+  const Stripes followed = member.fabric.followed();
+  const Result<> released = attempt([&] { release(outcome); });
+  if (!released.is(Errc::timeout) || member.over) return released.value();
+  member.fabric.follow(
+      followed);  // Nothing rests on this release, so the other stripes need not wait for it.
 }
 
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
@@ -158,9 +152,13 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   }
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
+  const Stripes followed = member_.fabric.followed();
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
-  if (!visit.grant) return visit;
+  if (!visit.grant) {
+    member_.fabric.follow(followed);  // Its withdrawal may wait for a silent stripe, and the others need not.
+    return visit;
+  }
   passage.stay();
   local.holds = member_.platform.locals().get<ThreadHolds>().count;
   ++*local.holds;
@@ -209,6 +207,22 @@ Stake LockTable::stake_in(std::uint32_t stripe) {
     called |= local.gate.taken();
   }
   return called ? Stake::call : Stake::none;
+}
+
+// A release that times out has queued a write behind all of its thread's, so the sweeper cannot overtake
+// them.
+void LockTable::release_with(void (DomainLock::*release)(const Grant&), const Owed& owed) {
+  LocalLock& local = *owed.first;
+  Passage passage(local.gate, member_.platform);
+  const Result<> released = member_.or_end([&] {
+    Result<> result = attempt([&] { (*local.lock.*release)(owed.second); });
+    if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
+    return result;
+  });
+  if (released) return;
+  passage.stay();
+  owe(owed);
+  released.value();
 }
 
 // Not every lock's release can stop halfway, so it starts only once the memory has answered a read.

@@ -41,6 +41,7 @@ class Hold {
   ~Hold();
 
   const Grant& grant() const { return grant_; }
+  // After a timeout the write is still on its way, and any other failure ends the life.
   void commit(Cargo cargo);
   // The hold is over even if this throws. After a timeout the sweeper finishes it, and otherwise the life
   // ends.
@@ -112,6 +113,7 @@ class LockTable {
   friend class Hold;
   using Owed = std::pair<LocalLock*, Grant>;
 
+  void release_with(void (DomainLock::*release)(const Grant&), const Owed& owed);
   void try_release(const Owed& owed, Time deadline);
   void owe(const Owed& owed);
 

@@ -31,6 +31,12 @@ struct Call {
   Manner manner = Manner::wait;
   Time deadline = kNever;
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
+  // If the record has neither stamp, the lock may be another domain's by now, and the caller does not wait.
+  std::optional<std::array<std::uint32_t, 2>> stamps{};
+
+  bool is_stranger(const Record& record) const {
+    return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;
+  }
 
   // A visit with so little time, which nobody needs to cancel, keeps its thread: it does not yield, sleep or
   // wait behind another thread.

@@ -68,6 +68,14 @@ DatasetTotals verify_dataset(const Ring& ring) {
   return totals;
 }
 
+bool stays_beside_log(const Ring& from, const Ring& to) {
+  if (from.capacity() != to.capacity() || !has_schema(from)) return from.capacity() == to.capacity();
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(from);
+  const Store source(from, *stored);
+  const Heads heads = source.read_heads();
+  return source.ranges(heads.erased, heads.written) == Store(to, *stored).ranges(heads.erased, heads.written);
+}
+
 void copy_beside_log(const Ring& from, const Ring& to) {
   if (!has_schema(from)) return;
   const std::shared_ptr<const StoredShape> stored = StoredShape::read(from);

@@ -23,5 +23,7 @@ void verify_block(const Store& store, const Block& block);
 
 // For its owner. Starts the writes that copy all but its log to the same dataset in a larger extent.
 void copy_beside_log(const Ring& from, const Ring& to);
+// Whether all of that is in its place already, if `to` is the same extent made longer.
+bool stays_beside_log(const Ring& from, const Ring& to);
 
 }  // namespace fablock::detail

@@ -11,6 +11,9 @@
 
 namespace fablock::detail {
 
+// A deadline that only an interruption ends.
+inline constexpr Time kFarOff(std::chrono::years(200));
+
 // Once the innermost has happened, every deadline but kNever has expired for its thread or task.
 class Interruption {
  public:

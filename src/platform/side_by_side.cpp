@@ -9,9 +9,8 @@
 namespace fablock::detail {
 
 void side_by_side(Platform& platform, std::size_t count, Time deadline,
-                  const std::function<void(std::size_t)>& job) {
-  constexpr std::size_t kMostTasks = 32;
-  const std::size_t task_count = std::min(count, kMostTasks);
+                  const std::function<void(std::size_t)>& job, std::size_t most_tasks) {
+  const std::size_t task_count = std::min(count, most_tasks);
   // Tasks share one thread.
   std::size_t next = 0;
   std::optional<Error> failure;

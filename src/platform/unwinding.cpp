@@ -2,11 +2,13 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
+#include <unwind.h>
 
-#include <atomic>
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <exception>
+#include <limits>
 
 // No call says that a thread is being unwound. But glibc notes it in the thread's control block, and
 // publishes the field's place for debuggers: its bits, a count and its offset. Only a static link resolves
@@ -31,24 +33,48 @@ bool thread_is_exiting() {
   return (__atomic_load_n(field, __ATOMIC_RELAXED) & kExiting) != 0;
 }
 
-thread_local constinit bool called_exit = false;
+// What the last walk of this thread's callers has found.
+struct Callers {
+  std::uintptr_t stack_begin = std::numeric_limits<std::uintptr_t>::max();
+  std::uintptr_t stack_end = 0;
+  bool exit = false;
+};
 
-// exit() first destroys its thread's objects, which tells on a thread that has been here. On any other the
-// handler tells, in time for the statics that were made before it.
+thread_local constinit Callers callers;
+
+void walk_callers() {
+  const auto note = [](_Unwind_Context* frame, void* /*nothing*/) {
+    const std::uintptr_t place = _Unwind_GetCFA(frame);
+    callers.stack_begin = std::min(callers.stack_begin, place);
+    callers.stack_end = std::max(callers.stack_end, place);
+    callers.exit |= _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(&std::exit);
+    return _URC_NO_REASON;
+  };
+  callers = {.exit = callers.exit};
+  _Unwind_Backtrace(note, nullptr);
+}
+
+// exit() first destroys its thread's objects, newest first, and then the statics. So once a thread has been
+// here, it learns of an exit in time for all but the thread-local objects that it makes later.
 bool is_in_exit() {
   struct Sentinel {
-    ~Sentinel() { called_exit = true; }
+    Sentinel() { walk_callers(); }
+    ~Sentinel() { callers.exit = true; }
   };
-  if (called_exit) return true;
+  if (callers.exit) return true;
   thread_local const Sentinel sentinel;
-  static constinit std::atomic<bool> hooked{false};
-  if (!hooked.load(std::memory_order_relaxed) && !hooked.exchange(true))
-    std::atexit([] { called_exit = true; });
-  return false;
+  return callers.exit;
 }
 
 }  // namespace
 
 int unwindings() { return std::uncaught_exceptions() + (thread_is_exiting() || is_in_exit() ? 1 : 0); }
+
+// exit() destroys nothing that is on the stack.
+int unwindings(const void* object) {
+  const auto address = reinterpret_cast<std::uintptr_t>(object);
+  if (!callers.exit && (address < callers.stack_begin || address >= callers.stack_end)) walk_callers();
+  return unwindings();
+}
 
 }  // namespace fablock::detail

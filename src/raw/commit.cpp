@@ -220,6 +220,11 @@ class Commit {
   static void write_redo(Party& party) {
     const Owner owner = party.owner();
     party.holding->blank().clear_through(end_of(party.redo.writes));
+    // A redo that is in force and meets a full disk would keep every owner from the domain.
+    for (const Write& write : party.redo.writes) {
+      if (!write.bytes.empty())
+        owner.ring.fabric.reserve(party.entry().extent.address + write.offset, write.bytes.size());
+    }
     party.redo.serial = ++owner.memory.redos;
     post_redo(owner.ring, owner.memory.redo_area, party.redo);
     owner.ring.fabric.fence();

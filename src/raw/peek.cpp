@@ -1,5 +1,6 @@
 #include "raw/peek.hpp"
 
+#include "column/owner.hpp"
 #include "column/unlocked.hpp"
 #include "fablock/raw.hpp"
 #include "raw/glance.hpp"
@@ -90,7 +91,10 @@ class Seatless final : public Unlocked {
 
  private:
   Result<bool> look(Glance& glance, std::span<const Read> reads) override {
-    return domain_.call([&](const Ring& ring) { return glance.read(ring, domain_.costs(), reads); });
+    return domain_.call([&](const Ring& ring) {
+      const ScopedDeadline bounded(ring.fabric, deadline_);
+      return glance.read(ring, domain_.costs(), reads);
+    });
   }
   bool again() override {
     Platform& platform = domain_.platform();
@@ -112,9 +116,10 @@ class Locked final : public Moment {
   // It has only read, so not even an exception of the steps makes the domain dirty.
   ~Locked() override { Access::release_unheard(guard_); }
 
-  Result<Seen> run(const Steps& steps) {
+  Result<Seen> run(const Steps& steps, Time deadline) {
     const DomainEntry& entry = Access::holding(guard_)->entry();
     if (tail_of(Access::holding(guard_)->hold().grant().cargo) != entry.origin) return no_peek_at_rows(entry);
+    if (const Result<> finished = finish_transaction(deadline); !finished) return finished.error();
     const Result<> ran = run_steps(steps, *this);
     if (!status_) return status_.error();
     if (!ran) return ran.error();
@@ -127,6 +132,14 @@ class Locked final : public Moment {
   }
 
  private:
+  // A read would do that with no deadline.
+  Result<> finish_transaction(Time deadline) {
+    Holding& holding = holding_of(guard_);
+    if (phase_of(holding.hold().grant().cargo) != Phase::redo) return {};
+    const SeenThrough seen_through = holding.see_through(deadline);
+    return holding.call([&] { Owner(holding).repair(deadline); });
+  }
+
   Seen seen() const { return {guard_.epoch() - 1, guard_.dirty()}; }
 
   Guard guard_;
@@ -139,12 +152,21 @@ Steps one_step(const std::span<const Read>& reads) {
 
 }  // namespace
 
-std::optional<Result<Seen>> detail::peek_unlocked(const Domain& domain, const Steps& steps, Time deadline) {
-  return Seated(*Access::open(domain), deadline).run(steps);
-}
-
-Result<Seen> detail::peek_locked(Guard guard, const Steps& steps) {
-  return Locked(std::move(guard)).run(steps);
+Result<Seen> detail::peek_seated(const Domain& domain, const Steps& steps, Time deadline,
+                                 const std::function<Result<Guard>()>& lock) {
+  OpenDomain& open = *Access::open(domain);
+  for (bool has_waited = false;; has_waited = true) {
+    if (auto answer = Seated(open, deadline).run(steps)) return *std::move(answer);
+    Result<Guard> guard = lock();
+    if (!guard) return guard.error();
+    if (has_waited) {
+      open.peer().platform().mark("peek.took_lock", open.entry().index);
+      return Locked(*std::move(guard)).run(steps, deadline);
+    }
+    // The writers that were in the way have gone. Steps that are slow or die under the lock would harm the
+    // next.
+    Access::give_back(*guard, deadline);
+  }
 }
 
 Result<Seen> Domain::peek(std::span<const Read> reads, Deadline deadline) const {
@@ -153,12 +175,8 @@ Result<Seen> Domain::peek(std::span<const Read> reads, Deadline deadline) const 
 
 Result<Seen> Domain::peek(const Steps& steps, Deadline deadline) const {
   if (!steps) return Error(Errc::invalid_argument, "the steps are empty");
-  Platform& platform = open_->peer().platform();
-  const Time until = deadline.from(platform.now());
-  if (auto answer = peek_unlocked(*this, steps, until)) return *std::move(answer);
-  platform.mark("peek.took_lock", open_->entry().index);
-  Result<Guard> guard = lock(until);
-  return guard ? peek_locked(*std::move(guard), steps) : guard.error();
+  const Time until = deadline.from(open_->peer().platform().now());
+  return peek_seated(*this, steps, until, [&] { return lock(until); });
 }
 
 DomainReader detail::reader_of(std::shared_ptr<SeatlessDomain> domain) {
@@ -167,7 +185,7 @@ DomainReader detail::reader_of(std::shared_ptr<SeatlessDomain> domain) {
 
 Result<DomainReader> DomainReader::open(const std::string& region, std::string_view name,
                                         const OpenOptions& options) {
-  return attempt([&] {
+  return attempt_call([&] {
     std::shared_ptr<SeatlessDomain> domain = SeatlessDomain::open(region, name, options);
     require_no_dataset(*domain->entry());
     return reader_of(std::move(domain));
@@ -182,9 +200,10 @@ Result<Seen> DomainReader::peek(std::span<const Read> reads, Deadline deadline) 
 
 Result<Seen> DomainReader::peek(const Steps& steps, Deadline deadline) const {
   if (!steps) return Error(Errc::invalid_argument, "the steps are empty");
-  if (auto answer = Seatless(*domain_, deadline.from(domain_->platform().now())).run(steps))
-    return *std::move(answer);
-  return domain_->call([](const Ring& ring) -> Seen {
+  const Time until = deadline.from(domain_->platform().now());
+  if (auto answer = Seatless(*domain_, until).run(steps)) return *std::move(answer);
+  return domain_->call([&](const Ring& ring) -> Seen {
+    const ScopedDeadline bounded(ring.fabric, until);
     const Record record = read_undamaged_record(ring.fabric, ring.layout, ring.entry.index, ring.pool);
     fail(Errc::timeout, "domain '", ring.entry.name, "' was being written until the deadline, last by seat ",
          record.seat);

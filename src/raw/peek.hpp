@@ -6,9 +6,8 @@
 
 namespace fablock::detail {
 
-// The two halves of Domain::peek(), for a binding that must wait for the lock in its own way. The first is
-// empty if writers have spoilt every try. The second unlocks.
-std::optional<Result<Seen>> peek_unlocked(const Domain& domain, const Steps& steps, Time deadline);
-Result<Seen> peek_locked(Guard guard, const Steps& steps);
+// Domain::peek(), for a binding that must wait for the lock in its own way.
+Result<Seen> peek_seated(const Domain& domain, const Steps& steps, Time deadline,
+                         const std::function<Result<Guard>()>& lock);
 
 }  // namespace fablock::detail

@@ -15,7 +15,9 @@ std::uint64_t row_bytes(Holding& holding) {
 }
 
 void finish_transaction(Holding& holding) {
-  if (phase_of(holding.hold().grant().cargo) == Phase::redo) Owner(holding).repair();
+  // It may wait for the catalogue, and a stop of that is no server's fault.
+  if (phase_of(holding.hold().grant().cargo) == Phase::redo)
+    attempt_call([&] { Owner(holding).repair(); }).value();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "catalogue/erase.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
+#include "packed/upkeep.hpp"
 #include "platform/system.hpp"
 #include "region/header.hpp"
 #include "restore/margins.hpp"
@@ -22,10 +23,26 @@ void require_above(const std::string& region, const FormatOptions& options, std:
 
 bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
 
+// A dataset's row numbers start from the floor of positions, and can be far ahead of its own positions.
+FoundFloors floors_in(Pool& pool, Fabric& fabric, const Layout& layout) {
+  FoundFloors found = read_floors(fabric, layout, highest_index(fabric, layout));
+  std::vector<std::string> faults;
+  for (const DomainEntry& entry : list_domains(fabric, layout, &faults)) {
+    if (!entry.dataset) continue;
+    const Ring log{fabric, layout, entry, &pool};
+    const Result<RowNumber> end =
+        attempt([&] { return tail_of(log.read_cargo()) == entry.origin ? 0 : read_live_log(log).end; });
+    const bool unknown = end.is(Errc::corrupt) || end.is(Errc::deleted) || end.is(Errc::truncated);
+    found.damaged |= unknown;
+    if (!unknown) found.position = std::max(found.position, *end);
+  }
+  return found;
+}
+
 OldTable table_in(Pool& pool) {
   const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), pool);
   const Layout layout = read_layout(*fabric, pool.spec());
-  return {layout.salt(), read_floors(*fabric, layout, highest_index(*fabric, layout)), has_every_write(pool),
+  return {layout.salt(), floors_in(pool, *fabric, layout), has_every_write(pool),
           is_in_an_old_job(system_platform(), pool)};
 }
 

@@ -30,6 +30,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
     const Time until = brief ? kNever : deadline;
     const std::shared_ptr<Holding> holding = column.open->bind(tenure, until);
     const Visit visit = holding->visit(*call);
+    const SeenThrough seen_through = holding->see_through(until);
     if (!visit.grant) return turned_away(column, member, *call, visit);
 
     platform_.mark("submit.granted", column.entry().index);

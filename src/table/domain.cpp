@@ -64,7 +64,6 @@ std::vector<std::size_t> locking_order(std::span<const Domain> domains) {
 }  // namespace
 
 Time detail::no_deadline() {
-  constexpr Time kFarOff(std::chrono::years(200));
   const Interruption* const interruption = Interruption::current();
   return interruption != nullptr && interruption->has_token() ? kFarOff : kNever;
 }

@@ -14,10 +14,14 @@ inline Error in_doubt(const Error& cause) {
 }
 
 // Notes whether a call has got that far.
-class Doubt {
+class CallDoubt {
  public:
   void begin() { begun_ = true; }
   Result<> judge(Result<> done) const { return begun_ && !done ? in_doubt(done.error()) : done; }
+  // Whether it had, and then gave up a wait.
+  bool ran_out(const Result<>& done) const {
+    return begun_ && (done.is(Errc::timeout) || done.is(Errc::cancelled));
+  }
 
  private:
   bool begun_ = false;

@@ -97,7 +97,7 @@ Guard::~Guard() {
   if (!holding_) return;
   // Each thread counts its own exceptions.
   const bool comparable = exceptions_at_lock_ != 0 && holding_->locked_by == std::this_thread::get_id();
-  if (detail::unwindings() > (comparable ? exceptions_at_lock_ : 0)) mark_dirty();
+  if (detail::unwindings(this) > (comparable ? exceptions_at_lock_ : 0)) mark_dirty();
   detail::Access::release_unheard(*this);
 }
 
@@ -109,6 +109,10 @@ void Guard::pin() {
 
 Result<> Guard::check() {
   return detail::as_guard_call(*this, [](Holding& holding) {
+    // The thread's last stripe would be asked otherwise, and that may be out while this one is well.
+    const detail::Member& member = *holding.tenure().member;
+    if (member.pool.costs().network)
+      detail::request_line(member.fabric, member.layout.domain(holding.entry().index).record());
     holding.fabric().complete();
     holding.tenure().losses.retract();
   });

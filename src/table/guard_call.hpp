@@ -2,27 +2,20 @@
 #pragma once
 
 #include "fabric/silence_limit.hpp"
-#include "platform/interruption.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock::detail {
 
 inline Error not_held() { return {Errc::not_held, "the guard holds no lock"}; }
 
-inline constexpr std::chrono::milliseconds kGuardsPatience{2000};
+inline constexpr std::chrono::milliseconds kGuardsPatience = kLongestSilence;
 
 // Runs `body`, which must not outwait a silent server. A slow one that keeps answering is waited for.
 template <class Body>
 void patiently(Holding& holding, Body&& body) {
   if (!holding.tenure().member->pool.costs().network) return body();
-  // An interrupt ends the wait only while a server is silent.
-  std::optional<Interruption> held_off;
-  if (Interruption* const interruption = Interruption::current()) {
-    held_off.emplace([&holding, interruption] {
-      return interruption->poll(holding.peer().platform().now()) && !holding.fabric().trouble().empty();
-    });
-  }
-  const SilenceLimit bounded(holding.peer().platform(), holding.fabric(), kGuardsPatience);
+  Platform& platform = holding.peer().platform();
+  const SilenceLimit bounded(platform, holding.fabric(), platform.now() + kGuardsPatience);
   const Result<> done = attempt(body);
   if (done.is(Errc::timeout)) fail(Errc::unavailable, done.error().what());
   done.value();

@@ -25,15 +25,30 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
   blank_.load(record.holder_epoch());
 }
 
-bool Holding::acquire(Time deadline) {
-  std::optional<Hold> hold = tenure_->locks.acquire(local_, deadline);
-  return hold && keep(*std::move(hold), deadline);
-}
+bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }
 
 Visit Holding::visit(const Call& call) {
-  Visit visit = tenure_->locks.visit(local_, call);
+  Visit visit = visit_unless_deleted(call);
   if (visit.grant && !keep(Hold(local_, *visit.grant), call.deadline)) visit.grant.reset();
   return visit;
+}
+
+// A later domain may have this one's lock, and keep it for good. Another thread may own this object
+// meanwhile.
+Visit Holding::visit_unless_deleted(Call call) {
+  const DomainEntry& entry = *latest_->get();
+  if (latest_->is_gone()) fail_deleted();
+  call.stamps = {entry.stamp(), entry.growing_stamp()};
+  const Visit first = tenure_->locks.visit(local_, call);
+  if (!first.record || !call.is_stranger(*first.record)) return first;
+  const Result<bool> gone = attempt([&] {
+    const ScopedDeadline bounded(fabric(), call.deadline);
+    return !current_extent(fabric(), tenure_->member->layout, entry);
+  });
+  if (gone.is(Errc::timeout)) return first;
+  if (*gone) fail_deleted();
+  call.stamps.reset();
+  return tenure_->locks.visit(local_, call);
 }
 
 // False if the deadline passes before the domain is known to exist.
@@ -47,6 +62,8 @@ bool Holding::keep(Hold hold, Time deadline) {
     fail_deleted();
   }
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
+  // A dead writer's phase would keep readers with no lock out for the whole of this hold.
+  if (phase_of(grant.cargo) == Phase::writing) hold.post_commit(with_phase(grant.cargo, Phase::none));
   hold_.emplace(std::move(hold));
   return true;
 }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "catalogue/latest_entry.hpp"
+#include "fabric/silence_limit.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
 #include "table/caller_guards.hpp"
@@ -27,6 +28,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Fabric& fabric() const { return tenure_->member->fabric; }
   Hold& hold() { return *hold_; }
   Blank& blank() { return blank_; }
+  SeenThrough see_through(Time deadline) const { return {peer_->platform(), fabric(), deadline}; }
 
   // False if the deadline passes. Fails with Errc::deleted if the domain is gone.
   bool acquire(Time deadline);
@@ -75,6 +77,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::thread::id locked_by;  // Set only if that thread was being unwound.
 
  private:
+  Visit visit_unless_deleted(Call call);
   bool keep(Hold hold, Time deadline);
   void finish_chore(Cargo cargo);
   // False unless some of it is left, which it has waited for in vain.

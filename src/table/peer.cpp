@@ -152,6 +152,7 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
   };
   const auto handle = std::make_shared<Handle>(Handle{handle_.lock(), known});
   if (!known || known->entry().generation != entry.generation) {
+    if (known && known->entry().generation < entry.generation) known->latest().note_gone();
     handle->domain = maker_.own(new OpenDomain(shared_from_this(), entry));
     domains_[entry.index] = handle->domain;
   }
@@ -175,9 +176,10 @@ void Peer::keep() {
 
 // Pauses before another try. False if no try can succeed.
 bool Peer::wait_out(const Error& error) {
-  // Calls fail while a word server or the kernel refuses, but the right disk or a descriptor may come back.
-  const bool refused = (error.code() == Errc::refused || error.code() == Errc::system) && rejoin_;
-  if (!refused && !may_pass(error.code())) return false;
+  // Calls fail while a word server or the kernel refuses, but the right disk, a descriptor or room may come.
+  const Errc code = error.code();
+  const bool refused = (code == Errc::refused || code == Errc::system || code == Errc::no_space) && rejoin_;
+  if (!refused && !may_pass(code)) return false;
   tell_callers(refused ? std::optional(error) : std::nullopt);
   pause(refused ? kRetryAfterRefusal : kRetryAfter);
   return true;

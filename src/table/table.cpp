@@ -4,6 +4,7 @@
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
+#include "table/doubt.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock {
@@ -53,7 +54,10 @@ std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::str
       creations.push_back({{.name = names[i], .extent = {.size = size}, .dataset = dataset}});
     }
   }
-  tenure.catalogue.create(creations, deadline);
+  const Result<> done = attempt([&] { tenure.catalogue.create(creations, deadline); });
+  if (done.is(Errc::timeout) && std::ranges::any_of(creations, &Creation::begun))
+    throw in_doubt(done.error());
+  done.value();
   auto created = creations.begin();
   for (DomainEntry& entry : entries) {
     if (entry.index != 0) continue;
@@ -76,7 +80,10 @@ auto until_found(Find&& find, Use&& use) {
 
 Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry, Time deadline) {
   std::shared_ptr<OpenDomain> open = peer.open(entry);
-  open->bind(tenure, deadline);
+  // The domain may just have been made, so the call must not say that it has done nothing. A lock binds it
+  // too.
+  const auto bound = attempt([&] { return open->bind(tenure, deadline); });
+  if (!bound.is(Errc::timeout)) bound.value();
   return Access::domain(std::move(open));
 }
 

@@ -28,7 +28,7 @@ class Trial {
     const detail::Layout& layout = scene.world.layout();
     const auto pool = onlooker.pool();
     return detail::attempt([&] {
-      write_backup(path_, pool->spec(), layout, [&](detail::Pool& target) {
+      write_backup(path_, *pool, layout, [&](detail::Pool& target) {
         return back_up_unseated(onlooker.platform(), *pool, layout, target, detail::kNever);
       });
       NoNotes notes;

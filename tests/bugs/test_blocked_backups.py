@@ -1,8 +1,10 @@
 """A live region can be backed up, and the backup put into service."""
 import os
 
+import pytest
+
 from files import flip
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from peers import Peer
 from records import LINE, record_of
 from scene import FABLOCK
@@ -11,12 +13,11 @@ from servers import Server
 
 def backs_up(scene, region, *options, **how):
     backup = scene.folder / "backup"
-    ending = scene.attempt("backup", *options, region, backup, seconds=30, **how)
+    ending = scene.attempt("backup", *options, region, backup, **how)
     promised(backup.exists() and ending[0] is not None, ending)
     return backup
 
 
-@known_bug
 def test_backup_needs_hard_links(scene):
     region = scene.region()
     scene.fablock("append", region, "events", stdin="a row")
@@ -24,7 +25,6 @@ def test_backup_needs_hard_links(scene):
     assert scene.fablock("cat", backup, "events") == "a row"
 
 
-@known_bug(steady=False)
 def test_leader_blocks_every_backup(scene):
     """Leaders hold their domains for good, and keep moving a cursor there."""
     server = Server(scene, scene.region(), "--memory").start()
@@ -34,7 +34,6 @@ def test_leader_blocks_every_backup(scene):
     backs_up(scene, server.url)
 
 
-@known_bug(steady=False)
 def test_backup_blocks_its_own_obstacle(scene):
     """Each leader's term is short, but needs a column that the backup takes first."""
     region = scene.region()
@@ -51,20 +50,24 @@ def test_backup_blocks_its_own_obstacle(scene):
     backs_up(scene, region)
 
 
-@known_bug
-def test_damaged_domain_blocks_backup(scene):
-    """Damage to one column's head costs that column alone."""
+@pytest.mark.parametrize("options", [[], ["--no-locks"]])
+@pytest.mark.parametrize("line", [0, 4], ids=["record", "head"])
+def test_damaged_domain_blocks_backup(scene, line, options):
+    """The damaged column is copied as it is, so a restore makes of it what it makes of the original."""
     region = scene.region(peers=2, domains=8)
     writer = Peer(scene, region).holding("scratch")
-    head = record_of(region, writer) + 4 * LINE
-    writer.run("guard.unlock()")
-    flip(region, head, 3)
+    damaged = record_of(region, writer) + line * LINE
+    writer.run("guard.unlock(); table.column('scratch').append(b'kept')")
+    assert writer.process.finish()[0] == 0
+    kept = scene.fablock("cat", region, "scratch")
+    flip(region, damaged + 1, 3)
     scene.fablock("append", region, "orders", stdin="a row")
     assert "scratch" in scene.attempt("check", region)[1]
-    assert scene.fablock("cat", backs_up(scene, region), "orders") == "a row"
+    backup = backs_up(scene, region, *options)
+    assert scene.attempt("restore", backup)[0] == scene.attempt("restore", region)[0]
+    assert [scene.fablock("cat", backup, name) for name in ("orders", "scratch")] == ["a row", kept]
 
 
-@known_bug
 @needs_namespaces
 def test_backup_forgets_hosts(scene):
     """The hosts that had seats in a `direct` region have them in its backup, whoever made that."""

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from peers import Peer
 from servers import Server
 
@@ -136,9 +136,9 @@ def test_append_all_waits_for_own_guard(scene):
     promised(outcome == "InvalidArgument", outcome)
 
 
-@known_bug
-def test_exit_leaves_late_guard_clean(scene):
-    promised(leaves_dirty(scene, "cut_section", "thread-local"), "the next owner was told clean")
+@pytest.mark.parametrize("how", ["thread-local", "watchdog", "watched-vector"])
+def test_exit_leaves_late_guard_clean(scene, how):
+    promised(leaves_dirty(scene, "cut_section", how), "the next owner was told clean")
 
 
 def test_last_thread_never_ends_process(scene):

@@ -3,37 +3,37 @@ import time
 
 import pytest
 
-from known import known_bug, promised
-from peers import STUCK, Peer
+from known import promised
+from peers import Peer
+from scene import eventually
 
 
-@known_bug
-def test_deleted_name_waits_for_stranger(scene):
+@pytest.mark.parametrize("holder", ["another peer", "its own peer"])
+def test_deleted_name_waits_for_stranger(scene, holder):
     """A removed domain's handle fails with Deleted, whoever holds the domain that was made next."""
     region = scene.region()
     worker, other = Peer(scene, region), Peer(scene, region)
     worker.run("job = table.domain('job'); job.lock().unlock()")
     other.run("table.remove('job')")
-    other.holding("unrelated")
-    promised(worker.attempt("job.lock(1)") == "Deleted" and worker.can_lock("job"), worker.value)
+    (other if holder == "another peer" else worker).holding("unrelated")
+    promised(worker.attempt("job.lock()") == "Deleted" and worker.can_lock("job", None), worker.value)
 
 
-@known_bug(steady=False)
 def test_paused_waiter_blocks_all_creations(scene):
     """Others wait for a paused peer only for what it holds. This one waits for a domain that is removed."""
     region = scene.region()
     holder, remover, standby = sorted((Peer(scene, region) for _ in range(3)), key=lambda peer: peer.seat)
     holder.holding("job")
     remover.begin("table.remove('job')")  # The next seat after the holder's is served first.
+    eventually(lambda: scene.domain(region, "job")["waiters"])
     standby.begin("table.lock('job')")
-    time.sleep(1)
+    eventually(lambda: len(scene.domain(region, "job")["waiters"]) == 2)
     standby.process.pause()
     holder.run("guard.unlock()")
-    assert remover.outcome(STUCK) == "done"
-    promised(holder.attempt(f"table.domain('unrelated', timeout={STUCK})") == "done", holder.value)
+    assert remover.outcome() == "done"
+    promised(holder.attempt("table.domain('unrelated')") == "done", holder.value)
 
 
-@known_bug
 @pytest.mark.parametrize("kind", ["dataset", "restored column"])
 def test_grow_refuses_free_space_behind(scene, kind):
     """A domain whose rows have not wrapped grows into the free space after it, with no copy."""

@@ -1,12 +1,11 @@
 """Peeks and first reads, where a writer has died or is in the way."""
 import time
 
-from known import known_bug, promised
-from peers import STUCK, Peer, pause_in_a_creation
+from known import promised
+from peers import Peer, pause_in_a_creation
 from scene import eventually
 
 
-@known_bug(steady=False)
 def test_crash_blocks_peeks_under_next_holder(scene):
     """A peek goes ahead once a dead writer's domain is reclaimed, if the new holder has not written."""
     region = scene.region()
@@ -16,10 +15,9 @@ def test_crash_blocks_peeks_under_next_holder(scene):
     eventually(lambda: scene.domain(region, "config")["waiters"])
     writer.process.end()
     assert standby.outcome() == "done"
-    promised(reader.attempt(f"table.find('config').peek([(0, 8)], {STUCK})") == "done", reader.value)
+    promised(reader.attempt("table.find('config').peek([(0, 8)])") == "done", reader.value)
 
 
-@known_bug(steady=False)
 def test_killed_peeker_dirties_domain(scene):
     """A reader that dies in a peek harms nobody, even if a writer was in its way."""
     region = scene.region()
@@ -42,7 +40,6 @@ def test_killed_peeker_dirties_domain(scene):
     promised(not writer.holding("index").run("guard.dirty"), "the reader's death left the domain dirty")
 
 
-@known_bug(steady=False)
 def test_guards_repair_ignores_stop_and_deadline(scene):
     """Finishing a dead writer's transaction waits for no other lock, such as a paused creator's."""
     region, names = scene.region(), [f"part{number}" for number in range(32)]
@@ -71,4 +68,4 @@ def test_guards_repair_ignores_stop_and_deadline(scene):
         time.sleep(0.05)
         writer.process.end()
         scene.attempt("revoke", region, seat)  # Only the paused creator may have watched for its exit.
-        promised((outcome := reader.outcome(STUCK)) in ("done", "Cancelled"), outcome)
+        promised((outcome := reader.outcome()) in ("done", "Cancelled"), outcome)

@@ -3,14 +3,13 @@ import time
 
 import pytest
 
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from peers import STUCK, Peer
-from scene import eventually, within
+from scene import PATIENCE, eventually, within
 from servers import Server
 from volumes import fill, small_disk
 
 
-@known_bug
 @needs_namespaces
 def test_full_disk_transaction_blocks_domain(scene):
     """After a transaction has met a full disk, the domain's old bytes can still be read."""
@@ -23,7 +22,6 @@ def test_full_disk_transaction_blocks_domain(scene):
     promised(peer.attempt("with table.lock('index') as guard: guard.read(0, 3)") == "done", peer.value)
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_full_disk_kills_table_for_good(scene):
     """A table rejoins by itself once its server has room again."""
@@ -37,7 +35,7 @@ def test_full_disk_kills_table_for_good(scene):
     time.sleep(1)  # So that it tries to rejoin.
     ballast.unlink()
     eventually(lambda: scene.attempt("run", "-w", 2, url, "other", "--", "true")[0] == 0)
-    promised(within(STUCK, lambda: peer.can_lock("events", 1)), peer.value)
+    promised(within(PATIENCE, lambda: peer.can_lock("events", 1)), peer.value)
 
 
 @pytest.mark.parametrize("fabric", ["shim", "direct"])

@@ -11,7 +11,6 @@ from peers import Peer, outcomes
 from servers import Server
 
 
-@known_bug(steady=False)
 def test_signal_in_server_pause_costs_locks(scene):
     """A signal whose handler does nothing costs no lock, even while a commit waits for a paused server."""
     server = Server(scene, scene.region(size="4G"), "--memory").start()

@@ -1,27 +1,31 @@
-"""A sync of the whole file can take as long as other peers keep writing. No other call should wait for it."""
-from known import known_bug, promised
-from peers import STUCK, Peer
+"""A sync of the whole file can take as long as other peers keep writing. No call should wait for one."""
+import pytest
+
+from known import promised
+from peers import Peer
+
+BUSY = 64 << 20
 
 
-def stalling_peer(scene, region, sync):
-    peer = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('stalled_sync')}"), lease=2)
-    peer.run("small, _ = table.domain('small', 4096), table.domain('behind', 4096)")
-    peer.run(f"os.environ['STALL_AT_SYNC'] = '{sync}'")
+def wary_peer(scene, region):
+    """It stalls for good at a sync that has as many bytes as the busy domain."""
+    peer = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('stalled_sync')}"))
+    peer.run(f"small, *_ = table.domain('small', 4096), table.domain('busy', {BUSY})")
+    peer.run(f"os.environ['STALL_FROM_BYTES'] = '{BUSY}'")
     return peer
 
 
-@known_bug
 def test_growth_sync_stalls_catalogue(scene):
-    region = scene.region()
-    grower, creator = stalling_peer(scene, region, 2), Peer(scene, region)
-    assert grower.attempt("small.grow(1 << 20)") == "stalled"
-    promised(creator.attempt(f"table.domain('new', 4096, {STUCK})") == "done", creator.value)
+    grower = wary_peer(scene, scene.region())
+    promised(grower.attempt("small.grow(1 << 20)") == "done", "it waits for a large sync")
 
 
-@known_bug
-def test_dead_growers_sync_outruns_deadline(scene):
+@pytest.mark.parametrize("sync", [3, 4], ids=["before the commit", "after it"])
+def test_dead_growers_sync_outruns_deadline(scene, sync):
     region = scene.region()
-    grower, creator = stalling_peer(scene, region, 3), stalling_peer(scene, region, 1)
+    grower, creator = wary_peer(scene, region), wary_peer(scene, region)
+    grower.run(f"os.environ['STALL_AT_SYNC'] = '{sync}'")
     assert grower.attempt("small.grow(1 << 20)") == "stalled"
     grower.process.end()
-    promised(creator.attempt(f"table.domain('new', 4096, {STUCK})") != "stalled", "it waits for a sync")
+    promised(creator.attempt("table.domain('new', 4096)") == "done", "it waits for a large sync")
+    assert creator.run("table.find('small').size") == (4096 if sync == 3 else 1 << 20)

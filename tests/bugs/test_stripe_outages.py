@@ -31,15 +31,14 @@ def test_loss_notice_misses_stripe(scene):
     promised(holder.run(f"told.wait({STUCK})"), "the holder was not told")
 
 
-@known_bug(steady=False)
 def test_dead_stripe_stops_others(scene):
     """A thread that has timed out on a silent stripe can still use the others."""
     servers = serve_stripes(scene)
     peer = Peer(scene, url_of(*servers))
-    assert peer.can_lock("silent") and peer.can_lock("healthy")
+    assert peer.can_lock("silent", None) and peer.can_lock("healthy", None)
     servers[1].process.pause()
     assert not peer.can_lock("silent", 0.2)
-    promised(peer.can_lock("healthy"), peer.value)
+    promised(peer.can_lock("healthy", None), peer.value)
 
 
 @known_bug

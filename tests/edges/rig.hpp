@@ -80,6 +80,8 @@ class Rig : public detail::SystemPlatform {
     }
     void set_deadline(detail::Time deadline) override { inner_->set_deadline(deadline); }
     detail::Time deadline() const override { return inner_->deadline(); }
+    detail::Stripes followed() override { return inner_->followed(); }
+    void follow(detail::Stripes stripes) override { inner_->follow(stripes); }
     bool heartbeat_unanswered() const override { return inner_->heartbeat_unanswered(); }
     void expedite() override { inner_->expedite(); }
 

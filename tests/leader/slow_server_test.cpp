@@ -178,14 +178,17 @@ TEST_F(TwoStripes, LongReadIgnoresCtrlC) {
   std::stop_source stop;
   auto reader = process.async([&] {
     const StopScope scope(stop.get_token());
-    return bool(column.read({.max_bytes = 100 << 20}));
+    return column.read({.max_bytes = 100 << 20}).is(Errc::cancelled);
   });
   world.run_for(1s);
   ASSERT_FALSE(reader.done());
   stop.request_stop();
   world.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader.done()), "reader.done()");
-  reader.get(60s);
+  EXPECT_TRUE(reader.done());
+  EXPECT_TRUE(reader.get(60s));
+  EXPECT_TRUE(column.read({.max_bytes = 100 << 20}, 100ms).is(Errc::timeout));
+  world.run_for(1s);
+  EXPECT_TRUE(column.read({.max_bytes = 1 << 20}, 0s));
 }
 
 TEST(SlowLink, SlowSpellDelaysLossNotice) {

@@ -96,7 +96,7 @@ class Site : public Scene {
     };
     auto task = process.async([&] {
       const std::shared_ptr<detail::Pool> pool = process.pool();
-      WatchedPool watched(*pool, synced);
+      WatchedPool watched(*pool, [&](detail::AddressRange) { synced(); });
       restore_table(process.platform(), watched, outside, {.save = save, .note = note});
     });
     world.run_until([&] { return task.done(); });

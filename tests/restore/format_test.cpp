@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "column/gaps.hpp"
+#include "fablock/dataset.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "region/header.hpp"
@@ -26,6 +27,31 @@ TEST(ForcedFormat, ForcedInitSkipsDamagedRecord) {
   again.overwrite = true;
   Table::format(region.path(), again).value();
   EXPECT_GE(region.open().domain("hot").value().lock()->epoch(), kLeastRestoredEpoch);
+}
+
+// Rows that are appended during the format have a margin of 2^32, so it must start from the rows' end.
+TEST(ForcedFormat, ForcedInitReusesRowNumbers) {
+  const TemporaryRegion region(small_table());
+  const auto open = [&] { return Dataset::open(region.open(), "set", {{"n", "null"}}, 1 << 16).value(); };
+  constexpr std::int64_t kRows = 100'000;
+  ArrowArray nulls{};
+  nulls.length = kRows;
+  nulls.release = [](ArrowArray*) {};
+  ArrowArray batch = nulls;
+  ArrowArray* column = &nulls;
+  const void* no_bitmap = nullptr;
+  nulls.null_count = kRows;
+  batch.n_buffers = batch.n_children = 1;
+  batch.buffers = &no_bitmap;
+  batch.children = &column;
+  ArrowSchema schema;
+  export_schema(open().schema(), schema).value();
+  open().append(schema, batch).value();
+  schema.release(&schema);
+  FormatOptions again = small_table();
+  again.overwrite = true;
+  Table::format(region.path(), again).value();
+  EXPECT_GE(open().bounds()->first, kRows + (RowNumber{1} << 32));
 }
 
 }  // namespace

@@ -251,7 +251,7 @@ TEST(Salvage, EmptyColumnCursorRefusedAfterRestore) {
 struct Age {
   std::vector<std::byte> bytes;
   std::map<std::string, Texts> rows;
-  bool synced = false;  // The moment is that of a sync, within a step.
+  std::optional<detail::AddressRange> synced;  // If the moment is that of a sync, within a step.
 };
 
 // Appends, truncates and grows columns, and keeps the region as it is after each step and at each sync.
@@ -261,10 +261,12 @@ struct History {
     for (const char* name : {"column1", "column2", "column3"}) rig.column(name);
     if (restored) rig.restore();
     std::map<std::string, Texts> rows;
-    const auto keep = [&](bool synced) { ages.push_back({rig.copy_stripe().second, rows, synced}); };
-    keep(false);
+    const auto keep = [&](std::optional<detail::AddressRange> synced) {
+      ages.push_back({rig.copy_stripe().second, rows, synced});
+    };
+    keep({});
     const auto file = detail::open_pool(rig.path(), {});
-    const auto pool = std::make_shared<WatchedPool>(*file, [&] { keep(true); });
+    const auto pool = std::make_shared<WatchedPool>(*file, keep);
     const Table table = open_table(detail::system_platform(), pool, detail::default_protocol(), {});
     for (int step = 0; step < 25; ++step) {
       const std::string name = text("column", random() % 4);
@@ -280,19 +282,25 @@ struct History {
           if (append(guard, bytes(row))) rows[name].push_back(row);
         }
       }
-      keep(false);
+      keep({});
     }
   }
 
   std::vector<Age> ages;
 };
 
-// Leaves the last of those ages with pages of the others, and restores that.
+// Leaves the last of those ages with pages of the others, none older than its last sync, and restores that.
 void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& random) {
   Rig::Copy left{0, ages.back().bytes};
   for (std::uint64_t page = 0; page < left.second.size(); page += Rig::kPage) {
+    std::size_t oldest = 0;
+    for (std::size_t age = 0; age + 1 < ages.size(); ++age) {
+      const auto& synced = ages[age].synced;
+      if (synced && synced->begin <= page && page < synced->end) oldest = age;
+    }
     if (random() % 3 == 0)
-      std::copy_n(&ages[random() % ages.size()].bytes[page], Rig::kPage, &left.second[page]);
+      std::copy_n(&ages[oldest + random() % (ages.size() - oldest)].bytes[page], Rig::kPage,
+                  &left.second[page]);
   }
   rig.put_back(left);
   rig.saved.clear();
@@ -324,9 +332,9 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
     std::mt19937 random(seed);
     Rig rig;
     const std::vector<Age> ages = History(rig, random, seed % 2 == 0).ages;
-    for (auto first = ages.begin(), last = first + 1; last != ages.end(); ++last) {
+    for (auto last = ages.begin() + 1; last != ages.end(); ++last) {
       if (last->synced || last + 1 == ages.end())
-        expect_every_intact_row(rig, {std::exchange(first, last), last + 1}, random);
+        expect_every_intact_row(rig, {ages.begin(), last + 1}, random);
     }
   }
 }
@@ -338,7 +346,7 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowThoughNothingIsSynced) {
     std::mt19937 random(seed);
     Rig rig;
     History history(rig, random, seed % 2 == 0);
-    std::erase_if(history.ages, [](const Age& age) { return age.synced; });
+    std::erase_if(history.ages, [](const Age& age) { return age.synced.has_value(); });
     expect_every_intact_row(rig, history.ages, random);
   }
 }
@@ -367,7 +375,11 @@ TEST(Salvage, RestoreMissesRowsOfUnseenGrowth) {
   Rig::Copy on_disk = rig.copy(0, end);
   {
     const auto file = detail::open_pool(rig.path(), {});
-    const auto pool = std::make_shared<WatchedPool>(*file, [&] { on_disk = rig.copy(0, end); });
+    const auto pool = std::make_shared<WatchedPool>(*file, [&](detail::AddressRange range) {
+      if (range.begin < end)
+        std::ranges::copy(rig.copy(range.begin, range.end - range.begin).second,
+                          &on_disk.second[range.begin]);
+    });
     const Table table = open_table(detail::system_platform(), pool, detail::default_protocol(), {});
     table.find("x")->grow(2 * Rig::kPage).value();
   }

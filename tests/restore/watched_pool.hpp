@@ -9,7 +9,8 @@ namespace fablock::test {
 
 class WatchedPool final : public detail::Pool {
  public:
-  WatchedPool(Pool& inner, std::function<void()> synced) : inner_(inner), synced_(std::move(synced)) {}
+  WatchedPool(Pool& inner, std::function<void(detail::AddressRange)> synced)
+      : inner_(inner), synced_(std::move(synced)) {}
 
   const detail::PoolSpec& spec() const override { return inner_.spec(); }
   detail::Costs costs() const override { return inner_.costs(); }
@@ -18,7 +19,8 @@ class WatchedPool final : public detail::Pool {
   }
   std::unique_ptr<detail::Fabric> observe() override { return inner_.observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return inner_.administer(); }
-  void persist() override { synced_(); }
+  void persist() override { synced_({0, spec().size()}); }
+  void persist_part(detail::AddressRange range) override { synced_(range); }
   void revoke(detail::Seat seat, detail::Revocation revocation) override { inner_.revoke(seat, revocation); }
   void read_revocations(detail::Seat first, std::span<detail::Revocation> into) override {
     inner_.read_revocations(first, into);
@@ -26,7 +28,7 @@ class WatchedPool final : public detail::Pool {
 
  private:
   Pool& inner_;
-  std::function<void()> synced_;
+  std::function<void(detail::AddressRange)> synced_;
 };
 
 }  // namespace fablock::test

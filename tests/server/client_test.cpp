@@ -343,11 +343,16 @@ TEST_F(WordClient, AReadWhoseConnectionBreaksIsAskedAgain) {
   publish(*fabric, line(0), 10);
 }
 
-TEST_F(WordClient, AnInterruptedWaitForASilentServerEndsTheLife) {
+TEST_F(WordClient, AnInterruptedWaitForASilentServerTimesOutAndItsWriteStillLands) {
   first.cut(Proxy::kBoth);
-  const Interruption interruption([] { return true; });
-  EXPECT_THAT(failure_of([&] { read_word(*fabric, line(0)); }), fails_with(Errc::revoked, "interrupted"));
-  EXPECT_TRUE(reached("word.interrupted"));
+  {
+    const Interruption interruption([] { return true; });
+    EXPECT_THAT(failure_of([&] { publish(*fabric, line(0), 1); }),
+                fails_with(Errc::timeout, "does not answer"));
+  }
+  first.reset();
+  fabric->complete();
+  EXPECT_EQ(truth(line(0)), 1);
 }
 
 TEST_F(WordClient, AWriteThatWasDelayedPastItsRevocationDoesNotLand) {

@@ -24,6 +24,7 @@ class DirectFabric : public Fabric {
   void invalidate(Address address, std::size_t size) override;
   void fence() override;
   void complete() override;
+  void reserve(Address address, std::size_t size) override { reach(address, size); }
 
  protected:
   virtual void check_access() {}

@@ -22,6 +22,7 @@ class DirectPool final : public FilePool {
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
   Life last_attached(Seat seat) override { return board_.occupant(seat).life; }
+  std::vector<std::string> named_hosts() const { return board_.named_hosts(); }
   void end_every_life() override;
 
  private:

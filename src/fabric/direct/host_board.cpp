@@ -131,6 +131,10 @@ Host HostBoard::require_here() const {
   return *here_;
 }
 
+std::vector<std::string> HostBoard::named_hosts() const {
+  return roll_.hosts.by_machine_name != 0 ? std::vector<std::string>() : names_;
+}
+
 Host HostBoard::owner(Seat seat) const {
   return static_cast<Host>(seat * names_.size() / file_.spec().seats);
 }

@@ -46,6 +46,8 @@ class HostBoard {
   std::optional<Host> here() const { return here_; }
   Host require_here() const;
   const std::string& name(Host host) const { return names_[host]; }
+  // As they were given to format().
+  std::vector<std::string> named_hosts() const;
   Host owner(Seat seat) const;
   // The first of its seats, and one past the last.
   std::pair<Seat, Seat> seats_of(Host host) const;

@@ -12,6 +12,9 @@ class FilePool : public Pool {
   const PoolSpec& spec() const final { return file_.spec(); }
   AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
   void persist() final { file_.medium().sync(); }
+  void persist_part(AddressRange range) final {
+    file_.mapping().sync(kRegionOffset + range.begin, range.end - range.begin);
+  }
 
   // The newest life that can have attached to the seat, if the back end keeps that.
   virtual Life last_attached(Seat seat) { return revoked_through(seat); }

@@ -95,6 +95,12 @@ bool Mapping::punch(std::uint64_t offset, std::uint64_t size) const {
   return failed == 0;
 }
 
+void Mapping::sync(std::uint64_t offset, std::uint64_t size) const {
+  const std::uint64_t first = offset - offset % static_cast<std::uint64_t>(getpagesize());
+  if (!medium_.is_device() && msync(data() + first, offset + size - first, MS_SYNC) != 0)
+    fail_errno(text("cannot write to ", medium_.path()));
+}
+
 void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const {
   if (try_reserve(offset, size, intent)) return;
   require_whole_file();

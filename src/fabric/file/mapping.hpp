@@ -28,6 +28,9 @@ class Mapping {
   // Makes whole pages a hole, after share_punches(). False if the file system cannot.
   bool punch(std::uint64_t offset, std::uint64_t size) const;
 
+  // Waits until the disk has the range's pages.
+  void sync(std::uint64_t offset, std::uint64_t size) const;
+
   // Makes the range safe to touch, or fails with Errc::no_space. Any thread may call it.
   void reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const;
 

@@ -51,6 +51,11 @@ class MappedFabric final : public Fabric {
     mine.store(address, bytes);
   }
 
+  void reserve(Address address, std::size_t size) override {
+    shim_for_storing(address, size);
+    access_.file.region(address, size, Intent::write);
+  }
+
   void discard(Address address, std::uint64_t size) override {
     MappedShim& mine = shim_for_storing(address, size);
     const PoolFile& file = access_.file;

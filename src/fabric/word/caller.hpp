@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "fabric/silence_limit.hpp"
 #include "fabric/word/fetched.hpp"
 
 namespace fablock::detail::word {
@@ -12,8 +13,6 @@ inline constexpr std::chrono::seconds kReachTimeout{3};
 
 // One caller's accesses through one fabric.
 struct Accesses {
-  using Stripes = std::uint64_t;  // A bit for each.
-
   // The newest runs that hold its accesses to one stripe.
   struct Runs {
     Ticket any, write;  // A late read counts as a write: it too is ordered.
@@ -36,11 +35,20 @@ struct Accesses {
 
 struct Caller {
   Time deadline = kNever;
+  Time late_since = kNever;  // When a long read first found that deadline past.
   std::uint64_t round_trips = 0;
   bool beats = false;  // It has called expedite().
   std::list<Accesses> fabrics;
 };
 
 inline Caller& this_caller(Platform& platform) { return platform.locals().get<Caller>(); }
+
+// The deadline of the caller's waits in that role. With no seat there is nothing to see through, so a
+// SilenceLimit that is far off leaves them to end at kReachTimeout.
+inline Time bound_of_waits(Platform& platform, Role role) {
+  const Time deadline = this_caller(platform).deadline;
+  const bool limited = role != Role::peer && SilenceLimit::past(platform, deadline).late != Duration::zero();
+  return limited && deadline > platform.now() + kReachTimeout ? kNever : deadline;
+}
 
 }  // namespace fablock::detail::word

@@ -102,17 +102,18 @@ void Link::send_stray_writes() {
   ready_.raise();
 }
 
-bool Link::wait(const Request& request, Time deadline, Duration patience) {
+bool Link::wait(const Request& request, Time deadline, Forbearance forbearance) {
   if (request.finished()) return true;
   const Duration watched_before = deadline == kNever ? 0ns : watched();
   while (!request.finished() && !platform_.expired(deadline)) platform_.wait(request.done, 0, deadline);
   // An interruption, like a deadline, does not give up on a server that answers.
   Interruption* const interruption = Interruption::current();
   while (!request.finished()) {
-    if (interruption != nullptr && interruption->poll(platform_.now())) patience = {};
+    const bool interrupted = interruption != nullptr && interruption->poll(platform_.now());
     const bool far_back =
-        patience == 0ns && watched() - watched_before >= round_trips().patience() + kSlowDisk;
-    if (far_back || silent(patience)) return request.finished();
+        forbearance.late == 0ns && watched() - watched_before >= round_trips().patience() + kSlowDisk;
+    if (far_back || silent(interrupted ? forbearance.interrupted : forbearance.late))
+      return request.finished();
     std::optional<Interruption> held_off;
     if (interruption != nullptr) held_off.emplace([] { return false; });
     platform_.wait(request.done, 0, platform_.now() + kLatePoll);

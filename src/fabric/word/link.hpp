@@ -9,6 +9,7 @@
 // a thread costs as much as a packet, so a thread that finds a run due sends it itself.
 #pragma once
 
+#include "fabric/silence_limit.hpp"
 #include "fabric/word/leader_search.hpp"
 #include "fabric/word/lull.hpp"
 #include "fabric/word/stream.hpp"
@@ -36,9 +37,9 @@ class Link {
   void send();
   // The same, but only if writes are queued that nobody waits for. It leaves the work to the link's task.
   void send_stray_writes();
-  // False if the deadline has passed, and silent(patience). An interruption ends that patience. With none, it
-  // also gives up on a request that is far back in a slow queue.
-  bool wait(const Request& request, Time deadline, Duration patience = {});
+  // False if the deadline has passed or the thread is interrupted, and the server is silent() for as long as
+  // it forbears. With no forbearance, it also gives up on a request that is far back in a slow queue.
+  bool wait(const Request& request, Time deadline, Forbearance forbearance = {});
 
   // Fails every request, present and future.
   void end(const Error& error);

@@ -17,14 +17,14 @@ constexpr std::size_t kPieceBytes = kMaxRunBytes / 4;
 constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 // Of a longer range, only the start is fetched ahead of its load.
 constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
-// A server that is only slow must not turn a Ctrl-C into the loss of every lock.
-constexpr Duration kSilenceAfterInterrupt = 1s;
+// So a read with no time to wait still succeeds, unless it is very long.
+constexpr Duration kLongestLateBulk = 500ms;
 constexpr Duration kPollPause = 1ms;
 
-Accesses::Stripes bit(std::uint32_t stripe) { return Accesses::Stripes{1} << stripe; }
+Stripes bit(std::uint32_t stripe) { return Stripes{1} << stripe; }
 
 template <class Visit>
-void for_each(Accesses::Stripes stripes, Visit visit) {
+void for_each(Stripes stripes, Visit visit) {
   for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
 }
 
@@ -181,9 +181,37 @@ void WordFabric::read_in_order(std::span<const Copies> groups) {
     receive(mine, copy.address, {run.get(), offset, copy.into.size()}, copy.into.data());
 }
 
-void WordFabric::set_deadline(Time deadline) { this_caller(platform_).deadline = deadline; }
+void WordFabric::set_deadline(Time deadline) {
+  Caller& caller = this_caller(platform_);
+  caller.deadline = deadline;
+  caller.late_since = kNever;
+}
 
 Time WordFabric::deadline() const { return this_caller(platform_).deadline; }
+
+Stripes WordFabric::followed() {
+  const Accesses& mine = accesses();
+  Stripes stripes = 0;
+  for_each(mine.fenced | mine.unfenced, [&](std::uint32_t stripe) {
+    const Accesses::Runs& runs = mine.runs[stripe];
+    const Ticket& last = (mine.unfenced & bit(stripe)) != 0 ? runs.write : runs.fenced_write;
+    if (!last->finished()) stripes |= bit(stripe);
+  });
+  return stripes;
+}
+
+void WordFabric::follow(Stripes stripes) {
+  fence();
+  Accesses& mine = accesses();
+  mine.fenced &= stripes;
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
+    const Ticket newest = (stripes & bit(stripe)) != 0 ? link_of(mine, stripe).newest_write() : nullptr;
+    if (!newest) continue;
+    mine.runs[stripe].fenced_write = newest;
+    mine.fenced |= bit(stripe);
+    mine.unsent |= bit(stripe);
+  }
+}
 
 void WordFabric::expedite() {
   Accesses& mine = accesses();
@@ -291,6 +319,7 @@ bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
     const std::uint32_t stripe = stripe_of(address);
     const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest());
     if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, allowed)) return false;
+    if (size > kPieceBytes && is_late_for_bulk()) return false;
     // Pieces end at lines, or each would have the last words of the one before forgotten.
     const std::uint64_t piece = piece_size(address, end - address, kPieceBytes - address % kLineBytes);
     const std::size_t offset =
@@ -316,7 +345,7 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
 
 // Waits for those on stripes other than this one.
 bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
-  while (const Accesses::Stripes others = mine.fenced & ~bit(stripe)) {
+  while (const Stripes others = mine.fenced & ~bit(stripe)) {
     const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
     const Request& run = *mine.runs[other].fenced_write;
     if (!run.finished() && (mine.unsent & others) != 0) {
@@ -340,10 +369,21 @@ bool WordFabric::await_room(Accesses& mine, std::uint32_t stripe, std::size_t ba
 }
 
 void WordFabric::receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into) {
+  if (!place.run->finished() && place.size > kPieceBytes / 2 && is_late_for_bulk()) time_out(mine);
   if (!place.run->finished()) start_trip(mine);
   if ((!place.run->finished() || place.run->error) && !await(mine, stripe_of(address), *place.run))
     time_out(mine);
   std::memcpy(into, place.run->reply.data() + place.offset, place.size);
+}
+
+// No deadline gives up on a server that answers, but a long read may go on for any time.
+bool WordFabric::is_late_for_bulk() {
+  Caller& caller = this_caller(platform_);
+  const bool has_no_bound = caller.deadline == kNever && attach_.role != Role::peer;
+  const bool late = SilenceLimit::past(platform_, caller.deadline).late == 0ns &&
+                    platform_.expired(has_no_bound ? kFarOff : caller.deadline);
+  caller.late_since = late ? std::min(caller.late_since, platform_.now()) : kNever;
+  return late && platform_.now() - caller.late_since > kLongestLateBulk;
 }
 
 // Sends all that the caller has queued, so that its answers come back together.
@@ -360,32 +400,29 @@ void WordFabric::start_trip(Accesses& mine) {
 
 bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run) {
   Link& link = link_of(mine, stripe);
-  if (const Time deadline = this_caller(platform_).deadline; deadline == kNever) {
-    await_without_deadline(mine, link, run);
-  } else if (!link.wait(run, deadline, SilenceLimit::past(platform_, deadline))) {
-    return false;
-  }
-  if (run.error) check(mine);
-  return true;
+  const Time deadline = bound_of_waits(platform_, attach_.role);
+  const bool answered = deadline == kNever
+                            ? await_without_deadline(link, run)
+                            : link.wait(run, deadline, SilenceLimit::past(platform_, deadline));
+  if (!answered) SilenceLimit::spend(platform_, deadline);
+  if (answered && run.error) check(mine);
+  return answered;
 }
 
 // A peer outlasts any outage, unless its user interrupts. A tool had better say what is wrong.
-void WordFabric::await_without_deadline(Accesses& mine, Link& link, const Request& run) {
+bool WordFabric::await_without_deadline(Link& link, const Request& run) {
   const Interruption* const interruption = Interruption::current();
   const bool peer = attach_.role == Role::peer;
   while (!link.wait(run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
     const bool interrupted = interruption != nullptr && interruption->happened();
     if (peer && !interrupted) continue;
-    if (!link.silent(interrupted ? kSilenceAfterInterrupt : kReachTimeout)) {
-      platform_.sleep_until(platform_.now() + kPollPause);  // An interrupted wait returns at once.
-      continue;
+    if (link.silent(!interrupted ? kReachTimeout : peer ? kLongestSilence : 0ns)) {
+      if (interrupted) return false;
+      fail(Errc::unavailable, link.trouble());
     }
-    if (!peer) fail(Errc::unavailable, link.trouble());
-    // The caller cannot be left with a write in doubt and a lock, so the life ends.
-    platform_.mark("word.interrupted", attach_.seat);
-    end({Errc::revoked, "a call was interrupted while " + link.trouble()});
-    check(mine);
+    platform_.sleep_until(platform_.now() + kPollPause);  // An interrupted wait returns at once.
   }
+  return true;
 }
 
 // It names the server that has kept the caller waiting longest.
@@ -396,7 +433,8 @@ void WordFabric::time_out(Accesses& mine) {
     if (link_of(mine, stripe).waiting_for() > slowest->waiting_for()) slowest = &link_of(mine, stripe);
   }
   platform_.mark("word.timeout", attach_.seat);
-  fail(Errc::timeout, slowest->trouble());
+  const bool only_long = this_caller(platform_).late_since != kNever && !slowest->silent();
+  fail(Errc::timeout, only_long ? "the deadline passed during a long read" : slowest->trouble());
 }
 
 }  // namespace fablock::detail::word

@@ -32,6 +32,8 @@ class WordFabric final : public Fabric {
   void read_in_order(std::span<const Copies> groups) override;
   void set_deadline(Time deadline) override;
   Time deadline() const override;
+  Stripes followed() override;
+  void follow(Stripes stripes) override;
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
   void expedite() override;
@@ -56,11 +58,12 @@ class WordFabric final : public Fabric {
   bool await_fenced_writes(Accesses& mine, std::uint32_t stripe);
   bool await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes);
   void receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into);
+  bool is_late_for_bulk();
 
   void start_trip(Accesses& mine);
   // False if it timed out.
   bool await(Accesses& mine, std::uint32_t stripe, const Request& run);
-  void await_without_deadline(Accesses& mine, Link& link, const Request& run);
+  bool await_without_deadline(Link& link, const Request& run);
   [[noreturn]] void time_out(Accesses& mine);
 
   Remote& remote_;

@@ -121,9 +121,6 @@ std::unique_ptr<Fabric> WordPool::administer() {
 }
 
 AddressRange WordPool::next_written(AddressRange within) {
-  // The write that asks is seen through, and an interrupted thread would never wait long enough to hear.
-  std::optional<Interruption> held_off;
-  if (Interruption::current() != nullptr) held_off.emplace([] { return false; });
   const Ticket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
   const auto [found] = Reader(ticket->answer()).take_last<AddressRange>();
   if (found.begin < within.begin || found.end > within.end) fail(Errc::refused, "an answer is out of range");
@@ -276,12 +273,14 @@ Ticket WordPool::ask(std::uint32_t stripe, Bytes request) {
 }
 
 void WordPool::await(std::uint32_t stripe, const Request& request) {
-  Caller& caller = this_caller(platform_);
-  ++caller.round_trips;
-  const Time deadline = caller.deadline;
+  ++this_caller(platform_).round_trips;
+  const Time deadline = bound_of_waits(platform_, Role::control);
   Link& link = *links_[stripe];
-  if (!link.wait(request, deadline == kNever ? platform_.now() + kReachTimeout : deadline)) {
-    fail(deadline == kNever ? Errc::unavailable : Errc::timeout, link.trouble());
+  if (!link.wait(request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
+                 SilenceLimit::past(platform_, deadline))) {
+    SilenceLimit::spend(platform_, deadline);
+    const bool interrupted = Interruption::current() != nullptr && Interruption::current()->happened();
+    fail(deadline == kNever && !interrupted ? Errc::unavailable : Errc::timeout, link.trouble());
   }
   request.answer();
 }

@@ -1,6 +1,7 @@
 // Stops between two writes to the domain "pair", or exits while it may be inside a submit.
 //
-//   cut_section REGION global|local-static|thread-local|other-thread|cancelled|signalled
+//   cut_section REGION
+//   global|local-static|thread-local|other-thread|watchdog|watched-vector|cancelled|signalled
 #include <pthread.h>
 
 #include <csignal>
@@ -23,10 +24,15 @@ fablock::Guard begin_section(const fablock::Table& table) {
 // NOLINTBEGIN(concurrency-mt-unsafe,bugprone-signal-handler): these are what is being tested.
 void stop(const fablock::Table& table, std::string_view how) {
   if (how == "global" || how == "other-thread") global = begin_section(table);
-  if (how == "other-thread") std::thread([] { std::exit(1); }).join();
-  if (how == "local-static") {
+  if (how == "local-static" || how == "watchdog") {
     static const fablock::Guard guard = begin_section(table);
   }
+  if (how == "watched-vector") {
+    fablock::Guard guard = begin_section(table);
+    static std::vector<fablock::Guard> guards;
+    guards.push_back(std::move(guard));
+  }
+  if (how == "other-thread" || how.starts_with("watch")) std::thread([] { std::exit(1); }).join();
   if (how == "thread-local") {
     thread_local const fablock::Guard guard = begin_section(table);
   }

@@ -1,16 +1,30 @@
-// The main thread's fdatasync whose number is in STALL_AT_SYNC says so, and never returns.
+// A sync of the main thread says so, and never returns, if its number is in STALL_AT_SYNC or it has at least
+// STALL_FROM_BYTES.
 #define _GNU_SOURCE
+#include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-int fdatasync(int descriptor) {
+static void stall_if_told(long bytes) {
   static long calls;
-  const char* const stalled = getenv("STALL_AT_SYNC");
-  if (stalled != NULL && gettid() == getpid() && ++calls == strtol(stalled, NULL, 10)) {
+  const char* const number = getenv("STALL_AT_SYNC");
+  const char* const least = getenv("STALL_FROM_BYTES");
+  if (gettid() != getpid()) return;
+  if ((number != NULL && ++calls == strtol(number, NULL, 10)) ||
+      (least != NULL && bytes >= strtol(least, NULL, 10))) {
     dprintf(STDOUT_FILENO, "[\"stalled\", null, 0, 0]\n");
     for (;;) pause();
   }
+}
+
+int fdatasync(int descriptor) {
+  stall_if_told(LONG_MAX);
   return (int)syscall(SYS_fdatasync, descriptor);
+}
+
+int msync(void* address, size_t size, int flags) {
+  stall_if_told((long)size);
+  return (int)syscall(SYS_msync, address, size, flags);
 }

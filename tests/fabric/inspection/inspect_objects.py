@@ -47,6 +47,7 @@ PLAIN_RESULTS = {
     "Costs",
     "Time",
     "Duration",
+    "Stripes",
     "LateLine",
     "const PoolSpec&",
     "std::string",
