@@ -23,6 +23,17 @@ the file's name, whatever its pool. The file is the latest if no mark outranks i
 The clock decides nothing about safety. If it is behind, a copy that was restored elsewhere is refused, and a restore in place goes above the marks. If it is ahead,
 a copy can get a high number with low epochs, so the mark also has the highest floor that its place has had, and a newer file with no higher floor is refused.
 
+## Numbers and ids for every file
+
+A tester of the upgrade found seven more ways back for an old file. Each got round the rule by lacking something that it compares.
+
+**A number.** Files of format 2 all had 0, and a moved file had its source's. Now a file takes a fresh one when it has none, and a server's whenever it makes its mark in a new place, which covers a first start, an upgrade and `--moved`.
+It takes it only after it has passed. Numbering it as its label is raised would have been simpler, and would have put an old copy of format 1 above every mark. The count could not go into the path's mark instead: peers and servers count too often to write a third file.
+
+**A table's id.** A server now reads it from the region's header at each start, a blank mirror has it from the others, and a migration stamps it before it joins. A mark for "any table" was weighed for files with no id. It refuses an unrelated older folder, which is ordinary work.
+
+The price is that a file from before an upgrade is now known for an older copy wherever the state folder remembers its path. Tests that unpacked one file at one path again and again had to take a new folder each time.
+
 ## Counting each write
 
 By path the count rose twice a second, and [a copy made in between](bugs/recent-copy-repeats-epochs.md) passed. A shorter period only shrinks that. The marks are now mapped, and each write
@@ -57,7 +68,5 @@ What lies short of that, and is still not noticed:
 
 - No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
 - By path, the second mark has visits and not writes. If its twin in memory is gone, as with a container, a snapshot or a disk that drops out hides the writes since the last visit: at most a second's.
-- By path, a disk that drops out in the middle of a write-back, after the last peer was killed, may have kept the page of counts and lost others. Only a checksum of every page would show that, which is what a word server is for.
-  Comparing mount ids would catch it, and would refuse every container that is restarted after a crash.
+- By path, a disk that drops out in the middle of a write-back, after the last peer was killed, on a file system whose [mounting](closing.md) cannot be told.
 - An older copy that is written over a file, which is then renamed without its mark.
-- An unused copy, as a new file in a new folder, that is served as one stripe among used ones. It is what a first start looks like, until [a life has ended](bugs/unused-stripe-serves-among-used-ones.md).

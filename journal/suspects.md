@@ -67,7 +67,7 @@ A mark is a digest that includes the table's id, so [a seat cannot name a job of
 Only a lock for writing now counts as evidence, and a reader cannot take one. A reader can still deny one. The seat's lock is gone, and a
 puncher that gets none stores zeros.
 
-**Open: a reader's lock keeps a server from starting,** and by the same byte a format or an upgrade. A file of locks that only writers can
+**A server** that meets a reader's lock [goes by a word of the file](bugs/read-lock-blocks-server-start.md). A file of locks that only writers can
 open was considered and not built. It is found by a path, so a hard link, a file mounted alone into a container, or a deletion gives two
-servers two lock files and one stripe. That trades a refusal for lost data. It would also be a third file to `chmod`.
-`test_read_lock_blocks_server_start` shows it.
+servers two lock files and one stripe. A reader can still hold up a first start, a format or an upgrade.
+`test_read_lock_blocks_first_start` shows it.

@@ -35,4 +35,4 @@ Each lets go of it and then asks whether anybody has it, so of two that close at
 The rows marked "after" also have the twin mark and its thread. A peer that has written much waits for all of it, with no deadline. Any peer that stays open spares the others.
 
 After a kill nobody is there to sync, and the next peer reads the same whether the kernel wrote every page or dropped some. Only a checksum of each page, or a restore after every last peer's death, would close that.
-Stamping the file as closed, so that a clean restart of the machine needed no restore, is not built: the next peer would have to clear that durably, and exclude a closer who may be paused.
+The last peer then [declares the file closed](closing.md).

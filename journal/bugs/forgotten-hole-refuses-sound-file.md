@@ -1,6 +1,6 @@
 # forgotten-hole-refuses-sound-file
 
-State: open.
+State: fixed.
 
 Found by the store's own crash search, under the address sanitizer. The release has it too, from seed 36 on; the suite runs 20. The sanitizer's build drew two numbers in the other order, and so met it at seed 16.
 
@@ -15,7 +15,9 @@ Found by the store's own crash search, under the address sanitizer. The release 
 
 The proof: with the fake disk changed to honour the second punch, 300 seeds pass. That change was thrown away, since the real `discard` does not repeat a punch either.
 
-**Not fixed yet.** A redo cannot tell which pages were holes before the checkpoint. The checkpoint can: it could write such pages before the ledger names their checksums. That changes what a crash leaves for `rebuild`, which takes the file's
-word, and needs its own search. We have not seen a real file system go on after losing a punch. The server refuses, and gives no wrong answer.
+**Fix.** A redo cannot tell which pages were holes before the checkpoint, but it can try. A page that fails its checksum is made once more from zeros, and is damaged only if that fails too. It then gets the file's bytes back, for a restore.
+Writing such pages before the ledger names them would have done as well, and would have changed what every crash leaves on the disk.
 
-**Test.** `Checkpoint.ForgottenHoleRefusesSoundFile`, an expected failure. The search now draws in one order in every build. It passes only because its 20 seeds miss this: `FABLOCK_SEEDS=40` finds it.
+**Test.** `Checkpoint.ForgottenHoleRefusesSoundFile`. The store's crash search, which failed at `FABLOCK_SEEDS=40`, passes at 300.
+
+**Cost.** A start that finds such a page goes through that part of the log twice.

@@ -12,6 +12,9 @@ the client the life.
 **Fix.** None yet. Skipping the refused write would commit rows that were never stored. It needs a new request that takes the pages first and may be
 refused harmlessly, and a way to tell clients when to use it, since it costs a round trip.
 
+A second look, with no code written: `next_written` could be that request, and a client could learn from `disk_use` when to ask. But a disk can fill between two such looks, and the question reserves nothing. So it would narrow the bug, and would
+have `store` throw in the middle of commits that today only queue.
+
 **Test.** `FullServer.RefusedWriteEndsServedLife` is an expected failure.
 
 **Cost.** The peer loses its other locks, as dirty. No data is lost.

@@ -1,6 +1,6 @@
 # restore-misses-rows-of-lost-growth
 
-State: partly fixed.
+State: fixed.
 
 Found by the model that rewrote the restore, with a search over random power losses.
 
@@ -17,9 +17,13 @@ That still missed rows if the column showed no damage, or if they lay in a colum
 extent is erased or a row is written to the new one. Whoever finishes a dead peer's growth syncs too. No mix of pages then has an entry that points away from the contents. Syncing only the growth's own pages would leave
 a deleted domain's entry free to come back over the new extent.
 
-**What is left.** A server with `--memory` is never asked to sync, since its protocol has no such request. There the search is all. Searching for every column would have each restore read all the pages that no domain has.
+A server with `--memory` is never asked to sync, so there the search is all. A request for that was weighed: the sync would stand in the log's way, and heartbeats behind it. Instead the search now runs for every column. It also
+covers a column's own extent, if that has damage or whole frames in the wrong places, as a growth in place leaves them. Columns that show nothing have their own 2^28 tries, so they cannot use up those of the damaged.
+My first version tried such a column only at its tail, and found nothing: a run of frames is judged by its first, which is a copy of an old row.
 
-**Test.** `Salvage.RestoreMissesRowsOfLostGrowth` and `Salvage.RestoreMissesRowsOfUnseenGrowth`. `Salvage.KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves` cuts the power before each sync, and exempts no column.
-`Salvage.RestoreMissesRowsOfUnsyncedGrowth` is an expected failure for what is left.
+**What is left.** The search has bounds, which restore.md states. It does not look inside another sound column's extent.
 
-**Cost.** A restore that finds damaged rows reads the stored pages that no domain has. A growth by path syncs the file three times, twice under the catalogue's lock. The first is there to leave those little to write.
+**Test.** `Salvage.RestoreMissesRowsOfLostGrowth`, `...OfUnseenGrowth` and `...OfUnsyncedGrowth`. `Salvage.KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves` cuts the power before each sync.
+`Salvage.KeepsOrSavesEveryIntactRowThoughNothingIsSynced` used to exempt grown columns, and no longer does.
+
+**Cost.** Every restore reads the stored pages that no domain has, which are few unless format 1 left them. A growth by path syncs the file three times, twice under the catalogue's lock. The first is there to leave those little to write.

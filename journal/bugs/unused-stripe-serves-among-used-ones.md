@@ -1,6 +1,6 @@
 # unused-stripe-serves-among-used-ones
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that fixed its siblings.
 
@@ -8,14 +8,17 @@ Found by a model that fixed its siblings.
 
 **Cause.** A new file with no mark is what a first start looks like, and the stripes' servers do not know each other.
 
-**Fix.** A client knows them all. Every revocation reaches stripe 0 last, so a stripe with none beside a stripe 0 with one is an unused copy. So is a stripe 0 with none, if another has ended a seat's second life.
-The request that opens each stripe's link now reads those, and an accusing answer is checked by a second one. A restore does not ask.
-My first version took any life above 1 for a second one. Lives go in steps of 16, and the fault search met the false refusal within 200 runs.
+**Fix.** A client knows them all. The first fix went by revocations, which reach stripe 0 last. It told nothing until a life had ended, or for stripe 0 until a seat had had two, so a region whose first peers lived long
+was unprotected however much they wrote. Its first version also took any life above 1 for a second one, and the fault search met that false refusal within 200 runs.
 
-**Test.** `test_unused_stripe_serves_among_used_ones` in `tests/bugs/test_marks.py`.
+Now no peer attaches until every stripe has stored "announced", and then every stripe "begun". A stripe with neither, beside one that has begun, is an unused copy. One stage would not do: a client that is killed half way
+leaves just that picture. An accusing answer is checked by a second one, and a restore does not ask.
 
-**Cost.** Eight bytes a seat from each stripe when a client opens a region of several.
+A request and a log command of their own would have been plainer. But a mirror that has yet to be upgraded would die of the command. So each stage is a revocation of life 0, which ends nobody, and is read with the others in one request.
+A real revocation overwrites it, and stands for "begun". That is not so in a region that format 2 made, whose first revocation may have stopped half way with nothing announced. Those have restore number 0, and keep the old rule.
 
-**What is left.** It tells nothing until a life has ended, or for stripe 0 until a seat has had two. That test's `[0-1]` is an expected failure for the second.
+**Test.** `test_unused_stripe_serves_among_used_ones` in `tests/bugs/test_marks.py`, for either stripe, after one job and after twenty.
 
-**The attempt to break it.** A new tester had unused copies refused in three scenes of four. The fourth is the part that is open, and takes only one confirmed `fablock append`: a region whose first peers live long is unprotected, however much they write.
+**Cost.** Eight bytes a seat from each stripe when a client opens a region of several. Its first peer ever makes two more commits on each stripe, one after another.
+
+**What is left.** A stripe 0 from before the first use of a region of format 2 passes until a seat has had two lives, of which the migration is one. A copy that `--moved` vouches for is believed.

@@ -9,6 +9,7 @@ import pytest
 
 from files import copy
 from known import known_bug, needs_namespaces, needs_root, promised
+from peers import Peer
 from scene import FABLOCK, within
 from servers import Server, url_of
 from volumes import Volume, needs_volumes, run
@@ -196,6 +197,13 @@ def test_a_peer_that_stays_keeps_the_second_mark_up(scene):
 
     joined = marks()
     promised(within(60, lambda: marks() != joined), "it hears only of joins and closes")
+
+
+def test_marks_thread_reads_environment(scene):
+    """A program may change its environment while a table is open, and no thread of ours may be reading it."""
+    peer = Peer(scene, scene.region(**SMALL))
+    peer.run(f"os.environ['XDG_STATE_HOME'] = {str(scene.folder / 'later')!r}; table.close(); del table")
+    promised(not (scene.folder / "later").exists(), "the marks have followed the variable")
 
 
 @pytest.mark.parametrize("unused, jobs", [(0, 20), (1, 20), (0, 1), (1, 1)])
