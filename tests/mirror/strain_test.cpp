@@ -71,7 +71,7 @@ TEST_F(Strain, LostRepliesStallStripe) {
   // The others look for a leader all the while, as peers do.
   const Time began = world_.now();
   run_until([&] {
-    host(1).mirror->turn_away();
+    host(1).mirror->note_turned_away(/*stream=*/1);
     return stripe_->leader().value_or(0) != 0;
   });
   EXPECT_LT(world_.now() - began, 250ms);
@@ -89,6 +89,22 @@ TEST_F(Strain, SlowFollowerTakesTheLead) {
   }
   EXPECT_EQ(term(), before);
   run_until([&] { return stripe_->leader() == 0; });
+}
+
+// Each command asks every mirror once, and is a stream of its own.
+TEST_F(Strain, StatusPollsPassTheLeadAround) {
+  begin();
+  const std::vector<Machine> machines = stripe_->machines();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) {
+    for (const Machine server : servers()) world_.cut(client, server, 1h);
+  }
+  world_.run_for(1s);
+  const Term before = term();
+  for (std::uint64_t command = 1; command <= 100; ++command) {
+    for (const Number follower : {1, 2}) host(follower).mirror->note_turned_away(command);
+    world_.run_for(50ms);
+  }
+  EXPECT_EQ(term(), before);
 }
 
 TEST_F(Strain, UnevenDisksHangMirrors) {

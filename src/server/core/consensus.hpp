@@ -56,6 +56,7 @@ class Consensus {
 
   // The whole reply for a client while it does not lead: a redirect, or a refusal.
   virtual Bytes turn_away() const = 0;
+  virtual void note_turned_away(std::uint64_t /*stream*/) {}
   // Takes a connection whose first message is no attach, by Network::hand_over(). False if it has no use for
   // it.
   virtual bool take_connection(ConnectionId /*connection*/, View /*first_message*/) { return false; }

@@ -127,6 +127,7 @@ bool FrontEnd::shows_that_replies_arrive(Client& client, const word::RunHead& he
 
 // A client that has only tried to attach may try again on the same connection.
 void FrontEnd::turn_away(Client& client) {
+  if (client.attach) consensus_.note_turned_away(client.attach->stream);
   const bool restores = store_for(client) != nullptr;
   const Bytes reply =
       restores ? not_now("it has found a fault, which the restore will take up") : consensus_.turn_away();

@@ -74,7 +74,7 @@ struct Report {
   std::uint8_t lost = 0;      // It may have acknowledged entries that it no longer has.
   std::uint8_t fit = 0;       // It is whole, and its disk keeps up.
   std::uint8_t bids = 0;      // It would like to lead.
-  std::uint8_t sought = 0;    // Clients keep coming to it, though it sends them to the leader.
+  std::uint8_t sought = 0;    // A client keeps coming to it, though it is sent to the leader.
   std::uint8_t has_room = 0;  // It has a log, and space on its disk.
   // census.hpp has the rules for these.
   std::uint16_t damaged : 1 = 0;  // Some of what remains fails its checksum.

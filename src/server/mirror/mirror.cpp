@@ -159,6 +159,7 @@ void Mirror::tick() {
   announce();
   ++ticks_;
   replica_.tick();
+  seekers_.tick(ticks_);
   if (replica_.store().crowded()) calm_at_ = ticks_ + options_.tuning.calm;
   if (replica_.disk_wait() > options_.tuning.slow_disk)
     bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);

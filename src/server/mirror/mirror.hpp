@@ -16,6 +16,7 @@
 #include "server/mirror/follower.hpp"
 #include "server/mirror/leader.hpp"
 #include "server/mirror/roster.hpp"
+#include "server/mirror/seekers.hpp"
 #include "server/mirror/status.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -46,6 +47,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void confirm(Step confirmed) override;
   void note_peer() override { leader_->note_peer(); }
   Bytes turn_away() const override;
+  void note_turned_away(std::uint64_t stream) override { seekers_.note(stream, ticks_); }
   bool take_connection(ConnectionId connection, View first_message) override;
   void disk_is_old(Index seen) override;
   const Store* restorable() const override;
@@ -144,7 +146,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   std::vector<Step> restorers_;
 
   std::array<Ticks, kMirrors> heard_at_{};
-  mutable Ticks first_sought_ = 0, last_sought_ = 0;  // Of an unbroken series of clients turned away.
+  Seekers seekers_{options_.tuning};
   Ticks shunned_at_ = 0;  // It does not ask to lead again until a client has reached it since.
   Ticks hopeless_ = 0;    // For how long fresh reports have shown two logs lost.
   Ticks ticks_ = 0, calm_at_ = 0, bid_at_ = 0, bid_wait_;

@@ -34,9 +34,8 @@ Report Mirror::report() const {
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
-  report.bids = rank_ == 0 && ticks_ >= bid_at_ && (shunned_at_ == 0 || last_sought_ > shunned_at_);
-  report.sought = ticks_ <= last_sought_ + options_.tuning.shunned &&
-                  last_sought_ >= first_sought_ + options_.tuning.shunned;
+  report.bids = rank_ == 0 && ticks_ >= bid_at_ && (shunned_at_ == 0 || seekers_.last() > shunned_at_);
+  report.sought = seekers_.any_stuck(ticks_);
   return report;
 }
 
@@ -104,8 +103,6 @@ std::string Mirror::waiting_for() const {
 }
 
 Bytes Mirror::turn_away() const {
-  if (ticks_ > last_sought_ + options_.tuning.shunned) first_sought_ = ticks_;
-  last_sought_ = ticks_;
   const Number chosen = restorer();
   const std::uint64_t format = replica_.store().options().label.id;
   if (chosen == self_) return word::refusal(Error(Errc::refused, waiting_for()), format);

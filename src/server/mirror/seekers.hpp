@@ -1,0 +1,39 @@
+// The clients that a mirror has lately sent to the leader. One that keeps coming back cannot use that leader.
+// Many that each come once, as commands do, show nothing.
+#pragma once
+
+#include <unordered_map>
+
+#include "server/mirror/tuning.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class Seekers {
+ public:
+  explicit Seekers(const Tuning& tuning) : tuning_(tuning) {}
+
+  void note(std::uint64_t stream, Ticks now) {
+    Visits& visits = by_stream_.try_emplace(stream, Visits{now}).first->second;
+    visits.last = last_ = now;
+    if (now >= visits.first + tuning_.shunned) last_stuck_ = now;
+  }
+  void tick(Ticks now) {
+    std::erase_if(by_stream_, [&](const auto& one) { return now > one.second.last + kRemembered; });
+  }
+
+  Ticks last() const { return last_; }
+  bool any_stuck(Ticks now) const { return last_stuck_ != 0 && now <= last_stuck_ + tuning_.shunned; }
+
+ private:
+  static constexpr Ticks kRemembered = 100;
+
+  struct Visits {
+    Ticks first = 0, last = 0;
+  };
+
+  const Tuning& tuning_;
+  std::unordered_map<std::uint64_t, Visits> by_stream_;
+  Ticks last_ = 0, last_stuck_ = 0;
+};
+
+}  // namespace fablock::detail::server::mirror
