@@ -27,12 +27,13 @@ a copy can get a high number with low epochs, so the mark also has the highest f
 
 A tester of the upgrade found seven more ways back for an old file. Each got round the rule by lacking something that it compares.
 
-**A number.** Files of format 2 all had 0, and a moved file had its source's. Now a file takes a fresh one when it has none, and a server's whenever it makes its mark in a new place, which covers a first start, an upgrade and `--moved`.
-It takes it only after it has passed. Numbering it as its label is raised would have been simpler, and would have put an old copy of format 1 above every mark. The count could not go into the path's mark instead: peers and servers count too often to write a third file.
+**A number.** Files of format 2 all have 0, and a moved file has its source's. My first fix gave each a fresh one once it had passed. That was one rule for all, and within minutes a tester
+[had lost rows with it](bugs/looked-at-old-copy-outranks-live-file.md): a number outranks every other file, and only a restore raises the epochs to match. So nobody gets one for nothing. A server keeps its count in the path's mark,
+and where two pools both have 0, a mark of format 3 decides.
 
 **A table's id.** A server now reads it from the region's header at each start, a blank mirror has it from the others, and a migration stamps it before it joins. A mark for "any table" was weighed for files with no id. It refuses an unrelated older folder, which is ordinary work.
 
-The price is that a file from before an upgrade is now known for an older copy wherever the state folder remembers its path. Tests that unpacked one file at one path again and again had to take a new folder each time.
+The price is that a server's file from before an upgrade is now known for an older copy wherever the state folder remembers its path. Tests that unpacked one file at one path again and again had to take a new folder each time.
 
 ## Counting each write
 

@@ -8,7 +8,7 @@ Found by a model that tested the upgrade and old disks.
 
 **Cause.** The migration from format 1 ranked it by that restore, of which no mark had heard. Format 2's ledger gave 0.
 
-**Fix.** Such a file starts at 0 too. A file that has no restore number, and a server's file that makes its mark in a new place, now takes a fresh one once it has passed. See [Which copy is the latest](../latest-copy.md#numbers-and-ids-for-every-file).
+**Fix.** Such a file starts at 0 too.
 
 **Test.** `Version1.FirstReleasesCopyOutranksMarks`.
 

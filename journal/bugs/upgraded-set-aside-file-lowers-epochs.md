@@ -8,8 +8,8 @@ Found by a model that tested the upgrade and old disks.
 
 **Cause.** Every file of format 2 had restore number 0, and another pool's count says nothing. So the ranks tied.
 
-**Fix.** A file that has no restore number, and a server's file that makes its mark in a new place, now takes a fresh one once it has passed. See [Which copy is the latest](../latest-copy.md#numbers-and-ids-for-every-file).
+**Fix.** Among files with no number, the one that has written a mark of format 3 here is the latest. See [Which copy is the latest](../latest-copy.md#numbers-and-ids-for-every-file).
 
 **Test.** `test_upgraded_set_aside_file_lowers_epochs` in `tests/bugs/test_returning_copies.py`.
 
-**Cost.** A file from before an upgrade, put back after the upgraded one was used, needs a restore even if its folder comes with it.
+**Cost.** A backup that format 2 restores after the upgrade needs another restore.

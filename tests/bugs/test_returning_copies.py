@@ -99,8 +99,23 @@ def test_moved_servers_old_disk_returns(scene):
     old_disk = live.rename(scene.folder / "old disk")
     shutil.copytree(old_disk, live, copy_function=copy)
     scene.grant(server.start("--moved").url, "a")
-    server.process.end(signal.SIGTERM)
+    server.process.end()
     put_back(old_disk, live)
+    assert_refused(scene, server.start().url)
+
+
+@pytest.mark.parametrize("made_by", ["format 2", "format 3"])
+def test_looked_at_old_copy_outranks_live_file(scene, made_by):
+    region = of_format_2(scene.folder, "lone") if made_by == "format 2" else scene.region(**SMALL)
+    old = scene.folder / "old"
+    if made_by == "format 3":
+        Server(scene, region).start().process.end(signal.SIGTERM)
+    copy(region, old)
+    server = Server(scene, region).start("--moved")
+    scene.grant(server.url, "a")
+    server.process.end(signal.SIGTERM)
+    Server(scene, old).start("--moved").process.end(signal.SIGTERM)
+    old.rename(region)
     assert_refused(scene, server.start().url)
 
 
@@ -117,9 +132,8 @@ def test_upgraded_set_aside_file_lowers_epochs(scene, served):
         assert_refused(scene, server.start().url)
     else:
         scene.grant(region, "a")
-        of_format_2(original, "mapped").rename(region)
-        for mark in live.glob("*.fablock-mark"):
-            mark.unlink()
+        os.truncate(of_format_2(original, "unused"), region.stat().st_size)  # As before its first server.
+        (original / "unused").rename(region)
         assert_refused(scene, region)
 
 

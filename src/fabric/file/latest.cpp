@@ -64,6 +64,7 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
 bool OpenMarks::put(const Mark& mark) const {
   if (distant) put_mark(distant, mark);
   if (twin) put_mark(twin, mark);
+  if (of_path) put_mark(of_path, mark);
   return put_mark(beside, mark);
 }
 
@@ -114,8 +115,10 @@ Testimony Marks::read(Reach reach) const {
   const auto hear = [&](const Mark& mark, const std::string& path) {
     said.floors = said.floors.raised_to(mark.floors);
     Rank rank = mark.rank;
-    // Another pool's count says nothing of this one.
-    if (mark.pool_id != pool_id_) rank.count = 0;
+    // Another pool's count says nothing of this one. Files of earlier formats have no restore numbers to go
+    // by, so the one that was upgraded here stays the latest.
+    const bool upgraded = mark.pool_id != 0 && mark.rank.restore == 0 && !mark.format_2;
+    if (mark.pool_id != pool_id_) rank.count = upgraded ? Rank::kCondemned - 1 : 0;
     if (mark.format_2 && of_server_) said.entry = std::exchange(rank.count, 0);
     if (rank <= said.highest) return;
     said.highest = rank;
@@ -141,23 +144,26 @@ Testimony Marks::read(Reach reach) const {
   return said;
 }
 
-Descriptor Marks::write_distant(const Mark& mark) const {
+OpenMarks Marks::write_distant(const Mark& mark) const {
+  OpenMarks open{.distant = DistantMark(state_folder_, path_, place_).write(mark)};
   // What has been written over a condemned file may be another table, or an older copy.
-  if (mark.rank.count != Rank::kCondemned) mark_path(mark);
-  return DistantMark(state_folder_, path_, place_).write(mark);
+  if (mark.rank.count == Rank::kCondemned) return open;
+  Descriptor of_path = mark_path(mark);
+  if (of_server_) open.of_path = std::move(of_path);
+  return open;
 }
 
-void Marks::mark_path(const Mark& mark) const {
-  if (const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_))
-    of_path->write({mark.pool_id, {mark.rank.restore}, mark.floors});
+// A server's file may be moved to a new disk, and the old one come back. By path a copy needs a restore.
+Descriptor Marks::mark_path(const Mark& mark) const {
+  const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_);
+  if (!of_path) return Descriptor();
+  return of_path->write({mark.pool_id, {mark.rank.restore, of_server_ ? mark.rank.count : 0}, mark.floors});
 }
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   // First, since they are those that can be written when the file's disk has gone.
-  OpenMarks open{
-      .beside = Descriptor(),
-      .distant = reach == Reach::all ? write_distant(mark) : Descriptor(),
-      .twin = has_twin() ? DistantMark(state_folder_, path_, place_).in_memory().write(mark) : Descriptor()};
+  OpenMarks open = reach == Reach::all ? write_distant(mark) : OpenMarks{};
+  if (has_twin()) open.twin = DistantMark(state_folder_, path_, place_).in_memory().write(mark);
   const FileAccess access = medium_.access();
   Result<Descriptor> beside = attempt([&] { return open_mark_for(mark, path_, access); });
   if (!beside) fail_unusable(beside.error());

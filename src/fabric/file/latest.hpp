@@ -10,17 +10,16 @@
 //      that is outranked is an older copy, and has not lost a race.
 //   2. Nothing is confirmed before the mark beside the file has a rank that every earlier copy is below.
 //   3. Whatever starts afresh takes a restore number above the file's and every mark's: a format, a restore
-//      and a mirror's refill. So does a file that has none yet, and a server's that makes its mark in a new
-//      place, once it has passed: what it was copied from may come back. The date only makes a number likely
-//      to be above those of other folders too.
+//      and a mirror's refill. The date only makes it likely to be above those of other folders too. Nothing
+//      else may take one, since it outranks every earlier file without raising an epoch.
 //   4. A file that is known to lack writes is condemned: its marks get a count that no file reaches.
 //
 // The mark beside the file is required. The others do not go back with the file's disk. They can only accuse,
 // so where they cannot be kept, work goes on without them:
 //   - the second mark, in the user's state folder;
 //   - its twin in memory, for peers, whose writes must not wait for that folder's disk;
-//   - the path's, in the state folder too, which outlasts the file and its folder. It has only a table's
-//     restore number and floors.
+//   - the path's, in the state folder too, which outlasts the file and its folder. It has a table's restore
+//     number and floors, and a server's count.
 //
 // What counts as use is in visits.hpp, and for a server it is each block of its log. Whether the file is the
 // one that was in use at all, and not a copy of it, is for boot_stamp.hpp and the server's ledger.
@@ -67,9 +66,10 @@ struct Testimony {
 
 // The marks, open for a count that grows all the time.
 struct OpenMarks {
-  Descriptor beside;
-  Descriptor distant;
-  Descriptor twin;
+  Descriptor beside{};
+  Descriptor distant{};
+  Descriptor twin{};
+  Descriptor of_path{};  // Only a server's.
 
   // It is not synced. False, with errno set, if the one beside the file cannot be written.
   bool put(const Mark& mark) const;
@@ -99,10 +99,10 @@ class Marks {
   Testimony read(Reach reach = Reach::all) const;
   // The one beside the file gets the file's access.
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
-  // Those in the state folder alone. Gives the second mark's file, if it could be written.
-  Descriptor write_distant(const Mark& mark) const;
+  // Those in the state folder alone, as far as they can be written.
+  OpenMarks write_distant(const Mark& mark) const;
   // The path's alone. A format gives the file that it has replaced its own rank here.
-  void mark_path(const Mark& mark) const;
+  Descriptor mark_path(const Mark& mark) const;
 
  private:
   [[noreturn]] void fail_unusable(const Error& why) const;

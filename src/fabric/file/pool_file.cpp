@@ -125,10 +125,6 @@ void PoolFile::admit(Life life, Life revoked) {
   stamp_once(medium_);
   use_.join_peers();
   closing_->reopen();
-  {
-    const std::scoped_lock one_thread(upgrading_);
-    visits_->take_first_number();
-  }
   visits_->add(Visits::Vouched::no, Marks::Reach::all);
   if (joined_.exchange(true) || medium_.in_memory()) return;
   // The state folder's disk may stall, which no access and no heartbeat must feel.

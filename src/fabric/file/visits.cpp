@@ -81,14 +81,6 @@ Mark Visits::mark_after(const Testimony& said) const {
   return {label_.id, {restore_number(medium_), true_count()}, restored_to(medium_).raised_to(said.floors)};
 }
 
-void Visits::take_first_number() const {
-  if (restore_number(medium_) != 0) return;
-  const ByteLock one_process(medium_, kFormatLockByte);
-  if (restore_number(medium_) != 0) return;
-  stamp_restore_number(medium_, fresh_restore_number());
-  medium_.sync();
-}
-
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
 void Visits::add(Vouched vouched, Marks::Reach reach) const {
   Mark mark = mark_after(testimony_for_latest(vouched, reach));

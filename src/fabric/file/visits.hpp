@@ -27,9 +27,6 @@ class Visits {
   void require_latest(Vouched vouched = Vouched::no) const;
   // The same by the marks of servers, which the file has not heard of if it is a copy from before them.
   void require_never_served() const;
-  // For a file of an earlier format that has been found to be the latest. Without a restore number, it would
-  // tie with every other such file.
-  void take_first_number() const;
   // Counts a visit.
   void add(Vouched vouched, Marks::Reach reach) const;
   // Tells the state folder of the count as it is. It may wait for that disk.

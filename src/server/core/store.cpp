@@ -154,8 +154,6 @@ void Store::Parts::start() {
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = stored(fault ? std::optional(fault->kind) : std::nullopt);
-  if (!fault && options.witness != nullptr && ledger.marked_at != options.witness->testimony().place)
-    ledger.restore = options.witness->next_restore(ledger.restore);
   ledger_record.save(word::message(ledger));
   hard_state_record.save(hard_state);
   // A log that is about to be dropped gets no more than a place.
