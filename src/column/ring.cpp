@@ -27,6 +27,14 @@ Line read_secured(const Ring& ring, Address address) {
 
 }  // namespace
 
+std::vector<AddressRange> Ring::ranges(Position from, Position to) const {
+  std::vector<AddressRange> ranges;
+  for_each_piece(*this, from, (to - from) * kLineBytes, [&](Address address, std::size_t, std::size_t size) {
+    ranges.push_back({address, address + size});
+  });
+  return ranges;
+}
+
 void Ring::store(Position at, Bytes lines) const {
   for_each_piece(*this, at, lines.size(), [&](Address address, std::size_t offset, std::size_t size) {
     fabric.store(address, lines.subspan(offset, size));

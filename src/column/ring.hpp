@@ -19,6 +19,8 @@ struct Ring {
   std::uint64_t capacity() const { return entry.ring_bytes() / kLineBytes; }
   // Which line of the extent a position lies in.
   std::uint64_t place(Position at) const { return (at - entry.origin) % capacity(); }
+  // Where those positions are: one range, or two if they wrap.
+  std::vector<AddressRange> ranges(Position from, Position to) const;
 
   // Whole lines only, so that a store never fetches.
   void store(Position at, Bytes lines) const;

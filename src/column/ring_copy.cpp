@@ -9,19 +9,22 @@ AddressRange line_at(Address address) { return {address, address + kLineBytes}; 
 
 }  // namespace
 
-RingCopy::RingCopy(const Ring& ring, std::span<const AddressRange> steady,
+RingCopy::RingCopy(const Ring& ring, std::optional<AddressRange> steady,
                    std::span<const AddressRange> contents)
     : ring_(ring) {
   const Address record = ring.layout.domain(ring.entry.index).record();
   std::vector ends{line_at(head_line(ring.layout, ring.entry.index)),
                    line_at(delivery_line(ring.layout, ring.entry.index))};
-  ends.insert(ends.end(), steady.begin(), steady.end());
-  std::array steps{blank_pieces(ends), blank_pieces(std::array{line_at(record)}), blank_pieces(contents),
-                   blank_pieces(ends)};
+  std::vector between{line_at(record)};
+  if (steady) {
+    ends.push_back(*steady);
+    between.push_back(line_at(steady->begin));
+  }
+  std::array steps{blank_pieces(ends), blank_pieces(between), blank_pieces(ends), blank_pieces(contents)};
   const std::array copies{copies_into(steps[0]), copies_into(steps[1]), copies_into(steps[2]),
                           copies_into(steps[3])};
   ring.fabric.read_in_order(std::vector<Copies>(copies.begin(), copies.end()));
-  const bool stood_still = steps.front() == steps.back();
+  const bool stood_still = steps[0] == steps[2];
   for (std::vector<Piece>& step : steps) std::ranges::move(step, std::back_inserter(pieces_));
 
   Cell cell(record, ring.layout.salt());

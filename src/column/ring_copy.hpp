@@ -8,8 +8,9 @@ namespace fablock::detail {
 
 class RingCopy final : private Fabric {
  public:
-  // It copies the head's lines and `steady`, then the record, then `contents`, and then the first again.
-  explicit RingCopy(const Ring& ring, std::span<const AddressRange> steady = {},
+  // It copies the head's lines and `steady`, then the record and the line that starts with `steady`, and then
+  // the first again. The `contents` come last, so only their own checksums vouch for them.
+  explicit RingCopy(const Ring& ring, std::optional<AddressRange> steady = {},
                     std::span<const AddressRange> contents = {});
 
   // Whether the record was whole, and the first lines did not change meanwhile.

@@ -17,17 +17,14 @@ constexpr Duration kShortestPause = 50us;
 constexpr Duration kLongestPause = 5ms;
 constexpr int kShareOfTheWait = 8;
 
-// Of the first blocks, a second look over a network copies this much with the log.
-constexpr std::uint64_t kCopiedLines = 4096;
+// What a log may have gained since a look that failed.
+constexpr std::uint64_t kLinesSince = 1024;
 
-// `heads` are recent ones, and say where the first blocks may be.
-RingCopy copy_of(const Store& store, const Heads& heads) {
-  const Address log = store.log.entry.extent.address;
-  const Address heads_line = store.preamble().begin;
-  std::vector<AddressRange> contents =
-      store.ranges(heads.first_block, heads.first_block + std::min(kCopiedLines, store.capacity()));
-  contents.push_back({log, log + store.log.entry.ring_bytes()});
-  return RingCopy(store.log, std::array{AddressRange{heads_line, heads_line + kLineBytes}}, contents);
+// `bounds` are recent ones, and say where the log's frames may be.
+RingCopy copy_of(const Store& store, const Bounds& bounds) {
+  const Ring& log = store.log;
+  const Position end = bounds.head + std::min(lines_used(log, bounds) + kLinesSince, log.capacity());
+  return RingCopy(log, store.row_heads(), log.ranges(bounds.head, end));
 }
 
 // Runs `body(store, heads, bounds)` on what was true at one moment, and again if a writer has spoiled what it
@@ -37,8 +34,7 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
   for (;;) {
     const Heads heads = store.read_heads();
     const Bounds bounds = bounds_unlocked(store.log);
-    const Heads later = store.read_heads();
-    if (later.same_rows(heads)) {
+    if (store.read_heads().same_rows(heads)) {
       auto result = attempt([&] { return body(store, heads, bounds); });
       // Checksums cover positions, so what passes them is right. Only a gap is recognised without one.
       if (result && !may_have_gaps(bounds.head, bounds.tail)) return *std::move(result);
@@ -47,11 +43,11 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
     }
     source.platform.mark("dataset.look_again", store.log.entry.index);
     if (store.log.pool->costs().network) {
-      if (RingCopy copy = copy_of(store, later); copy.is_of_one_moment()) {
+      if (RingCopy copy = copy_of(store, bounds); copy.is_of_one_moment()) {
         const Store copied(copy.ring(), *source.stored);
-        auto result = attempt([&] { return body(copied, copied.read_heads(), bounds_unlocked(copied.log)); });
-        // Blocks that it had no copy of may have been erased since.
-        if (!result.is(Errc::corrupt)) return *std::move(result);
+        const Bounds then = bounds_unlocked(copied.log);
+        auto result = attempt([&] { return body(copied, copied.read_heads(), then); });
+        if (!result.is(Errc::corrupt) && !may_have_gaps(then.head, then.tail)) return *std::move(result);
       }
     }
     if (source.platform.expired(deadline))
@@ -113,7 +109,10 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   if (from > log.end)
     fail(Errc::out_of_range, "row ", from, " is past the end of the dataset '", store.name(), "', ", log.end);
 
-  const Place place = seek(store, log.manifest, heads, from);
+  // A busy dropper erases the first block before a distant reader can look at it. The scan passes any
+  // dropped.
+  const bool in_first_blocks = from == heads.first_row && from < log.manifest.next_row;
+  const Place place = in_first_blocks ? Place{heads.first_block} : seek(store, log.manifest, heads, from);
   // Each restore moves the end to a multiple of the grid, where a snapshot may stop though no row ever
   // follows.
   if (from != heads.first_row && from != known.end && from % kGapGrid != 0) {

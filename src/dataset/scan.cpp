@@ -26,13 +26,17 @@ std::vector<Block> one_batch_of(const std::deque<Block>& ahead, const Shape& sha
 template <class Body>
 auto read_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline, Body&& body) {
   return snapshot.source->read(deadline, [&](const Store& store) {
-    auto result = attempt([&] { return body(store, walk.ahead(store)); });
-    if (!result.is(Errc::corrupt)) return std::move(result).value();
-    if (const Heads heads = store.read_heads(); heads.first_block > walk.position()) {
-      fail(Errc::truncated, "rows of the dataset '", store.name(),
-           "' were dropped before the snapshot had been read; its rows now start at ", heads.first_row);
+    for (;;) {
+      auto result = attempt([&] { return body(store, walk.ahead(store)); });
+      if (!result.is(Errc::corrupt)) return std::move(result).value();
+      const Heads heads = store.read_heads();
+      if (heads.first_block <= walk.position()) return std::move(result).value();
+      if (heads.first_row > snapshot.range.first) {
+        fail(Errc::truncated, "rows of the dataset '", store.name(),
+             "' were dropped before the snapshot had been read; its rows now start at ", heads.first_row);
+      }
+      walk.skip_to(heads.first_block);  // The snapshot was taken in the middle of a drop.
     }
-    return std::move(result).value();
   });
 }
 
@@ -56,7 +60,8 @@ Batch within_range(std::shared_ptr<BatchData> batch, RowRange range, RowNumber f
   return Batch(std::move(batch));
 }
 
-Batch batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline) {
+// Empty if the next blocks have none of the snapshot's rows.
+std::optional<Batch> batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline) {
   std::shared_ptr<BatchData> batch;
   const std::vector<Block> blocks =
       read_blocks(snapshot, walk, deadline, [&](const Store& store, const std::deque<Block>& ahead) {
@@ -66,6 +71,7 @@ Batch batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadli
         return taken;
       });
   walk.pass(blocks.size());
+  if (blocks.empty() || blocks.back().end_row() <= snapshot.range.first) return {};
   return within_range(std::move(batch), snapshot.range, blocks.front().first_row, blocks.back().end_row());
 }
 
@@ -88,8 +94,11 @@ Result<std::optional<Batch>> Scan::next(Deadline deadline) {
   const SnapshotData& snapshot = *state_->snapshot;
   return snapshot.source->maker.call([&]() -> std::optional<Batch> {
     if (snapshot.range.first == snapshot.range.end) return {};
-    if (state_->blocks.done()) return batch_of_loose_rows(snapshot, state_->loose);
-    return batch_of_blocks(snapshot, state_->blocks, deadline.from(snapshot.source->platform.now()));
+    const Time until = deadline.from(snapshot.source->platform.now());
+    while (!state_->blocks.done()) {
+      if (std::optional<Batch> batch = batch_of_blocks(snapshot, state_->blocks, until)) return batch;
+    }
+    return batch_of_loose_rows(snapshot, state_->loose);
   });
 }
 

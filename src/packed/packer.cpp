@@ -1,5 +1,6 @@
 #include "packed/packer.hpp"
 
+#include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
 #include "packed/seek.hpp"
 
@@ -95,7 +96,10 @@ bool erase_some(Holding& holding, const StoredShape& stored) {
 Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& manifest) {
   Heads heads = store.read_heads();
   if (heads.written <= manifest.tail) return heads;
-  store.erase(holding.tenure().member->pool, manifest.tail, heads.written);
+  // Store::erase may write zeros, and on a full disk the last of these pages were never had.
+  for (const AddressRange range : store.ranges(manifest.tail, heads.written))
+    erase(holding.tenure().member->pool, store.log.fabric, range);
+  store.log.fabric.fence();
   heads.written = manifest.tail;
   store.write_heads(heads);
   return heads;
@@ -287,9 +291,7 @@ void Packer::drop_before(Holding& holding, RowNumber row) {
       holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
       holding.work_until_wanted();
     };
-    // On a full disk, the rest of them was never written.
-    const Result<Heads> erased = attempt([&] { return erase_past_tail(holding, store, log.manifest); });
-    if (!erased.is(Errc::no_space)) erased.value();
+    erase_past_tail(holding, store, log.manifest);
     move_log_head(owner, *log.manifest_at);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
       erase_blocks();  // On a full disk, the packing needs their pages.

@@ -67,6 +67,8 @@ class Store {
   void write_heads(const Heads& heads) const;
   void write_shape() const;
   bool has_both_copies_of_shape() const;
+  // The words that Heads::same_rows() compares.
+  AddressRange row_heads() const { return {preamble().begin, preamble().begin + 2 * sizeof(std::uint64_t)}; }
   // Where the heads and the schema are.
   AddressRange preamble() const { return {base_ - stored_.lines() * kLineBytes, base_}; }
 

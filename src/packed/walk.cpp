@@ -24,6 +24,11 @@ const std::deque<Block>& BlockWalk::ahead(const Store& store) {
   return read_;
 }
 
+void BlockWalk::skip_to(Position block) {
+  read_.clear();
+  unread_ = block;
+}
+
 void BlockWalk::find_milestones(const Store& store) {
   while (link_ > unread_) {
     const std::optional<Block> block = find_block(store, link_);

@@ -19,6 +19,8 @@ class BlockWalk {
   // The next blocks: at least one, unless it is done. It fails with Errc::corrupt if the first is not intact.
   const std::deque<Block>& ahead(const Store& store);
   void pass(std::size_t count) { read_.erase(read_.begin(), read_.begin() + count); }
+  // Passes every block before that one.
+  void skip_to(Position block);
 
  private:
   void find_milestones(const Store& store);

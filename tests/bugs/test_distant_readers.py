@@ -7,10 +7,10 @@ from peers import Peer
 from servers import Server
 
 
-def near_and_far(scene, opening):
+def near_and_far(scene, opening, round_trip=0.02):
     """Two peers, each with `events` open."""
     server = Server(scene, scene.region(domains=16, size="16G"), "--memory").start()
-    peers = Peer(scene, server.url), Peer(scene, Link(scene, server, round_trip=0.02).url)
+    peers = Peer(scene, server.url), Peer(scene, Link(scene, server, round_trip=round_trip).url)
     for peer in peers:
         peer.run(f"events = {opening}")
     return peers
@@ -57,6 +57,16 @@ def test_busy_dataset_starves_distant_reader(scene):
     for _ in range(8):
         promised(reader.attempt("len(events.snapshot())") == "done", "it starves")
         assert reader.value in (5, 6)
+
+
+def test_batch_window_starves_distant_reader(scene):
+    """The first block is always erased before the reader could look at it."""
+    writer, reader = near_and_far(scene, "table.dataset('events', {'page': 'binary'}, 200 << 20)", 0.1)
+    writer.run("for _ in range(50): events.append((bytes(500_000),))")
+    writer.begin("while True: events.append((bytes(500_000),)); events.drop_before(events.bounds()[1] - 50)")
+    for _ in range(3):
+        promised(reader.attempt("len(events.snapshot())") == "done", "it starves")
+        assert reader.value in (50, 51)
 
 
 @pytest.mark.parametrize("call", [

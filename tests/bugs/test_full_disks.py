@@ -1,4 +1,5 @@
 """A full disk fails the writes that need room, and nothing else."""
+import os
 import signal
 import subprocess
 import time
@@ -46,6 +47,18 @@ def test_full_tmpfs_blocks_reads(scene, command, fabric):
     writer.run("del events; table.close()")
     status, said = scene.attempt(command, region, "events")
     promised(status == 0, said[-200:])
+
+
+def test_refused_append_wedges_small_dataset(scene):
+    """After the disk has refused a large append, the pages that the dataset has can still be used."""
+    disk = small_disk(scene, "32M")
+    writer = Peer(scene, scene.region(name="disk/region", domains=16, peers=4, size="1G"))
+    writer.run("events = table.dataset('events', {'page': 'binary'}, 8 << 20)")
+    writer.run("events.append((bytes(800_000),))")
+    ballast = fill(disk)
+    os.truncate(ballast, os.path.getsize(ballast) - (200 << 10))
+    assert writer.attempt("events.append((b'x' * 2_400_000,))") == "NoSpace"
+    promised(writer.attempt("events.append((b'x' * 80_000,))") == "done", "nothing fits any more")
 
 
 def test_full_tmpfs_revokes_survivors(scene):

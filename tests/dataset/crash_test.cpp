@@ -125,6 +125,26 @@ TEST(DatasetCrash, ADropKilledAtAnyStepTakesEveryColumnsRowsOrNoneAndLosesNoSpac
   });
 }
 
+TEST(DatasetCrash, ASnapshotOfADropThatWasCutShortOutlastsTheErasureOfItsDroppedBlocks) {
+  for (const RowNumber first : {250, 302}) {
+    at_each_step([&](Scene& scene, std::uint64_t step, sim::Fate fate) {
+      Peer& victim = scene.join();
+      const Dataset next = samples(scene.join().table, kMinDatasetBytes);
+      const Dataset dataset = samples(victim.table, 0);
+      append_samples(next, 0, 300).value();
+      append_singly(next, 300, 305);
+      const bool struck = scene.crash(victim, step, fate, [&] { std::ignore = dataset.drop_before(first); });
+      const Snapshot snapshot = next.snapshot().value();
+      const RowNumber kept = snapshot.range().first;
+      EXPECT_EQ(ids_in(snapshot), ids_from(kept, 305));
+      next.drop_before(kept).value();
+      scene.world.run_for(100ms);
+      EXPECT_EQ(ids_in(snapshot), ids_from(kept, 305));
+      return struck;
+    });
+  }
+}
+
 TEST(DatasetCrash, ACreationKilledAtAnyStepLeavesItsSchemaOrNone) {
   at_each_step([](Scene& scene, std::uint64_t step, sim::Fate fate) {
     Peer& victim = scene.join();
