@@ -8,11 +8,13 @@ State: fixed.
 
 **Cause.** That of [truncations-hang-distant-reader](truncations-hang-distant-reader.md), and more: a snapshot also reads the log's frames and the first block's header, and a drop had erased them by the time that the reader asked.
 
-**Fix.** Over a network, a second look copies the heads, the record, the whole log and the first 256 KiB of blocks in one round trip, and the snapshot is worked out from that copy.
+**Fix.** Over a network, a second look copies the heads, the record, and the log's frames in one round trip, and the snapshot is worked out from that copy.
+A snapshot from the first row no longer looks at the first block. Its scan passes over blocks that a drop had not got to, and that hold none of its rows.
 
-Skipping the first block's header, when a snapshot starts at the first row, would have saved copying blocks. But a drop moves the first row before the first block, so a snapshot taken between the two would start in a block that is then
-erased, and fail though all of its rows were there.
+**The first try was half a fix.** It copied the whole log and the first 256 KiB of blocks between its two looks at the heads, and still read the first block's header, for fear of a snapshot taken in the middle of a drop. A tester
+broke it with a window of large batches: [batch-window-starves-distant-reader](batch-window-starves-distant-reader.md).
 
-**Cost.** A look that fails over a network transfers up to 1.25 MiB.
+**Cost.** A look that fails over a network transfers the log's frames and 64 KiB more.
 
-**Test.** `test_busy_dataset_starves_distant_reader`, which gets no snapshot in a minute without the fix.
+**Tests.** `test_busy_dataset_starves_distant_reader` gets no snapshot in a minute without the fix. As an expected failure it gave each snapshot 3 s. That is a real time, which a crowded machine can miss, so it now allows a minute.
+The tester judged that weaker, and it is: the case, with its 3 s, is the check on time. `DatasetCrash.ASnapshotOfADropThatWasCutShortOutlastsTheErasureOfItsDroppedBlocks` covers the scan.

@@ -75,6 +75,13 @@ JobName JobName::of_keeper(std::uint64_t table, ProcessId keeper, std::uint64_t 
 
 pid_t JobName::keeper() const { return static_cast<pid_t>(lifeline_ % (1U << kNumberBits)); }
 
+// A migration meets the seats of format 2, whose jobs bear a process's number above the lifeline.
+bool JobName::is_mark(std::optional<std::uint64_t> limit) const {
+  const std::uint64_t above = limit.value_or(0) >> 32;
+  const bool of_format_2 = above != 0 && above >> kNumberBits == 0 && limit == (above << 32 | lifeline_);
+  return limit == mark_ || limit == enders_mark() || of_format_2;
+}
+
 void JobName::enlist(pid_t process) const {
   if (!set_mark(process, mark_) && errno != ESRCH)
     fail_errno("cannot mark the command's processes, for which `ulimit -Hx` must be unlimited");

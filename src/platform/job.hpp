@@ -45,7 +45,7 @@ class JobName {
 
   // That of a process of the job which is ending it.
   std::uint64_t enders_mark() const { return mark_ + 1; }
-  bool is_mark(std::optional<std::uint64_t> limit) const { return limit == mark_ || limit == enders_mark(); }
+  bool is_mark(std::optional<std::uint64_t> limit) const;
   Scan scan() const;
 
   std::uint64_t mark_;

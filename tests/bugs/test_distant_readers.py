@@ -30,6 +30,12 @@ def test_truncations_hang_distant_reader(scene):
         promised(reader.attempt("events.bounds()") == "done", "it hangs")
 
 
+def test_a_distant_reader_keeps_its_timeout_beside_truncations_of_several_columns(scene):
+    writer, reader = near_and_far(scene, "table.column('events')")
+    writer.begin("while True: events.append(b'row'); fablock.truncate_all([events]); time.sleep(0.002)")
+    assert reader.attempt("events.bounds(timeout=1)") != "hung"
+
+
 def test_a_distant_reader_never_sees_half_of_a_transaction(scene):
     """Each transaction replaces the column's one row, so it never has none or two."""
     writer, reader = near_and_far(scene, "table.column('events')")

@@ -118,6 +118,19 @@ def test_stateless_tries_never_free_silent_holder(scene, machines):
     promised(within(PATIENCE, gets_the_lock), "every try finds the lock held")
 
 
+def test_reused_time_namespace_revokes_holder(scene):
+    """Each try's clock is an hour ahead of the last one's, and its namespace may get the same number."""
+    if not works(*OWN_CLOCK, "1", "true"):
+        pytest.skip("needs time namespaces")
+    region = scene.region()
+    Peer(scene, region, lease=1000).holding("nightly").process.pause()
+    for hours in range(6):
+        state = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=scene.folder)}
+        one_try = scene.start(*OWN_CLOCK, 3600 * hours, FABLOCK, "run", "-n", region, "nightly", "--", "true",
+                              env=state)
+        promised(one_try.finish()[0] == 1, "the holder was revoked within its lease")
+
+
 @known_bug(steady=False)
 def test_short_lived_programs_never_free_silent_holder(scene):
     """The same with programs that use the library. Each counts the silence from nothing."""

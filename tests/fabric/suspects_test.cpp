@@ -247,6 +247,17 @@ TEST_F(Suspects, SeatNamesAnotherRegionsJob) {
   EXPECT_FALSE(outlives_a_seat(own, own));
 }
 
+TEST(Jobs, UpgradeLeavesJobRunning) {
+  const PeerName seat{1, system_platform().process(), JobName::lifeline_for(getpid(), 0)};
+  const auto command = start([&] {
+    const rlimit mark_of_format_2{std::uint64_t{seat.process.number} << 32 | seat.lifeline, RLIM_INFINITY};
+    EXPECT_EQ(setrlimit(RLIMIT_LOCKS, &mark_of_format_2), 0);
+    return nullptr;
+  });
+  JobName::of_peer(seat).value().end();
+  EXPECT_FALSE(is_unharmed(*command));
+}
+
 TEST(Hosts, LocaleHidesHostFromRevoke) {
   const std::string host(Occupant::kMaxHostLength + 1, 'h');
   const std::string label = host_label(host);

@@ -28,9 +28,15 @@ std::uint64_t checksum(const Line& line, const Layout& layout, Seat seat) {
   return hash(std::span(line).subspan(kBeat, kChecksum - kBeat), layout.salt() + seat);
 }
 
+// A namespace's number goes to the next one as soon as it has ended, whatever that one's offset.
+std::uint64_t this_clock() {
+  const std::string offsets = file_contents("/proc/self/timens_offsets");
+  return hash(std::span(offsets), this_boot() ^ time_namespace());
+}
+
 }  // namespace
 
-Notebook::Notebook(const Member& member) : member_(member), clock_(this_boot() ^ time_namespace()) {
+Notebook::Notebook(const Member& member) : member_(member), clock_(this_clock()) {
   if (const fs::path folder = state_folder(); !folder.empty())
     path_ = folder / fmt::format("{:016x}.{}.beats", member.layout.salt(), member.platform.host_name());
 }
