@@ -7,17 +7,15 @@
 
 namespace fablock::detail {
 
-bool has_repair_lives(const Pool& pool) { return pool.spec().backend != Backend::direct; }
-
-std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked) {
+std::optional<Life> repair_life(Life peer, Life revoked) {
   const Life next = std::max(revoked, last_ended(peer - 1)) + 1;
-  if (revoked >= peer || next == peer || !has_repair_lives(pool)) return std::nullopt;
+  if (revoked >= peer || next == peer) return std::nullopt;
   return next;
 }
 
 bool out_of_repair_lives(const Member& member, Seat seat) {
   const SeatState state = member.roster.state(seat);
-  return has_repair_lives(member.pool) && !repair_life(member.pool, state.life, state.revoked);
+  return !repair_life(state.life, state.revoked);
 }
 
 bool fit_to_repair(const Member& member, Seat seat) {
@@ -36,8 +34,7 @@ bool RepairLives::leaves_it_to_the_fit() const {
 
 // A peer that runs a job has a long lease, and is stopped with its job. So it never repairs as itself.
 bool RepairLives::must_abstain() const {
-  return member_.runs_a_job && has_repair_lives(member_.pool) &&
-         !repair_life(member_.pool, member_.life, member_.roster.state(member_.seat).revoked);
+  return member_.runs_a_job && !repair_life(member_.life, member_.roster.state(member_.seat).revoked);
 }
 
 void RepairLives::require_one() const {
@@ -47,7 +44,7 @@ void RepairLives::require_one() const {
 std::shared_ptr<RepairLife> RepairLives::present() {
   const Life revoked = member_.roster.state(member_.seat).revoked;
   if (in_doubt() || must_abstain() || leaves_it_to_the_fit()) return nullptr;
-  const Life life = repair_life(member_.pool, member_.life, revoked).value_or(member_.life);
+  const Life life = repair_life(member_.life, revoked).value_or(member_.life);
   std::shared_ptr<RepairLife> last;  // Outlives the mutex, since a fabric may go with it.
   std::unique_lock lock(mutex_);
   if (present_ && present_->life == life) return present_;

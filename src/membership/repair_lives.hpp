@@ -19,11 +19,9 @@ struct RepairLife {
   std::unique_ptr<Fabric> attachment{};  // Null if this is the peer's own life.
 };
 
-// Not so where the back end fences a life by ending its process.
-bool has_repair_lives(const Pool& pool);
-// The repair life that the peer with this life uses while its seat is revoked this far. Empty if there are
-// none, or it has run out. The peer then repairs as itself, and a stall keeps others out for its lease.
-std::optional<Life> repair_life(const Pool& pool, Life peer, Life revoked);
+// The repair life that the peer with this life uses while its seat is revoked this far. Empty if it has
+// run out. The peer then repairs as itself, and a stall keeps others out for its lease.
+std::optional<Life> repair_life(Life peer, Life revoked);
 // Whether the seat's peer has used up its repair lives, so that nobody could fence it in a repair.
 bool out_of_repair_lives(const Member& member, Seat seat);
 // Whether it has one, and is not known to be absent.

@@ -13,7 +13,6 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kFirstRetry{1};
-constexpr std::chrono::milliseconds kLeftToOthers{100};
 
 // A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
 // has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
@@ -85,12 +84,10 @@ bool Sweep::note_deaths() {
 
 // If it stopped in a repair that cannot be fenced apart, it would keep that domain for its lease.
 Time Sweep::left_to_others_until() const {
-  if (deaths_.empty() || member_.roster.live_count() == 1) return Time::min();
-  if (out_of_repair_lives(member_, member_.seat) && sweeper_of(member_, member_.seat) != kNoSeat)
-    return first_death_at_ + patience::kLeftToTheFit;
-  const bool lingers =
-      !has_repair_lives(member_.pool) && member_.lease > member_.layout.geometry().dead_after;
-  return lingers ? first_death_at_ + kLeftToOthers : Time::min();
+  const bool leaves_it = !deaths_.empty() && member_.roster.live_count() > 1 &&
+                         out_of_repair_lives(member_, member_.seat) &&
+                         sweeper_of(member_, member_.seat) != kNoSeat;
+  return leaves_it ? first_death_at_ + patience::kLeftToTheFit : Time::min();
 }
 
 void Sweep::sweep_share() {

@@ -2,7 +2,7 @@
 import time
 
 from files import flip
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from peers import CONTAINER, STUCK, Peer
 from records import LINE
 from scene import FABLOCK, PATIENCE, eventually, within
@@ -59,7 +59,6 @@ def test_killed_standby_never_swept(scene):
     promised(within(STUCK, lambda: "not yet" not in report()), report())
 
 
-@known_bug(steady=False)
 def test_direct_paused_repairer_holds_domain(scene):
     """A survivor that is paused in its sweep keeps none of a dead holder's domains from the others."""
     region = scene.region("--fabric", "direct", domains=4096)

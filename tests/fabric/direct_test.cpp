@@ -96,6 +96,54 @@ TEST_F(Direct, RevokingFromTheSameHostEndsTheProcessFirst) {
   EXPECT_EQ(victim->wait(), 128 + SIGKILL);
 }
 
+TEST_F(Direct, AnyHostRevokesAPausedRepairLifeAndSparesItsProcess) {
+  const Shared<std::atomic<int>> stage;
+  Child repairer([&] {
+    const auto pool = open({.host = "west"});
+    const auto own = pool->attach(kWestSeat, detail::kLifeStep);
+    const auto repair = pool->attach(kWestSeat, 1);
+    write_word(*repair, 0, 1);
+    *stage = 1;
+    if (!eventually([&] { return *stage == 2; })) return 1;
+    const Result<> late = attempt([&] {
+      write_word(*repair, 0, 2);
+      repair->complete();
+    });
+    return late.is(Errc::revoked) && read_word(*own, 0) == 1 ? 0 : 2;
+  });
+  ASSERT_TRUE(eventually([&] { return *stage == 1; }));
+  repairer.pause();
+  const auto east = open({.host = "east"});
+  east->revoke(kWestSeat, kSilent);
+  EXPECT_EQ(east->revoked_through(kWestSeat), 1);
+  *stage = 2;
+  repairer.resume();
+  EXPECT_EQ(repairer.wait(), 0);
+}
+
+TEST_F(Direct, ANeighbourEndsARepairerThatStaysInAStore) {
+  const Shared<std::atomic<bool>> ready;
+  Child repairer([&] {
+    const auto pool = open({.host = "west"});
+    const auto own = pool->attach(kWestSeat, detail::kLifeStep);
+    const HostBoard board(static_cast<FilePool&>(*pool).file(), "west");
+    const OpenStores::Note note(board.open_stores(kWestSeat), 0, kLineBytes, OpenStores::Need::repair);
+    *ready = true;
+    wait_to_be_killed();
+    return 0;
+  });
+  ASSERT_TRUE(eventually([&] { return ready->load(); }));
+  repairer.pause();
+  const auto east = open({.host = "east"});
+  east->revoke(kWestSeat, kSilent);
+  EXPECT_EQ(east->revoked_through(kWestSeat), 0);
+
+  const auto west = open({.host = "west"});
+  const auto neighbour = west->attach(kWestSeat + 1, detail::kLifeStep);
+  ASSERT_TRUE(eventually([&] { return east->revoked_through(kWestSeat) == detail::kLifeStep; }));
+  EXPECT_EQ(repairer.wait(), 128 + SIGKILL);
+}
+
 TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
   const std::string here = system_platform().host_name();
   create(direct_spec(), true, {here, "west"});

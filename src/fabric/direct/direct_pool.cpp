@@ -6,6 +6,7 @@
 #include "fabric/direct/seat_latch.hpp"
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/life_step.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
@@ -21,6 +22,8 @@ namespace {
 using Stage = HostBoard::Stage;
 
 constexpr std::chrono::milliseconds kFencerPeriod{20};
+// What promise 4 leaves for a repairer's one store, once a survivor has found it silent.
+constexpr auto kStorePatience = 3 * kFencerPeriod;
 constexpr auto kPulsePatience = 10 * kFencerPeriod;
 // The kernel may keep the memory of a process that has died young, and so its presence, for a while.
 constexpr std::chrono::seconds kPresencePatience{3};
@@ -70,6 +73,10 @@ std::uint64_t presence_note(const Medium& medium, Life life, const ProcessName& 
   return hash(std::span(&process, 1), hash(std::span(words))) | 1;
 }
 
+bool is_repair_life(Life life, const Attachment& of) {
+  return !of.detached && life % kLifeStep != 0 && of.life == (life / kLifeStep + 1) * kLifeStep;
+}
+
 // A process that is short of descriptors cannot look in /proc. Its next try may.
 bool unless_short(const std::function<bool()>& prove) {
   const Result<bool> proved = attempt(prove);
@@ -105,6 +112,9 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   upgrade();
   file_.admit(life, board_.read(Stage::requested, seat).life);
   if (board_.owner(seat) != here) return nullptr;
+  if (const Attachment peer = board_.occupant(seat);
+      is_repair_life(life, peer) && peer.process == this_process())
+    return std::make_unique<SeatedFabric>(file_, board_, seat, life, nullptr);
   require_neighbours_in_reach();
   require_only_machine_of_host();
   start_fencer();
@@ -147,6 +157,7 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
   // A joiner that has not seen the request would write its seat over the next pool's control plane.
   const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
   const Attachment occupant = board_.occupant(seat);
+  if (is_repair_life(revocation.life, occupant) && board_.open_stores(seat).repair_is_open()) return;
   const bool no_occupant =
       vacated(seat, occupant, revocation.life) ||
       (own_seat && unless_short([&] { return fence_process(seat, occupant, revocation.cause); }));
@@ -359,6 +370,17 @@ void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
   JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started).end();
 }
 
+// Only the end of its process stops a repair life that has paused in the middle of a store.
+Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
+  const Time now = system_platform().now();
+  Unserved& unserved = unserved_[seat];
+  if (unserved.life != request.life) unserved = {request.life, now};
+  const Attachment occupant = board_.occupant(seat);
+  const bool stuck = is_repair_life(request.life, occupant) && occupant.process != this_process() &&
+                     now - unserved.since >= kStorePatience && board_.open_stores(seat).repair_is_open();
+  return stuck ? Revocation{occupant.life, request.by, Cause::silent} : request;
+}
+
 void DirectPool::serve_requests() {
   board_.beat_pulse();
   const auto [first, end] = board_.seats_of(board_.require_here());
@@ -367,8 +389,8 @@ void DirectPool::serve_requests() {
   board_.read(Stage::requested, first, requested);
   board_.read(Stage::completed, first, completed);
   for (Seat seat = first; seat < end; ++seat) {
-    const Revocation& request = requested[seat - first];
-    if (request.life <= completed[seat - first].life) continue;
+    if (requested[seat - first].life <= completed[seat - first].life) continue;
+    const Revocation request = escalated(seat, requested[seat - first]);
     end_job_in(seat, request);
     revoke(seat, request);
   }

@@ -61,7 +61,7 @@ SeatedFabric::SeatedFabric(const PoolFile& file, const HostBoard& board, Seat se
 
 SeatedFabric::~SeatedFabric() {
   if (fork_check_.forked()) return;
-  std::ignore = attempt([&] { board_.detach(seat_, life_); });
+  if (!is_repair_life()) std::ignore = attempt([&] { board_.detach(seat_, life_); });
   const std::scoped_lock lock(seated().mutex);
   seated().fabrics.erase(this);
 }
@@ -75,7 +75,12 @@ void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
       address, bytes, [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
         if (closed()) return;
         std::byte* const to = start + (unit + offset - address);
-        const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size(), need);
+        const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size(),
+                                    is_repair_life() ? OpenStores::Need::repair : need);
+        if (is_repair_life() && board_.read(HostBoard::Stage::requested, seat_).life >= life_) {
+          closed_ = true;
+          return;
+        }
         processor_store(to, part);
         processor_flush({to, part.size()});
         processor_fence();

@@ -1,4 +1,7 @@
 // One life's direct access. Another process can stop it only by ending this one, but this one can close it.
+//
+// A repair life has no `presence`, since it shares its peer's seat. It shows each store and then looks for a
+// request, and a revoker does the reverse. So any host can stop it between two stores, and spare the process.
 #pragma once
 
 #include "fabric/direct/direct_fabric.hpp"
@@ -25,6 +28,7 @@ class SeatedFabric final : public DirectFabric {
 
  private:
   void check_access() override;
+  bool is_repair_life() const { return presence_ == nullptr; }
   bool closed();
 
   const PoolFile& file_;

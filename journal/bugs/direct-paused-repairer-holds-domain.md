@@ -1,0 +1,26 @@
+# direct-paused-repairer-holds-domain
+
+State: partly fixed.
+
+Found by a model whose part was not recorded.
+
+**How it showed.** On `direct`, a survivor was paused in its sweep. The domain that it was repairing stayed locked, even to `lock()`, for that survivor's lease.
+
+**Cause.** A revocation there kills the process, so that back end had no repair lives.
+
+**Fix.** It has them now, with no second process. A repair life notes each store in its seat and flushes the note, reads the requests of every host, and stores only if none names it. A revoker posts its request and then reads the note.
+One of them sees the other, so any host can revoke a repair life that is between stores, and the process keeps its lease. The sweep's special cases for this back end are gone.
+
+A process that is paused after that read and before the note is cleared may still store, and only a kill stops that. There promise 4 wins over the lease: a neighbour kills it after 60 ms more.
+I weighed making the store from a helper process. Killing it would need a neighbour for every pause, and a fork for every repairer.
+
+At first the repair life had a note of its own, which left a program's threads six, and a test of seven caught that. It is now a bit in any note.
+
+**Test.** `test_direct_paused_repairer_holds_domain`, `Direct.AnyHostRevokesAPausedRepairLifeAndSparesItsProcess` and `Direct.ANeighbourEndsARepairerThatStaysInAStore`.
+
+In 40 pauses on a busy machine the longest `lock()` took 120 ms.
+
+**Cost.** Each of a repair's two stores flushes its note twice, and reads a line for each host. A repairer that loses its core within a store for over 110 ms is killed.
+
+**What is left.** If the repairer is paused within a store and no other peer of its host runs, nothing can stop it but a fence of the host. That is not worth one domain, which waits for the lease.
+The first half of the last test shows that such a revocation does not complete.
