@@ -14,7 +14,7 @@ So a page must be refused when it is first written. The old test was one bit, ab
 None but the last was built.
 
 **Stripes** show each other what they owe as the length of a lock far past the file's end. That needs no write, and goes with a dead server. Each tells of 512 KiB more than it owes, and asks again when that is used up or after 5 ms.
-Overwritten pages count as owed, so near the limit an idle stripe writes them out.
+Only pages that are holes in the file count: [overwritten ones did at first](bugs/overwrites-make-other-stripe-refuse-rows.md).
 
 **Followers** send their room with each answer, and the entry up to which it holds. The leader goes by the second largest of the three, less what it has admitted since. A mirror of format 2 ignores the extra bytes, and counts as having plenty.
 

@@ -1,5 +1,5 @@
 """Mirrors whose disks run short."""
-from known import needs_namespaces, promised
+from known import known_bug, needs_namespaces, promised
 from mirrors import Mirrors
 from peers import STUCK
 from scene import within
@@ -29,3 +29,12 @@ def test_uneven_disks_hang_mirrors(scene):
     fill_up(scene, mirrors)
     scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
     promised(within(STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
+
+
+@known_bug(steady=False)
+@needs_namespaces
+def test_smallest_mirror_stays_full_for_good(scene):
+    mirrors = on_disks_of(scene, "80M", "80M", "40M")
+    fill_up(scene, mirrors)
+    scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
+    promised(within(STUCK, mirrors.settled), mirrors.look())

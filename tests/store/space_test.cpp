@@ -123,6 +123,32 @@ TEST(FullDisk, IsNamedRefusesOnlyNewPagesAndIsFreedByADiscard) {
   EXPECT_THAT(rig.write(end, filled(1 << 16, 1)), IsOk());
 }
 
+TEST(FullDisk, OverwritesMakeOtherStripeRefuseRows) {
+  struct SharedDisk : MemoryDisk {
+    std::uint64_t share_debt(std::uint64_t bytes) override { return told = bytes, 0; }
+    std::uint64_t told = 0;
+  } disk;
+  struct Idle : Store::Listener {
+    void on_durable(Position /*last*/) override {}
+    void on_checkpoint() override {}
+    void on_fault() override { ADD_FAILURE(); }
+  } listener;
+  const StoreOptions options = Rig().options;
+  const Bytes pages = filled(4 << 20, 1);
+  Store::create(disk, options, kMinLogBytes);
+  for (const bool stored : {false, true}) {
+    ManualLoop loop;
+    Store store(loop, disk, options, listener);
+    store.start();
+    loop.run_until_idle();
+    store.put_pages(kData, pages);
+    store.room();
+    EXPECT_EQ(disk.told < pages.size(), stored);
+    store.close([](const Result<>& closed) { EXPECT_TRUE(closed); });
+    loop.run_until_idle();
+  }
+}
+
 // As when a copy shares the file's blocks, so that even an overwrite needs space.
 TEST(FullDisk, ThatFailsAnyWriteStopsNothingForGood) {
   for (std::uint64_t steps = 0; steps < 16; ++steps) {

@@ -76,7 +76,9 @@ Pages::Node* Pages::child(Node& parent, std::size_t slot, bool create) {
   if (node.level > 0) node.children = std::make_unique<std::array<Node*, kFanOut>>();
   ++parent.loaded_children;
   place = &node;
-  if (sum != kHole) load(node, sum);
+  node.is_new = sum == kHole;
+  if (node.is_new) ++new_pages_;
+  if (!node.is_new) load(node, sum);
   return place;
 }
 
@@ -139,6 +141,8 @@ void Pages::detach(Node& node) {
   (*node.parent->children)[node.slot()] = nullptr;
   --node.parent->loaded_children;
   node.parent = nullptr;
+  // A checkpoint that is under way still writes it.
+  if (!node.frozen && std::exchange(node.is_new, false)) --new_pages_;
   forget_shortcut(node);
   node.shared ? retired_.push_back(node.page) : pool_.give_back(node.page);
 }
@@ -240,6 +244,7 @@ void Pages::finish(const PageChanges& written) {
   for (std::size_t item = 0; item < frozen_.size(); ++item) {
     Node& node = *frozen_[item];
     node.frozen = node.shared = false;
+    if (std::exchange(node.is_new, false)) --new_pages_;
     if (node.parent != nullptr) (*node.parent->page)[node.slot()] = written.items[item].sum;
   }
   frozen_.clear();

@@ -72,6 +72,8 @@ class Pages {
 
   std::size_t dirty_pages() const { return dirty_.size() + holes_.size(); }
   std::size_t unsaved_pages() const { return dirty_.size() + frozen_.size(); }
+  // Those of them that are holes in the file.
+  std::size_t new_pages() const { return new_pages_; }
   // One checkpoint at a time. Its pages are copied if they change before it is finished.
   PageChanges freeze();
   void finish(const PageChanges& written);
@@ -85,6 +87,7 @@ class Pages {
     std::uint16_t loaded_children = 0;
     std::uint8_t level = 0;
     bool used = true;
+    bool is_new = false;  // No checkpoint has written it yet.
     bool dirty = false;   // Then so is its parent.
     bool frozen = false;  // The checkpoint that is under way has it,
     bool shared = false;  // and has this very copy.
@@ -131,6 +134,7 @@ class Pages {
   std::vector<Node*> dirty_, frozen_;
   std::vector<Page*> retired_;  // Only the checkpoint still needs them.
   std::vector<PageRange> holes_;
+  std::size_t new_pages_ = 0;
   bool redoing_ = false;
   std::vector<std::string> damage_;
 };

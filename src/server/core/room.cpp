@@ -11,9 +11,9 @@ constexpr std::uint64_t kMarginPages = (512 << 10) / kPageBytes;
 
 }  // namespace
 
-std::uint64_t RoomGauge::pages_left(Time now, std::uint64_t owed, std::uint64_t promised) {
-  if (now >= due_ || owed + promised > told_) {
-    told_ = owed + promised + kMarginPages;
+std::uint64_t RoomGauge::free_pages(Time now, std::uint64_t growth) {
+  if (now >= due_ || growth > told_) {
+    told_ = growth + kMarginPages;
     due_ = now + kAskEvery;
     // A debt that is paid between the two questions counts twice. In the other order it would not count.
     std::ignore = attempt([&] {
@@ -21,7 +21,7 @@ std::uint64_t RoomGauge::pages_left(Time now, std::uint64_t owed, std::uint64_t 
       free_pages_ = (free - std::min(free, others)) / kPageBytes;
     });
   }
-  return std::min(free_pages_ - std::min(free_pages_, owed + kSparePages), Room::kPlenty);
+  return free_pages_ - std::min(free_pages_, kSparePages);
 }
 
 }  // namespace fablock::detail::server

@@ -21,9 +21,9 @@ class RoomGauge {
  public:
   explicit RoomGauge(Disk& disk) : disk_(disk) {}
 
-  // `owed` is the number of pages that this stripe has yet to write. The others also hear of those that it
-  // has `promised` to entries that it has not applied.
-  std::uint64_t pages_left(Time now, std::uint64_t owed, std::uint64_t promised);
+  // Tells the other stripes by how many pages this one is going to grow. Gives those that are free, less
+  // theirs and a spare.
+  std::uint64_t free_pages(Time now, std::uint64_t growth);
   // Some of those have been written.
   void expire() { due_ = {}; }
 

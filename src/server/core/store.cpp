@@ -67,7 +67,6 @@ class Store::Parts : public Log::Listener {
   void start();
   void make_mark();
   void keep_watching();
-  void consider_paying();
   std::uint64_t pages_left();
   void raise(Fault found_now);
   void tidy();
@@ -184,27 +183,21 @@ void Store::Parts::make_mark() {
 
 void Store::Parts::keep_watching() {
   loop.post_at(loop.now() + kWatchEvery, [this] {
-    consider_paying();
+    pages_left();  // So that the other stripes hear of what an idle one has written since.
     const Result<> watched = attempt(options.watch);
     watched ? keep_watching() : raise({Kind::disk_failed, watched.error().what()});
   });
 }
 
-// Pages that are only overwritten count as owed too. An idle stripe must not keep that room from the others.
-void Store::Parts::consider_paying() {
-  const std::uint64_t others = options.label.spec.stripes - 1;
-  if (others == 0 || pages_left() >= others * pages->dirty_pages() || pages->dirty_pages() < Room::kFew)
-    return;
-  checkpoint_wanted = true;
-  consider_checkpoint();
-}
-
 std::uint64_t Store::Parts::pages_left() {
   // With --memory the log takes its space during its first lap.
   const std::uint64_t log_blocks = options.memory ? log->blocks() : 0;
-  const std::uint64_t owed = pages->unsaved_pages() + log_blocks - std::min(log_blocks, log->head());
+  const std::uint64_t log_pages = log_blocks - std::min(log_blocks, log->head());
+  const std::uint64_t free = gauge.free_pages(loop.now(), pages->new_pages() + log_pages + promised);
+  // Some file systems need room for an overwrite too, for a moment. That keeps none from the other stripes.
+  const std::uint64_t owed = pages->unsaved_pages() + log_pages;
   const std::uint64_t left =
-      checkpoint_trouble || log->trouble() ? 0 : gauge.pages_left(loop.now(), owed, promised);
+      checkpoint_trouble || log->trouble() ? 0 : std::min(free - std::min(free, owed), Room::kPlenty);
   cramped = left < Room::kFew;
   return left;
 }
