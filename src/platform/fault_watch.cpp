@@ -41,12 +41,13 @@ Range* range_of(const std::byte* address) {
   return nullptr;
 }
 
-// The zeros are made aside, since after mlockall(MCL_FUTURE) they would be filled at once.
+// The zeros are made aside, since after mlockall(MCL_FUTURE) they would be filled at once. Private ones
+// would count against RLIMIT_DATA.
 bool give_up(Range& range) {
   const int error = errno;
   const std::size_t size = range.size;
   range.lost = true;
-  void* const zeros = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* const zeros = mmap(nullptr, size, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (zeros == MAP_FAILED) return false;
   munlock(zeros, size);
   madvise(zeros, size, MADV_DONTDUMP);

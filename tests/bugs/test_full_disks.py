@@ -97,8 +97,8 @@ def test_reader_sigbus_on_full_tmpfs(scene, fabric):
             file.unlink()
 
 
-def peer_on_full_btrfs(scene):
-    """It has the table open, and does nothing. Gives the ballast too."""
+def peer_on_full_btrfs(scene, *options, first="pass"):
+    """It has the table open, and does nothing after `first`. Gives the ballast too."""
     store = small_disk(scene, "200M")
     image, disk = store / "image", store / "btrfs"
     disk.mkdir()
@@ -106,7 +106,9 @@ def peer_on_full_btrfs(scene):
     run("mkfs.btrfs", "-q", image)
     if subprocess.run(["mount", "-o", "loop", image, disk], capture_output=True).returncode != 0:
         pytest.skip("needs a kernel with btrfs")
-    idle = Peer(scene, scene.region(name="disk/btrfs/region", domains=8, peers=4, dead_after_ms=5000))
+    region = scene.region(*options, name="disk/btrfs/region", domains=8, peers=4, dead_after_ms=5000)
+    idle = Peer(scene, region)
+    idle.run(first)
 
     def dies_of_more_ballast():
         for size in "1M", "4K":
@@ -136,6 +138,19 @@ def test_full_btrfs_ends_table(scene):
     ballast.unlink()
     run("sync", "--file-system", ballast.parent)
     promised(within(STUCK, lambda: idle.can_lock("job")), idle.value)
+
+
+@known_bug(steady=False)
+@needs_volumes
+@needs_program("mkfs.btrfs")
+def test_direct_kills_closed_program_after_full_btrfs(scene):
+    """A program that has been told of its loss, and has closed its table, is not killed for its old life."""
+    holder, ballast = peer_on_full_btrfs(scene, "--fabric", "direct", first="guard = table.lock('job')")
+    ballast.unlink()
+    run("sync", "--file-system", ballast.parent)
+    holder.attempt("table.close()")
+    scene.attempt("run", "-w", 20, ballast.parent / "region", "job", "--", "true")
+    promised(holder.attempt("pass") == "done", "it was killed")
 
 
 def test_stripes_overfill_shared_disk(scene):

@@ -149,6 +149,32 @@ def test_cut_file_crashes_peers(scene, fabric, cut):
     promised(ending == (0, "told\n"), ending)
 
 
+def cut_under_a_limit(scene, limit):
+    region = scene.region(size="64G")
+    program = scene.python(f"""
+        import resource
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        events = fablock.Table(sys.argv[1]).column("events")
+        resource.setrlimit(resource.{limit}, (32 << 30, 32 << 30))
+        os.truncate(sys.argv[1], 0)
+        try:
+            events.append(b"row", 2)
+        except fablock.Error:
+            print("told")
+    """, region)
+    ending = program.finish()
+    promised(ending == (0, "told\n"), ending)
+
+
+def test_cut_file_crashes_limited_program(scene):
+    cut_under_a_limit(scene, "RLIMIT_DATA")
+
+
+@known_bug(steady=False)
+def test_cut_file_crashes_program_with_little_address_space(scene):
+    cut_under_a_limit(scene, "RLIMIT_AS")
+
+
 @pytest.mark.parametrize("handled", [False, True], ids=["default", "handled"])
 def test_a_fault_in_another_file_is_the_programs_own(scene, handled):
     (other := scene.folder / "other").write_bytes(bytes(4096))

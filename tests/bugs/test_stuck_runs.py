@@ -2,7 +2,9 @@
 import itertools
 import os
 import pathlib
+import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import textwrap
@@ -180,6 +182,42 @@ def test_run_swallows_term_sent_by_program_path(scene):
     for process in listed():
         os.kill(process, signal.SIGTERM)
     promised(within(PATIENCE, lambda: job.poll() is not None), "the job runs on")
+
+
+def mapped_by_each(job):
+    """What each of a `run`'s own processes has mapped, once its witness has started again."""
+    def children():
+        return pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
+
+    def maps():
+        return {int(one): pathlib.Path(f"/proc/{one}/maps").read_text() for one in [*children(), job.pid]}
+
+    job.expect("held")
+    eventually(lambda: not all(os.path.samefile(f"/proc/{one}/exe", job.args[0]) for one in children()))
+    eventually(lambda: all("libstdc++" in each for each in maps().values()))
+    return maps()
+
+
+def test_relocatable_install_doubles_signals(scene):
+    """A witness that cannot find a library by $ORIGIN dies, and Ctrl-C then reaches the command twice."""
+    for folder in "bin", "lib":
+        (scene.folder / folder).mkdir()
+    needed = subprocess.run(["ldd", FABLOCK], check=True, capture_output=True, text=True).stdout.split()
+    library = shutil.copy(next(word for word in needed if "/libstdc++" in word), scene.folder / "lib")
+    program = shutil.copy(FABLOCK, scene.folder / "bin")
+    job = scene.start(program, "run", scene.region(), "job", "--", "sh", "-c", "echo held; read line",
+                      env=os.environ | {"LD_LIBRARY_PATH": "$ORIGIN/../lib"})
+    promised(all(str(library) in each for each in mapped_by_each(job).values()), "it looks elsewhere")
+
+
+@known_bug(steady=False)
+def test_run_swallows_term_sent_by_fuser(scene):
+    """A stop script signals what `fuser /path/to/fablock` lists, which goes by what is mapped."""
+    job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")
+    listed = [one for one, mapped in mapped_by_each(job).items() if os.path.realpath(FABLOCK) in mapped]
+    for process in listed:
+        os.kill(process, signal.SIGTERM)
+    promised(within(STUCK, lambda: job.poll() is not None), "the job runs on")
 
 
 def test_fence_daemon_dirties_finished_job(scene):

@@ -1,7 +1,6 @@
 #include "cli/run/witness.hpp"
 
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
@@ -11,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <thread>
 
 #include "cli/run/process_tree.hpp"
@@ -40,9 +40,9 @@ void change_executable() {
   Dl_info loader{};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   if (dladdr(reinterpret_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
-  const detail::Descriptor program(open("/proc/self/exe", O_RDONLY));
-  const std::string path = detail::text("/proc/self/fd/", program.get());
-  if (program) execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
+  std::error_code error;
+  const std::string path = std::filesystem::canonical("/proc/self/exe", error);  // It gives $ORIGIN.
+  if (!error) execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
 }
 
 [[noreturn]] void answer_until_closed() {
@@ -57,6 +57,9 @@ void change_executable() {
 
 void act_if_witness(std::span<char* const> arguments) {
   if (arguments.size() != 1 || arguments.front() != kName) return;
+  char* const path =
+      arguments.front() + kName.size() + 1;  // The loader's last argument, which `ps` would show.
+  std::fill_n(path, std::strlen(path), '\0');
   prctl(PR_SET_NAME, kName.data());
   answer_until_closed();
 }
