@@ -48,6 +48,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--dead-after-ms", type=int, help="a small value revokes healthy peers all the time")
     parser.add_argument("--idle-domains", type=int, default=64, help="how many the survivors must sweep")
     parser.add_argument("--round-trip-ms", type=float, default=0, help="delay between peers and servers")
+    # It catches a missed 250 ms or a slow failover. It is off because a busy machine misses them for no fault
+    # of the product. Turn it on with a dozen idle cores. See journal/audit.md.
     parser.add_argument("--quiet-machine", action="store_true", help="also judge the limits in real time")
     parser.add_argument("--threads", type=int, default=2, help="in each C++ client")
     parser.add_argument("--rest-ms", type=int, default=20, help="between a C++ client's bursts of calls")

@@ -36,7 +36,10 @@ struct Settings {
   std::uint32_t timeout_ms = 2000;
   std::uint64_t pool_gb = 2048;
   std::uint64_t column_bytes = 0;  // 0 sizes each column by its traffic.
-  bool consume = false;            // Submits too go to columns that must be truncated as the run goes on.
+  // Submits too go to columns that must be truncated as the run goes on, as in a long-lived service. It gains
+  // no speed, and is off so that a short run times appends alone. Turn it on to time them beside a consumer.
+  // See journal/switches.md.
+  bool consume = false;
 
   std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.
   double steal_percent = 0;  // Of each core's time, which is taken from the peers in pieces of 2 ms.
@@ -50,6 +53,9 @@ struct Settings {
   // Of the word servers that the run starts itself.
   std::uint32_t stripes = 1;
   std::uint32_t mirrors = 1;
+  // The servers wait for their disks, as they do in service. It gains no speed, and is off so that a run
+  // times the protocol and not this machine's disk. Turn it on to size a deployment. See
+  // journal/server-store.md.
   bool durable = false;
   Duration round_trip{};  // In the simulator, which has no servers if it is 0.
   bool progress = false;
@@ -57,6 +63,8 @@ struct Settings {
   // One run on several machines: this one is `part` of `parts`. 0 parts means that the whole run is here.
   std::uint32_t part = 0;
   std::uint32_t parts = 0;
+  // Gives a report though a machine's history is lost; there is no gain to measure. It is off because that
+  // machine's calls then go unchecked. Turn it on when a run destroys machines. See journal/switches.md.
   bool allow_lost_parts = false;
   double patience_s = 120;  // For the other parts.
 

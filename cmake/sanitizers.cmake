@@ -1,3 +1,5 @@
+# They find errors of memory and races. They are off because they slow the programs several times over. Turn
+# them on, by the presets, to test a change. See journal/sanitizers.md.
 set(FABLOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 
 if(FABLOCK_SANITIZE)

@@ -22,6 +22,6 @@ all of `src/fabric/word`. That hid more than it had to, and `tests/ubsan.supp` n
 **A forked child hung in the address sanitizer.** On a crowded machine, a Python child once waited for ever inside `malloc`. Its
 stack showed the lock of one of the sanitizer's size classes, and it had no other thread: one of the parent's must have held that lock at
 the `fork`. glibc's allocator guards against this, and GCC 12's sanitizer does not. Python's tests that fork are now left out
-under it, so the one with a pool of workers runs only in the release build. The C++ tests that fork have the same risk, and have not met it.
+under it, so the one with a pool of workers runs only in the release build. The C++ tests that fork met it later: [forks-under-asan.md](forks-under-asan.md).
 
 Python's other tests run under both sanitizers too, with the runtime preloaded into an ordinary interpreter.

@@ -111,10 +111,15 @@ struct Range {
       from{};  // A row's position, the tail, or 0 for the very first. By default the head.
   std::size_t max_bytes = std::size_t{1} << 24;  // Of the extent. One row is read whatever its size.
   std::optional<Position> to{};                  // Rows that start here or later are left out.
-  bool skip_damage = false;  // Go on after a damaged row, and do not fail with Errc::corrupt.
+  // Go on after a damaged row, and do not fail with Errc::corrupt. There is no gain in speed to measure. It
+  // is off so that no reader misses a row unawares. Turn it on to save what is left. See journal/switches.md.
+  bool skip_damage = false;
 };
 
 // What a call that takes the lock by itself does with the dirty notice, once it has repaired the column.
+// Clearing it spares later owners a needless recovery, which was not measured. That is off because it would
+// hide a crash from whoever keeps other state under the lock. Turn it on where nobody does. See
+// journal/columns.md.
 enum class OnDirty : std::uint8_t {
   keep,        // The lock may guard more than the rows, so later owners are told too.
   mark_clean,  // The lock guards only the rows.

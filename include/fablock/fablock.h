@@ -46,6 +46,7 @@ typedef struct fablock_format_options {
   uint8_t backend;
   uint8_t profile;
   uint32_t stripes;
+  // See FormatOptions::overwrite in options.hpp.
   bool overwrite;
   const char* const* hosts;  // Ends with NULL.
   const uint64_t* epochs_above;
@@ -56,6 +57,8 @@ typedef struct fablock_open_options {
   const char* secret_file;
   uint32_t join_timeout_ms;
   const char* fence_command;
+  // A revocation is final, and its reason stays on record; there is no gain to measure. It is off because the
+  // table is then useless. Turn it on if the process will exit anyway. See journal/run-command.md.
   bool never_rejoin;
   uint32_t lease_ms;
 } fablock_open_options;
@@ -190,6 +193,7 @@ typedef struct fablock_range {
   uint64_t from;  // Or FABLOCK_HEAD.
   uint64_t to;    // Rows that start here or later are left out. Or FABLOCK_TAIL.
   size_t max_bytes;
+  // See Range::skip_damage in column.hpp.
   bool skip_damage;  // Go on after a damaged row, and do not give EBADMSG.
 } fablock_range;
 

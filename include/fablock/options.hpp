@@ -35,7 +35,9 @@ struct FormatOptions {
   Backend backend = Backend::shim;
   Profile profile = Profile::serial;
   std::uint32_t stripes = 1;  // Word servers that the region is spread over.
-  bool overwrite = false;     // Replace what is there, revoking its peers.
+  // Replace what is there, revoking its peers. There is no gain to measure. It is off because it destroys the
+  // data. Turn it on to start afresh at a path that is in use. See journal/switches.md.
+  bool overwrite = false;
   // Direct only: the hosts that share the seats equally, by OpenOptions::host. None means this machine.
   std::vector<std::string> hosts{};
   // With `overwrite`, epochs go on above the old region's, and above this. It is needed if those cannot be
@@ -52,6 +54,8 @@ struct OpenOptions {
   std::chrono::milliseconds join_timeout{30'000};
   // Direct only: a shell command that cuts $FABLOCK_FENCE_HOST off from the memory, and exits 0 once it has.
   // Empty means $FABLOCK_FENCE_COMMAND, or none. See docs/hardware.md.
+  // It lets a silent host's domains be reclaimed unattended; the time gained was not measured. It is off
+  // because only the site knows how to cut a host off. Set it for several hosts. See journal/switches.md.
   std::string fence_command{};
   // Whether a revoked peer carries on as a new life. If not, its calls fail with Errc::revoked for ever.
   bool rejoin = true;

@@ -21,6 +21,7 @@ struct AppendArguments {
   std::uint64_t size = 0;
   Patience patience;
   bool lines = false;
+  // See OnDirty for what it gains and risks, and journal/columns.md.
   bool mark_clean = false;
   bool json = false;
 };

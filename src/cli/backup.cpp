@@ -21,6 +21,9 @@ struct BackupArguments {
   RegionArguments region;
   std::string file;
   Patience patience;
+  // Needs no seat and no right to write, and holds up no writer; the gain was not measured. It is off because
+  // it reads until two passes agree, which they never do under load. Turn it on for an idle region that you
+  // may only read. See journal/backup.md.
   bool no_locks = false;
   bool json = false;
 };

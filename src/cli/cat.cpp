@@ -16,6 +16,7 @@ struct CatArguments {
   std::string name;
   std::optional<Position> from;
   std::vector<std::string> columns;
+  // See Range::skip_damage for what it gains and risks, and journal/switches.md.
   bool skip_damaged = false;
   bool json = false;
 };

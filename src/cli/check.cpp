@@ -13,6 +13,8 @@ constexpr int kFaultsFound = 1;
 
 struct CheckArguments {
   RegionArguments region;
+  // Took 490 ms against 626 by path, and 1,825 against 2,184 through a server. It is off because damaged rows
+  // then go unseen. Turn it on for frequent checks of a large region. See journal/command-times.md.
   bool no_rows = false;
   bool json = false;
 };

@@ -38,6 +38,7 @@ struct ClusterArguments {
   std::optional<std::uint32_t> mirrors;
   std::uint32_t peers = 4;
   unsigned seconds = 0;
+  // See ServerOptions::memory for what it gains and risks, and journal/server-store.md.
   bool memory = false;
   std::span<char* const> command;  // It ends before a null pointer, as argv does.
 };

@@ -16,6 +16,8 @@ using namespace inspect;
 struct MetricsArguments {
   RegionArguments region;
   std::string label;
+  // Keeps the number of series from growing with the domains; the saving was not measured. It is off because
+  // an alert then cannot name a domain. Turn it on for a table of thousands. See journal/switches.md.
   bool no_domains = false;
   bool json = false;
 };

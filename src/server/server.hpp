@@ -35,9 +35,18 @@ struct ServerOptions {
   std::string region{};                // A file that Table::format made.
   std::string listen = "127.0.0.1:0";  // Port 0 picks a free one. Anything but loopback needs a secret.
   std::string secret_file{};           // Empty means $FABLOCK_SECRET_FILE, or no secret.
-  bool memory = false;                 // Acknowledge writes without waiting for the disk.
-  bool moved = false;                  // The file is a copy, made after the original's last use.
-  bool unmirrored = false;             // A lone server may listen beyond loopback.
+  // Acknowledge writes without waiting for the disk, for 4.3-4.6 M accesses a second against 3.0-3.4 M. It is
+  // off because a power loss then takes confirmed writes. Turn it on for data that can be made again. See
+  // journal/server-store.md.
+  bool memory = false;
+  // The file is a copy, made after the original's last use, so serve it with no restore. The time saved was
+  // not measured. It is off because an older copy would repeat epochs. Turn it on for the first start after a
+  // move. See journal/switches.md.
+  bool moved = false;
+  // A lone server may listen beyond loopback, which saves two machines. No gain in speed was measured for it.
+  // It is off because a lone machine that goes back to a snapshot cannot tell. Turn it on only where that
+  // cannot happen. See journal/switches.md.
+  bool unmirrored = false;
   std::uint32_t stripe = 0;
   unsigned threads = 0;  // For sockets. 0 means one for every two cores, up to 8.
   std::size_t max_connections = 4096;

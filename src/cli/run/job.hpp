@@ -28,6 +28,9 @@ struct Job {
   Patience patience;
   int conflict_status = 1;
   bool verbose = false;
+  // Later owners need not recover again; that saving is the command's own, and was not measured. It is off
+  // because a command's success does not show that it recovered. Turn it on for one that does. See
+  // journal/switches.md.
   bool mark_clean = false;
 
   detail::Duration lease() const { return region.options.lease; }
