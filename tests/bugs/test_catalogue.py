@@ -1,5 +1,4 @@
 """Creating, removing and growing domains."""
-import time
 
 import pytest
 

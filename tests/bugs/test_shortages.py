@@ -4,7 +4,7 @@ import time
 import pytest
 
 from known import needs_namespaces, promised
-from peers import STUCK, Peer
+from peers import Peer
 from scene import PATIENCE, eventually, within
 from servers import Server
 from volumes import fill, small_disk

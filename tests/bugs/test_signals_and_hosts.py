@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from peers import Peer, outcomes
 from servers import Server
 
