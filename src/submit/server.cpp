@@ -90,7 +90,6 @@ void Server::commit(Time now) {
 // Rows that meet a full disk leave nothing in doubt. The hold ends, and each peer meets that in a visit.
 bool Server::found_space(Served& served, const Result<>& stored, Time now) {
   if (!stored.is(Errc::no_space)) return stored.value(), true;
-  member_.platform.mark("offer.no_space", served.column->entry().index);
   submitter_.pause_offers(now);
   served.closing = true;
   return false;
