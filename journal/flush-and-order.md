@@ -34,7 +34,7 @@ told, so the loss is news to everybody who comes later. In Python each job of a 
 | A sender's end counts as its hearing | A helper that sends a row for its parent ends at once |
 
 No rule can do more for a thread of a pool in C or C++. It submits, fails a flush, and flushes again. If it did all that for itself, the second flush must succeed; if the first was for
-somebody else, it must fail; and the calls are the same. In Python a job ends with its context or with its executor's future. A pool that has neither, as `multiprocessing`'s threads, is in the same position.
+somebody else, it must fail; and the calls are the same. In Python a job ends with its context, or as the standard library's two pools show. A pool of any other kind that shares one context is in the same position.
 
 The price is false alarms. While a loss's sender has not heard, each new thread or task fails its first flush, and in Python so does each job of a pool. The error
 says that it has been reported before. A flush by the sender ends that, and so does opening the table anew.

@@ -75,7 +75,7 @@ Caller::Pointer present_task() {
 
 struct ThreadsJob {
   py::weakref context;
-  py::object is_running;  // None unless it is an executor's.
+  py::object is_running;  // None unless it is a standard pool's.
   Caller::Pointer hearer;
 };
 

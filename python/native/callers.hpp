@@ -36,7 +36,7 @@ class Acting {
 };
 
 // A pool's thread works for anybody, and its answers may be dropped. So while this exists, rows are sent and
-// losses heard of by the job that the thread is running. A job ends with its context, or with its future.
+// losses heard of by the job that the thread is running. A job ends with its context, or when _jobs.py says.
 // Making one may run Python code.
 class Hearing {
  public:

@@ -5,6 +5,7 @@ import contextvars
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import fablock
 import pytest
@@ -300,6 +301,24 @@ def test_timed_out_threaded_flush_silences_close(region):
         table.close()
 
 
+def test_thread_pool_flush_eats_loss(table):
+    column = table.column("small", 4096)
+
+    def store(size):
+        column.submit(bytes(size))
+        table.flush()
+
+    with ThreadPool(1) as pool:
+        def succeeds(job, *arguments):
+            result = pool.apply_async(job, arguments)
+            result.wait(PATIENCE)
+            return result.successful()
+
+        assert [succeeds(store, size) for size in (5000, 1)] == [False, True]
+        assert succeeds(column.submit, bytes(5000))
+        promised(not any(succeeds(table.flush) for _ in range(2)), "a flush succeeded past a lost row")
+
+
 def test_a_pools_thread_hides_no_loss_from_its_next_user(table):
     column = table.column("small", 4096)
     column.append(bytes(3000))
@@ -457,6 +476,34 @@ def test_task_waits_for_own_lock(table, outer):
     refused = fablock.errors.InvalidArgument
     promised(run(main()) == [refused, refused, refused, fablock.Pending, refused], "it was not refused")
     assert [bytes(row) for row in column.read()] == [b"own", b"another task's"]
+
+
+@known_bug
+def test_gather_waits_for_own_lock(table):
+    column = table.column("events")
+
+    async def main():
+        async with aio.lock(column.domain):
+            appending = asyncio.gather(outcome(aio.append(column, b"row")))
+            await asyncio.wait([appending], timeout=0.2)
+        return await appending
+
+    promised(run(main()) == [fablock.errors.InvalidArgument], "it waited")
+
+
+@known_bug
+def test_task_refused_anothers_lock(table):
+    async def main():
+        stack = contextlib.AsyncExitStack()
+        await stack.enter_async_context(aio.lock(table.domain("job")))
+        worker = asyncio.ensure_future(stack.aclose())
+        try:
+            async with aio.lock(table.domain("job")):
+                pass
+        finally:
+            await worker
+
+    promised(run(outcome(main())) is None, "it was refused")
 
 
 def test_lock_decorator_works_once(table, other):

@@ -64,6 +64,14 @@ def test_append_deadlocks_behind_joint_row(scene):
     promised(peer.outcome() != "hung", "the append and the row wait for each other")
 
 
+@known_bug(steady=False)
+def test_joint_row_deadlocks_other_order(scene):
+    """The same, if the column that it holds is the later."""
+    peer = with_columns(Peer(scene, scene.region()), "ab").holding("b")
+    peer.run("threading.Thread(target=fablock.submit_all, args=([a, b], [b'1', b'2'])).start()")
+    promised(peer.attempt("time.sleep(0.3); a.append(b'audit', 2)") == "done", peer.value)
+
+
 def test_joint_rows_deadlock_two_peers(scene):
     """Peers that take their locks in order do not deadlock through rows that they have only queued."""
     region = scene.region()

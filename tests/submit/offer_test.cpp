@@ -1,6 +1,7 @@
 #include "catalogue/offer_space.hpp"
 #include "offer/drain.hpp"
 #include "offer/parcel.hpp"
+#include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
 
 namespace fablock::test {
@@ -109,6 +110,44 @@ TEST_F(Offers, DamagedRecordStrandsOffer) {
   EXPECT_EQ(receipt.outcome, Outcome::unknown);
   EXPECT_TRUE(receipt.is(Errc::corrupt));
   EXPECT_FALSE(flush(cast.sender.table));
+}
+
+class OffersOnAFullDisk : public Offers {
+ protected:
+  // The peer's next store in that range finds no space.
+  void refuse_once(Peer& peer, detail::Extent range) {
+    scene.world.on_step([this, &peer, range](sim::Process& process, const sim::Step& step) {
+      if (&process == &peer.process && step.kind == sim::Step::store &&
+          step.address - range.address < range.size && !std::exchange(refused, true))
+        throw Error(Errc::no_space, "the disk is full");
+    });
+  }
+  void expect_it_lands_in_the_same_lives(const Submission& submission) {
+    cast.resume();
+    EXPECT_TRUE(submission.wait(5s).value());
+    scene.world.run_for(100ms);
+    EXPECT_TRUE(refused);
+    EXPECT_THAT(rows_unlocked(cast.other), ElementsAre("first", "offered"));
+    EXPECT_EQ(scene.world.revoked_through(seat_of(cast.holder)), 0U);
+    EXPECT_EQ(scene.world.revoked_through(seat_of(cast.sender)), 0U);
+  }
+
+  bool refused = false;
+};
+
+TEST_F(OffersOnAFullDisk, FullDiskEndsServingLeader) {
+  refuse_once(cast.holder, detail::Access::open(cast.other.domain())->entry().extent);
+  expect_it_lands_in_the_same_lives(cast.offer("offered"));
+}
+
+TEST_F(OffersOnAFullDisk, EndNoSenderWhoseParcelDoesNotFit) {
+  refuse_once(cast.sender, {ring(), map().ring_bytes()});
+  expect_it_lands_in_the_same_lives(cast.offer("offered"));
+}
+
+TEST_F(OffersOnAFullDisk, EndNoSenderWhoseOpeningsDoNotFit) {
+  refuse_once(cast.sender, {map().openings(seat_of(cast.sender)), detail::kLineBytes});
+  expect_it_lands_in_the_same_lives(cast.sent.submit(bytes("offered")).value());
 }
 
 TEST_F(Offers, AFirstParcelThatNobodyTookCostsNoSearch) {
