@@ -5,9 +5,9 @@ import time
 import pytest
 
 from known import known_bug, promised
-from links import Link
+from links import Link, serve_stripes
 from peers import Peer, outcomes, pause_in_a_creation
-from servers import Server
+from servers import Server, url_of
 
 
 def with_columns(peer, names):
@@ -168,3 +168,19 @@ def test_harmless_signal_fails_append(scene):
         for writer in writers:
             writer.process.resume()
         promised(appender.outcome() == "done", appender.value)
+
+
+@known_bug(steady=False)
+def test_timed_out_append_all_keeps_lock(scene):
+    """After a timeout nothing is held on the stripe that still answers."""
+    first, second = serve_stripes(scene)
+    link = Link(scene, second)
+    caller = with_columns(Peer(scene, url_of(first, link)), ["far", "near"])
+    other = with_columns(Peer(scene, url_of(first, second)), ["far", "near"])
+    connection = link.connection_of(caller)
+    for count in 1, 2, 3:
+        other.run("far.append(b'row'); near.append(b'row'); time.sleep(1.2)")
+        link.cut_after(count, connection)
+        if caller.attempt("fablock.append_all([far, near], [b'1', b'2'], 0.5)") == "Timeout":
+            promised(other.can_lock("near"), other.value)
+        link.mend()
