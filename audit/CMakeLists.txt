@@ -12,4 +12,8 @@ if(FABLOCK_TESTS AND FABLOCK_PYTHON)
   add_test(NAME Audit.EveryPromiseHoldsUnderFaults
            COMMAND ${PROJECT_SOURCE_DIR}/scripts/audit --build ${PROJECT_BINARY_DIR})
   set_tests_properties(Audit.EveryPromiseHoldsUnderFaults PROPERTIES LABELS release-only RUN_SERIAL ON TIMEOUT 900)
+  add_test(NAME Audit.ExcusesOnlyWhatThePromisesDo
+           COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider tests/audit
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(Audit.ExcusesOnlyWhatThePromisesDo PROPERTIES LABELS release-only)
 endif()

@@ -12,6 +12,7 @@ from audit.checks import (
     failover,
     histories,
     ledger,
+    lives,
     locks,
     progress,
     raw,
@@ -96,6 +97,11 @@ OF_LOCKS = [
     Promise("kills", causes.only_revocation_kills, doctor.kill_a_command),
     Promise(
         "causes", causes.failures_have_causes, changing("lock", {"result": "ok"}, result="refused", end=0)
+    ),
+    Promise(
+        "lost-lives",
+        lives.revocations_have_causes,
+        changing("lock", {"result": "ok"}, result="revoked", end=0),
     ),
 ]
 

@@ -40,19 +40,26 @@ class Recorder:
         clock = {"machine": machine, "booted": time.time_ns() - time.monotonic_ns()}
         self._put({"interface": interface, "host": host, "pid": os.getpid(), **clock})
 
-    def note_stalls(self) -> None:
-        """From now on, notes when this process was kept from running."""
+    @contextmanager
+    def noting_stalls(self) -> Iterator[None]:
+        """Notes when this process was kept from running."""
+        ended = threading.Event()
 
         def watch() -> None:
             before = time.monotonic_ns()
-            while True:
+            while not ended.is_set():
                 time.sleep(0.005)
                 after = time.monotonic_ns()
                 if after - before > SECOND // 50:
                     self._put({"stall": [before, after]})
                 before = after
 
-        threading.Thread(target=watch, daemon=True).start()
+        (watcher := threading.Thread(target=watch)).start()
+        try:
+            yield
+        finally:
+            ended.set()
+            watcher.join()
 
     @contextmanager
     def call(self, operation: str, **arguments: Any) -> Iterator[Fields]:
@@ -122,7 +129,8 @@ class History:
         self._by_operation: dict[str, list[Call]] = defaultdict(list)
         for folder in folders:
             for path in sorted(folder.rglob("*.jsonl*")):
-                self._load(path)
+                if ".taken-rows." not in path.name:  # A restore leaves such a file.
+                    self._load(path)
 
     def __len__(self) -> int:
         return sum(len(calls) for calls in self._by_operation.values())

@@ -37,6 +37,7 @@ class Scenario:
     mirrored: bool = False
     streams: bool = False  # The clients mostly submit, to one hot column, so some rows must be offered.
     calm: bool = False  # Only servers and connections fail, so no life may end.
+    patient: bool = False  # Peers fail too, but none is revoked or silent for a lease, so survivors live on.
     busy: bool = False  # Everything runs on a few cores, beside a busy program for each.
     idle: bool = False  # There is no load.
     idle_domains: int = 64
@@ -50,6 +51,10 @@ class Scenario:
     def faults(self) -> list[Fault]:
         if self.calm:
             return mirrors.FAULTS if self.mirrored else schedule.HARMLESS_FAULTS * 4
+        if self.patient:
+            of_peers = [fault for fault in schedule.PEER_FAULTS if fault is not schedule.revoke_host]
+            of_servers = (schedule.CUTS + schedule.HARMLESS_FAULTS) * (self.servers > 0)
+            return of_peers + schedule.FAULTS_IN_CALLS + of_servers
         return (
             schedule.PEER_FAULTS
             + schedule.FAULTS_IN_CALLS
@@ -77,6 +82,8 @@ SCENARIOS = [
     Scenario("busy-mapped", 50, streams=True, busy=True),
     Scenario("busy-server", 100, servers=1, proxied=False, streams=True, busy=True),
     Scenario("reconnect", 2000, servers=2, streams=True, calm=True),
+    Scenario("patient-mapped", 2000, streams=True, patient=True),
+    Scenario("patient-stripes", 2000, servers=2, streams=True, patient=True),
     Scenario("mirrors", 100, mirrored=True, streams=True),
     Scenario("failover", 1000, mirrored=True, streams=True, calm=True),
 ]
@@ -119,14 +126,16 @@ def build_world(
     reached_by = {host: url(links[host].ports) if host in links else region for host in ROLES}
 
     recorder = Recorder(folder / "conductor.jsonl", "conductor", STEADY_HOST)
-    recorder.note("scenario", back_end=scenario.back_end(), **asdict(scenario))
+    stack.enter_context(recorder.noting_stalls())  # The proxies run in this process.
+    proxied_hosts = list(ROLES) if cluster else list(links)
+    recorder.note("scenario", back_end=scenario.back_end(), proxied_hosts=proxied_hosts, **asdict(scenario))
     fleet = stack.enter_context(Fleet([], folder, recorder, tuning + ["--streams"] * scenario.streams))
     fleet.chore("prepare", region)
     links.pop(STEADY_HOST, None)
     if cluster:
         cluster.back_up()
-    dead_after = scenario.dead_after_ms / 1000
-    world = World(region, fleet, recorder, dead_after, servers, links, path, cluster, scenario.calm)
+    dead_after, brief = scenario.dead_after_ms / 1000, scenario.calm or scenario.patient
+    world = World(region, fleet, recorder, dead_after, servers, links, path, cluster, scenario.calm, brief)
     return world, reached_by
 
 

@@ -15,7 +15,8 @@ from audit.workload import PATIENCE
 
 MAGIC, VERSION = b"fabword\n", 3
 GREETING_BYTES = 48
-OPENING_BYTES = GREETING_BYTES + 5  # Up to the verb of the first request.
+VERB_AT = GREETING_BYTES + 4  # Of the first request.
+MIRROR_AT = VERB_AT + 1 + 4 + 13  # The sender's number, in a mirror's second message.
 LARGEST_FRAME = 262_208
 LARGEST_READ = 262_144
 READ, WRITE, PINNED_READ, DISCARD = range(4)
@@ -71,9 +72,9 @@ def addresses(region: str, mirror: int = 0) -> list[tuple[str, int]]:
     return [(host.strip("[]"), int(port)) for host, _, port in (each.rpartition(":") for each in servers)]
 
 
-def opens_mirror_talk(sent: bytearray) -> bool:
-    """Whether the first bytes of a connection with no secret come from a mirror."""
-    return len(sent) >= OPENING_BYTES and sent[OPENING_BYTES - 1] == MIRROR_TALK
+def sending_mirror(sent: bytearray) -> int | None:
+    """Its number, if the first bytes of a connection with no secret come from a mirror."""
+    return sent[MIRROR_AT] if len(sent) > MIRROR_AT and sent[VERB_AT] == MIRROR_TALK else None
 
 
 def shared_key(secret_file: Path | None) -> bytes:

@@ -277,3 +277,31 @@ did not exist. `load` now waits for the domains; the runs were not repeated. Eve
 | Is cut off from the peers: both ways, or only its replies | 617, **1,080** |
 | Is paused | 305 |
 | Is destroyed | 678 |
+
+## What the judge excused
+
+A model that read the judge found that it passed much that the manual forbids.
+
+| It excused | Now |
+|---|---|
+| Any `revoked`, unless `--quiet-machine` was given, so always in CI | `lost-lives` asks for a cause wherever the lease is 1 s or more. Two new scenarios strike peers, links and servers under leases of 2 s, and never for that long, so there no survivor's life may end |
+| The end of every life, after a server was killed or one of several was paused | A server's or mirror's fault is no cause, unless it comes with a wrong disk |
+| A pause of one peer for all of its host, and a cut or stall of any length | Only the client's own stall or cut, or a stall of its proxy, and only from half a lease on |
+| In a failover, everything after any client's first long stall | Only that client's calls. A dirty column is still excused by anybody's, since anybody's death can leave one |
+
+`tests/audit/test_excuses.py` holds the judge to each of these, on made-up records. A chore that cannot join is still run again, but its failure is on record and is judged like any other call's.
+
+**Short leases cannot be judged on a busy machine.** A client notes its stalls on a thread of its own, and the heartbeat's thread can be held up while that one runs. At a load average of 70 to 100 on 32 cores, four
+scenarios with leases of 100 ms had 46 faults, 35 of them of servers and mirrors. One life ended with no cause on record, as the clients started and before the first fault. That would fail CI now and then, so such lives are only counted.
+Reading each thread's waits from `schedstat` was considered. It does not show the time that a hypervisor takes from a running thread, which was about 2% on this machine.
+
+**Added.** Guards that are passed to another thread while the first appends; a leader that is moved, with its file or without, and moved back; restores that are killed; and a file whose pages are
+a mixture of the last synced ones and the latest. The two drills passed 40 runs of 40. None of these found a fault in fablock. A server's loss of power was not added: it would take a preloaded library that undoes
+unsynced writes, and the store's and mirrors' searches do that on simulated disks.
+
+**Faults of the audit itself.**
+
+- To cut off one mirror, a proxy looked up whose each new connection was, in `/proc/net/tcp`. With 40,000 sockets on the machine, that held the proxy for 240 to 460 ms, which is longer than an election's timeout. So the two
+  healthy mirrors kept losing each other, and once a newcomer found no leader for 3 s. The proxy now reads the sender's number from its first report.
+- The drills ran on an executor's threads. Once `flush` there counted each call as a new thread's, the drill that expects to hear of a loss once failed every time. Each drill now has a thread of its own.
+- The file in which a restore saves rows was taken for a client's record.

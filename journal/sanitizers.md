@@ -19,6 +19,15 @@ all of `src/fabric/word`. That hid more than it had to, and `tests/ubsan.supp` n
 `<system_error>` alone. The exit test failed 3 runs of 6 with no suppression, 3 of 6 with one by type, and none of
 18 with this one.
 
+The suppression is still needed. Asio's categories are statics of inline functions, which a program that uses Asio itself shares with ours. These ways to remove the cause were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Define the categories ourselves, never destroyed | The linker merges a user's inline Asio code with ours. With two sets of categories, its comparisons with `would_block` would fail |
+| Stop the loops before the categories go | An exit handler that runs later and closes a table would wait for ever |
+| Make the categories first, so that they go last | The loops still run between then and the process's end |
+| Boost.Asio, whose categories need no destructor | It should work, but is a port of every socket and loop, to an older version, and changes what users must install |
+
 **A forked child hung in the address sanitizer.** On a crowded machine, a Python child once waited for ever inside `malloc`. Its
 stack showed the lock of one of the sanitizer's size classes, and it had no other thread: one of the parent's must have held that lock at
 the `fork`. glibc's allocator guards against this, and GCC 12's sanitizer does not. Python's tests that fork are now left out

@@ -1,7 +1,7 @@
 """Failures: that the manual has each of them, and that each has a cause."""
 
 import signal
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, Call, Client, History
@@ -28,7 +28,6 @@ ALSO_POSSIBLE = {
     "rows": {"timeout", "truncated"},
 }
 WRONG_DISKS = {"copied_disk", "old_disk", "empty_disk"}
-VICTIMS = {"sit", "hoard"}  # Clients that are there to be revoked.
 AFTERMATH = SECOND // 2  # A client may rest, reconnect and rejoin before it tells of a fault.
 AFTERMATH_OF_REFUSAL = 2 * SECOND  # A refused peer tries again about once a second.
 
@@ -56,12 +55,17 @@ def overlaps(spans: Iterable[Span], call: Call, aftermath: int) -> bool:
     return any(began <= call["end"] and start <= ended + aftermath for began, ended in spans)
 
 
-def silences(history: History, host: str, stalled: Iterable[Client]) -> list[Span]:
-    """When a fault could end the lives of a host's peers, or some clients were kept from running."""
-    faults = [
-        (call["start"], call["end"]) for call in history.calls("fault") if host in call.get("hosts", ())
+def faults_of(history: History, host: str, kinds: Container[str] | None = None) -> list[Span]:
+    return [
+        (call["start"], call["end"])
+        for call in history.calls("fault")
+        if host in call.get("hosts", ()) and (kinds is None or call["kind"] in kinds)
     ]
-    return faults + [stall for client in stalled for stall in client.stalls]
+
+
+def silences(history: History, host: str, stalled: Iterable[Client]) -> list[Span]:
+    """When a fault struck a host or its servers, or some clients were kept from running."""
+    return faults_of(history, host) + [stall for client in stalled for stall in client.stalls]
 
 
 def kills(history: History) -> list[tuple[Call, str, list[Client]]]:
@@ -85,7 +89,7 @@ def only_revocation_kills(history: History, verdict: Verdict) -> None:
 
 
 def failures_have_causes(history: History, verdict: Verdict) -> None:
-    """A busy machine can silence a peer or a server unnoticed, so there only refusals are judged."""
+    """A busy machine can silence a server unnoticed, so there only refusals are judged."""
     disks = [(call["start"], call["end"]) for call in history.calls("fault") if call["kind"] in WRONG_DISKS]
     aftermath = AFTERMATH_OF_REFUSAL if verdict.quiet else LIMIT_WHEN_BUSY
     for client in history.clients:
@@ -93,10 +97,5 @@ def failures_have_causes(history: History, verdict: Verdict) -> None:
         for call in client.calls.values():
             if call["result"] == "refused":
                 verdict.require(overlaps(disks, call, aftermath), "no server had a wrong disk", call)
-            elif (
-                call["result"] in ("revoked", "unavailable")
-                and verdict.quiet
-                and history.has_every_fault()
-                and client.interface not in VICTIMS
-            ):
+            elif call["result"] == "unavailable" and verdict.quiet and history.has_every_fault():
                 verdict.require(overlaps(silent, call, AFTERMATH), "no fault or stall explains it", call)

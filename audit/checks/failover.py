@@ -3,8 +3,9 @@
 import time
 from collections import defaultdict
 
+from audit.checks.lives import lapses
 from audit.checks.verdict import Verdict
-from audit.record import NEVER, SECOND, Call, History
+from audit.record import NEVER, SECOND, Call, Client, History
 from audit.workload import COLUMNS, LIMIT_WHEN_BUSY
 
 FAILOVER_LIMIT = SECOND
@@ -18,17 +19,15 @@ def stripe_is_served(history: History, verdict: Verdict) -> None:
     verdict.worst = f"{max(probe['end'] - probe['start'] for probe in probes) / 1e6:.0f} ms"
 
 
-def calls_before_a_stall(history: History, *operations: str) -> list[Call]:
-    """A client that a busy machine keeps from running for half its lease may rightly lose its life."""
-    limit = history.setting("dead_after_ms", 0) * 10**6 // 2
-    stalls = [each.booted + at for each in history.clients for at, to in each.stalls if to - at > limit]
-    first = min(stalls, default=NEVER)
-    return [call for call in history.calls(*operations) if call.client.booted + call["end"] < first]
+def first_lapse(history: History, client: Client) -> int:
+    """The time of day from which a busy machine may rightly have cost that client its life."""
+    return min((client.booted + began for began, _ in lapses(history, client)), default=NEVER)
 
 
 def no_life_ends(history: History, verdict: Verdict) -> None:
     firsts: dict[str, Call] = {}
-    calls = calls_before_a_stall(history)
+    limits = {client: first_lapse(history, client) - client.booted for client in history.clients}
+    calls = [call for call in history.calls() if call["end"] < limits[call.client]]
     for call in calls:
         verdict.require(call["result"] != "revoked", "no fault struck this peer", call)
         if call["op"] == "pulse":
@@ -42,8 +41,14 @@ def no_life_ends(history: History, verdict: Verdict) -> None:
 
 
 def nothing_is_dirty(history: History, verdict: Verdict) -> None:
-    """No client marks a column dirty. A transaction's receipt speaks for its ledgers too."""
-    for call in calls_before_a_stall(history, "lock", "append"):
+    """No client marks a column dirty, but the end of anybody's life can.
+
+    A transaction's receipt speaks for its ledgers too.
+    """
+    limit = min(first_lapse(history, client) for client in history.clients)
+    for call in history.calls("lock", "append"):
+        if call.client.booted + call["end"] >= limit:
+            continue
         if call.ok and call.get("domain", COLUMNS[0]) in COLUMNS and "transaction" not in call:
             verdict.require(not call.get("dirty"), "no holder died, and yet it is dirty", call)
 

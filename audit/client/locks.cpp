@@ -135,6 +135,15 @@ void use_ledger(const Handles& handles) {
   if (auto grant = lock(handles.ledgers[skewed(kLedgers)])) work_and_leave(handles, *grant);
 }
 
+// Another thread works under the guard and gives it up, while the one that locked it goes on.
+void pass_ledger_on(const Handles& handles) {
+  auto grant = lock(handles.ledgers[skewed(kLedgers)]);
+  if (!grant) return;
+  const std::jthread heir(
+      [&handles, passed = std::move(*grant)]() mutable { work_and_leave(handles, passed); });
+  append_to_one(handles);
+}
+
 void use_ledgers_together(const Handles& handles) {
   const std::size_t first = below(kLedgers);
   const std::size_t second = (first + 1 + below(kLedgers - 1)) % kLedgers;

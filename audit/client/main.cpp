@@ -73,6 +73,7 @@ void run_cpp(const Settings& settings) {
   const auto with = [&](void (*action)(const Handles&)) { return [&handles, action] { action(handles); }; };
   run(settings,
       {{60, with(use_ledger)},
+       {6, with(pass_ledger_on)},
        {10, with(use_ledgers_together)},
        {6, with(use_mutex)},
        {4, with(use_scratch_domain)},

@@ -81,6 +81,7 @@ std::unique_ptr<fablock::Mutex> make_mutex(const fablock::Domain& domain);
 
 void note_life(const Handles& handles);
 void use_ledger(const Handles& handles);
+void pass_ledger_on(const Handles& handles);
 void use_ledgers_together(const Handles& handles);
 void use_mutex(const Handles& handles);
 void use_scratch_domain(const Handles& handles);

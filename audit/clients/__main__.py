@@ -71,9 +71,9 @@ def play(given: argparse.Namespace, recorder: Recorder) -> int:
 def main() -> int:
     given = parse()
     recorder = Recorder(given.record, given.role, given.host)
-    recorder.note_stalls()
     try:
-        return play(given, recorder)
+        with recorder.noting_stalls():
+            return play(given, recorder)
     except holder.Missed:
         return START_AGAIN
     except (Rejected, ConnectionError):

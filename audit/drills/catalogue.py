@@ -10,6 +10,7 @@ from audit.drills import (
     leases,
     migration,
     python,
+    recovery,
     rows,
     servers,
     slips,
@@ -87,7 +88,9 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
         stripes.lost_stripe_is_restored,
         storage.restore_repeats_no_position,
         storage.two_lost_mirrors_need_a_restore,
+        recovery.killed_restores_lose_nothing,
     ],
+    "power-loss": [recovery.power_loss_repeats_nothing],
 }
 
 

@@ -1,7 +1,8 @@
 """The three mirrors of one stripe. The peers and the other mirrors reach each through a proxy."""
 
 import json
-from contextlib import ExitStack, closing
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 from audit.faults.fleet import await_condition
@@ -11,24 +12,29 @@ from audit.record import Fields
 from audit.workload import run_command
 
 
+def url_through(links: list[Link]) -> str:
+    return "tcp://" + "+".join(f"127.0.0.1:{link.ports[0]}" for link in links)
+
+
 class Cluster:
     def __init__(self, formatted: Path, round_trip: float, stack: ExitStack) -> None:
         disks = [formatted.with_name(f"mirror-{index}.disk") for index in range(3)]
         copy_disk(formatted, disks[0])
         self.mirrors = [stack.enter_context(closing(Server(disk))) for disk in disks]
         self.links = [stack.enter_context(closing(Link([each.port], round_trip))) for each in self.mirrors]
-        self.url = "tcp://" + "+".join(f"127.0.0.1:{link.ports[0]}" for link in self.links)
+        self.url = url_through(self.links)
+        self._round_trip = round_trip
         for index, mirror in enumerate(self.mirrors):
             mirror.options = ("--mirror", index, "--cluster", self.url)
             mirror.launch()
         self.await_health()
 
-    def await_health(self) -> int:
+    def await_health(self, url: str = "") -> int:
         """Waits as the manual tells an operator to, before the next mirror is touched. Gives the leader."""
         shown: list[Fields] = []
 
         def is_healthy() -> bool:
-            report = run_command("status", "--json", "--sample", 0, self.url).stdout
+            report = run_command("status", "--json", "--sample", 0, url or self.url).stdout
             shown[:] = json.loads(report)["mirrors"] if report else []
             roles = sorted(each["role"] for each in shown if not each["note"])
             return roles == ["follower", "follower", "leader"]
@@ -38,6 +44,27 @@ class Cluster:
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {shown}") from None
         return next(int(each["mirror"]) for each in shown if each["role"] == "leader")
+
+    @contextmanager
+    def moved(self, mirror: Server, *, with_file: bool) -> Iterator[None]:
+        """It runs at an address that the others and the clients are not given, and then returns with no file.
+
+        If it leaves its file behind, the old process runs on until it is shut out.
+        """
+        index, disk = self.mirrors.index(mirror), mirror.disk.with_stem("mirror-moved")
+        with closing(Server(disk)) as heir, closing(Link([heir.port], self._round_trip)) as link:
+            url = url_through([link if each is self.links[index] else each for each in self.links])
+            heir.options = ("--mirror", index, "--cluster", url, *["--moved"] * with_file)
+            if with_file:
+                mirror.stop()
+                copy_disk(mirror.disk, disk)
+            heir.launch()
+            yield
+            self.await_health(url)
+            mirror.stop()
+        for file in [mirror.disk, *disk.parent.glob(f"{disk.name}*")]:
+            file.unlink()
+        mirror.launch()
 
     def back_up(self) -> None:
         for mirror in self.mirrors:

@@ -4,19 +4,8 @@ import asyncio
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
-from audit.wire import OPENING_BYTES, opens_mirror_talk
-
-
-def ports_of(pids: tuple[int, ...]) -> set[int]:
-    """The local ports of some processes' TCP sockets."""
-    sockets = set()
-    for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
-        with suppress(OSError):
-            sockets.add(str(descriptor.readlink()))
-    table = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return {int(row[1].partition(":")[2], 16) for row in table if f"socket:[{row[9]}]" in sockets}
+from audit.wire import MIRROR_AT, sending_mirror
 
 
 class Link:
@@ -29,7 +18,7 @@ class Link:
         self._flowing = {(port, way): asyncio.Event() for port in server_ports for way in ("up", "down")}
         self._connections: set[object] = set()  # The loop itself keeps no task alive.
         self._outcasts: tuple[int, ...] = ()
-        self._admitted: dict[int, asyncio.Event] = {}  # For each connection from a mirror, by its port.
+        self._senders: dict[asyncio.Event, int] = {}  # The gate of each connection from a mirror, and whose.
         self._peers: set[asyncio.StreamWriter] = set()
         self._listeners = [self._loop.run_until_complete(self._listen(port)) for port in server_ports]
         self.ports = [int(listener.sockets[0].getsockname()[1]) for listener in self._listeners]
@@ -46,9 +35,9 @@ class Link:
         """Cuts a direction to a stripe just before the first of its bytes that match."""
         self._tripwire = pattern
 
-    def cut_mirrors(self, *pids: int) -> None:
+    def cut_mirrors(self, *numbers: int) -> None:
         """Cuts only the connections that these mirrors have made to this one, or make from now on."""
-        self._outcasts = pids
+        self._outcasts = numbers
         self._soon(self._admit)
 
     def heal(self) -> None:
@@ -76,9 +65,8 @@ class Link:
         self._loop.call_soon_threadsafe(action)
 
     def _admit(self) -> None:
-        barred = ports_of(self._outcasts) if self._outcasts else set()
-        for port, admitted in self._admitted.items():
-            (admitted.clear if port in barred else admitted.set)()
+        for admitted, sender in self._senders.items():
+            (admitted.clear if sender in self._outcasts else admitted.set)()
 
     async def _shut_down(self) -> None:
         for listener in self._listeners:
@@ -92,15 +80,14 @@ class Link:
         async def connect(from_peer: asyncio.StreamReader, to_peer: asyncio.StreamWriter) -> None:
             self._connections.add(asyncio.current_task())
             self._peers.add(to_peer)
-            source = to_peer.get_extra_info("peername", ("", 0))[1]
             (admitted := asyncio.Event()).set()
             opening = bytearray()
 
             def recognise(data: bytes) -> None:
-                if len(opening) < OPENING_BYTES:
+                if len(opening) <= MIRROR_AT:
                     opening.extend(data)
-                    if opens_mirror_talk(opening):
-                        self._admitted[source] = admitted
+                    if (sender := sending_mirror(opening)) is not None:
+                        self._senders[admitted] = sender
                         self._admit()
 
             with suppress(OSError, asyncio.CancelledError):
@@ -111,8 +98,7 @@ class Link:
                 )
             self._connections.discard(asyncio.current_task())
             self._peers.discard(to_peer)
-            if self._admitted.get(source) is admitted:
-                del self._admitted[source]
+            self._senders.pop(admitted, None)
             to_peer.close()
 
         return await asyncio.start_server(connect, "127.0.0.1", 0)

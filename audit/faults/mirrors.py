@@ -62,11 +62,11 @@ def cut_off_leader(world: World) -> Iterator[Hosts]:
     with striking(world) as (cluster, leader):
         for mirror, link in zip(cluster.mirrors, cluster.links):
             if mirror is not leader:
-                link.cut_mirrors(leader.pid)
+                link.cut_mirrors(cluster.mirrors.index(leader))
             elif random.random() < 0.5:
                 link.cut("up", "down")
             else:
-                link.cut_mirrors(*(other.pid for other in cluster.mirrors))
+                link.cut_mirrors(*range(len(cluster.mirrors)))
         yield from outage(world)
         for link in cluster.links:
             link.heal()
@@ -100,6 +100,12 @@ def zeroed_leader(world: World) -> Iterator[Hosts]:
         os.truncate(leader.disk, 0)
         os.truncate(leader.disk, size)
         leader.launch()
+        yield from outage(world)
+
+
+@contextmanager
+def move_leader(world: World) -> Iterator[Hosts]:
+    with striking(world) as (cluster, leader), cluster.moved(leader, with_file=random.random() < 0.5):
         yield from outage(world)
 
 
@@ -138,6 +144,7 @@ FAULTS: list[Fault] = [
     old_leader,
     empty_leader,
     zeroed_leader,
+    move_leader,
     old_majority,
     kill_every_mirror,
 ]

@@ -1,6 +1,6 @@
 """The faults. Each is a context manager, so that one can be in force while another strikes.
 
-Each gives the hosts whose surviving peers may lose their lives by it.
+Each gives the hosts whose surviving peers it may hold up. checks/lives.py says which faults may end a life.
 """
 
 import random
@@ -24,7 +24,7 @@ from audit.workload import BURST_PERIOD, COLUMNS, STEADY_HOST, revoked_processes
 
 Hosts = list[str]
 OUT_OF_REACH = (fablock.errors.Unavailable, fablock.errors.Timeout)  # By a fault from outside.
-CALM_FAULT = 0.1  # Where no life may end, this stands for `dead_after` in the length of a fault.
+BRIEF_FAULT = 0.1  # Where no life may end, this stands for `dead_after` in the length of a fault.
 
 
 @dataclass
@@ -38,6 +38,7 @@ class World:
     empty_disk: Path | None = None
     cluster: Cluster | None = None
     calm: bool = False  # No fault strikes a peer.
+    brief: bool = False  # No fault is meant to outlast a lease.
     host: str = STEADY_HOST  # Where chores run.
 
     def some_member(self) -> Member:
@@ -205,7 +206,7 @@ def drop_connections(world: World) -> Iterator[Hosts]:
 def pause_server(world: World) -> Iterator[Hosts]:
     server = random.choice(world.servers)
     server.send(signal.SIGSTOP)
-    yield world.hosts() if len(world.servers) > 1 else []  # A late write to one stripe bars the others.
+    yield world.hosts()
     server.send(signal.SIGCONT)
 
 
@@ -274,18 +275,8 @@ PEER_FAULTS: list[Fault] = [kill_peer, pause_peer, kill_host, pause_host, revoke
 FAULTS_IN_CALLS: list[Fault] = [ambush, ambush, ambush, back_up_live]
 OFFER_FAULTS: list[Fault] = [revoke_sender] * 4
 HARMLESS_FAULTS: list[Fault] = [drop_connections, pause_server, kill_server]
-NETWORK_FAULTS: list[Fault] = [
-    cut_link,
-    cut_requests,
-    cut_replies,
-    cut_one_stripe,
-    reset_link,
-    pause_server,
-    kill_server,
-    copied_disk,
-    old_disk,
-    empty_disk,
-]
+CUTS: list[Fault] = [cut_link, cut_requests, cut_replies, cut_one_stripe, reset_link]
+NETWORK_FAULTS: list[Fault] = [*CUTS, pause_server, kill_server, copied_disk, old_disk, empty_disk]
 
 
 def among(faults: list[Fault], wanted: list[str]) -> list[Fault]:
@@ -296,7 +287,7 @@ def strike(world: World, fault: Fault, *, second_fault: bool = True) -> None:
     """A fault lasts from well under to well over the time in which a peer is declared dead."""
     with world.recorder.call("fault", kind=fault.__name__) as outputs, fault(world) as hosts:
         outputs["hosts"] = hosts
-        time.sleep(random.uniform(0.3, 2.5) * (CALM_FAULT if world.calm else world.dead_after))
+        time.sleep(random.uniform(0.3, 2.5) * (BRIEF_FAULT if world.brief else world.dead_after))
         if second_fault and not world.calm and random.random() < 0.4:
             strike(world, random.choice([kill_peer, pause_peer]), second_fault=False)
     time.sleep(random.uniform(0, 0.2))

@@ -49,11 +49,6 @@ class Server:
         self.stop()
         self._reservation.close()
 
-    @property
-    def pid(self) -> int:
-        assert self._process
-        return self._process.pid
-
     def start(self, disk: Path | None = None) -> bool:
         """Gives whether it is serving."""
         self.launch(disk)
