@@ -1,6 +1,9 @@
 // Faults that one mirror may have, and the ways back from them.
 #include "tests/mirror/scenario.hpp"
 
+#include <gtest/gtest-spi.h>
+
+#include "server/core/area.hpp"
 #include "server/core/state_machine.hpp"
 
 namespace fablock::detail::server::search {
@@ -301,6 +304,31 @@ TEST_F(Scenario, ACopyCarriesOnlyStoredPagesWhileTheOthersServe) {
   EXPECT_LT(host(2).mirror->status().numbers.copied_bytes, kStripeBytes / 32);
   world_.latency = 500us;
   run_until([&] { return stripe_->compare_pages(); });
+}
+
+TEST_F(Scenario, ScrubMissesCachedPages) {
+  search::Setup setup;
+  setup.tuning.scrub = 100;
+  begin(setup);
+  const std::vector<Machine> machines = stripe_->machines();
+  for (const Machine client : std::span(machines).subspan(kMirrors)) {
+    for (Number number = 0; number < kMirrors; ++number) world_.cut(client, host(number).machine, 1h);
+  }
+  restart_empty(2);
+  run_until([&] { return host(2).whole(); });
+  world_.run_for(2s);
+  // The copy has left its pages both in the file and in the cache.
+  const Store& store = host(2).mirror->replica().store();
+  const std::uint64_t page =
+      host(2).disk.next_data(Area(store.options().label, 0).page_at(kBoard / kPageBytes));
+  host(2).disk.write_through(page, Bytes(64, std::byte{0x5A}));
+  const std::uint64_t starts = host(2).report().starts[2].count;
+  world_.run_for(5s);
+  const bool noticed = host(2).report().starts[2].count > starts;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+  stripe_->kill(2);
+  stripe_->start(2);
+  run_until([&] { return host(2).mirror->status().numbers.copied_bytes > 0; });
 }
 
 TEST_F(Scenario, ALoneServerServesWhileItFillsItsFirstMirrors) {

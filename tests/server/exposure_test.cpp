@@ -27,10 +27,10 @@ std::string outcome(View reply) {
   return status == Status::ok ? "ok" : error_of(status, reader.rest()).what();
 }
 
-std::string attach(RawChannel& client, Role role) {
+std::string attach(RawChannel& client, Role role, Life life = 1) {
   Attach attach;
   attach.role = role;
-  attach.life = 1;
+  attach.life = life;
   return outcome(client.ask(message(Verb::attach, attach)));
 }
 
@@ -129,6 +129,22 @@ TEST(Connections, OfPeersPastTheLimitAreTurnedAwayUntilOneEnds) {
   for (RawChannel& peer : peers) EXPECT_EQ(outcome(peer.ask(run_of({}, 0))), "ok");
   peers.pop_back();
   EXPECT_TRUE(eventually([&] { return newcomer() == "ok"; }));
+}
+
+TEST(Connections, RevokedPeersKeepNewcomersOut) {
+  const Served served(small_table(), {.memory = true, .max_connections = 4});
+  const std::shared_ptr<Pool> pool = served.pool();
+  std::list<RawChannel> paused, newcomers;
+  for (int count = 0; count < 2; ++count)
+    ASSERT_EQ(attach(paused.emplace_back(served.address()), Role::peer), "ok");
+  revoke_fully(*pool, 0, 1);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_TRUE(eventually([&] {
+      if (attach(newcomers.emplace_back(served.address()), Role::peer, 2) == "ok") return true;
+      newcomers.pop_back();
+      return false;
+    }));
+  }
 }
 
 TEST(Connections, OfReadersMakeWayForOperatorsAndComeBackWhenNeeded) {

@@ -72,14 +72,18 @@ FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
   return nullptr;
 }
 
-// Readers must not keep peers and operators out. One that is dropped connects again when it next reads.
+// Readers and revoked peers must not keep others out. One that is dropped connects again when it next calls.
 bool FrontEnd::make_room() {
+  const auto lives = [this](const Client& client) {
+    return client.attach && client.attach->role == Role::peer &&
+           (store_ == nullptr || !store_->machine().state().access.objection(*client.attach));
+  };
   const auto rank = [](const Client& client) {
     return std::pair(client.attach && client.attach->role != Role::observer, client.heard);
   };
   Client* idlest = nullptr;
   for (auto& [id, client] : clients_) {
-    if (!client.pending.empty() || (client.attach && client.attach->role == Role::peer)) continue;
+    if (!client.pending.empty() || lives(client)) continue;
     if (idlest == nullptr || rank(client) < rank(*idlest)) idlest = &client;
   }
   if (idlest != nullptr) dismiss(*idlest, not_now("it needed the connection for another client"));
