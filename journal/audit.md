@@ -299,6 +299,8 @@ Reading each thread's waits from `schedstat` was considered. It does not show th
 a mixture of the last synced ones and the latest. The two drills passed 40 runs of 40. None of these found a fault in fablock. A server's loss of power was not added: it would take a preloaded library that undoes
 unsynced writes, and the store's and mirrors' searches do that on simulated disks.
 
+The whole audit then passed eight runs of eight, in 158 to 175 s each at a load average of 70 to 100. `failover` and the two new scenarios passed twelve of twelve on two crowded cores.
+
 **Faults of the audit itself.**
 
 - To cut off one mirror, a proxy looked up whose each new connection was, in `/proc/net/tcp`. With 40,000 sockets on the machine, that held the proxy for 240 to 460 ms, which is longer than an election's timeout. So the two
