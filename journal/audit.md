@@ -296,7 +296,8 @@ scenarios with leases of 100 ms had 46 faults, 35 of them of servers and mirrors
 Reading each thread's waits from `schedstat` was considered. It does not show the time that a hypervisor takes from a running thread, which was about 2% on this machine.
 
 **Added.** Guards that are passed to another thread while the first appends; a leader that is moved, with its file or without, and moved back; restores that are killed; and a file whose pages are
-a mixture of the last synced ones and the latest. The two drills passed 40 runs of 40. None of these found a fault in fablock. A server's loss of power was not added: it would take a preloaded library that undoes
+a mixture of the last synced ones and the latest. The two drills passed 40 runs of 40. None of these found a fault in fablock. The passed guards did meet the new rule that an append under a guard
+goes ahead of another thread's waiting `submit_all`, so `order` allows that, and only for rows at or behind such a one. A server's loss of power was not added: it would take a preloaded library that undoes
 unsynced writes, and the store's and mirrors' searches do that on simulated disks.
 
 The whole audit then passed eight runs of eight, in 158 to 175 s each at a load average of 70 to 100. `failover` and the two new scenarios passed twelve of twelve on two crowded cores.

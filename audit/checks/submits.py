@@ -60,6 +60,15 @@ class Room:
         return not self._one_machine
 
 
+def passes_from(call: Call, joint: list[Call]) -> int:
+    """It may pass rows that were handed over from this time on.
+
+    That is its start, unless its thread has a guard, which a waiting row for several columns may need.
+    """
+    waiting = [each for each in joint if each["end"] > call["start"]] if "has_guard" in call else []
+    return min(int(each["start"]) for each in [call, *waiting])
+
+
 def rows_keep_their_order(history: History, verdict: Verdict) -> None:
     """A row lies after each that was handed over before it, and none of those is missing without cause."""
     found, room = positions(history), Room(history)
@@ -67,8 +76,9 @@ def rows_keep_their_order(history: History, verdict: Verdict) -> None:
         landed = [call for call in calls if (name, call["row"]) in found]
         times = [handed(call) for call in landed]
         furthest: list[int] = list(accumulate((found[name, call["row"]] for call in landed), max))
+        joint = [call for call in calls if len(call["domains"]) > 1]
         for call in landed:
-            if count := bisect_left(times, call["start"]):
+            if count := bisect_left(times, passes_from(call, joint)):
                 in_order = found[name, call["row"]] > furthest[count - 1]
                 verdict.require(in_order, f"an earlier row of that peer is at {furthest[count - 1]}", call)
         last = max(landed, key=lambda call: int(call["start"]), default=None)

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "rows.hpp"
 #include "section.hpp"
 #include "workload.hpp"
 
@@ -141,7 +142,7 @@ void pass_ledger_on(const Handles& handles) {
   if (!grant) return;
   const std::jthread heir(
       [&handles, passed = std::move(*grant)]() mutable { work_and_leave(handles, passed); });
-  append_to_one(handles);
+  append_to(handles, handles.columns[skewed(kColumns)], {{"has_guard", true}});
 }
 
 void use_ledgers_together(const Handles& handles) {
