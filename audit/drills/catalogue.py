@@ -26,13 +26,18 @@ from audit.record import Recorder
 SIDE_BY_SIDE = 16
 
 DRILLS: dict[str, list[Callable[[Drill], None]]] = {
-    "short-pause": [commands.short_pause_costs_nothing, stripes.cut_off_stripe_costs_no_life],
+    "short-pause": [
+        commands.short_pause_costs_nothing,
+        stripes.short_cut_from_a_stripe_costs_no_life,
+        stripes.long_outage_of_a_stripe_costs_no_life,
+    ],
     "leases": [leases.each_peer_has_its_own],
     "revocation": [
         tables.revocation_reaches_waiters,
         tables.revocation_can_be_final,
         tables.every_revocation_is_told,
         stripes.revocation_needs_every_stripe,
+        stripes.long_cut_from_a_stripe_ends_the_life,
     ],
     "last-peer": [tables.newcomer_reclaims_everything],
     "fencing": [tables.unfenced_host_keeps_its_domains],

@@ -3,7 +3,7 @@
 import signal
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 
 import fablock
@@ -39,16 +39,46 @@ def other_stripes_go_on(drill: Drill) -> None:
         drill.expect("once it is back", eventually(lambda: on_second.lock(1).unlock()), None)
 
 
-def cut_off_stripe_costs_no_life(drill: Drill) -> None:
-    with two_servers(drill, "cut", 2000) as (first, second, region), closing(Link([second.port])) as link:
+def expect_to_hold(drill: Drill, guards: Iterable[fablock.Guard], after: str) -> None:
+    for name, guard in zip(NAMES, guards):
+        drill.expect(f"{name}, after {after}", outcome(lambda: guard.write(0, b"mine")), None)
+        outcome(guard.unlock)
+
+
+def short_cut_from_a_stripe_costs_no_life(drill: Drill) -> None:
+    with two_servers(drill, "cut", 20_000) as (first, second, region), closing(Link([second.port])) as link:
         with fablock.Table(url([first.port, *link.ports])) as holder, fablock.Table(region, host="next"):
             guards = holder.lock_all(NAMES)
             link.cut("up", "down")
             time.sleep(3)
             link.heal()
-            for name, guard in zip(NAMES, guards):
-                drill.expect(f"{name}, after the cut", outcome(lambda: guard.write(0, b"mine")), None)
-                outcome(guard.unlock)
+            expect_to_hold(drill, guards, "the cut")
+
+
+def long_outage_of_a_stripe_costs_no_life(drill: Drill) -> None:
+    with two_servers(drill, "outage", 2000) as (_, second, region):
+        with fablock.Table(region) as holder, fablock.Table(region, host="next"):
+            guards = holder.lock_all(NAMES)
+            second.pause()
+            time.sleep(5)
+            second.send(signal.SIGCONT)
+            expect_to_hold(drill, guards, "the outage")
+
+
+def long_cut_from_a_stripe_ends_the_life(drill: Drill) -> None:
+    """The holder goes on beating, since only stripe 1 is out of its reach."""
+    with two_servers(drill, "long-cut", 2000) as (first, second, region), closing(Link([second.port])) as link:
+        with fablock.Table(url([first.port, *link.ports])) as holder:
+            with fablock.Table(region, host="next") as table:
+                guards = holder.lock_all(NAMES)
+                link.cut("up", "down")
+                for name in NAMES:
+                    dirty = outcome(lambda: visit(table, name, PATIENCE / 2)[1])
+                    drill.expect(f"{name}, for the next owner", dirty, True)
+                link.heal()
+                for guard in guards:
+                    drill.expect("the old owner's write", outcome(lambda: guard.write(0, b"late")), "revoked")
+                    outcome(guard.unlock)
 
 
 def revocation_needs_every_stripe(drill: Drill) -> None:
