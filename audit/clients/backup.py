@@ -28,9 +28,9 @@ def dataset_runs(copy: Path) -> list[list[object]]:
     return runs
 
 
-def contents(copy: Path) -> Fields:
+def contents(copy: Path, host: str) -> Fields:
     found: Fields = {"ledgers": {}, "columns": {}, "accounts": [], "grants": []}
-    with fablock.Table(copy, lease=PATIENCE) as table:
+    with fablock.Table(copy, host=host, lease=PATIENCE) as table:
         for name in LEDGERS + COLUMNS + ACCOUNTS:
             with table.lock(name, PATIENCE) as guard:
                 found["grants"].append([guard.epoch, guard.dirty])
@@ -52,5 +52,5 @@ def back_up(peer: Peer, folder: Path) -> None:
             return peer.recorder.note("leftovers", files=[path.name for path in Path(scratch).iterdir()])
         with peer.call("copy", backup=backup["n"]) as outputs:
             restored = run_command("restore", "--json", "--above", ABOVE, copy, check=True)
-            outputs.update(contents(copy), losses=json.loads(restored.stdout)["losses"])
+            outputs.update(contents(copy, peer.host), losses=json.loads(restored.stdout)["losses"])
             outputs["faults"] = json.loads(run_command("check", "--json", copy).stdout)["faults"]
