@@ -67,7 +67,7 @@ def long_outage_of_a_stripe_costs_no_life(drill: Drill) -> None:
 
 def long_cut_from_a_stripe_ends_the_life(drill: Drill) -> None:
     """The holder goes on beating, since only stripe 1 is out of its reach."""
-    with two_servers(drill, "long-cut", 2000) as (first, second, region), closing(Link([second.port])) as link:
+    with two_servers(drill, "parted", 2000) as (first, second, region), closing(Link([second.port])) as link:
         with fablock.Table(url([first.port, *link.ports])) as holder:
             with fablock.Table(region, host="next") as table:
                 guards = holder.lock_all(NAMES)
