@@ -15,8 +15,8 @@ A block of 4,096 rows takes two lines of the log, so rows can be far ahead of po
 higher than the tail. That moved the deletion of domains up a layer, to where a dataset's log can be read. If the log is damaged it adds 2^38 instead. That is half of a
 restore's least jump, so going back to an earlier backup still lands above it.
 
-A forced format leaves a margin of 2^32 above the positions that it finds, and reads no log. So a dataset that had more than four billion rows can still have its
-numbers used again after `init --force`.
+A forced format leaves a margin of 2^32 above the positions and the row numbers that it finds. At first it read no log: see
+[forced-init-reuses-row-numbers](bugs/forced-init-reuses-row-numbers.md).
 
 The manual's own example said `snapshot(start=0)`, and programs wait for row 0. So 0 stands for the first row that the dataset ever had, as position 0 does for a
 column. That needs to know how a dataset was numbered: one of format 2 may have an origin of 500 and rows from 0. Comparing its first kept row with its origin would be

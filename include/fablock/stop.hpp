@@ -12,7 +12,7 @@ class Interruption;
 
 // While one exists, a stop ends every wait of the thread that made it as a deadline would, but with
 // Errc::cancelled. So a call that need not wait still succeeds, an unlock is never cancelled, and a commit
-// that has begun is seen through. Scopes nest, and a stop of any of them counts. Keep it on the stack.
+// that has begun goes on as Deadline says. Scopes nest, and a stop of any counts. Keep it on the stack.
 class [[nodiscard]] StopScope {
  public:
   explicit StopScope(std::stop_token stop);

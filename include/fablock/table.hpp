@@ -42,8 +42,8 @@ std::chrono::steady_clock::time_point no_deadline();
 }  // namespace detail
 
 // When a call gives up: a duration from the start of the call, or a point on the steady clock. It bounds
-// every wait for a lock, even if a word server is silent. A commit, creation or deletion that has begun is
-// seen through.
+// every wait for a lock. A call that has its locks goes on past it, until a word server has been silent for
+// 2 s. If its change may still land, it then ends as Outcome::unknown or Errc::unavailable.
 class Deadline {
  public:
   using Clock = std::chrono::steady_clock;
@@ -117,8 +117,8 @@ class Guard {
   // A write far past all earlier ones takes time to clear whatever the space between them held before.
   // One that fails, as on a full disk, does mark_dirty(). One that is refused for its arguments does not.
   Result<> write(std::uint64_t offset, std::span<const std::byte> bytes);
-  // Domain::grow(), for the holder. The deadline bounds the wait for the catalogue. An open Draft is
-  // abandoned.
+  // Domain::grow(), for the holder. An open Draft is abandoned. If a silent word server leaves the growth in
+  // doubt at the deadline, it unlocks.
   Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never());
   // Makes all the writes or none, through any crash. It is a Transaction of this guard alone: see raw.hpp.
   // If it is cut short by anything but a revocation, it unlocks, and the next owner is told dirty.
@@ -194,7 +194,7 @@ class Domain {
   Result<> grow(std::uint64_t size, Deadline deadline = Deadline::never()) const;
 
   // Reads plain bytes with no lock, all as one owner left them, and no older than the last release before the
-  // call. If writers spoil a few tries it waits for the lock, so do not call it under the domain's guard.
+  // call. If writers spoil a few tries it queues for the lock, so do not call it under the domain's guard.
   Result<Seen> peek(std::span<const Read> reads, Deadline deadline = Deadline::never()) const;
   Result<Seen> peek(const Steps& steps, Deadline deadline = Deadline::never()) const;
 

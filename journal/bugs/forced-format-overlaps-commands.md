@@ -2,7 +2,7 @@
 
 State: fixed.
 
-Found by a model that tested the stated limits.
+Found by a model that tested the admitted limits.
 
 **How it showed.** A job that started just after `init --force` ran beside the old one of the same name.
 

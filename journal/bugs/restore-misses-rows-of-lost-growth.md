@@ -26,4 +26,4 @@ My first version tried such a column only at its tail, and found nothing: a run 
 **Test.** `Salvage.RestoreMissesRowsOfLostGrowth`, `...OfUnseenGrowth` and `...OfUnsyncedGrowth`. `Salvage.KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves` cuts the power before each sync.
 `Salvage.KeepsOrSavesEveryIntactRowThoughNothingIsSynced` used to exempt grown columns, and no longer does.
 
-**Cost.** Every restore reads the stored pages that no domain has, which are few unless format 1 left them. A growth by path syncs the file three times, twice under the catalogue's lock. The first is there to leave those little to write.
+**Cost.** Every restore reads the stored pages that no domain has, which are few unless format 1 left them. A growth by path syncs under the catalogue's lock: since [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md), only the table and its two extents.

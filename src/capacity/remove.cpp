@@ -108,7 +108,9 @@ class Doomed {
     const std::shared_ptr<Holding> holding = std::move(holding_);
     Hold hold = holding->take_hold();
     Grant outcome = hold.grant();
-    outcome.dirty = !certain;  // While the deletion is in doubt, this makes every handle ask the catalogue.
+    // While the deletion is in doubt, these make every handle ask the catalogue.
+    outcome.dirty = !certain;
+    outcome.cargo.value |= Cargo::kCutShort;
     if (certain) outcome.cargo = {.stamp = deletion.entry.vacant_stamp()};
     // Another thread may have made the deletion's writes, and none may land under the next owner.
     if (!certain) holding->fabric().follow(kEveryStripe);

@@ -14,6 +14,7 @@ inline constexpr unsigned kTailBits = Cargo::kValueBits - 3;
 enum class Phase : std::uint8_t {
   none,
   writing,  // Changing plain bytes, or erasing the domain. Readers with no lock keep out: see raw/glance.hpp.
+            // In a column, a row that another stripe decides: see column/promise.hpp.
   promising,  // Other columns may not have committed this column's last row yet: see column/promise.hpp.
   redo,       // A transaction: see column/redo.hpp.
 };

@@ -71,6 +71,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     Owner owner(holding_of(guards[i]));
     const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
+    if (stripe_of(guards[i]) != stripe_of(guards[lead])) owner.post_phase(Phase::writing);
     promises[count++] = {owner.ring.entry.index, Promise::kTail, owner.ring.entry.generation, end};
   }
   const Position end = store_linked(decider, lead, 0);

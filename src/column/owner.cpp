@@ -54,7 +54,7 @@ void Owner::adopt_rows_of_the_dead() {
   const std::uint64_t cut_short = grant().cargo.value & Cargo::kCutShort;
   if ((!grant().dirty && cut_short == 0) || holding_.repaired_in == grant().epoch) return;
   // An uncommitted row needs no cleaning up: it lies past the tail, and the next row overwrites it.
-  const Position promised = cut_short != 0 ? promised_by_the_dead(holding_.tenure(), ring) : 0;
+  const Position promised = cut_short != 0 ? promised_by_the_dead(holding_.tenure(), ring, grant().cargo) : 0;
   const Position committed = std::max(promised, committed_tail(ring, tail()));
   if (committed != tail()) {
     holding_.peer().platform().mark("column.adopt_row", ring.entry.index);

@@ -55,34 +55,46 @@ DomainIndex decider_one_bit_off(const Ring& ring, Position at, Line line) {
   return 0;
 }
 
-// Every domain whose record says that it may be promising something.
-std::vector<DomainIndex> all_deciders(const Ring& ring) {
-  std::vector<Cell> records;
-  for (DomainIndex index = 1, highest = highest_index(ring.fabric, ring.layout); index <= highest; ++index)
-    records.emplace_back(ring.layout.domain(index).record(), ring.layout.salt()).request(ring.fabric);
+// Where the decider of a column with that cargo may be. One with no rows does not keep its Phase.
+Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
+  const bool anywhere = phase_of(cargo) != Phase::none || tail_of(cargo) == ring.entry.origin;
+  return anywhere || ring.layout.geometry().stripes == 1
+             ? kEveryStripe
+             : Stripes{1} << ring.layout.stripe_of(ring.entry.index);
+}
+
+// Every domain of those stripes whose record says that it may be promising something.
+std::vector<DomainIndex> all_deciders(const Ring& ring, Stripes stripes) {
+  std::vector<std::pair<DomainIndex, Cell>> records;
+  for (DomainIndex index = 1, highest = highest_index(ring.fabric, ring.layout); index <= highest; ++index) {
+    if ((stripes >> ring.layout.stripe_of(index) & 1) == 0) continue;
+    records.emplace_back(index, Cell(ring.layout.domain(index).record(), ring.layout.salt()))
+        .second.request(ring.fabric);
+  }
   ring.fabric.fence();
   std::vector<DomainIndex> deciders;
-  for (DomainIndex index = 1; Cell & record : records) {
-    const Result<Bits> bits = attempt([&] { return record.load(ring.fabric); });
+  for (auto& record : records) {
+    const Result<Bits> bits = attempt([&] { return record.second.load(ring.fabric); });
     if (!bits.is(Errc::corrupt) && phase_of(unpack<Record>(*bits).cargo) >= Phase::promising)
-      deciders.push_back(index);
-    ++index;
+      deciders.push_back(record.first);
   }
   return deciders;
 }
 
 // A dead life makes no more promises, so one search serves all columns until the next revocation.
-std::vector<DomainIndex> deciders_of_the_dead(Tenure& tenure, const Ring& ring) {
+std::vector<DomainIndex> deciders_of_the_dead(Tenure& tenure, const Ring& ring, Stripes stripes) {
   std::vector<Revocation> revocations(ring.layout.seats());
-  if (!attempt([&] { tenure.member->pool.read_revocations(0, revocations); })) return all_deciders(ring);
+  if (!attempt([&] { tenure.member->pool.read_revocations(0, revocations); }))
+    return all_deciders(ring, stripes);
   std::vector<Life> revoked(revocations.size());
   std::ranges::transform(revocations, revoked.begin(), &Revocation::life);
   KnownDeciders& known = tenure.deciders;
-  if (const std::scoped_lock lock(known.mutex); known.revoked == revoked) return known.indices;
-  std::vector<DomainIndex> found = all_deciders(ring);
+  if (const std::scoped_lock lock(known.mutex); known.revoked == revoked && known.indices.contains(stripes))
+    return known.indices[stripes];
+  std::vector<DomainIndex> found = all_deciders(ring, stripes);
   const std::scoped_lock lock(known.mutex);
-  known.revoked = std::move(revoked);
-  return known.indices = std::move(found);
+  if (std::exchange(known.revoked, revoked) != revoked) known.indices.clear();
+  return known.indices[stripes] = std::move(found);
 }
 
 Position promised_by_any(const Ring& ring, std::span<const DomainIndex> deciders) {
@@ -103,7 +115,9 @@ Position promised_behind(const Ring& ring, Position at, const Line& line, const 
   if (at == ring.entry.origin && written && written->value_or(0) != 0) return 0;  // Plain bytes.
   if (const DomainIndex decider = decider_one_bit_off(ring, at, line))
     return standing_promise(ring, decider, Promise::kTail);
-  return (ring.read_cargo().value & Cargo::kCutShort) != 0 ? promised_by_any(ring, all_deciders(ring)) : 0;
+  const Cargo cargo = ring.read_cargo();
+  if ((cargo.value & Cargo::kCutShort) == 0) return 0;
+  return promised_by_any(ring, all_deciders(ring, stripes_of_deciders(ring, cargo)));
 }
 
 }  // namespace
@@ -153,8 +167,8 @@ Position committed_tail(const Ring& ring, Position recorded) {
   return std::max({recorded, standing, delivered, tail_of(ring.read_cargo())});
 }
 
-Position promised_by_the_dead(Tenure& tenure, const Ring& ring) {
-  return promised_by_any(ring, deciders_of_the_dead(tenure, ring));
+Position promised_by_the_dead(Tenure& tenure, const Ring& ring, const Cargo& cargo) {
+  return promised_by_any(ring, deciders_of_the_dead(tenure, ring, stripes_of_deciders(ring, cargo)));
 }
 
 void deliver_tail(const Ring& ring, Position tail) { deliver(ring, &Deliveries::tail, tail); }

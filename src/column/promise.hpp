@@ -10,6 +10,11 @@
 //   - the decider's next owner copies the promises into the other columns' promise lines before it ends the
 //     phase, so they survive whatever then happens to the decider.
 //
+// Damage may hide the row that names the decider, so a repair also asks every domain that could be one. Those
+// are the domains of its own stripe, unless the column's record has a Phase: the writer gives it
+// Phase::writing before a decider on another stripe commits. So a stripe that is out stops no repair that
+// cannot concern it.
+//
 // A transaction's decider keeps its promises in its redo area instead. See redo.hpp.
 #pragma once
 
@@ -40,7 +45,7 @@ std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::K
 Position committed_tail(const Ring& ring, Position recorded);
 // For the owner of a column that was cut short: the highest tail that any decider is promising it, or 0. It
 // does not rest on the row's header, which damage may have left blank. Call it before committed_tail().
-Position promised_by_the_dead(Tenure& tenure, const Ring& ring);
+Position promised_by_the_dead(Tenure& tenure, const Ring& ring, const Cargo& cargo);
 
 // For the catalogue's owner: makes that tail committed, unless a higher one is.
 void deliver_tail(const Ring& ring, Position tail);

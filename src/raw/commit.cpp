@@ -185,7 +185,9 @@ class Commit {
 
     in_doubt_ = true;
     for (const Party& follower : followers()) {
-      if (follower.has_redo) follower.owner().post_phase(Phase::redo);  // (R2)
+      const bool is_far = stripe_of(*follower.share->guard) != stripe_of(*decider().share->guard);
+      if (follower.has_redo || is_far)
+        follower.owner().post_phase(follower.has_redo ? Phase::redo : Phase::writing);  // (R2)
     }
     note_first_row();
     receipt_.outcome = Outcome::unknown;

@@ -63,14 +63,17 @@ bool Holding::keep(Hold hold, Time deadline) {
   }
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
-  if (phase_of(grant.cargo) == Phase::writing) hold.post_commit(with_phase(grant.cargo, Phase::none));
+  if (phase_of(grant.cargo) == Phase::writing && !may_await_a_row(grant.cargo))
+    hold.post_commit(with_phase(grant.cargo, Phase::none));
   hold_.emplace(std::move(hold));
   return true;
 }
 
-// The stamp tells, unless a deleter died before changing it or it has had enough epochs to come full circle.
+// The stamp tells, unless a deleter was cut short before changing it or it has had enough epochs to come full
+// circle. A column may stay dirty for good, but its next row ends Cargo::kCutShort.
 bool Holding::exists(const Grant& grant, Time deadline) {
-  if (grant.cargo.stamp == entry_.stamp() && !grant.dirty && grant.epoch - existed_at_ < kEpochsTrusted)
+  const bool cut_short = grant.dirty && (grant.cargo.value & Cargo::kCutShort) != 0;
+  if (grant.cargo.stamp == entry_.stamp() && !cut_short && grant.epoch - existed_at_ < kEpochsTrusted)
     return true;
   const ScopedDeadline bounded(fabric(), deadline);
   if (!find_extent()) return false;
@@ -92,6 +95,11 @@ void Holding::warn_of_growth() {
   for (int write = 0; write < 2; ++write) hold_->commit({hold_->grant().cargo.value, entry_.growing_stamp()});
 }
 
+// In a column, Phase::writing tells the repair where to look: see column/promise.hpp.
+bool Holding::may_await_a_row(const Cargo& cargo) const {
+  return tail_of(cargo) != entry_.origin && (cargo.value & Cargo::kCutShort) != 0;
+}
+
 void Holding::fail_deleted() const { fail(Errc::deleted, "domain '", entry_.name, "' was deleted"); }
 
 // An idle acquire leaves the record free, so it must be written even if it has the phase already.
@@ -103,7 +111,8 @@ void Holding::begin_writing() {
 }
 
 Grant Holding::as_left(Grant outcome) const {
-  if (phase_of(outcome.cargo) == Phase::writing) outcome.cargo = with_phase(outcome.cargo, Phase::none);
+  if (phase_of(outcome.cargo) == Phase::writing && !may_await_a_row(outcome.cargo))
+    outcome.cargo = with_phase(outcome.cargo, Phase::none);
   if (outcome.cargo.stamp == entry_.growing_stamp()) {
     // From here on the epoch sends the others to the catalogue.
     outcome.cargo.stamp = entry_.stamp();

@@ -82,6 +82,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void finish_chore(Cargo cargo);
   // False unless some of it is left, which it has waited for in vain.
   bool work_in_turns(Chore& rest);
+  bool may_await_a_row(const Cargo& cargo) const;
   Grant as_left(Grant outcome) const;
   bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;

@@ -1,6 +1,8 @@
 // What lasts for one life. Guards keep it, so that after a revocation they still reach only the dead fabric.
 #pragma once
 
+#include <map>
+
 #include "catalogue/writer.hpp"
 #include "lock/lock_table.hpp"
 #include "platform/notice.hpp"
@@ -11,7 +13,7 @@ namespace fablock::detail {
 struct KnownDeciders {
   std::mutex mutex;
   std::vector<Life> revoked;
-  std::vector<DomainIndex> indices;
+  std::map<Stripes, std::vector<DomainIndex>> indices;  // By where they were looked for.
 };
 
 struct Tenure {

@@ -4,11 +4,12 @@ import os
 import pytest
 
 from files import flip
-from known import needs_namespaces, promised
+from known import known_bug, needs_namespaces, promised
+from links import serve_stripes
 from peers import Peer
 from records import LINE, record_of
 from scene import FABLOCK
-from servers import Server
+from servers import Server, url_of
 
 
 def backs_up(scene, region, *options, **how):
@@ -32,6 +33,14 @@ def test_leader_blocks_every_backup(scene):
         leader = Peer(scene, server.url).holding(f"leader{number}")
         leader.begin("while True: guard.write_all([(0, os.urandom(8))])")
     backs_up(scene, server.url)
+
+
+@known_bug(steady=False)
+def test_leaders_on_two_stripes_block_every_backup(scene):
+    url = url_of(*serve_stripes(scene))
+    for number in range(2):
+        Peer(scene, url).holding(f"leader{number}").begin("while True: guard.write_all([(0, os.urandom(8))])")
+    backs_up(scene, url, "-w", 5)
 
 
 def test_backup_blocks_its_own_obstacle(scene):

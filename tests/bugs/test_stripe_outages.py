@@ -1,11 +1,15 @@
 """One stripe's server is down, cut off or far away, and the others are well."""
 import json
+import signal
+import subprocess
+
+import pytest
 
 from known import known_bug, promised
 from links import Link, serve_stripes
 from peers import STUCK, Peer
 from scene import eventually
-from servers import url_of
+from servers import Server, url_of
 
 
 @known_bug(steady=False)
@@ -41,14 +45,32 @@ def test_dead_stripe_stops_others(scene):
     promised(peer.can_lock("healthy", None), peer.value)
 
 
-@known_bug
 def test_dead_stripe_shuts_out_newcomers(scene):
     """A new process can use the stripes that are up."""
     servers = serve_stripes(scene, 3)
     scene.fablock("append", url_of(*servers), "healthy", stdin="a row")
     servers[2].process.end()
-    ending = scene.attempt("run", "-w", STUCK, url_of(*servers), "healthy", "--", "true")
+    ending = scene.attempt("run", url_of(*servers), "healthy", "--", "true")
     promised(ending == (0, ""), ending)
+
+
+@pytest.mark.parametrize("file", ["region", "unused"])
+def test_a_stripe_that_was_out_at_the_opening_is_checked_before_its_first_use(scene, file):
+    region = scene.region("--stripes", 2)
+    subprocess.run(["cp", "--sparse=always", region, scene.folder / "unused"], check=True)
+    first, second = (Server(scene, region, "--stripe", stripe).start() for stripe in range(2))
+    scene.fablock("append", url_of(first, second), "far", stdin="a row")
+    second.process.end(signal.SIGTERM)
+    link = Link(scene, Server(scene, scene.folder / file, "--stripe", 1).start())
+    link.cut()
+    newcomer = Peer(scene, url_of(first, link))
+    newcomer.begin("table.column('far').append(b'new') and len(table.column('far').read())")
+    link.mend()
+    if file == "region":
+        assert (newcomer.outcome(), newcomer.value) == ("done", 2)
+    else:
+        assert newcomer.outcome() != "done" and "never used" in newcomer.value
+        assert "never used" in scene.attempt("cat", url_of(first, link), "far")[1]
 
 
 def test_far_stripe_backup_names_free_domains(scene):

@@ -189,6 +189,18 @@ TEST(Promises, APromisedRowWhoseHeaderIsZeroedBeforeItsDeliveryVanishes) {
   }
 }
 
+TEST(Promises, ADeciderOnAnotherStripeIsAskedThoughAnOwnerHasComeBetween) {
+  Scene scene{1, {.peers = 4, .domains = 4, .size = 1 << 20, .stripes = 2}};
+  const Peer& ann = scene.join();
+  for (const char* name : {"decider", "other"}) ann.column(name).append(bytes("old")).value();
+  const Position tail = ann.column("other").bounds()->tail;
+  die_after_deciding(scene, "decider", "other", "row");
+  detail::write_line(scene.world.memory(), scene.entry("other").extent.address + tail * detail::kLineBytes,
+                     {});
+  ann.column("other").domain().lock().value();
+  EXPECT_GT(ann.column("other").append(bytes("next")).position, tail);
+}
+
 TEST(Promises, DamagedPromisesAreNamedAndTheirColumnCanStillBeDeleted) {
   Scene scene;
   const Peer& ann = scene.join();

@@ -1,4 +1,6 @@
 // Calls whose link to one stripe stalls at each moment in turn, in the simulator.
+#include <gtest/gtest-spi.h>
+
 #include "catalogue/lines.hpp"
 #include "fablock/dataset.hpp"
 #include "sim/net/servers.hpp"
@@ -272,6 +274,40 @@ TEST(SilentCall, DeadStripeStopsOthers) {
     EXPECT_TRUE(held.unlock());
     EXPECT_TRUE(healthy.lock(kTimeout));
   }
+}
+
+TEST(SilentCall, CutCommitStopsOtherStripes) {
+  Trial trial;
+  const Domain healthy = trial.table.domain("healthy", kPage).value();
+  const detail::Address rows = detail::Access::open(trial.far.domain())->entry().extent.address;
+  trial.process.before_write(rows + detail::kLineBytes, [&] { trial.stall(1); });
+  ASSERT_FALSE(trial.process.async([&] { return append_all(trial.both, bytes("new"), kTimeout); }).get());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(healthy.lock(kTimeout)), "healthy.lock");
+}
+
+void crash_in(Trial& trial, const Column& column) {
+  sim::Process& victim = trial.world.start_process();
+  const Guard held = victim.open()->find(column.domain().name())->lock().value();
+  victim.kill();
+  trial.world.revoke(victim.identity().seat, victim.identity().life);
+  trial.world.run_for(1s);
+}
+
+TEST(SilentCall, OldCrashTiesColumnToEveryStripe) {
+  Trial trial;
+  crash_in(trial, trial.near);
+  trial.stall(1);
+  EXPECT_TRUE(trial.near.append(bytes("new"), kTimeout).dirty);
+  EXPECT_THAT(trial.rows(trial.near), ElementsAre("old", "new"));
+}
+
+TEST(SilentCall, DirtyDomainNeedsStripeZero) {
+  Trial trial;
+  crash_in(trial, trial.far);
+  trial.far.append(bytes("repairs")).value();
+  trial.stall(0);
+  EXPECT_TRUE(trial.far.append(bytes("new"), kTimeout).dirty);
+  EXPECT_THAT(rows_locked(trial.far), ElementsAre("old", "repairs", "new"));
 }
 
 }  // namespace

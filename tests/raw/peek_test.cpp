@@ -1,4 +1,6 @@
 // Reads with no lock: what they give, what they cost, and what they refuse.
+#include <gtest/gtest-spi.h>
+
 #include "tests/raw/plain.hpp"
 
 namespace fablock::test {
@@ -118,6 +120,35 @@ TEST_F(Peek, RefusesBadRangesColumnsAndDeletedDomains) {
   EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
   write_text(writer.table.domain("plain", kPage).value(), 0, "new");
   EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
+}
+
+TEST(Peek, CrashInATransactionBlocksPeeksUnderNextHolder) {
+  Scene scene;
+  Peer& writer = scene.join();
+  Guard guard = writer.table.domain("x", kPage)->lock().value();
+  guard.write(0, bytes("old")).value();
+  writer.process.before_write(scene.entry("x").extent.address, [&] { writer.process.kill(sim::Fate::lost); });
+  std::ignore = guard.write_all(std::array{Write{0, bytes("new")}});
+  const Guard heir = scene.join().table.find("x")->lock().value();
+  const Domain domain = scene.join().table.find("x").value();
+  std::string text(3, '?');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(domain.peek(std::array{into(0, text)}, 10ms)), "domain.peek");
+}
+
+TEST(Peek, RestlessWritersDriveAPeekToTheLock) {
+  Scene scene;
+  const Domain written = scene.join().table.domain("x", kPage).value();
+  write_text(written, 0, "a");
+  bool writer_kept_out = false;
+  const auto steps = [&](Moment& moment) {
+    std::string text(1, '?');
+    if (!moment.read(0, into(0, text).into)) return;
+    Result<Guard> guard = written.try_lock();
+    writer_kept_out = !guard || !guard->write(0, bytes("b")) || !guard->unlock();
+    std::ignore = moment.read(0, into(0, text).into);
+  };
+  EXPECT_TRUE(scene.join().table.find("x")->peek(steps));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(writer_kept_out), "writer_kept_out");
 }
 
 }  // namespace

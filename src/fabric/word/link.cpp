@@ -37,7 +37,9 @@ Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&
       platform_(remote.platform()),
       attach_(with_stream(attach, platform_)),
       on_refusal_(std::move(on_refusal)),
-      ready_(platform_) {}
+      ready_(platform_) {
+  stream_.bar(remote.pending_check(attach.stripe));
+}
 
 std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
   const Lock lock(mutex_);
@@ -70,6 +72,11 @@ void Link::hold_back(const std::vector<Ticket>& requests) {
   const Lock lock(mutex_);
   require_open();
   stream_.hold_back(requests);
+}
+
+void Link::bar(Ticket check) {
+  const Lock lock(mutex_);
+  stream_.bar(std::move(check));
 }
 
 Ticket Link::call(Bytes request, std::function<void(const Request&)> then) {
@@ -246,6 +253,7 @@ void Link::run() {
     if (const Lock lock(mutex_); ended_) break;
     try {
       look();
+      if (const Lock lock(mutex_); wanted_) stream_.require_no_failed_bar();
       search();
     } catch (const Error& error) {
       search_.reset();

@@ -30,6 +30,8 @@ class Link {
   // A run that has yet to leave.
   Ticket open_run();
   void hold_back(const std::vector<Ticket>& requests);
+  // Nothing that is queued from now on leaves until that has succeeded. Its failure counts as a refusal.
+  void bar(Ticket check);
   // Queues and sends a request that is safe to repeat.
   Ticket call(Bytes request, std::function<void(const Request&)> then = {});
 

@@ -6,6 +6,7 @@
 
 #include "fabric/word/connection.hpp"
 #include "fabric/word/round_trips.hpp"
+#include "fabric/word/stream.hpp"
 
 namespace fablock::detail::word {
 
@@ -38,6 +39,9 @@ class Remote {
   std::uint64_t expected_format() const;
   // Adds what the server needs to check that it is the right one, with a disk that is new enough.
   Attach introduce(Attach attach) const;
+  // For a stripe that was out when the region was opened. No link may use it until `check` has succeeded.
+  void put_off(std::uint32_t stripe, Ticket check) { stripes_[stripe].check = std::move(check); }
+  const Ticket& pending_check(std::uint32_t stripe) const { return stripes_[stripe].check; }
   void saw(std::uint32_t stripe, std::uint64_t position);
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
@@ -55,6 +59,7 @@ class Remote {
  private:
   struct Stripe {
     std::vector<std::string> mirrors;
+    Ticket check{};  // It is set before any other thread has the pool.
     Route leader{};
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};

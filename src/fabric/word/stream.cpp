@@ -66,7 +66,11 @@ void Stream::pin(const LateRead& read) {
 void Stream::hold_back(const std::vector<Ticket>& requests) {
   if (open_ && requests_.back()->after == requests) return;
   open_ = false;
-  open_run()->after = requests;
+  std::ranges::copy(requests, std::back_inserter(open_run()->after));
+}
+
+void Stream::require_no_failed_bar() const {
+  if (bar_ && bar_->finished()) bar_->answer();
 }
 
 const Ticket& Stream::add_call(Bytes request) {
@@ -74,6 +78,8 @@ const Ticket& Stream::add_call(Bytes request) {
   backlog_bytes_ += kRequestBytes + request.size();
   requests_.push_back(std::make_shared<Request>());
   requests_.back()->body = std::move(request);
+  if (bar_ && bar_->finished() && !bar_->error) bar_.reset();
+  if (bar_) requests_.back()->after = {bar_};
   return requests_.back();
 }
 

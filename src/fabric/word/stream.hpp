@@ -60,6 +60,9 @@ class Stream {
   void pin(const LateRead& read);
   // Later accesses will leave only once those requests, of other streams, have succeeded.
   void hold_back(const std::vector<Ticket>& requests);
+  // Holds back everything that is added from now on, until that request has succeeded.
+  void bar(Ticket request) { bar_ = std::move(request); }
+  void require_no_failed_bar() const;
   const Ticket& add_call(Bytes request);
 
   // Null if nothing is unsent, or the next must wait for an answer.
@@ -83,6 +86,7 @@ class Stream {
   std::size_t unanswered_write_bytes() const { return write_bytes_; }
 
  private:
+  Ticket bar_;
   std::deque<Ticket> requests_;
   std::size_t sent_ = 0;
   bool open_ = false;  // The newest request is a run that may still grow.

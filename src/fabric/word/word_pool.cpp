@@ -23,6 +23,11 @@ Attach attach_as(Role role) {
 // A request that changes nothing, and makes a link attach.
 Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
 
+[[noreturn]] void fail_unused(std::uint32_t unused, std::uint32_t used) {
+  fail(Errc::bad_region, "stripe ", unused, " is served from a file that was never used, and stripe ", used,
+       " is not: serve the right file, or run `fablock restore`");
+}
+
 bool pending(const Ticket& ticket) { return ticket && !ticket->finished(); }
 
 }  // namespace
@@ -51,32 +56,59 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   if (spec_.stripes > 1 && !restoring) refuse_unused_stripe();
 }
 
+FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) const {
+  // Format 2 announced nothing. But a revocation reaches stripe 0 last, and a seat's second peer joins only
+  // after that.
+  const Life proof = stripe == 0 ? 1 : region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
+  FirstUse stage = FirstUse::none;
+  Reader answer(revocations.answer());
+  for (Seat seat = 0; seat < spec_.seats; ++seat) {
+    const auto ended = answer.take<Ended>();
+    stage = std::max(stage, ended.life >= proof ? FirstUse::begun
+                            : ended.life != 0   ? FirstUse::announced
+                                                : static_cast<FirstUse>(ended.cause));
+  }
+  return stage;
+}
+
+// Stripe 0 has been used. So each of the others can be judged alone, and one that is out once it is back.
+void WordPool::check_other_stripes(const Bytes& request) {
+  std::vector<Ticket> verdicts(spec_.stripes);
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+    const Ticket verdict = verdicts[stripe] = std::make_shared<Request>();
+    const auto judge = [this, stripe, verdict](const Request& answered) {
+      const Result<> used = attempt([&] {
+        if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
+      });
+      if (!used) verdict->error = used.error();
+      verdict->done = 1;
+      platform_.wake(&verdict->done);
+    };
+    links_[stripe]->call(request, judge);
+  }
+  ++this_caller(platform_).round_trips;
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+    const Ticket& verdict = verdicts[stripe];
+    if (links_[stripe]->wait(*verdict, platform_.now())) {
+      verdict->answer();
+    } else {
+      remote_.put_off(stripe, verdict);
+      links_[stripe]->bar(verdict);
+    }
+  }
+}
+
 // An unused copy of a stripe's file looks to its server like a first start, so only a client can tell.
 void WordPool::refuse_unused_stripe() {
   const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
-  const auto stage_of = [&](std::uint32_t stripe, const Ticket& ticket) {
-    // Format 2 announced nothing. But a revocation reaches stripe 0 last, and a seat's second peer joins only
-    // after that.
-    const Life proof = stripe == 0 ? 1 : region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
-    FirstUse stage = FirstUse::none;
-    Reader answer(ticket->answer());
-    for (Seat seat = 0; seat < spec_.seats; ++seat) {
-      const auto ended = answer.take<Ended>();
-      stage = std::max(stage, ended.life >= proof ? FirstUse::begun
-                              : ended.life != 0   ? FirstUse::announced
-                                                  : static_cast<FirstUse>(ended.cause));
-    }
-    return stage;
-  };
+  if (stage_of(0, *ask(0, request)) == FirstUse::begun) return check_other_stripes(request);
   std::vector<FirstUse> stages;
-  for (const Ticket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), ticket));
+  for (const Ticket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), *ticket));
   const auto used = std::ranges::find(stages, FirstUse::begun);
   // The answers are of different moments, so the one that accuses is followed by another.
   for (std::uint32_t stripe = 0; used != stages.end() && stripe < spec_.stripes; ++stripe) {
-    if (stages[stripe] != FirstUse::none || stage_of(stripe, ask(stripe, request)) != FirstUse::none)
-      continue;
-    fail(Errc::bad_region, "stripe ", stripe, " is served from a file that was never used, and stripe ",
-         used - stages.begin(), " is not: serve the right file, or run `fablock restore`");
+    if (stages[stripe] == FirstUse::none && stage_of(stripe, *ask(stripe, request)) == FirstUse::none)
+      fail_unused(stripe, used - stages.begin());
   }
   first_use_due_ = region_.restore != 0 && stages[0] != FirstUse::begun;
 }

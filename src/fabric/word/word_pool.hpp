@@ -58,6 +58,8 @@ class WordPool : public Pool {
     Time first{}, last{};
   };
 
+  FirstUse stage_of(std::uint32_t stripe, const Request& revocations) const;
+  void check_other_stripes(const Bytes& request);
   void refuse_unused_stripe();
   void begin_first_use();
   // Each stripe's answer to a request.
