@@ -8,7 +8,7 @@ Found by a model that followed up other testers' leads.
 
 **Cause.** It used `link` to take a name without replacing a file.
 
-**Fix.** It claims the name with an exclusive create, and renames the copy over that. A rename that refuses to replace is missing on the same kinds of file system.
+**Fix.** If `link` fails, it claims the name with an exclusive create, and renames the copy over that. A rename that refuses to replace is missing on the same kinds of file system.
 
 **Test.** `test_backup_needs_hard_links`.
 

@@ -13,6 +13,6 @@ Found by a model that tested the core.
 **What is left.** A death inside a transaction leaves the phase *redo*, which lasts until the heir unlocks. Finishing it inside `lock()` could fail on a full disk or wait
 for the catalogue. A reader could tell an inherited redo by its epoch, but would then miss an heir that is deleting the domain.
 
-**Test.** `test_crash_blocks_peeks_under_next_holder`, and the expected failure `Peek.CrashInATransactionBlocksPeeksUnderNextHolder`.
+**Test.** `test_crash_blocks_peeks_under_next_holder`, and the expected failure `BlockedPeek.CrashInATransactionBlocksPeeksUnderNextHolder`.
 
 **Cost.** One write after a crash.

@@ -12,6 +12,6 @@ Found by a model whose part was not recorded.
 
 **What is left.** That last resort. Copying the domain under the lock would keep the function out of it, but hold writers up for as long as the domain is large.
 
-**Test.** `test_killed_peeker_dirties_domain`, and the expected failure `Peek.RestlessWritersDriveAPeekToTheLock`.
+**Test.** `test_killed_peeker_dirties_domain`, and the expected failure `BlockedPeek.RestlessWritersDriveAPeekToTheLock`.
 
 **Cost.** Beside writers that never rest, a peek queues twice.

@@ -90,6 +90,8 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
     member.fabric.complete();
     doubt.begin();
   };
+  // A write to a stripe that is out would hold back the catalogue's release until that stripe was back.
+  if (member.pool.costs().network) read_line(member.fabric, member.layout.domain(entry.index).record());
   Result<> grown;
   const auto grow = [&](Hold& catalogue) {
     grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "catalogue/column_lines.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/plan.hpp"
@@ -66,12 +68,26 @@ class Creator {
   Plan plan_with_renewed_indices(std::span<const std::string_view> names, Time deadline) {
     for (;;) {
       Plan plan = make_plan(member_, catalogue_, names, [&](Plan& attempt) { fill(attempt); });
+      hear_from_stripes();
       const std::size_t known = busy_.size();
       side_by_side(member_, added_.size(), [&](std::size_t i) {
         if (added_[i].index <= highest_) renew_unless_busy(added_[i], plan.root.epoch_floor, deadline);
       });
       if (busy_.size() == known) return plan;
     }
+  }
+
+  // A write to a stripe that is out would hold back the catalogue's release until that stripe was back.
+  void hear_from_stripes() {
+    if (!member_.pool.costs().network) return;
+    const DomainIndex last = added_.empty() ? 0 : std::ranges::max(added_, {}, &DomainEntry::index).index;
+    std::set<std::uint32_t> stripes;
+    for (const DomainEntry& entry : added_) stripes.insert(layout_.stripe_of(entry.index));
+    for (DomainIndex index = highest_ + 1; index <= last; ++index) stripes.insert(layout_.stripe_of(index));
+    stripes.erase(0);
+    for (const std::uint32_t stripe : stripes) request_line(member_.fabric, stripe * layout_.stripe_bytes());
+    member_.fabric.fence();
+    for (const std::uint32_t stripe : stripes) load_line(member_.fabric, stripe * layout_.stripe_bytes());
   }
 
   void fill(Plan& plan) {

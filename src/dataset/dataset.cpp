@@ -67,8 +67,12 @@ Result<Dataset> Dataset::open(const Table& table, std::string_view name, const S
     const auto stored = std::make_shared<const StoredShape>(Shape(schema));
     if (size != 0) stored->require_room(name, size);
     for (;;) {
+      CallDoubt doubt;
       Result<Dataset> opened = attempt([&] {
+        const Result<Domain> known = table.find(name, until);
+        if (!known.is(Errc::not_found)) known.value();
         Domain domain = open_or_create(peer, name, size, true, until).value();
+        if (!known) doubt.begin();
         auto source = attempt([&] { return DatasetSource::of(domain, until); });
         if (source.is(Errc::not_found)) {
           with_lock(Column(domain), until, [&](Holding& holding) { Packer(stored).create(holding); }).value();
@@ -77,6 +81,7 @@ Result<Dataset> Dataset::open(const Table& table, std::string_view name, const S
         require_same(name, source.value()->stored->shape, stored->shape);
         return Dataset(*std::move(source), std::move(domain));
       });
+      if (!opened && doubt.ran_out(opened.error())) throw in_doubt(opened.error());
       if (!opened.is(Errc::deleted)) return *std::move(opened);
     }
   });

@@ -154,8 +154,8 @@ void create_backup_file(const std::string& path, const Pool& source, const std::
   const Result<> made = attempt([&] {
     create_pool(draft, source.spec(), /*overwrite=*/false, stamp_and_fill,
                 direct != nullptr ? direct->named_hosts() : std::vector<std::string>());
-    // Not every file system has hard links, or a rename that refuses to replace. So the name is claimed
-    // first.
+    if (link(draft.c_str(), path.c_str()) == 0) return;
+    // Where there are no hard links, the name is claimed first. A rename alone would replace another's file.
     if (!Descriptor(open(path.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600)))
       errno == EEXIST ? fail_taken() : fail_errno(path);
     if (rename(draft.c_str(), path.c_str()) == 0) return;

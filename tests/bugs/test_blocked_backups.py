@@ -26,6 +26,13 @@ def test_backup_needs_hard_links(scene):
     assert scene.fablock("cat", backup, "events") == "a row"
 
 
+def test_killed_backup_leaves_empty_file(scene):
+    region, backup = scene.region(), scene.folder / "backup"
+    killing = os.environ | {"LD_PRELOAD": str(scene.program("killed_at_rename"))}
+    scene.attempt("backup", region, backup, env=killing)
+    promised(not backup.exists() or backup.stat().st_size != 0, "it left an empty file")
+
+
 def test_leader_blocks_every_backup(scene):
     """Leaders hold their domains for good, and keep moving a cursor there."""
     server = Server(scene, scene.region(), "--memory").start()

@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "membership/seats.hpp"
+#include "table/open_domain.hpp"
 #include "tests/edges/rig.hpp"
 
 namespace fablock::test {
@@ -11,7 +12,11 @@ TEST(SilentServer, DoesNotKeepALockOfADirtyDomainOnAnotherStripePastItsDeadline)
   TwoStripes net;
   const Table table = Table::open(net.url).value();
   const Domain domain = table.domain("orders").value();
-  domain.lock()->mark_dirty();
+  Guard crashed = domain.lock().value();
+  crashed.mark_dirty();
+  detail::Cargo cargo = detail::Access::holding(crashed)->hold().grant().cargo;
+  cargo.value |= detail::Cargo::kCutShort;  // As a crash leaves it, so that its next owner asks stripe 0.
+  detail::Access::release(crashed, cargo).value();
   Guard bystander = table.domain("other")->lock().value();
 
   net.first.cut(Proxy::kBoth);

@@ -276,6 +276,25 @@ TEST(SilentCall, DeadStripeStopsOthers) {
   }
 }
 
+TEST(SilentCall, TimedOutCreationKeepsCatalogue) {
+  Trial trial;
+  trial.table.domain("healthy", kPage).value();
+  trial.stall(1);
+  EXPECT_TRUE(trial.table.domain("new", kPage, kTimeout).is(Errc::timeout));
+  EXPECT_TRUE(trial.rival.remove("healthy", kTimeout));
+  EXPECT_TRUE(trial.leading.grow(2 * kPage, kTimeout).is(Errc::timeout));
+  EXPECT_TRUE(trial.rival.remove("near", kTimeout));
+}
+
+TEST(SilentCall, TimedOutDatasetIsCreated) {
+  const auto create = [](Trial& trial) {
+    return Dataset::open(trial.table, "set", {{"n", "int64"}}, 16 * kPage, kTimeout);
+  };
+  at_every_moment(nothing, create, [](Trial& trial, const Result<Dataset>& made) {
+    expect_truthful(made, bool(trial.rival.find("set")));
+  });
+}
+
 TEST(SilentCall, CutCommitStopsOtherStripes) {
   Trial trial;
   const Domain healthy = trial.table.domain("healthy", kPage).value();

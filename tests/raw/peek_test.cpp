@@ -122,20 +122,23 @@ TEST_F(Peek, RefusesBadRangesColumnsAndDeletedDomains) {
   EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
 }
 
-TEST(Peek, CrashInATransactionBlocksPeeksUnderNextHolder) {
+TEST(BlockedPeek, CrashInATransactionBlocksPeeksUnderNextHolder) {
   Scene scene;
   Peer& writer = scene.join();
   Guard guard = writer.table.domain("x", kPage)->lock().value();
   guard.write(0, bytes("old")).value();
+  Peer& standby = scene.join();
+  auto waiting = standby.process.async([&] { return standby.table.find("x")->lock(); });
+  scene.world.run_for(1ms);
   writer.process.before_write(scene.entry("x").extent.address, [&] { writer.process.kill(sim::Fate::lost); });
   std::ignore = guard.write_all(std::array{Write{0, bytes("new")}});
-  const Guard heir = scene.join().table.find("x")->lock().value();
+  const Guard heir = waiting.get().value();
   const Domain domain = scene.join().table.find("x").value();
   std::string text(3, '?');
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(domain.peek(std::array{into(0, text)}, 10ms)), "domain.peek");
 }
 
-TEST(Peek, RestlessWritersDriveAPeekToTheLock) {
+TEST(BlockedPeek, RestlessWritersDriveAPeekToTheLock) {
   Scene scene;
   const Domain written = scene.join().table.domain("x", kPage).value();
   write_text(written, 0, "a");

@@ -173,8 +173,10 @@ TEST_P(Outage, DoesNotKeepAPeerFromLeavingOrAJoinerFromGivingUp) {
   server().child().pause();
   domains.clear();
   tables.clear();
-  EXPECT_THAT(failure_of([&] { Table::open(url).value(); }),
-              fails_with(Errc::unavailable, server().address()));
+  const std::string failure = failure_of([&] { Table::open(url).value(); });
+  EXPECT_THAT(failure, GetParam() == 0
+                           ? testing::Matcher<std::string>(fails_with(Errc::unavailable, server().address()))
+                           : testing::Matcher<std::string>("no failure"));  // It needs only stripe 0.
 }
 
 INSTANTIATE_TEST_SUITE_P(Stripes, Outage, testing::Values(0, 1));
