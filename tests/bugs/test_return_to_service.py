@@ -86,6 +86,37 @@ def test_a_peer_that_died_before_the_last_one_closed_is_revoked_after_a_restart(
     assert after_a_restart(scene, region) == (0, "1\n")
 
 
+@needs_volumes
+def test_moved_file_misses_its_mark_after_power_loss(scene):
+    volume = Volume(scene)
+    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    scene.grant(region, "events")
+    for name in "first", "second", "third", "fourth", "fifth", "sixth":
+        (volume.folder / name).mkdir()
+        os.rename(region, region := volume.folder / name / "region")
+        volume.write_back()
+        scene.grant(region, "events")
+        volume.drop_out()
+        volume.remount()
+        ending = scene.attempt("run", region, "events", "--", "true")
+        promised(ending[0] == 0, ending)
+
+
+@known_bug
+@needs_volumes
+def test_python_exit_with_daemon_thread_leaves_file_open(scene):
+    volume = Volume(scene)
+    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    assert scene.python("""
+        import threading
+        table = fablock.Table(sys.argv[1])
+        threading.Thread(target=lambda kept=table: time.sleep(600), daemon=True).start()
+    """, region).finish() == (0, "")
+    volume.remount()
+    ending = scene.attempt("run", region, "events", "--", "true")
+    promised(ending[0] == 0, ending)
+
+
 def test_upgrade_refuses_torn_ledger(scene):
     """Format 1 wrote two copies of its ledger in turn, so a power loss may have torn the spare one."""
     unpack(scene, "format1.tar.xz")

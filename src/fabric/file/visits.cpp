@@ -93,8 +93,13 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
   }
   beside_.follow(open.beside, mark);
   if (open.twin) std::ignore = attempt([&] { twin_.follow(open.twin, mark); });
-  if (const std::uint64_t place = marks_.place(); mark_place(medium_) != place)
-    stamp_mark_place(medium_, place);
+  const std::uint64_t place = marks_.place();
+  if (mark_place(medium_) == place) return;
+  // A closed file outlasts a power loss, and must not then miss the mark that it speaks of.
+  std::ignore = attempt([&] {
+    if (fdatasync(open.beside.get()) == 0) sync_folder_of(marks_.path());
+  });
+  stamp_mark_place(medium_, place);
 }
 
 void Visits::tell_state_folder() const {
