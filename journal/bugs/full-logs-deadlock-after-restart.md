@@ -13,6 +13,6 @@ reach the last entry that the others report, which is of this term. A restart ne
 
 Storing the committed index was the other way. It changes the hard state, and a power loss just after the log fills would still find it too low.
 
-**Test.** `Strain.FullLogsDeadlockAfterRestart`. It replaces a test on real processes, whose logs [no longer fill](uneven-disks-hang-mirrors.md).
+**Test.** `Strain.FullLogsDeadlockAfterRestart`. `test_full_logs_deadlock_after_restart` passes too, but its logs [no longer fill](uneven-disks-hang-mirrors.md).
 
-**Cost.** None. `spec/mirror.pml` does not have this rule.
+**Cost.** None. The mirrors' search found no violation in 400 new seeds, nor in 500 with two losses. `spec/mirror.pml` does not have this rule.

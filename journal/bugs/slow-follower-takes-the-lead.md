@@ -10,6 +10,6 @@ Found by a model that tested the servers.
 
 **Fix.** The leader notes at each tick whether a follower has yet to answer a round that the other answered a tick ago, and heeds only the bid of one that has lately not been late. A leader that is failing or out of reach still hands over to anybody.
 
-**Test.** `Strain.SlowFollowerTakesTheLead`, which also sees it lead once the link is well. It replaces a test that watched real processes for 15 s, and that passed with the fix.
+**Test.** `Strain.SlowFollowerTakesTheLead`, which also sees it lead once the link is well. It replaces a test that watched real processes for 15 s, and that passed with the fix. On a crowded machine a stall can give that mirror the lead by an election, so it could not stay.
 
 **Cost.** A difference of under 10 to 20 ms goes unnoticed. With the third mirror away there is nothing to compare with, and every commit waits for that link anyway.

@@ -51,6 +51,7 @@ def test_remounted_disk_repeats_epochs(scene):
 
 
 @needs_volumes
+@pytest.mark.skipif(not os.path.isdir("/sys/fs/ext4"), reason="needs sysfs")
 @pytest.mark.parametrize("last_peer", ["closed", "killed"])
 def test_half_written_back_disk_repeats_epochs(scene, last_peer):
     """The disk drops out when it has taken the page of counts, which every mark agrees with, and no other."""

@@ -1,15 +1,19 @@
-"""Mirrors whose disks run short."""
+"""Mirrors whose disks or memory run short."""
+import pathlib
+import re
+import signal
+
 from known import known_bug, needs_namespaces, promised
 from mirrors import Mirrors
-from peers import STUCK
-from scene import within
-from volumes import small_disk
+from peers import STUCK, Peer
+from scene import eventually, within
+from volumes import run, small_disk
 
 
-def on_disks_of(scene, *sizes):
+def on_disks_of(scene, *sizes, region_size="1G"):
     mirrors = Mirrors(scene)
     mirrors.files = [small_disk(scene, sizes[number], f"disk{number}") / "file" for number in range(3)]
-    scene.region("--mirrors", 3, "--profile", "free", name="disk0/file", domains=4, peers=4, size="1G",
+    scene.region("--mirrors", 3, "--profile", "free", name="disk0/file", domains=4, peers=4, size=region_size,
                  dead_after_ms=1000)
     return mirrors.start().settle()
 
@@ -38,3 +42,35 @@ def test_smallest_mirror_stays_full_for_good(scene):
     fill_up(scene, mirrors)
     scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
     promised(within(STUCK, mirrors.settled), mirrors.look())
+
+
+@needs_namespaces
+def test_full_logs_deadlock_after_restart(scene):
+    """Mirrors that lost power while two disks were full go on once there is room."""
+    mirrors = on_disks_of(scene, "1G", "32M", "32M", region_size="64G")
+    fill_up(scene, mirrors)
+    mirrors.stop(sign=signal.SIGKILL)
+    for file in mirrors.files:
+        run("mount", "-o", "remount,size=1G", file.parent)
+    mirrors.start()
+    promised(within(2 * STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
+
+
+def test_returning_follower_fills_memory(scene):
+    """The manual asks for 1 GiB. Every mirror keeps well within it, also one that catches up on 1.1 GB."""
+    mirrors = Mirrors(scene)
+    scene.region("--mirrors", 3, "--profile", "free", name="mirror0", domains=4, peers=4, size="8G")
+    writer = Peer(scene, mirrors.start().settle().url)
+    mirrors.stop(2)
+    for first in range(0, 280_000, 5000):
+        writer.run(f"""
+            with table.lock('index') as guard:
+                guard.write_all([(({first} + page) * 4096, b'scatter!') for page in range(5000)])
+        """)
+    mirrors.start(2).settle()
+    end = max(one["applied"] for one in mirrors.look())
+    eventually(lambda: (mirrors.look()[2]["applied"] or 0) >= end)
+    for number, process in mirrors.processes.items():
+        status = pathlib.Path(f"/proc/{process.pid}/status").read_text()
+        peak_mib = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+        promised(peak_mib < 900, f"mirror {number} took {peak_mib} MiB")

@@ -9,7 +9,9 @@ namespace fablock::detail::server {
 namespace {
 
 constexpr std::size_t kMaxDamageNamed = 100;
-constexpr std::size_t kMaxEvictionSteps = 1024;
+constexpr std::size_t kEvictionSteps = 1024;
+// One entry may load thousands of pages, and a node may be passed over for being changed or lately used.
+constexpr std::size_t kEvictionStepsForANode = 8;
 
 // How many pages a node of that level stands for.
 std::uint64_t span_of(unsigned level) { return std::uint64_t{1} << (level * kFanOutBits); }
@@ -68,6 +70,7 @@ Pages::Node* Pages::child(Node& parent, std::size_t slot, bool create) {
   const Sum sum = (*parent.page)[slot];
   if (place != nullptr || (sum == kHole && !create)) return place;
   Node& node = *loaded_.emplace_back(std::make_unique<Node>());
+  ++newly_loaded_;
   node.page = pool_.take();
   node.page->fill(0);
   node.parent = &parent;
@@ -184,8 +187,8 @@ PageNumber Pages::next_stored(Node& directory, PageRange range) {
 
 // Second chance: a node goes if it has not been used since it was last looked at.
 void Pages::evict() {
-  for (std::size_t step = 0; step < kMaxEvictionSteps && loaded_.size() > cache_pages_ + unsaved_pages();
-       ++step) {
+  const std::size_t steps = kEvictionSteps + kEvictionStepsForANode * std::exchange(newly_loaded_, 0);
+  for (std::size_t step = 0; step < steps && loaded_.size() > cache_pages_ + unsaved_pages(); ++step) {
     std::unique_ptr<Node> node = std::move(loaded_.front());
     loaded_.pop_front();
     if (node->parent != nullptr) forget_shortcut(*node);

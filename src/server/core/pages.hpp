@@ -135,6 +135,7 @@ class Pages {
   std::vector<Page*> retired_;  // Only the checkpoint still needs them.
   std::vector<PageRange> holes_;
   std::size_t new_pages_ = 0;
+  std::size_t newly_loaded_ = 0;  // Since the last evict().
   bool redoing_ = false;
   std::vector<std::string> damage_;
 };
