@@ -52,6 +52,14 @@ class Strain : public Scenario {
     servers_ = {host(0).machine, host(1).machine, host(2).machine};
     return servers_;
   }
+  // And waits for the checkpoints that their discards have asked for.
+  void cut_usual_clients_off() {
+    const std::vector<Machine> machines = stripe_->machines();
+    for (const Machine client : std::span(machines).subspan(kMirrors)) {
+      for (const Machine server : servers()) world_.cut(client, server, 1h);
+    }
+    world_.run_for(3s);
+  }
   Store& store(Number number) { return host(number).mirror->replica().store(); }
 
  private:
@@ -94,11 +102,7 @@ TEST_F(Strain, SlowFollowerTakesTheLead) {
 // Each command asks every mirror once, and is a stream of its own.
 TEST_F(Strain, StatusPollsPassTheLeadAround) {
   begin();
-  const std::vector<Machine> machines = stripe_->machines();
-  for (const Machine client : std::span(machines).subspan(kMirrors)) {
-    for (const Machine server : servers()) world_.cut(client, server, 1h);
-  }
-  world_.run_for(1s);
+  cut_usual_clients_off();
   const Term before = term();
   for (std::uint64_t command = 1; command <= 100; ++command) {
     for (const Number follower : {1, 2}) host(follower).mirror->note_turned_away(command);
@@ -118,14 +122,23 @@ TEST_F(Strain, UnevenDisksHangMirrors) {
   for (const Number number : {1, 2}) EXPECT_GT(host(number).disk.free_bytes(), 1 << 20);
 }
 
+// The leader's log is the longest, so no checkpoint of its own shows how much was committed.
 TEST_F(Strain, FullLogsDeadlockAfterRestart) {
-  begin();
+  stripe_.emplace(world_, search::Setup{}).start(0);
+  const StoreOptions options = store(0).options();
+  stripe_->kill(0);
+  Store::create(host(0).disk = MemoryDisk(), options, 4 * kMinLogBytes);
+  stripe_->start_all();
+  stripe_->await_progress("at first");
+  cut_usual_clients_off();
+  const Position checkpointed = store(0).checkpointed();
   for (const Number number : {1, 2}) host(number).disk.set_capacity(host(number).disk.stored_bytes());
   const Sender sender(world_, stripe_->judge(), servers());
   for (int tries = 0; tries < 60 && !(store(1).congested() && store(2).congested()); ++tries)
     world_.run_for(1s);
   world_.run_for(5s);
-  ASSERT_FALSE(writes_within(2s));
+  ASSERT_TRUE(store(1).congested() && store(2).congested());
+  ASSERT_EQ(store(0).checkpointed(), checkpointed);
   for (const Number number : {0, 1, 2}) {
     stripe_->cut_power(number);
     host(number).disk.set_capacity(MemoryDisk::kUnlimited);
