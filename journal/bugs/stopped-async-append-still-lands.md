@@ -13,3 +13,6 @@ Found by a model that tried to break the fixes.
 **Test.** `test_stopped_async_append_still_lands`. `test_stop_misses_asyncio_waits` used to expect `Pending` here, and now expects `Cancelled`.
 
 **Cost.** None.
+
+**A case that it spoils.** The case `stop-misses-asyncio-waits` stops an `aio.append` and then expects an `aio.flush` to wait, for the row that this bug left queued. It is now inconclusive. A copy that first submits a row for the flush
+to wait for passes, with its control.
