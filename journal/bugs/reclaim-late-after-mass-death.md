@@ -20,3 +20,5 @@ Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 
 
 **Later.** The simulator shows the miss once its server's link is narrow enough to queue: 348 ms. Each sweeper searched every shut domain for all of the dead. [Fewer round trips and bytes](../fewer-round-trips.md#bytes) brought that to 109 ms.
 The test is `ManyDeaths.ReclaimLateAfterMassDeath`.
+
+**What is left.** The scene on real processes has not been timed again, for lack of a quiet machine.

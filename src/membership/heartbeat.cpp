@@ -35,6 +35,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   grace = std::max(grace, strain_grace_);
   note_idleness(began);
   member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
+  const LostStripe lost = member_.lost_stripe;
   post_beat(fabric, member_.layout, member_.seat,
             {.life = member_.life,
              .count = member_.beats,
@@ -42,7 +43,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
              .grace = grace,
              .interval = announced_,
              .queue = member_.queued_threads.look(began),
-             .lost_stripe = member_.lost_stripe});
+             .lost_stripe = lost});
   fabric.fence();
 
   member_.request_roster_bell();
@@ -50,6 +51,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   silence_watch_.look(strain_grace_, restful(), exit_watch_.seats());
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
+  if (!lost.needed) member_.last_sound_beat_began_ = began;
   if (member_.lookout.show(fabric)) member_.roster.changed.raise();
   answer(bell, began);
 

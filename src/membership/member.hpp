@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "membership/lookout.hpp"
+#include "membership/lost_stripe.hpp"
 #include "membership/met_flags.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
@@ -38,8 +39,10 @@ class Member {
     throw;
   }
 
-  // Nobody can have found this life silent before then. It may still be revoked for another cause.
-  Time unaccused_until() const { return last_beat_began_.load() + lease; }
+  // Of those that have been answered.
+  Time last_beat_began() const { return last_beat_began_; }
+  // Nobody can have found this life silent or cut off before then. It may still be revoked for another cause.
+  Time unaccused_until() const { return last_sound_beat_began_.load() + lease; }
 
   // Afterwards the roster has every peer that could lock before the request, and any other will see what this
   // thread had fenced by then (I8). It takes a fence between the two, and costs one read unless the bell has
@@ -76,8 +79,8 @@ class Member {
   YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<std::uint32_t> holds_begun{0}, holds_ended{0};
-  std::atomic<std::uint32_t> parked{0};       // Threads that sleep behind a long hold.
-  std::atomic<std::uint32_t> lost_stripe{0};  // For its beats.
+  std::atomic<std::uint32_t> parked{0};   // Threads that sleep behind a long hold.
+  std::atomic<LostStripe> lost_stripe{};  // For its beats.
   std::atomic<bool> over{false};
 
  private:
@@ -90,6 +93,7 @@ class Member {
   std::atomic<std::uint64_t> revoked_when_heard_{0};
   std::atomic<Time> heard_at_{Time::min()};
   std::atomic<Time> last_beat_began_{Time::min()};
+  std::atomic<Time> last_sound_beat_began_{Time::min()};  // It needed no stripe that it had lost.
 };
 
 }  // namespace fablock::detail

@@ -14,6 +14,10 @@ inline constexpr std::chrono::seconds kRelease{2};
 inline constexpr std::chrono::seconds kSweep{2};
 inline constexpr std::chrono::seconds kJoin{3};
 
+// How long a stripe is silent before a life names it in its beats. So between two that name it and are closer
+// than this, it was not found again.
+inline constexpr std::chrono::seconds kLostStripe{1};
+
 // How long a repairer may keep the others out before its repair life is revoked: if its peer is silent, and
 // if not.
 inline constexpr std::chrono::milliseconds kSilentRepairer{50};

@@ -36,13 +36,13 @@ std::uint32_t Roster::live_count() const { return live_count_; }
 bool Roster::known_revoked(Seat seat, Life life) const { return seats_.at(seat).revoked >= life; }
 
 bool Roster::ask_revoked(Seat seat, Life life) {
-  if (!known_revoked(seat, life)) ask_about(seat, seat);
+  if (!known_revoked(seat, life) && !ask_about(seat, seat)) return pool_.revoked_through(seat) >= life;
   return known_revoked(seat, life);
 }
 
-void Roster::ask_about(Seat first, Seat last) {
+bool Roster::ask_about(Seat first, Seat last) {
   const auto answer = attempt([&] { return read_sound_revocations(pool_, first, last - first + 1); });
-  if (answer.is(Errc::unavailable)) return;
+  if (answer.is(Errc::unavailable)) return true;
   bool news = false;
   for (Seat seat = first; seat <= last; ++seat) {
     const Revocation ended = answer.value()[seat - first].value_or(Revocation{});
@@ -51,6 +51,7 @@ void Roster::ask_about(Seat first, Seat last) {
     news = true;
   }
   if (news) changed.raise();
+  return std::ranges::all_of(*answer, &std::optional<Revocation>::has_value);
 }
 
 Absence Roster::absence(Seat seat) const {

@@ -52,11 +52,12 @@ class Roster {
   Time last_death_at() const { return last_death_at_; }
 
   // True only if the revocation is complete. The first may lag; the second asks the control plane,
-  // and takes no answer for a no.
+  // and takes no answer for a no. It fails with Errc::corrupt if the seat's revocation is damaged.
   bool known_revoked(Seat seat, Life life) const;
   bool ask_revoked(Seat seat, Life life);
-  // Learns of every completed revocation of the seats from `first` to `last`, with one question.
-  void ask_about(Seat first, Seat last);
+  // Learns of every completed revocation of the seats from `first` to `last`, with one question. False if it
+  // passed over a damaged one.
+  bool ask_about(Seat first, Seat last);
   bool known_swept(Seat seat, Life life) const { return state(seat).swept >= life; }
 
   // Merges in newer knowledge, without raising `changed`.

@@ -50,7 +50,8 @@ enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLonge
 
 // These share a word with the number of queued threads.
 constexpr std::uint32_t kMigrator = 1U << 24;
-constexpr unsigned kLostStripeAt = 25;
+constexpr std::uint32_t kNeedsLostStripe = 1U << 25;
+constexpr unsigned kLostStripeAt = 26;
 
 Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).beat();
@@ -72,7 +73,7 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
           std::chrono::microseconds(*interval),
           queue,
           (threads & kMigrator) != 0,
-          threads >> kLostStripeAt};
+          {static_cast<std::uint8_t>(threads >> kLostStripeAt), (threads & kNeedsLostStripe) != 0}};
 }
 
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
@@ -134,8 +135,10 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
   put(line, layout, address, kInterval, beat.interval.count());
+  const std::uint32_t lost = std::uint32_t{beat.lost_stripe.number} << kLostStripeAt |
+                             (beat.lost_stripe.needed ? kNeedsLostStripe : 0);
   put(line, layout, address, kQueuedThreads,
-      beat.lost_stripe << kLostStripeAt | (beat.migrator ? kMigrator : beat.queue.threads % kMigrator));
+      lost | (beat.migrator ? kMigrator : beat.queue.threads % kMigrator));
   put(line, layout, address, kLongestWait,
       std::min<std::uint64_t>(beat.queue.longest_wait.count(), UINT32_MAX));
   put(line, layout, address, kWaitedFor, beat.queue.domain);

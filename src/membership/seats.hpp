@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/lives.hpp"
+#include "membership/lost_stripe.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/roster.hpp"
 #include "region/layout.hpp"
@@ -31,8 +32,8 @@ struct Beat {
   std::chrono::microseconds interval{};  // Until its next beat.
   ThreadQueue queue{};                   // For people.
   bool migrator = false;                 // The life is no peer's: it brings the region into this format.
-  std::uint32_t lost_stripe = 0;         // One after the first that it needs and cannot reach, or 0.
-  bool damaged = false;                  // Then only the count means anything.
+  LostStripe lost_stripe{};
+  bool damaged = false;  // Then only the count means anything.
 
   bool operator==(const Beat&) const = default;
 };

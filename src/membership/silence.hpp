@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
+#include "membership/patience.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -26,6 +28,7 @@ class Silence {
     const Duration gap = now - last_read_;
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
+      if (now - std::exchange(changed_at_, now) >= patience::kLostStripe) stripe_lost_at_ = kNever;
       length_ = {};
     } else if (now >= recovered_at + kRecoverySpread) {
       length_ += std::min(gap, std::max(2 * interval(), lease_ / kLeastLooks));
@@ -34,12 +37,13 @@ class Silence {
     last_read_ = now;
   }
 
-  // A life that has lost a stripe would keep its domains there for as long as it beats. It cannot tell its
-  // own link's fault from the server's, but an observer that the stripe has been `answering_for` can.
-  void observe_stripe(bool lost, Duration answering_for, Time now) {
-    constexpr std::chrono::seconds kTimeToFindIt{1};
-    stripe_lost_at_ = lost ? std::min(stripe_lost_at_, now) : kNever;
-    cut_off_ = lost && std::min(now - stripe_lost_at_, answering_for) >= kTimeToFindIt;
+  // After observe(). A life that has lost a stripe would keep its domains there for as long as it beats. It
+  // cannot tell its own link's fault from the server's, but an observer that the stripe `answers` can. Only
+  // an unbroken run of new beats counts, since an old one says nothing of whether the life has found it
+  // again.
+  void observe_stripe(LostStripe lost, bool answers) {
+    blind_ = lost.number != 0 && answers;
+    stripe_lost_at_ = blind_ && lost.needed ? std::min(stripe_lost_at_, last_read_) : kNever;
   }
 
   // Until the next beat that it observes.
@@ -57,8 +61,13 @@ class Silence {
   bool beating() const { return heard_ && !late(); }
   // A pause may begin just before the next beat is due, so the lease runs from then.
   Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }
-  bool cut_off() const { return cut_off_; }
-  bool dead() const { return cut_off_ || time_left() <= Duration::zero(); }
+  // It has lost a stripe that the observer has not, and so could not tell that another life had.
+  bool blind() const { return blind_; }
+  bool cut_off() const {
+    return stripe_lost_at_ != kNever &&
+           changed_at_ - stripe_lost_at_ >= std::max<Duration>(lease_, patience::kRelease);
+  }
+  bool dead() const { return cut_off() || time_left() <= Duration::zero(); }
 
  private:
   static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
@@ -71,8 +80,9 @@ class Silence {
   Time last_read_{};
   Duration length_{};
   bool heard_ = false;
-  Time stripe_lost_at_ = kNever;
-  bool cut_off_ = false;
+  Time changed_at_{};
+  Time stripe_lost_at_ = kNever;  // The start of that run.
+  bool blind_ = false;
 };
 
 }  // namespace fablock::detail

@@ -76,8 +76,9 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
     silence.observe(beats[i], now, member_.pool.recovered_at());
-    const std::uint32_t lost = beats[i].life == life ? beats[i].lost_stripe : 0;
-    silence.observe_stripe(lost != 0, lost != 0 ? member_.pool.answering_for(lost) : Duration{}, now);
+    const LostStripe lost = beats[i].life == life ? beats[i].lost_stripe : LostStripe{};
+    silence.observe_stripe(lost,
+                           lost.number != 0 && member_.pool.answering_for(lost.number) > Duration::zero());
     silence.allow(grace);
     silences.emplace(seats[i], silence);
   }
@@ -153,10 +154,12 @@ void SilenceWatch::ask_about_the_late() {
 }
 
 void SilenceWatch::adjust_width(std::span<const Seat> seats) {
-  const auto beating = std::ranges::find_if(seats, [&](Seat seat) { return silences_.at(seat).beating(); });
+  const auto watches = [&](Seat seat) { return silences_.at(seat).beating() && !silences_.at(seat).blind(); };
+  const auto beating = std::ranges::find_if(seats, watches);
   if (beating != seats.end()) {
     width_ = kLeastWidth + static_cast<std::size_t>(beating - seats.begin());
-  } else if (seats.size() == width_ && silences_.at(seats.front()).late()) {
+  } else if (seats.size() == width_ &&
+             (silences_.at(seats.front()).late() || silences_.at(seats.front()).blind())) {
     member_.platform.mark("watch.widened", member_.seat);
     width_ *= 4;
   }

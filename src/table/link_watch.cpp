@@ -28,7 +28,7 @@ void LinkWatch::run() {
 Time LinkWatch::look() {
   const Time now = member_.platform.now();
   const Time lapse = beats_lapse_at(now);
-  if (look_at_stripes() == Stake::hold || now >= lapse) {
+  if (look_at_stripes() || now >= lapse) {
     tenure_.losses.give({Errc::unavailable, text("this peer is cut off, and may have lost its locks: ",
                                                  member_.fabric.trouble())});
     return now + kWhileCutOff;
@@ -40,25 +40,27 @@ Time LinkWatch::look() {
 
 // It must have seen the doubt begin, so that a process which was only paused has the time for a beat.
 Time LinkWatch::beats_lapse_at(Time now) {
-  const Time lapse = member_.unaccused_until() + (patience_ - member_.lease);
+  const Time lapse = member_.last_beat_began() + patience_;
   if (std::exchange(lapse_, lapse) != lapse) in_doubt_since_ = kNever;
   if (now < lapse - patience::kBeat) return lapse;
   in_doubt_since_ = std::min(in_doubt_since_, now);
   return in_doubt_since_ + patience::kBeat;
 }
 
-Stake LinkWatch::look_at_stripes() {
-  Stake greatest = Stake::none;
-  std::uint32_t lost = 0;
+bool LinkWatch::look_at_stripes() {
+  LostStripe lost;
+  bool in_doubt = false;
   for (std::uint32_t stripe = 1; stripe < member_.layout.geometry().stripes; ++stripe) {
-    if (!member_.pool.silent_for(stripe, patience_)) continue;
-    if (const Stake stake = tenure_.locks.stake_in(stripe); stake > greatest) {
-      greatest = stake;
-      lost = stripe;
-    }
+    if (!member_.pool.silent_for(stripe, patience::kLostStripe)) continue;
+    const Stake stake = tenure_.locks.stake_in(stripe);
+    // A call may have left a claim there, but that is not worth the locks that this life holds elsewhere.
+    const bool needed =
+        stake == Stake::hold || (stake == Stake::call && member_.holds_begun == member_.holds_ended);
+    if (!lost.needed) lost = {static_cast<std::uint8_t>(stripe), needed};
+    in_doubt |= stake == Stake::hold && member_.pool.silent_for(stripe, patience_);
   }
   member_.lost_stripe = lost;
-  return greatest;
+  return in_doubt;
 }
 
 }  // namespace fablock::detail

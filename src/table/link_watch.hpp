@@ -17,7 +17,8 @@ class LinkWatch {
   Time look();
   // When the beats that have been answered so far will no longer vouch for this life.
   Time beats_lapse_at(Time now);
-  Stake look_at_stripes();
+  // True if a hold is in doubt.
+  bool look_at_stripes();
 
   Tenure& tenure_;
   Member& member_;

@@ -59,6 +59,17 @@ def test_killed_standby_never_swept(scene):
     promised(within(STUCK, lambda: "not yet" not in report()), report())
 
 
+def test_damaged_seat_keeps_lock_silently(scene):
+    """Nobody can revoke the holder in a damaged seat, and a waiter is told why."""
+    region = scene.region()
+    holder = Peer(scene, region).holding("job")
+    seat = holder.seat
+    holder.process.end()
+    flip(region, 4096 + (1024 + 3 * seat) * LINE, 4)
+    ending = scene.attempt("run", "-w", STUCK, region, "job", "--", "true")
+    promised("fablock restore" in ending[1], ending)
+
+
 def test_direct_paused_repairer_holds_domain(scene):
     """A survivor that is paused in its sweep keeps none of a dead holder's domains from the others."""
     region = scene.region("--fabric", "direct", domains=4096)

@@ -136,7 +136,8 @@ class SpentRepairer : public testing::Test {
   Duration time_bobs_turn() {
     use_up_repair_lives(ann);
     const Guard dead = eve.lock();
-    const sim::Task<int> turn = ann.take_turns(1, 5s);
+    sim::Task<int> turn = ann.take_turns(1, 5s);
+    crowd.await_mark("lock.announced");
     bob.process.at_step(
         0, [&] { bob.process.sleep_for(100ms); }, "fablock-sweep");
     ann.process.at_mark("repair.dead_holder", [&] { ann.process.pause_for(1s); });
@@ -144,7 +145,9 @@ class SpentRepairer : public testing::Test {
     const detail::Time revoked_at = crowd.world.now();
     crowd.world.run_for(150ms);
     EXPECT_TRUE(bob.domain.lock(5s));
-    return crowd.world.now() - revoked_at;
+    const Duration took = crowd.world.now() - revoked_at;
+    EXPECT_EQ(turn.get(), 1);
+    return took;
   }
 
   Crowd crowd{{.seats = 3, .domains = 1}};

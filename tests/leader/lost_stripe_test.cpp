@@ -1,6 +1,8 @@
 // A peer that is cut off from one stripe, while its beats go on, in the simulator.
+#include <gtest/gtest-spi.h>
 #include <poll.h>
 
+#include "table/guard_call.hpp"
 #include "tests/leader/two_stripes.hpp"
 
 namespace fablock::test {
@@ -53,6 +55,27 @@ TEST_F(LostStripe, CostsNothingIfThePeerHasNothingThere) {
   EXPECT_TRUE(keeps_its_life());
 }
 
+TEST_F(LostStripe, OneTryOnLostStripeCostsOtherLocks) {
+  far.lock()->unlock().value();
+  const Guard leading = near.lock().value();
+  cut_off_for(100s);
+  ASSERT_FALSE(far.lock(200ms));
+  world.run_for(2 * kLease);
+  EXPECT_TRUE(keeps_its_life());
+}
+
+// A known issue. The waiter is spared for its other lock, and is granted a domain that it cannot reach.
+TEST_F(LostStripe, CutOffWaiterKeepsGrant) {
+  const Guard leading = near.lock().value();
+  Guard held = rival_locks(far).value();
+  const auto waiting = process.async([&] { return far.lock(100s); });
+  world.run_for(100ms);
+  cut_off_for(100s);
+  held.unlock().value();
+  world.run_for(kLease);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rival_locks(far)), "rival_locks");
+}
+
 TEST_F(LostStripe, CostsNoLockIfEverybodyHasLostIt) {
   Guard leading = far.lock().value();
   ASSERT_FALSE(warned(leading));
@@ -64,6 +87,56 @@ TEST_F(LostStripe, CostsNoLockIfEverybodyHasLostIt) {
     EXPECT_FALSE(warned(leading));
     EXPECT_TRUE(leading.check());
   }
+}
+
+// A `fablock run` freezes its command by that time.
+TEST_F(LostStripe, LostStripeOverlapsRunCommand) {
+  Guard leading = far.lock().value();
+  const detail::Member& member = *detail::Access::holding(leading)->tenure().member;
+  cut_off_for(100s);
+  ASSERT_TRUE(world.run_until([&] { return !keeps_its_life(); }, 2 * kLease));
+  EXPECT_LT(member.unaccused_until(), world.now());
+}
+
+// The beat that names the stripe stands still while that comes back.
+TEST_F(LostStripe, StaggeredRestartRevokesHolders) {
+  Guard leading = far.lock().value();
+  server(1).kill();
+  world.run_for(kLease + 1s);
+  server(0).kill();
+  world.run_for(1s);
+  server(1).start();
+  world.run_for(kLease + 3s);
+  server(0).start();
+  world.run_for(5s);
+  EXPECT_TRUE(keeps_its_life());
+}
+
+TEST_F(LostStripe, ShortPauseAfterOutageRevokesHolder) {
+  Guard leading = far.lock().value();
+  server(1).pause_for(kLease + 5s);
+  world.run_for(kLease + 4s);
+  process.pause_for(kLease / 2);
+  world.run_for(kLease);
+  EXPECT_TRUE(keeps_its_life());
+}
+
+// Every peer but the rival has lost the stripe, and the holder sits furthest from it.
+TEST(LostStripes, CutOffNeighboursKeepLock) {
+  constexpr std::uint32_t kPeers = 8;
+  sim::World world({.servers = {{}}});
+  world.format({.peers = kPeers, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 2});
+  std::map<detail::Seat, std::pair<sim::Process*, Table>> peers;
+  while (peers.size() < kPeers) {
+    sim::Process& process = world.start_process();
+    const Table table = process.open().value();
+    peers.emplace(table.identity().seat, std::pair(&process, table));
+  }
+  const Guard leading = peers.at(kPeers - 1).second.domain("far", kPage)->lock().value();
+  for (detail::Seat seat = 1; seat < kPeers; ++seat)
+    world.servers().wires().cut(peers.at(seat).first->number(), world.servers().server(1).machine(), 100s);
+  EXPECT_TRUE(peers.at(0).second.find("far")->lock(10s));
+  EXPECT_EQ(world.revoked_through(1), 0);
 }
 
 TEST_F(TwoStripes, HandOverNeedsStripeZero) {
