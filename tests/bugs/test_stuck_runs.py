@@ -210,6 +210,24 @@ def test_relocatable_install_doubles_signals(scene):
     promised(all(str(library) in each for each in mapped_by_each(job).values()), "it looks elsewhere")
 
 
+@needs_root
+def test_execute_only_install_doubles_signals(scene):
+    """The witness lives though the loader may not read the program. Without it, Ctrl-C comes twice."""
+    region, program = scene.region(), scene.shared_build() / "bin/fablock"
+    program.chmod(0o711)
+    for path in scene.folder, *scene.folder.glob("region*"):
+        os.chown(path, STRANGER, STRANGER)
+    job = scene.start(program, "run", region, "job", "--", "sh", "-c", "echo held; read line",
+                      user=STRANGER, group=STRANGER, extra_groups=[], cwd=scene.folder)
+    job.expect("held")
+    children = pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
+
+    def one_has_died():
+        return any(") Z " in pathlib.Path(f"/proc/{one}/stat").read_text() for one in children)
+
+    promised(not within(1, one_has_died), "the witness has died")
+
+
 @known_bug(steady=False)
 def test_run_swallows_term_sent_by_fuser(scene):
     """A stop script signals what `fuser /path/to/fablock` lists, which goes by what is mapped."""

@@ -35,14 +35,15 @@ void change_name(std::span<char* const> words) {
 }
 
 // The dynamic loader runs this program again, and is then the process's executable. Blocked and pending
-// signals stay as they are. It returns if there is no loader.
+// signals stay as they are. It returns if there is no loader, or the loader could not read the program.
 void change_executable() {
   Dl_info loader{};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   if (dladdr(reinterpret_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
   std::error_code error;
   const std::string path = std::filesystem::canonical("/proc/self/exe", error);  // It gives $ORIGIN.
-  if (!error) execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
+  if (error || access(path.c_str(), R_OK) != 0) return;
+  execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
 }
 
 [[noreturn]] void answer_until_closed() {
