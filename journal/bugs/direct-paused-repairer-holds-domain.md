@@ -9,7 +9,7 @@ Found by a model whose part was not recorded.
 **Cause.** A revocation there kills the process, so that back end had no repair lives.
 
 **Fix.** It has them now, with no second process. A repair life notes each store in its seat and flushes the note, reads the requests of every host, and stores only if none names it. A revoker posts its request and then reads the note.
-One of them sees the other, so any host can revoke a repair life that is between stores, and the process keeps its lease. The sweep's special cases for this back end are gone.
+One of them sees the other, so any host can revoke a repair life that is between stores, and the process keeps its lease. A peer with a long lease still leaves the first 100 ms of a sweep to others. I removed that, a test objected, and it was right: such a peer has the most to lose by the kill below.
 
 A process that is paused after that read and before the note is cleared may still store, and only a kill stops that. There promise 4 wins over the lease: a neighbour kills it after 60 ms more.
 I weighed making the store from a helper process. Killing it would need a neighbour for every pause, and a fork for every repairer.

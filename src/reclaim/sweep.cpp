@@ -13,6 +13,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kFirstRetry{1};
+constexpr std::chrono::milliseconds kLeftToOthers{100};
 
 // A revoked life can be inside only under the record that stood at its revocation. So a domain whose record
 // has moved since the pass is clear of it, however suspect it looks now, as a busy one always may.
@@ -82,12 +83,15 @@ bool Sweep::note_deaths() {
   return deaths_.size() > known;
 }
 
-// If it stopped in a repair that cannot be fenced apart, it would keep that domain for its lease.
+// If it stopped in a repair that cannot be fenced apart, it would keep that domain for its lease, or on
+// `direct` be killed within it.
 Time Sweep::left_to_others_until() const {
-  const bool leaves_it = !deaths_.empty() && member_.roster.live_count() > 1 &&
-                         out_of_repair_lives(member_, member_.seat) &&
-                         sweeper_of(member_, member_.seat) != kNoSeat;
-  return leaves_it ? first_death_at_ + patience::kLeftToTheFit : Time::min();
+  if (deaths_.empty() || member_.roster.live_count() == 1) return Time::min();
+  if (out_of_repair_lives(member_, member_.seat) && sweeper_of(member_, member_.seat) != kNoSeat)
+    return first_death_at_ + patience::kLeftToTheFit;
+  const bool lingers =
+      member_.pool.spec().backend == Backend::direct && member_.lease > member_.layout.geometry().dead_after;
+  return lingers ? first_death_at_ + kLeftToOthers : Time::min();
 }
 
 void Sweep::sweep_share() {
