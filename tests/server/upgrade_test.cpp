@@ -120,14 +120,15 @@ TEST_F(Version1, FirstReleasesCopyOutranksMarks) {
   const Medium medium(path);
   const Label label = read_label(medium);
   server::FileDisk disk(medium);
-  for (const std::uint64_t copy : {0, 32 << 10}) {
+  const std::uint64_t first = server::version1_area(label, 0), second = server::version1_area(label, 1);
+  for (const std::uint64_t at : {first, first + (32 << 10), second, second + (32 << 10)}) {
     constexpr std::size_t kRestoreWord = 2, kLedgerWords = 2759;
     std::vector<std::uint64_t> ledger(kLedgerWords + 1);
-    disk.read(server::version1_area(label, 0) + copy, std::as_writable_bytes(std::span(ledger)));
+    disk.read(at, std::as_writable_bytes(std::span(ledger)));
     ASSERT_EQ(ledger.back(), hash(std::span(ledger).first(kLedgerWords), 1));
     ledger[kRestoreWord] = 1'700'000'000'000'000'000;
     ledger.back() = hash(std::span(ledger).first(kLedgerWords), 1);
-    disk.write(server::version1_area(label, 0) + copy, std::as_bytes(std::span(ledger)));
+    disk.write(at, std::as_bytes(std::span(ledger)));
   }
   std::array<std::uint64_t, 4> mark{label.id, /*entry=*/1'000'000};
   mark[3] = hash(std::span(mark).subspan<1, 2>(), label.id);
