@@ -16,11 +16,11 @@ I weighed making the store from a helper process. Killing it would need a neighb
 
 At first the repair life had a note of its own, which left a program's threads six, and a test of seven caught that. It is now a bit in any note.
 
-**Test.** `test_direct_paused_repairer_holds_domain`, `Direct.AnyHostRevokesAPausedRepairLifeAndSparesItsProcess` and `Direct.ANeighbourEndsARepairerThatStaysInAStore`.
+**Test.** `test_direct_paused_repairer_holds_domain`, `Direct.AnyHostRevokesAPausedRepairLifeAndSparesItsProcess` and `PausedInAStore.IsEndedByANeighbour`.
 
 In 40 pauses on a busy machine the longest `lock()` took 120 ms.
 
 **Cost.** Each of a repair's two stores flushes its note twice, and reads a line for each host. A repairer that loses its core within a store for over 110 ms is killed.
 
 **What is left.** If the repairer is paused within a store and no other peer of its host runs, nothing can stop it but a fence of the host. That is not worth one domain, which waits for the lease.
-The first half of the last test shows that such a revocation does not complete.
+`PausedInAStore.DirectPausedRepairerHoldsDomain` is an expected failure. The kill is [a known issue too](short-pause-kills-long-lease-leader.md).

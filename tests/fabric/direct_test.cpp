@@ -1,4 +1,6 @@
 // What only the direct back end does: seats by host, fences, and the self-test. Hosts here are names.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 #include <future>
 
@@ -121,27 +123,53 @@ TEST_F(Direct, AnyHostRevokesAPausedRepairLifeAndSparesItsProcess) {
   EXPECT_EQ(repairer.wait(), 0);
 }
 
-TEST_F(Direct, ANeighbourEndsARepairerThatStaysInAStore) {
-  const Shared<std::atomic<bool>> ready;
-  Child repairer([&] {
-    const auto pool = open({.host = "west"});
-    const auto own = pool->attach(kWestSeat, detail::kLifeStep);
-    const HostBoard board(static_cast<FilePool&>(*pool).file(), "west");
-    const OpenStores::Note note(board.open_stores(kWestSeat), 0, kLineBytes, OpenStores::Need::repair);
-    *ready = true;
-    wait_to_be_killed();
-    return 0;
-  });
-  ASSERT_TRUE(eventually([&] { return ready->load(); }));
-  repairer.pause();
-  const auto east = open({.host = "east"});
-  east->revoke(kWestSeat, kSilent);
-  EXPECT_EQ(east->revoked_through(kWestSeat), 0);
+// A repairer on the west host is paused within a store, and the east has asked to revoke its repair life.
+class PausedInAStore : public Direct {
+ protected:
+  void SetUp() override {
+    Direct::SetUp();
+    const Shared<std::atomic<bool>> ready;
+    repairer.emplace([&] {
+      const auto pool = open({.host = "west"});
+      const auto own = pool->attach(kWestSeat, detail::kLifeStep);
+      const HostBoard board(static_cast<FilePool&>(*pool).file(), "west");
+      const OpenStores::Note note(board.open_stores(kWestSeat), 0, kLineBytes, OpenStores::Need::repair);
+      *ready = true;
+      wait_to_be_killed();
+      return 0;
+    });
+    ASSERT_TRUE(eventually([&] { return ready->load(); }));
+    repairer->pause();
+    east = open({.host = "east"});
+    east->revoke(kWestSeat, kSilent);
+  }
 
-  const auto west = open({.host = "west"});
-  const auto neighbour = west->attach(kWestSeat + 1, detail::kLifeStep);
-  ASSERT_TRUE(eventually([&] { return east->revoked_through(kWestSeat) == detail::kLifeStep; }));
-  EXPECT_EQ(repairer.wait(), 128 + SIGKILL);
+  // Gives the life that a neighbour has revoked.
+  Life let_a_neighbour_act() {
+    const auto west = open({.host = "west"});
+    const auto neighbour = west->attach(kWestSeat + 1, detail::kLifeStep);
+    EXPECT_TRUE(eventually([&] { return east->revoked_through(kWestSeat) != 0; }));
+    return east->revoked_through(kWestSeat);
+  }
+
+  std::optional<Child> repairer;
+  std::shared_ptr<Pool> east;
+};
+
+TEST_F(PausedInAStore, IsEndedByANeighbour) {
+  EXPECT_EQ(east->revoked_through(kWestSeat), 0);
+  ASSERT_EQ(let_a_neighbour_act(), detail::kLifeStep);
+  EXPECT_EQ(repairer->wait(), 128 + SIGKILL);
+}
+
+// These two are known issues, of which one must stay: only a kill stops that store.
+TEST_F(PausedInAStore, DirectPausedRepairerHoldsDomain) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(east->revoked_through(kWestSeat), 1), "revoked_through");
+}
+
+TEST_F(PausedInAStore, ShortPauseKillsLongLeaseLeader) {
+  const Life revoked = let_a_neighbour_act();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(revoked, detail::kLifeStep), "kLifeStep");
 }
 
 TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
