@@ -127,7 +127,8 @@ class Backup {
   Entries wanted_locks() const {
     Entries wanted = those([&](const DomainEntry& entry) { return needs_lock(entry); });
     for (const DomainIndex index : obstacles_)
-      std::ranges::stable_partition(wanted, [&](const DomainEntry* entry) { return entry->index == index; });
+      std::stable_partition(wanted.begin(), wanted.end(),
+                            [&](const DomainEntry* entry) { return entry->index == index; });
     return wanted;
   }
 

@@ -57,5 +57,6 @@ def test_seatless_reads_ignore_deadline_and_stop(scene, call):
     reader.run(f"url = {server.url!r}")
     reader.run("plain, column = fablock.DomainReader(url, 'events'), fablock.ColumnReader(url, 'events')")
     server.process.pause()
-    stopped = reader.attempt(f"with fablock.Stop() as stop: threading.Timer(0.2, stop.request).start(); {call}")
+    reader.run("stop = fablock.Stop()")
+    stopped = reader.attempt(f"with stop: threading.Timer(0.2, stop.request).start(); {call}")
     promised(stopped == "Cancelled", f"a Stop gave {stopped}")

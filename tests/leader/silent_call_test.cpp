@@ -140,7 +140,7 @@ TEST(DeadlinesIgnoredByBegunCalls, Growth) {
   const auto as_holder = [](Trial& trial) -> Result<> {
     Result<Guard> guard = trial.far.domain().lock(kTimeout);
     if (!guard) return guard.error();
-    const Result<> grown = guard->grow(64 * kPage, kTimeout);
+    Result<> grown = guard->grow(64 * kPage, kTimeout);
     if (guard->held()) detail::Access::give_back(*guard, Time::min());
     return grown;
   };
