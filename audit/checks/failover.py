@@ -16,6 +16,8 @@ def stripe_is_served(history: History, verdict: Verdict) -> None:
     probes = history.calls("probe")
     for probe in probes:
         verdict.require(probe.get("status") == 0, "with one mirror away, a newcomer could not lock", probe)
+        if verdict.quiet:
+            verdict.require(probe.get("tries") == 1, "a newcomer found no leader for 3 s", probe)
     verdict.worst = f"{max(probe['end'] - probe['start'] for probe in probes) / 1e6:.0f} ms"
 
 

@@ -6,11 +6,14 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import count
 
 from audit.faults.cluster import Cluster
 from audit.faults.schedule import Fault, Hosts, World
 from audit.faults.server import Server, copy_disk
-from audit.workload import PATIENCE, STEADY_HOST, run_command
+from audit.workload import LIMIT_WHEN_BUSY, PATIENCE, STEADY_HOST, run_command
+
+UNAVAILABLE = 69  # The command found no leader for 3 s.
 
 
 @contextmanager
@@ -24,10 +27,13 @@ def striking(world: World, *, leader: bool = True) -> Iterator[tuple[Cluster, Se
 
 def outage(world: World) -> Iterator[Hosts]:
     """One mirror stays away until a newcomer has joined, locked and unlocked without it."""
+    options, limit = ["--host", STEADY_HOST, "--wait", PATIENCE / 3], time.monotonic_ns() + LIMIT_WHEN_BUSY
     with world.recorder.call("probe") as outputs:
-        options = ["--host", STEADY_HOST, "--wait", PATIENCE / 3]
-        done = run_command("run", *options, world.region, "probe", "--", "true")
-        outputs.update(status=done.returncode, said=done.stderr)
+        for tries in count(1):
+            done = run_command("run", *options, world.region, "probe", "--", "true")
+            outputs.update(status=done.returncode, said=done.stderr, tries=tries)
+            if done.returncode != UNAVAILABLE or time.monotonic_ns() > limit:
+                break
     yield world.hosts()
 
 
