@@ -180,3 +180,8 @@ The rule took three tries, and each failure was the judge's.
 | The same, with a close as a cause, and a reset as a hold-up of 10 ms | None in 2,100 seeds of three mixes |
 
 So it found no fault in the library. `orders` holds every peer up without limit, and so still does not judge this.
+
+## A release that times out
+
+Once a failing call's release began at once, and no longer after a read, three seeds said that `try_lock` never took an idle domain. It was not idle. The release had timed out, the library's own thread had timed out on it too, and its
+next try was 64 ms away. The search has always waited up to 250 ms for such locks to be given back, but it took a lock for given back as soon as its release began. It now waits for the release to end, within the same limit.

@@ -83,7 +83,7 @@ const Process* Checker::process_of(Seat seat, Life life) const {
 bool Checker::anyone_inside() const {
   return std::ranges::any_of(ledgers_, [&](const auto& entry) {
     const Ledger& ledger = entry.second;
-    return ledger.inside && ledger.owner && !revoked(*ledger.owner);
+    return (ledger.inside || ledger.leaving) && ledger.owner && !revoked(*ledger.owner);
   });
 }
 
@@ -140,6 +140,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   ledger.epoch = ledger.released_epoch = grant->epoch;
   ledger.owner = party;
   ledger.inside = true;
+  ledger.leaving = false;
   ledger.cargoes.assign(1, grant->cargo);
   ledger.history.push_back({grant->epoch, grant->dirty});
   if (revoked(party)) orphans_[world_.layout().domain(index).record()] = index;
@@ -231,7 +232,13 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
   ledger.released_epoch = outcome.epoch;
   if (revoked(party)) return;
   ledger.inside = false;
+  ledger.leaving = true;
   ledger.left_dirty = outcome.dirty;
+}
+
+void Checker::released(const Party& party, DomainIndex index) {
+  Ledger& ledger = ledgers_[index];
+  if (speaks_for(ledger, party)) ledger.leaving = false;
 }
 
 void Checker::made_durable(const Party& party, DomainIndex index) {

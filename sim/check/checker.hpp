@@ -77,6 +77,7 @@ class Checker {
   void returned(const Party& party, DomainIndex index, const std::optional<detail::Grant>& grant);
   void committing(const Party& party, DomainIndex index, detail::Cargo cargo);
   void releasing(const Party& party, DomainIndex index, const detail::Grant& outcome);
+  void released(const Party& party, DomainIndex index);
   void made_durable(const Party& party, DomainIndex index);
 
  private:
@@ -101,6 +102,7 @@ class Checker {
     Epoch released_epoch = 0;    // An owner may use up more than it was granted.
     std::optional<Party> owner;  // Of that epoch.
     bool inside = false;         // The owner has not begun to release.
+    bool leaving = false;        // It has, and is not through. A release that times out is begun again.
     bool left_dirty = false;
     std::vector<detail::Cargo> cargoes;  // The durable one, then those in doubt.
     std::vector<Section> history;        // In order of epoch.

@@ -36,6 +36,7 @@ class ReportingLock final : public DomainLock {
   void release(const Grant& outcome) override {
     checker_.releasing(party_, index_, outcome);
     lock_->release(outcome);
+    checker_.released(party_, index_);
     checker_.made_durable(party_, index_);
   }
 
@@ -48,6 +49,7 @@ class ReportingLock final : public DomainLock {
   void post_release(const Grant& outcome) override {
     checker_.releasing(party_, index_, outcome);
     lock_->post_release(outcome);
+    checker_.released(party_, index_);
   }
 
   bool resumes_release() const override { return lock_->resumes_release(); }
