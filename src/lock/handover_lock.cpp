@@ -81,11 +81,11 @@ bool HandoverLock::lock(const Call& call) {
   const bool queues = call.manner != Manner::look;
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
-    if (call.manner != Manner::wait && served_by_the_living()) {
+    const bool stranger = attempt_.visit.record && call.is_stranger(*attempt_.visit.record);
+    if ((call.manner != Manner::wait && served_by_the_living()) || stranger) {
       if (queues) view_.mark("lock.left_queue");
       return false;
     }
-    if (attempt_.visit.record && call.is_stranger(*attempt_.visit.record)) return false;
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
     if (pace.expired()) return queues && last_try(/*had_no_time=*/call.deadline <= attempt_.visit.since);
 
