@@ -1,6 +1,6 @@
 # truncation-leaves-dropped-bytes
 
-State: fixed.
+State: partly fixed.
 
 Found by a model that tested the limits that the docs admit.
 
@@ -13,7 +13,9 @@ Found by a model that tested the limits that the docs admit.
 That left the rows if the hold outlasted the truncator's close by 10 s, or the truncator died between its turns. In both a life has ended, which every peer knows without a read. So the repair that precedes each call under a column's lock
 looks at the head line if any life has ended since it last did, and finishes an erasure that it finds. The record has no bit to spare for this. Marking each turn's release as cut short would have made every appender finish the work, and used up the log of cuts.
 
-**Test.** `ContendedTruncation.TruncationLeavesDroppedBytes` and `WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend`, and `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold`. As an expected failure the last had no call after the hold. It now
-has one: with the truncator gone, a column that nobody uses again keeps the rows, as it does after a death inside a hold.
+**Test.** `ContendedTruncation.TruncationLeavesDroppedBytes` and `WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend`, and `ClosingTruncator.LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend`.
+
+**What is left.** With the truncator gone, a column that nobody uses again keeps the rows. `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold` is the expected failure.
+The second fix had turned it into a passing test by adding an append, and a reviewer had it put back.
 
 **Cost.** A close can take 10 s longer. On memory, one more read for each peer and column after a life has ended. If that meets a living truncator's erasure, the rest is done in one hold.

@@ -8,7 +8,7 @@ import pytest
 
 from known import known_bug, needs_namespaces, needs_program, promised
 from peers import STUCK, Peer, outcomes
-from scene import within
+from scene import PATIENCE, within
 from volumes import fill, needs_volumes, run, small_disk
 
 pytestmark = needs_namespaces
@@ -23,13 +23,13 @@ def test_full_disk_ends_serving_leader(scene):
         leader.run("events, refusals = table.column('events'), 0")
     for leader in leaders:
         leader.begin("""
-            while refusals < 1000:
+            while refusals < 5000:
                 try:
                     events.append(bytes(400))
                 except fablock.errors.NoSpace:
                     refusals += 1
         """)
-    assert "hung" not in outcomes(leaders)
+    assert "hung" not in outcomes(leaders, 5 * PATIENCE)
     for leader in leaders:
         promised(leader.attempt("guard.check()") == "done", leader.value)
 

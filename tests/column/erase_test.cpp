@@ -1,4 +1,5 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
+#include <gtest/gtest-spi.h>
 
 #include "tests/column/scene.hpp"
 
@@ -172,7 +173,12 @@ class ClosingTruncator : public ContendedTruncation {
 TEST_F(ClosingTruncator, WaitsForTheErasing) { EXPECT_FALSE(leaves_rows_behind(2s)); }
 
 TEST_F(ClosingTruncator, TruncationLeavesDroppedBytesBehindAVeryLongHold) {
-  ASSERT_TRUE(leaves_rows_behind(11s));
+  const bool left = leaves_rows_behind(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(left), "left");
+}
+
+TEST_F(ClosingTruncator, LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend) {
+  leaves_rows_behind(11s);
   theirs.append(bytes("later")).value();
   EXPECT_FALSE(has_secret());
   EXPECT_THAT(rows_locked(column), ElementsAre("later"));
