@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from files import copy, overwrite
-from known import promised
+from known import known_bug, promised
 from mirrors import Mirrors
 from scene import eventually
 from servers import Server
@@ -166,3 +166,68 @@ def test_unused_copies_wipe_first_releases_file(scene):
     mirrors.files[2] = moved
     read = scene.attempt("cat", mirrors.start().settle().url, "a")
     promised(read == (0, "row"), read)
+
+
+@pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
+def test_other_region_forgets_set_aside_folder(scene, served):
+    (scene.folder / "live").mkdir()
+    region = pathlib.Path(scene.region(name="live/region", **SMALL))
+    server = Server(scene, region)
+
+    def use():
+        scene.grant(server.start().url if served else region, "a")
+        if served:
+            server.process.end(signal.SIGTERM)
+
+    copy(region, scene.folder / "backup")
+    use()
+    aside = go_back_to(scene, scene.folder / "backup", region)
+    use()
+    shutil.rmtree(region.parent)
+    scene.grant(scene.region(name="unrelated", **SMALL), "a")
+    aside.rename(region.parent)
+    assert_refused(scene, server.start().url if served else region)
+
+
+def live_server_and_its_old_copy(scene):
+    """The first has stopped, and the second serves the copy in another place."""
+    live = Server(scene, scene.region(**SMALL)).start()
+    live.process.end(signal.SIGTERM)
+    copy(live.path, scene.folder / "old")
+    scene.grant(live.start().url, "a")
+    live.process.end(signal.SIGTERM)
+    return live, Server(scene, scene.folder / "old").start("--moved")
+
+
+def test_restore_through_sound_server_takes_no_number(scene):
+    live, old = live_server_and_its_old_copy(scene)
+    scene.fablock("restore", "--above", 1000, old.url)
+    old.process.end(signal.SIGTERM)
+    original = shutil.move(live.path, scene.folder / "original")
+    os.rename(old.path, live.path)
+    scene.grant(live.start().url, "a")
+    live.process.end(signal.SIGTERM)
+    os.rename(original, live.path)
+    assert_refused(scene, live.start().url)
+
+
+@known_bug
+def test_inspected_old_copy_outcounts_live_file(scene):
+    live, old = live_server_and_its_old_copy(scene)
+    for _ in range(20):
+        scene.grant(old.url, "another")
+    old.process.end(signal.SIGTERM)
+    os.rename(old.path, live.path)
+    assert_refused(scene, live.start().url)
+
+
+@known_bug
+def test_upgraded_original_of_restored_copy_repeats_epochs(scene):
+    """A copy that format 2 restored has its original's pool id, and may have counted less."""
+    region = of_format_2(scene.folder / "live", "mapped")
+    scene.grant(region, "a")
+    of_format_2(scene.folder / "aside", "mapped").rename(region)
+    overwrite(region, VISITS_AT, (1000).to_bytes(8, "little"))
+    for line in range(1, 64):
+        overwrite(region, VISITS_AT + 64 * line, (1 << 20).to_bytes(8, "little"))
+    assert_refused(scene, region)

@@ -35,6 +35,12 @@ bool region_is_deleted(const fs::path& mark) {
          access(beside.substr(0, beside.rfind(".fablock-mark")).c_str(), F_OK) != 0;
 }
 
+// A folder that is away looks deleted too. The original of a restored region may come back in its place.
+bool tells_of_a_restore(const fs::path& mark) {
+  const Result<std::optional<Mark>> read = attempt([&] { return read_mark(mark, {}); });
+  return read && *read && (*read)->floors.epoch != 0;
+}
+
 }  // namespace
 
 DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64_t key)
@@ -45,6 +51,7 @@ DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64
 // Anybody may have taken the folder's name.
 DistantMark DistantMark::in_memory() const {
   DistantMark twin = *this;
+  twin.is_twin_ = true;
   if (path_.empty()) return twin;
   const std::string folder = "/dev/shm/fablock-marks-" + std::to_string(geteuid());
   mkdir(folder.c_str(), S_IRWXU);
@@ -73,7 +80,8 @@ void DistantMark::create() const {
   fs::create_directories(folder);
   std::error_code another_was_first;
   for (const fs::directory_entry& mark : fs::directory_iterator(folder)) {
-    if (mark.is_regular_file(another_was_first) && region_is_deleted(mark))
+    if (mark.is_regular_file(another_was_first) && region_is_deleted(mark) &&
+        (is_twin_ || !tells_of_a_restore(mark)))
       fs::remove(mark, another_was_first);
   }
   const Descriptor file = open_mark(path_, {});

@@ -21,7 +21,8 @@ class DistantMark {
 
   // Empty if it is missing or damaged.
   std::optional<Mark> read() const;
-  // Gives the file, or nothing if it could not be written. Making one deletes those of deleted regions.
+  // Gives the file, or nothing if it could not be written. Making one deletes those of deleted regions that
+  // were never restored.
   Descriptor write(const Mark& mark) const;
 
  private:
@@ -29,6 +30,7 @@ class DistantMark {
 
   std::string beside_;
   std::string path_;
+  bool is_twin_ = false;
 };
 
 }  // namespace fablock::detail

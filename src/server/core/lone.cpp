@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "server/core/state_machine.hpp"
+
 namespace fablock::detail::server {
 
 using Kind = Fault::Kind;
@@ -51,7 +53,9 @@ void Lone::on_durable(Position last) {
   // The disk takes the next entry while this one is applied.
   if (leading_) listener_->on_room();
   for (const Entry& entry : durable) {
+    const std::uint64_t restore = store_.machine().state().access.restore;
     store_.apply(entry);
+    if (store_.machine().state().access.restore != restore) store_.take_restore_number();
     if (leading_) listener_->on_applied();
   }
   if (leading_ || stopped_ || fault_ || store_.fault() || !proposed_.empty()) return;

@@ -419,6 +419,20 @@ void Store::condemn(std::string why) {
   });
 }
 
+void Store::take_restore_number() {
+  Parts& parts = *parts_;
+  if (options().witness == nullptr) return;
+  parts.when_quiet([&parts] {
+    if (parts.fault) return;
+    const Result<> taken = attempt([&] {
+      parts.ledger.restore = parts.options.witness->next_restore(parts.ledger.restore);
+      parts.ledger_record.save(word::message(parts.ledger));
+      parts.make_mark();
+    });
+    if (!taken) parts.raise({Kind::disk_failed, taken.error().what()});
+  });
+}
+
 std::vector<Entry> Store::take_unapplied() { return std::exchange(parts_->found.unapplied, {}); }
 
 void Store::start() { parts_->start(); }

@@ -106,6 +106,8 @@ class Store {
   bool was_mapped() const;
   // Gives it the fault `old_disk`, which a restart does not clear. It blocks.
   void condemn(std::string why);
+  // For a restore that has begun without salvage(): from now on the file outranks those before it.
+  void take_restore_number();
   // The entries after applied() that the log had on opening. They may not be committed.
   std::vector<Entry> take_unapplied();
   // Records a start, and makes sure that what was read is on disk. It blocks, and may throw. Until then the

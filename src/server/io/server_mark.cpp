@@ -9,7 +9,7 @@ ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe)
       marks_(file.medium(), file.label().id, stripe),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
-      mark_{file.label().id} {}
+      mark_{.pool_id = file.label().id, .floors = restored_to(file.medium())} {}
 
 std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
