@@ -24,3 +24,6 @@ In 40 pauses on a busy machine the longest `lock()` took 120 ms.
 
 **What is left.** If the repairer is paused within a store and no other peer of its host runs, nothing can stop it but a fence of the host. That is not worth one domain, which waits for the lease.
 `PausedInAStore.DirectPausedRepairerHoldsDomain` is an expected failure. The kill is [a known issue too](short-pause-kills-long-lease-leader.md).
+
+**A slip that CI caught.** A pool first knew its own peer by comparing names from `/proc`. Under the Arm emulator the two did not match, probably because it makes up a start time for each thread, so a repair life took the seat
+from its own peer, every time. It now asks the process's list of attached lives, which needs no descriptor either. `test_a_killed_peer_is_revoked_from_its_own_host` shows it.

@@ -113,7 +113,7 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   file_.admit(life, board_.read(Stage::requested, seat).life);
   if (board_.owner(seat) != here) return nullptr;
   if (const Attachment peer = board_.occupant(seat);
-      is_repair_life(life, peer) && peer.process == this_process())
+      is_repair_life(life, peer) && SeatedFabric::is_here(file_, seat, peer.life))
     return std::make_unique<SeatedFabric>(file_, board_, seat, life, nullptr);
   require_neighbours_in_reach();
   require_only_machine_of_host();
@@ -376,7 +376,8 @@ Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
   Unserved& unserved = unserved_[seat];
   if (unserved.life != request.life) unserved = {request.life, now};
   const Attachment occupant = board_.occupant(seat);
-  const bool stuck = is_repair_life(request.life, occupant) && occupant.process != this_process() &&
+  const bool stuck = is_repair_life(request.life, occupant) &&
+                     !SeatedFabric::is_here(file_, seat, occupant.life) &&
                      now - unserved.since >= kStorePatience && board_.open_stores(seat).repair_is_open();
   return stuck ? Revocation{occupant.life, request.by, Cause::silent} : request;
 }

@@ -111,6 +111,14 @@ bool SeatedFabric::quiet(const PoolFile& file, Seat seat, Life through) {
   });
 }
 
+bool SeatedFabric::is_here(const PoolFile& file, Seat seat, Life life) {
+  const std::scoped_lock lock(seated().mutex);
+  return std::ranges::any_of(seated().fabrics, [&](const SeatedFabric* one) {
+    return !one->fork_check_.forked() && one->file_.label().id == file.label().id && one->seat_ == seat &&
+           one->life_ == life;
+  });
+}
+
 void SeatedFabric::check_access() {
   if (file_.mapping().lost()) file_.mapping().fail_lost(Errc::revoked);
   if (closed()) fail(Errc::revoked, "life ", life_, " of seat ", seat_, " is revoked");

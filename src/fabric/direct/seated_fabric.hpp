@@ -25,6 +25,8 @@ class SeatedFabric final : public DirectFabric {
   // Whether this process has no store under way for that seat's lives up to `through`. Ask it after posting
   // the request to revoke.
   static bool quiet(const PoolFile& file, Seat seat, Life through);
+  // Whether this process has attached that life, and still has it.
+  static bool is_here(const PoolFile& file, Seat seat, Life life);
 
  private:
   void check_access() override;
