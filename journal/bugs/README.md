@@ -56,25 +56,29 @@ The fixes of the finds in the sweep and in the proofs of death have had no new t
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 76 | 6 | 6 |
-| wrong | 64 | 2 | 1 |
-| security | 19 | 1 | 2 |
-| late | 29 | 7 | 18 |
-| stuck | 59 | 2 | 49 |
-| minor | 6 | 1 | 9 |
+| loss | 100 | 6 | 3 |
+| wrong | 72 | 0 | 3 |
+| security | 21 | 2 | 0 |
+| late | 45 | 15 | 6 |
+| stuck | 124 | 7 | 8 |
+| minor | 22 | 0 | 9 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
 | Bug | Harm | Trigger | State |
 |---|---|---|---|
+| [child-flush-eats-parents-loss](child-flush-eats-parents-loss.md) | loss | plain | fixed |
 | [exit-handlers-rows-vanish](exit-handlers-rows-vanish.md) | loss | plain | fixed |
 | [exit-under-static-guard-leaves-clean](exit-under-static-guard-leaves-clean.md) | loss | plain | fixed |
 | [forced-init-misses-other-stripes](forced-init-misses-other-stripes.md) | loss | plain | fixed |
+| [moved-servers-old-disk-returns](moved-servers-old-disk-returns.md) | loss | plain | fixed |
 | [racing-forced-inits-repeat-epochs](racing-forced-inits-repeat-epochs.md) | loss | plain | fixed |
 | [retried-relation-commits-nothing](retried-relation-commits-nothing.md) | loss | plain | fixed |
-| [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | open |
-| [timed-out-threaded-flush-eats-loss](timed-out-threaded-flush-eats-loss.md) | loss | plain | open |
+| [settling-storm-loses-rows-at-close](settling-storm-loses-rows-at-close.md) | loss | plain | fixed |
+| [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | fixed |
+| [timed-out-threaded-flush-eats-loss](timed-out-threaded-flush-eats-loss.md) | loss | plain | fixed |
 | [to-thread-flush-confirms-lost-row](to-thread-flush-confirms-lost-row.md) | loss | plain | fixed |
+| [wait-for-helper-hides-lost-row](wait-for-helper-hides-lost-row.md) | loss | plain | fixed |
 | [upgrade-to-mirrors-wipes-stripe](upgrade-to-mirrors-wipes-stripe.md) | loss | plain | fixed |
 | [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
 | [first-leader-empties-all-mirrors](first-leader-empties-all-mirrors.md) | loss | plain | fixed |
@@ -103,22 +107,39 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [cancelled-thread-leaves-clean](cancelled-thread-leaves-clean.md) | loss | plain | fixed |
 | [refused-append-clears-dirty](refused-append-clears-dirty.md) | loss | plain | fixed |
 | [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
-| [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | open |
+| [copy-from-before-old-server-opens](copy-from-before-old-server-opens.md) | loss | rare | fixed |
+| [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | fixed |
+| [filled-mirrors-set-aside-folders-serve](filled-mirrors-set-aside-folders-serve.md) | loss | rare | fixed |
+| [first-releases-copy-outranks-marks](first-releases-copy-outranks-marks.md) | loss | rare | fixed |
+| [forced-init-reuses-row-numbers](forced-init-reuses-row-numbers.md) | loss | rare | fixed |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
-| half-written-back-disk-repeats-epochs | loss | rare | open; found by a model that fixed its sibling |
+| [half-written-back-disk-repeats-epochs](half-written-back-disk-repeats-epochs.md) | loss | rare | fixed |
+| [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md) | loss | rare | open |
 | [killed-restore-trusts-staging-note](killed-restore-trusts-staging-note.md) | loss | rare | fixed |
-| machine-snapshot-repeats-epochs | loss | rare | open; found by a model whose part was not recorded |
-| other-programs-sync-hides-failed-write-back | loss | rare | open; found by a model that fixed its sibling |
-| [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | partly fixed |
+| [looked-at-old-copy-outranks-live-file](looked-at-old-copy-outranks-live-file.md) | loss | rare | fixed |
+| [machine-snapshot-repeats-epochs](machine-snapshot-repeats-epochs.md) | loss | rare | open |
+| [other-programs-sync-hides-failed-write-back](other-programs-sync-hides-failed-write-back.md) | loss | rare | partly fixed |
+| [other-region-forgets-set-aside-folder](other-region-forgets-set-aside-folder.md) | loss | rare | partly fixed |
+| [reformatted-servers-set-aside-folder-serves](reformatted-servers-set-aside-folder-serves.md) | loss | rare | fixed |
+| [restore-drops-grown-columns-rows](restore-drops-grown-columns-rows.md) | loss | rare | fixed |
+| [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | fixed |
+| [restore-through-sound-server-takes-no-number](restore-through-sound-server-takes-no-number.md) | loss | rare | fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
 | [set-aside-folder-lowers-epochs](set-aside-folder-lowers-epochs.md) | loss | rare | fixed |
+| [set-aside-older-file-grants-once](set-aside-older-file-grants-once.md) | loss | rare | fixed |
 | [snapshot-before-replacement-lowers-epochs](snapshot-before-replacement-lowers-epochs.md) | loss | rare | fixed |
 | [snapshot-restore-ignores-second-mark](snapshot-restore-ignores-second-mark.md) | loss | rare | fixed |
 | [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
+| [thread-pool-flush-eats-loss](thread-pool-flush-eats-loss.md) | loss | rare | fixed |
+| [timed-out-threaded-flush-silences-close](timed-out-threaded-flush-silences-close.md) | loss | rare | fixed |
 | [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
+| [unused-copies-wipe-first-releases-file](unused-copies-wipe-first-releases-file.md) | loss | rare | fixed |
 | [unused-copy-wipes-path-rows](unused-copy-wipes-path-rows.md) | loss | rare | fixed |
-| [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | partly fixed |
+| [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | fixed |
+| [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | open |
+| [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
+| [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
@@ -155,12 +176,16 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
 | [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
 | [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
+| [deposed-blocks-tasks-outlive-fence](deposed-blocks-tasks-outlive-fence.md) | wrong | plain | open |
+| [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md) | wrong | plain | open |
 | [distant-mirrors-reported-down](distant-mirrors-reported-down.md) | wrong | plain | fixed |
 | [far-stripe-backup-names-free-domains](far-stripe-backup-names-free-domains.md) | wrong | plain | fixed |
 | [far-stripe-refuses-tries](far-stripe-refuses-tries.md) | wrong | plain | fixed |
 | [forced-init-spares-named-hosts](forced-init-spares-named-hosts.md) | wrong | plain | fixed |
+| [lost-stripe-overlaps-run-command](lost-stripe-overlaps-run-command.md) | wrong | plain | fixed |
 | [neighbours-move-unfences-leader](neighbours-move-unfences-leader.md) | wrong | plain | fixed |
 | [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
+| [restore-calls-kept-rows-lost](restore-calls-kept-rows-lost.md) | wrong | plain | fixed |
 | [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
 | [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
 | [try-lock-busy-before-hearing](try-lock-busy-before-hearing.md) | wrong | plain | fixed |
@@ -210,11 +235,15 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
 | [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
-| [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | partly fixed |
-| [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | partly fixed |
+| [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | fixed |
+| [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
-| [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | open |
+| [relocatable-install-doubles-signals](relocatable-install-doubles-signals.md) | wrong | rare | fixed |
+| [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | open |
+| [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
+| [timed-out-dataset-is-created](timed-out-dataset-is-created.md) | wrong | rare | fixed |
+| [upgrade-leaves-job-running](upgrade-leaves-job-running.md) | wrong | rare | fixed |
 | [damaged-record-hides-row-from-readers](damaged-record-hides-row-from-readers.md) | wrong | rare | fixed |
 | [reader-misses-paused-old-peer](reader-misses-paused-old-peer.md) | wrong | rare | fixed |
 | [plain-domain-passes-for-empty-column](plain-domain-passes-for-empty-column.md) | wrong | rare | fixed |
@@ -222,14 +251,15 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [run-outlives-lock-in-other-group](run-outlives-lock-in-other-group.md) | wrong | rare | fixed |
 | [killed-keeper-overlaps-other-user](killed-keeper-overlaps-other-user.md) | wrong | rare | fixed |
 | [locale-hides-host-from-revoke](locale-hides-host-from-revoke.md) | wrong | rare | fixed |
+| [refused-append-keeps-dropped-rows](refused-append-keeps-dropped-rows.md) | security | plain | fixed |
 | [acl-mask-admits-group](acl-mask-admits-group.md) | security | plain | fixed |
 | [busy-log-keeps-deleted-rows](busy-log-keeps-deleted-rows.md) | security | plain | fixed |
 | [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
 | [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | fixed |
 | [rm-leaves-killed-writers-bytes](rm-leaves-killed-writers-bytes.md) | security | plain | fixed |
 | [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | partly fixed |
-| read-lock-blocks-server-start | security | rare | open; found by a model that fixed the host's bugs |
-| seat-names-another-regions-job | security | rare | open; found by a model that fixed the host's bugs |
+| [read-lock-blocks-server-start](read-lock-blocks-server-start.md) | security | rare | partly fixed |
+| [seat-names-another-regions-job](seat-names-another-regions-job.md) | security | rare | fixed |
 | [read-only-user-voids-writes](read-only-user-voids-writes.md) | security | rare | fixed |
 | [mirror-dials-other-user](mirror-dials-other-user.md) | security | rare | fixed |
 | [mirror-message-crashes-server](mirror-message-crashes-server.md) | security | rare | fixed |
@@ -244,13 +274,19 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [busy-reader-shuts-out-operators](busy-reader-shuts-out-operators.md) | security | rare | fixed |
 | [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
 | [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
+| [blank-verdicts-start-settling-storm](blank-verdicts-start-settling-storm.md) | late | plain | fixed |
 | [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
-| [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | open |
-| [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | open |
+| [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | fixed |
+| [joint-row-deadlocks-other-order](joint-row-deadlocks-other-order.md) | late | plain | open |
+| [one-try-on-lost-stripe-costs-other-locks](one-try-on-lost-stripe-costs-other-locks.md) | late | plain | fixed |
+| [paused-sweeper-blocks-free-domain](paused-sweeper-blocks-free-domain.md) | late | plain | fixed |
+| [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | partly fixed |
 | [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
 | [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
 | [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
-| stateless-tries-never-free-silent-holder | late | plain | open; found by a model that fixed the host's bugs |
+| short-lived-programs-never-free-silent-holder | late | plain | open; found by a model that fixed the host's bugs |
+| [staggered-restart-revokes-holders](staggered-restart-revokes-holders.md) | late | plain | fixed |
+| [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md) | late | plain | partly fixed |
 | [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
 | [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
 | [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | partly fixed |
@@ -261,11 +297,11 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md) | late | plain | partly fixed |
 | [killed-standby-never-swept](killed-standby-never-swept.md) | late | plain | fixed |
 | [unrung-revocation-reclaims-late](unrung-revocation-reclaims-late.md) | late | plain | fixed |
-| [paused-waiter-blocks-torn-reclaim](paused-waiter-blocks-torn-reclaim.md) | late | plain | open |
-| direct-paused-repairer-holds-domain | late | plain | open; found by a model whose part was not recorded |
+| [paused-waiter-blocks-torn-reclaim](paused-waiter-blocks-torn-reclaim.md) | late | plain | partly fixed |
+| [direct-paused-repairer-holds-domain](direct-paused-repairer-holds-domain.md) | late | plain | partly fixed |
 | [paused-neighbour-hides-crash](paused-neighbour-hides-crash.md) | late | plain | fixed |
 | [pause-within-lease-revokes](pause-within-lease-revokes.md) | late | plain | fixed |
-| append-passed-more-than-n-times | late | plain | open; found by a model whose part was not recorded |
+| [append-passed-more-than-n-times](append-passed-more-than-n-times.md) | late | plain | partly fixed |
 | [search-passes-waiter-17-times](search-passes-waiter-17-times.md) | late | plain | fixed |
 | [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | partly fixed |
 | [run-n-leaves-dead-neighbours-lock](run-n-leaves-dead-neighbours-lock.md) | late | plain | fixed |
@@ -277,104 +313,130 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-large-crash-fences-host](direct-large-crash-fences-host.md) | late | plain | fixed |
 | [direct-migrator-killed-within-lease](direct-migrator-killed-within-lease.md) | late | plain | fixed |
 | [abandoned-revoke-strands-domain](abandoned-revoke-strands-domain.md) | late | plain | fixed |
-| dead-holder-waits-for-stripe | late | plain | open; found by a model whose part was not recorded |
-| loss-notice-misses-stripe | late | plain | open; found by a model whose part was not recorded |
+| [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md) | late | plain | open |
+| [loss-notice-misses-stripe](loss-notice-misses-stripe.md) | late | plain | fixed |
 | [pause-within-lease-costs-the-lock](pause-within-lease-costs-the-lock.md) | late | plain | fixed |
 | [long-write-revoked-by-short-pause](long-write-revoked-by-short-pause.md) | late | plain | fixed |
 | [timed-out-reads-cost-the-locks](timed-out-reads-cost-the-locks.md) | late | plain | fixed |
 | [unlock-after-tied-commit-ends-life](unlock-after-tied-commit-ends-life.md) | late | plain | fixed |
-| signal-in-server-pause-costs-locks | late | plain | open; found by a model that tried the documented limits |
-| close-revokes-held-guard | late | plain | open; found by a model that tested the core |
-| lost-replies-stall-stripe | late | plain | open; found by a model whose part was not recorded |
+| [signal-in-server-pause-costs-locks](signal-in-server-pause-costs-locks.md) | late | plain | fixed |
+| [close-revokes-held-guard](close-revokes-held-guard.md) | late | plain | fixed |
+| [lost-replies-stall-stripe](lost-replies-stall-stripe.md) | late | plain | fixed |
 | [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
-| slow-name-blocks-other-mirrors | late | plain | open; found by a model whose part was not recorded |
-| confined-survivor-waits-for-paused-holder | late | rare | open; found by a model that fixed the host's bugs |
-| [dead-growers-sync-outruns-deadline](dead-growers-sync-outruns-deadline.md) | late | rare | open |
+| [slow-name-blocks-other-mirrors](slow-name-blocks-other-mirrors.md) | late | plain | fixed |
+| confined-survivor-waits-for-busy-processor | late | rare | open; found by a model that fixed the host's bugs |
+| [confined-survivor-waits-for-paused-holder](confined-survivor-waits-for-paused-holder.md) | late | rare | partly fixed |
+| [cut-off-candidate-deposes-leader](cut-off-candidate-deposes-leader.md) | late | rare | fixed |
+| [dead-growers-sync-outruns-deadline](dead-growers-sync-outruns-deadline.md) | late | rare | fixed |
+| direct-container-restart-on-a-new-mount-locked-out | late | rare | open; found by tester |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
-| failed-fence-revokes-leader | late | rare | open; found by a model that tested the core |
-| repairer-with-no-life-left-holds-domain | late | rare | open; found by a model that tried the documented limits |
-| [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | open |
+| [failed-fence-revokes-leader](failed-fence-revokes-leader.md) | late | rare | fixed |
+| real-time-thread-delays-unprivileged-takeover | late | rare | open; found by a model that tried the documented limits |
+| [repairer-with-no-life-left-holds-domain](repairer-with-no-life-left-holds-domain.md) | late | rare | partly fixed |
+| [reused-time-namespace-revokes-holder](reused-time-namespace-revokes-holder.md) | late | rare | fixed |
+| [short-pause-after-outage-revokes-holder](short-pause-after-outage-revokes-holder.md) | late | rare | fixed |
+| [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | fixed |
 | [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
 | [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
-| real-time-thread-stalls-revoker | late | rare | open; found by a model that tried the documented limits |
+| [real-time-thread-stalls-revoker](real-time-thread-stalls-revoker.md) | late | rare | partly fixed |
 | [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
-| backup-forgets-hosts | stuck | plain | open; found by a model that tested the operator's tools |
+| [backup-forgets-hosts](backup-forgets-hosts.md) | stuck | plain | fixed |
+| [batch-window-starves-distant-reader](batch-window-starves-distant-reader.md) | stuck | plain | fixed |
+| [blocked-log-stalls-mirror](blocked-log-stalls-mirror.md) | stuck | plain | fixed |
+| [cancelled-block-keeps-lock](cancelled-block-keeps-lock.md) | stuck | plain | fixed |
+| [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | open |
+| [cut-off-neighbours-keep-lock](cut-off-neighbours-keep-lock.md) | stuck | plain | fixed |
 | [deleted-regions-mark-blocks-init](deleted-regions-mark-blocks-init.md) | stuck | plain | fixed |
+| [dirty-domain-needs-stripe-zero](dirty-domain-needs-stripe-zero.md) | stuck | plain | fixed |
 | [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
+| full-btrfs-ends-table | stuck | plain | open; found by a model that tried the documented limits |
 | [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | partly fixed |
 | [full-disk-grow-never-ends](full-disk-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-counts-kill-every-life](full-server-counts-kill-every-life.md) | stuck | plain | fixed |
 | [full-server-grow-never-ends](full-server-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-submit-kills-every-life](full-server-submit-kills-every-life.md) | stuck | plain | fixed |
-| grow-refuses-free-space-behind | stuck | plain | open; found by a model that tested the operator's tools |
+| [gather-waits-for-own-lock](gather-waits-for-own-lock.md) | stuck | plain | open |
+| [grow-refuses-free-space-behind](grow-refuses-free-space-behind.md) | stuck | plain | fixed |
+| [hand-over-needs-stripe-zero](hand-over-needs-stripe-zero.md) | stuck | plain | fixed |
 | [new-container-misses-its-mark](new-container-misses-its-mark.md) | stuck | plain | fixed |
+| [old-crash-ties-column-to-every-stripe](old-crash-ties-column-to-every-stripe.md) | stuck | plain | fixed |
+| [one-loss-fails-a-pools-flushes-for-good](one-loss-fails-a-pools-flushes-for-good.md) | stuck | plain | fixed |
+| [overwrites-make-other-stripe-refuse-rows](overwrites-make-other-stripe-refuse-rows.md) | stuck | plain | fixed |
+| [pool-worker-flush-fails-for-ever](pool-worker-flush-fails-for-ever.md) | stuck | plain | fixed |
+| [refused-append-poisons-every-flush](refused-append-poisons-every-flush.md) | stuck | plain | fixed |
+| [refused-append-wedges-small-dataset](refused-append-wedges-small-dataset.md) | stuck | plain | fixed |
 | [refused-upgrade-locks-out-release](refused-upgrade-locks-out-release.md) | stuck | plain | fixed |
 | [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | open |
-| replaced-mirror-forgets-file-mode | stuck | plain | open; found by a model that tested the operator's tools |
+| [replaced-mirror-forgets-file-mode](replaced-mirror-forgets-file-mode.md) | stuck | plain | fixed |
 | [restarted-mirror-overflows-buffer](restarted-mirror-overflows-buffer.md) | stuck | plain | fixed |
+| [restore-turns-grown-column-plain](restore-turns-grown-column-plain.md) | stuck | plain | fixed |
 | [restored-mirror-refuses-next-client](restored-mirror-refuses-next-client.md) | stuck | plain | fixed |
 | [run-ignores-signals-while-releasing](run-ignores-signals-while-releasing.md) | stuck | plain | fixed |
-| [run-swallows-term-sent-by-program-path](run-swallows-term-sent-by-program-path.md) | stuck | plain | open |
+| [run-swallows-term-sent-by-program-path](run-swallows-term-sent-by-program-path.md) | stuck | plain | fixed |
 | [slow-disk-hides-dead-holder](slow-disk-hides-dead-holder.md) | stuck | plain | fixed |
 | [slow-disk-shuts-out-joiners](slow-disk-shuts-out-joiners.md) | stuck | plain | fixed |
 | [slow-stripe-hangs-tied-unlock](slow-stripe-hangs-tied-unlock.md) | stuck | plain | fixed |
 | [slow-stripe-keeps-timed-out-lock](slow-stripe-keeps-timed-out-lock.md) | stuck | plain | fixed |
+| [smallest-mirror-stays-full-for-good](smallest-mirror-stays-full-for-good.md) | stuck | plain | open |
+| [stop-swallows-task-cancel](stop-swallows-task-cancel.md) | stuck | plain | fixed |
+| [task-waits-for-own-lock](task-waits-for-own-lock.md) | stuck | plain | fixed |
+| [timed-out-creation-keeps-catalogue](timed-out-creation-keeps-catalogue.md) | stuck | plain | fixed |
 | [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
-| uneven-disks-hang-mirrors | stuck | plain | open; found by a model whose part was not recorded |
+| [uneven-disks-hang-mirrors](uneven-disks-hang-mirrors.md) | stuck | plain | fixed |
 | [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
 | [old-machine-ousts-moved-mirror](old-machine-ousts-moved-mirror.md) | stuck | plain | fixed |
 | [revoked-peer-hangs-after-move](revoked-peer-hangs-after-move.md) | stuck | plain | fixed |
 | [failed-mirror-start-spoils-file](failed-mirror-start-spoils-file.md) | stuck | plain | fixed |
 | [old-client-closes-restored-stripe](old-client-closes-restored-stripe.md) | stuck | plain | fixed |
-| returning-follower-fills-memory | stuck | plain | open; found by a model whose part was not recorded |
+| [returning-follower-fills-memory](returning-follower-fills-memory.md) | stuck | plain | fixed |
 | [second-return-to-backup-refused](second-return-to-backup-refused.md) | stuck | plain | fixed |
-| stripes-overfill-shared-disk | stuck | plain | open; found by a model whose part was not recorded |
-| slow-scan-blocks-restore | stuck | plain | open; found by a model whose part was not recorded |
-| clean-restart-refuses-region | stuck | plain | open; found by a model that tried the documented limits |
-| upgrade-refuses-torn-ledger | stuck | plain | open; found by a model that followed others' leads |
+| [stripes-overfill-shared-disk](stripes-overfill-shared-disk.md) | stuck | plain | fixed |
+| [slow-scan-blocks-restore](slow-scan-blocks-restore.md) | stuck | plain | fixed |
+| [clean-restart-refuses-region](clean-restart-refuses-region.md) | stuck | plain | fixed |
+| [upgrade-refuses-torn-ledger](upgrade-refuses-torn-ledger.md) | stuck | plain | fixed |
 | [restore-fills-the-disk](restore-fills-the-disk.md) | stuck | plain | fixed |
-| restores-use-up-seats | stuck | plain | open; found by a model whose part was not recorded |
+| [restores-use-up-seats](restores-use-up-seats.md) | stuck | plain | fixed |
 | [migrated-column-cannot-grow](migrated-column-cannot-grow.md) | stuck | plain | fixed |
 | [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
-| leader-blocks-every-backup | stuck | plain | open; found by a model whose part was not recorded |
+| [leader-blocks-every-backup](leader-blocks-every-backup.md) | stuck | plain | partly fixed |
 | [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
-| backup-blocks-its-own-obstacle | stuck | plain | open; found by a model whose part was not recorded |
+| [backup-blocks-its-own-obstacle](backup-blocks-its-own-obstacle.md) | stuck | plain | fixed |
 | [backup-under-run-is-refused](backup-under-run-is-refused.md) | stuck | plain | fixed |
-| backup-ignores-deadline | stuck | plain | open; found by a model whose part was not recorded |
-| paused-waiter-blocks-all-creations | stuck | plain | open; found by a model that followed others' leads |
-| deleted-name-waits-for-stranger | stuck | plain | open; found by a model that tested the core |
-| append-deadlocks-behind-joint-row | stuck | plain | open; found by a model whose part was not recorded |
-| joint-rows-deadlock-two-peers | stuck | plain | open; found by a model that followed others' leads |
-| flush-waits-for-own-lock | stuck | plain | open; found by a model that tried the documented limits |
+| [backup-ignores-deadline](backup-ignores-deadline.md) | stuck | plain | fixed |
+| [paused-waiter-blocks-all-creations](paused-waiter-blocks-all-creations.md) | stuck | plain | fixed |
+| [deleted-name-waits-for-stranger](deleted-name-waits-for-stranger.md) | stuck | plain | fixed |
+| [append-deadlocks-behind-joint-row](append-deadlocks-behind-joint-row.md) | stuck | plain | fixed |
+| [joint-rows-deadlock-two-peers](joint-rows-deadlock-two-peers.md) | stuck | plain | fixed |
+| [flush-waits-for-own-lock](flush-waits-for-own-lock.md) | stuck | plain | fixed |
 | [cancelled-row-strands-the-next](cancelled-row-strands-the-next.md) | stuck | plain | fixed |
 | [large-submit-starves](large-submit-starves.md) | stuck | plain | fixed |
 | [full-column-keeps-lock](full-column-keeps-lock.md) | stuck | plain | fixed |
 | [settle-keeps-lock](settle-keeps-lock.md) | stuck | plain | fixed |
-| submit-waits-for-catalogue | stuck | plain | open; found by a model whose part was not recorded |
-| memory-shortage-keeps-lock | stuck | plain | open; found by a model that read bug reports on other systems |
-| truncations-hang-distant-reader | stuck | plain | open; found by a model that tested the clients |
-| full-disk-ends-serving-leader | stuck | plain | open; found by a model that tested the core |
-| busy-dataset-starves-distant-reader | stuck | plain | open; found by a model that tested the clients |
+| [submit-waits-for-catalogue](submit-waits-for-catalogue.md) | stuck | plain | fixed |
+| [memory-shortage-keeps-lock](memory-shortage-keeps-lock.md) | stuck | plain | fixed |
+| [truncations-hang-distant-reader](truncations-hang-distant-reader.md) | stuck | plain | fixed |
+| [full-disk-ends-serving-leader](full-disk-ends-serving-leader.md) | stuck | plain | fixed |
+| [busy-dataset-starves-distant-reader](busy-dataset-starves-distant-reader.md) | stuck | plain | fixed |
 | [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | partly fixed |
 | [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
-| scan-hangs-without-server | stuck | plain | open; found by a model whose part was not recorded |
-| append-outwaits-silent-server | stuck | plain | open; found by a model whose part was not recorded |
-| locked-reads-outwait-silent-server | stuck | plain | open; found by a model whose part was not recorded |
+| [scan-hangs-without-server](scan-hangs-without-server.md) | stuck | plain | fixed |
+| [append-outwaits-silent-server](append-outwaits-silent-server.md) | stuck | plain | fixed |
+| [locked-reads-outwait-silent-server](locked-reads-outwait-silent-server.md) | stuck | plain | fixed |
 | [lock-forgets-deadline-after-repair](lock-forgets-deadline-after-repair.md) | stuck | plain | fixed |
-| guards-repair-ignores-stop-and-deadline | stuck | plain | open; found by a model that followed others' leads |
-| deadlines-ignored-by-begun-calls | stuck | plain | open; found by a model whose part was not recorded |
-| dead-stripe-stops-others | stuck | plain | open; found by a model whose part was not recorded |
-| dead-stripe-shuts-out-newcomers | stuck | plain | open; found by a model that tried the documented limits |
-| crash-blocks-peeks-under-next-holder | stuck | plain | open; found by a model that tested the core |
-| killed-peeker-dirties-domain | stuck | plain | open; found by a model whose part was not recorded |
-| full-disk-transaction-blocks-domain | stuck | plain | open; found by a model that tried the documented limits |
-| full-disk-kills-table-for-good | stuck | plain | open; found by a model whose part was not recorded |
+| [guards-repair-ignores-stop-and-deadline](guards-repair-ignores-stop-and-deadline.md) | stuck | plain | fixed |
+| [deadlines-ignored-by-begun-calls](deadlines-ignored-by-begun-calls.md) | stuck | plain | fixed |
+| [dead-stripe-stops-others](dead-stripe-stops-others.md) | stuck | plain | partly fixed |
+| [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md) | stuck | plain | fixed |
+| [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | partly fixed |
+| [killed-peeker-dirties-domain](killed-peeker-dirties-domain.md) | stuck | plain | partly fixed |
+| [full-disk-transaction-blocks-domain](full-disk-transaction-blocks-domain.md) | stuck | plain | fixed |
+| [full-disk-kills-table-for-good](full-disk-kills-table-for-good.md) | stuck | plain | fixed |
 | [descriptor-shortage-kills-table](descriptor-shortage-kills-table.md) | stuck | plain | fixed |
-| full-tmpfs-blocks-reads | stuck | plain | open; found by a model whose part was not recorded |
-| full-tmpfs-revokes-survivors | stuck | plain | open; found by a model whose part was not recorded |
-| reader-sigbus-on-full-tmpfs | stuck | plain | open; found by a model whose part was not recorded |
-| full-btrfs-kills-idle-peers | stuck | plain | open; found by a model that tried the documented limits |
-| cut-file-crashes-peers | stuck | plain | open; found by a model whose part was not recorded |
+| [full-tmpfs-blocks-reads](full-tmpfs-blocks-reads.md) | stuck | plain | fixed |
+| [full-tmpfs-revokes-survivors](full-tmpfs-revokes-survivors.md) | stuck | plain | fixed |
+| [reader-sigbus-on-full-tmpfs](reader-sigbus-on-full-tmpfs.md) | stuck | plain | fixed |
+| [full-btrfs-kills-idle-peers](full-btrfs-kills-idle-peers.md) | stuck | plain | fixed |
+| [cut-file-crashes-peers](cut-file-crashes-peers.md) | stuck | plain | fixed |
 | [direct-close-waits-for-other-region](direct-close-waits-for-other-region.md) | stuck | plain | fixed |
 | [run-never-exits-under-kill-loop](run-never-exits-under-kill-loop.md) | stuck | plain | fixed |
 | [refused-run-waits-for-ever](refused-run-waits-for-ever.md) | stuck | plain | fixed |
@@ -386,41 +448,65 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [timer-delays-termination-handler](timer-delays-termination-handler.md) | stuck | plain | fixed |
 | [async-waiters-use-up-descriptors](async-waiters-use-up-descriptors.md) | stuck | plain | fixed |
 | [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
-| damaged-domain-blocks-backup | stuck | rare | open; found by a model that tested the operator's tools |
+| [cut-file-crashes-limited-program](cut-file-crashes-limited-program.md) | stuck | rare | partly fixed |
+| [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md) | stuck | rare | open |
+| [damaged-domain-blocks-backup](damaged-domain-blocks-backup.md) | stuck | rare | fixed |
 | [direct-admits-twin-containers](direct-admits-twin-containers.md) | stuck | rare | fixed |
-| [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) | stuck | rare | open |
+| [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) | stuck | rare | fixed |
 | [exit-from-handler-keeps-locks](exit-from-handler-keeps-locks.md) | stuck | rare | fixed |
 | [failed-forced-init-closes-served-region](failed-forced-init-closes-served-region.md) | stuck | rare | fixed |
-| [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md) | stuck | rare | open |
+| [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md) | stuck | rare | fixed |
 | [format-under-run-kills-itself](format-under-run-kills-itself.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
+| [moved-file-misses-its-mark-after-power-loss](moved-file-misses-its-mark-after-power-loss.md) | stuck | rare | fixed |
+| [old-restore-closes-upgraded-region](old-restore-closes-upgraded-region.md) | stuck | rare | open |
 | [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
+| [peers-of-one-job-stop-each-other](peers-of-one-job-stop-each-other.md) | stuck | rare | fixed |
+| [raft-assertion-aborts-mirror](raft-assertion-aborts-mirror.md) | stuck | rare | fixed |
+| [refused-restore-closes-older-region](refused-restore-closes-older-region.md) | stuck | rare | fixed |
 | [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
+| [revoked-peers-keep-newcomers-out](revoked-peers-keep-newcomers-out.md) | stuck | rare | fixed |
+| [timed-out-append-all-keeps-lock](timed-out-append-all-keeps-lock.md) | stuck | rare | open |
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
-| full-logs-deadlock-after-restart | stuck | rare | open; found by a model whose part was not recorded |
+| [full-logs-deadlock-after-restart](full-logs-deadlock-after-restart.md) | stuck | rare | fixed |
 | [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
 | [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
 | [flipped-label-bit-keeps-mirror-down](flipped-label-bit-keeps-mirror-down.md) | stuck | rare | fixed |
-| bad-sector-blocks-start-and-restore | stuck | rare | open; found by a model whose part was not recorded |
-| backup-needs-hard-links | stuck | rare | open; found by a model that followed others' leads |
+| [bad-sector-blocks-start-and-restore](bad-sector-blocks-start-and-restore.md) | stuck | rare | fixed |
+| [backup-needs-hard-links](backup-needs-hard-links.md) | stuck | rare | fixed |
 | [damaged-record-strands-offer](damaged-record-strands-offer.md) | stuck | rare | fixed |
-| damaged-seat-closes-region | stuck | rare | open; found by a model that tried the documented limits |
+| [damaged-seat-closes-region](damaged-seat-closes-region.md) | stuck | rare | fixed |
 | [run-misses-hidden-processes](run-misses-hidden-processes.md) | stuck | rare | fixed |
-| subinterpreter-hangs | stuck | rare | open; found by a model whose part was not recorded |
+| [subinterpreter-hangs](subinterpreter-hangs.md) | stuck | rare | fixed |
 | [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
+| [blank-slots-slow-submit](blank-slots-slow-submit.md) | minor | plain | fixed |
+| [harmless-signal-fails-append](harmless-signal-fails-append.md) | minor | plain | open |
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
-| [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | partly fixed |
+| [lock-decorator-works-once](lock-decorator-works-once.md) | minor | plain | fixed |
+| [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | fixed |
 | [marks-pile-up-in-memory](marks-pile-up-in-memory.md) | minor | plain | open |
+| [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) | minor | plain | open |
+| [status-polls-pass-the-lead-around](status-polls-pass-the-lead-around.md) | minor | plain | fixed |
+| [try-lock-busy-during-large-sweep](try-lock-busy-during-large-sweep.md) | minor | plain | fixed |
 | [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
-| stream-swallows-ctrl-c | minor | plain | open; found by a model that read bug reports on other systems |
+| [stream-swallows-ctrl-c](stream-swallows-ctrl-c.md) | minor | plain | fixed |
 | [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
 | [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
 | [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
-| seatless-reads-ignore-deadline-and-stop | minor | plain | open; found by a model that tested the clients |
-| failing-call-outwaits-deadline | minor | plain | open; found by a model that tried the documented limits |
-| idle-column-refuses-tries | minor | plain | open; found by a model that tried the documented limits |
-| standby-of-many-takes-over-late | minor | plain | open; found by a model that tested the core |
-| slow-follower-takes-the-lead | minor | plain | open; found by a model that tested the servers |
+| [seatless-reads-ignore-deadline-and-stop](seatless-reads-ignore-deadline-and-stop.md) | minor | plain | fixed |
+| [failing-call-outwaits-deadline](failing-call-outwaits-deadline.md) | minor | plain | fixed |
+| [idle-column-refuses-tries](idle-column-refuses-tries.md) | minor | plain | open |
+| [standby-of-many-takes-over-late](standby-of-many-takes-over-late.md) | minor | plain | fixed |
+| [slow-follower-takes-the-lead](slow-follower-takes-the-lead.md) | minor | plain | fixed |
 | [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
-| killed-joiner-leaks-segment | minor | plain | open; found by a model that tried it as a new user |
-| [fence-daemon-dirties-finished-job](fence-daemon-dirties-finished-job.md) | minor | rare | open |
+| [killed-joiner-leaks-segment](killed-joiner-leaks-segment.md) | minor | plain | fixed |
+| [damaged-seat-keeps-lock-silently](damaged-seat-keeps-lock-silently.md) | minor | rare | fixed |
+| [dead-senders-shorten-token-horizon](dead-senders-shorten-token-horizon.md) | minor | rare | open |
+| [direct-kills-closed-program-after-full-btrfs](direct-kills-closed-program-after-full-btrfs.md) | minor | rare | open |
+| [execute-only-install-doubles-signals](execute-only-install-doubles-signals.md) | minor | rare | fixed |
+| [fence-daemon-dirties-finished-job](fence-daemon-dirties-finished-job.md) | minor | rare | fixed |
+| [killed-backup-leaves-empty-file](killed-backup-leaves-empty-file.md) | minor | rare | fixed |
+| [marks-thread-reads-environment](marks-thread-reads-environment.md) | minor | rare | fixed |
+| [run-swallows-term-sent-by-fuser](run-swallows-term-sent-by-fuser.md) | minor | rare | open |
+| [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | open |
+| [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | open |
