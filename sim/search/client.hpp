@@ -132,6 +132,13 @@ class Client {
     if (!result) explain(result.error(), excuses);
     return static_cast<bool>(result);
   }
+  // The same for a change, which a deadline may also leave in doubt. The books allow for both outcomes.
+  template <class T>
+  bool changed(const Result<T>& result, Deadline deadline, std::initializer_list<Errc> excuses) {
+    process_.stop_if_dead();
+    const bool in_doubt = result.is(Errc::unavailable) && deadline.from(world_.now()) != detail::kNever;
+    return !in_doubt && succeeded(result, excuses);
+  }
   void explain(const Error& error, std::initializer_list<Errc> excuses);
 
   std::optional<Guard> take(const Domain& domain, Deadline deadline);

@@ -94,7 +94,8 @@ void Client::back_up() {
 void Client::grow_domain(const Domain& domain) {
   const std::uint64_t size = std::min(domain.size() + 1 + world_.random(kDomainBytes / 2), 8 * kDomainBytes);
   if (world_.random(2) == 0) {
-    if (!succeeded(domain.grow(size, pick_deadline()), {Errc::timeout, Errc::deleted})) return;
+    const Deadline deadline = pick_deadline();
+    if (!changed(domain.grow(size, deadline), deadline, {Errc::timeout, Errc::deleted})) return;
   } else {
     std::optional<Guard> guard = take(domain, pick_deadline());
     if (!guard || !succeeded(guard->grow(size))) return;

@@ -110,8 +110,9 @@ void Client::drop_samples() {
   if (!read) return;
   const RowNumber row = read->end - (world_.random(read->end - read->first + 1) >> world_.random(6));
   stage_.samples.dropping(row);
-  if (succeeded(open_dataset().drop_before(row, pick_deadline()), {Errc::timeout}))
-    stage_.samples.dropped(row);
+  const Dataset dataset = open_dataset();
+  const Deadline deadline = pick_deadline();
+  if (changed(dataset.drop_before(row, deadline), deadline, {Errc::timeout})) stage_.samples.dropped(row);
 }
 
 void Client::wait_for_samples() {
@@ -134,7 +135,8 @@ void Client::grow_dataset() {
   const Domain domain = open_dataset().domain();
   const std::uint64_t size =
       std::min(domain.size() + 1 + world_.random(kMinDatasetBytes), 4 * kMinDatasetBytes);
-  succeeded(domain.grow(size, pick_deadline()), {Errc::timeout});
+  const Deadline deadline = pick_deadline();
+  changed(domain.grow(size, deadline), deadline, {Errc::timeout});
 }
 
 void Client::audit_dataset() {

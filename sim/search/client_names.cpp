@@ -16,11 +16,11 @@ void Client::create() {
   const std::shared_ptr<Session> mine = session();
   const std::string name = pick_passing();
   const std::uint64_t size = kDomainBytes * (1 + world_.random(3));
-  const Result<Domain> domain = world_.random(4) == 0 && stage_.setting.passing_names > 1
-                                    ? mine->table.find(name)
-                                    : mine->table.domain(name, size, pick_deadline());
+  const bool finds = world_.random(4) == 0 && stage_.setting.passing_names > 1;
+  const Deadline deadline = finds ? Deadline::never() : pick_deadline();
+  const Result<Domain> domain = finds ? mine->table.find(name) : mine->table.domain(name, size, deadline);
   if (domain.is(Errc::invalid_argument) && size > kDomainBytes) return;  // It exists, and is smaller.
-  if (!succeeded(domain, {Errc::timeout, Errc::table_full, Errc::not_found})) return;
+  if (!changed(domain, deadline, {Errc::timeout, Errc::table_full, Errc::not_found})) return;
   mine->domains.insert_or_assign(name, *domain);
   use_and_unlock(*domain, take(*domain, pick_deadline()));
 }
@@ -31,7 +31,8 @@ void Client::remove() {
   const std::optional<DomainId> known = stage_.names.removing(name);
   const Result<> result = table.remove(name, pick_deadline());
   stage_.names.removed(name, known, process_.alive() && (result || result.is(Errc::not_found)));
-  succeeded(result, {Errc::timeout, Errc::not_found});
+  // The deadline that leaves it in doubt may be that of another thread, whose grant it shared.
+  succeeded(result, {Errc::timeout, Errc::not_found, Errc::unavailable});
 }
 
 void Client::use_old_handle() {
