@@ -38,6 +38,9 @@ The reported scripts all passed before it was written. It found the last four of
 | A creation landed, and the look at its new lock timed out: `timeout` for a domain that exists | That look only saves the first lock a round trip, and is now skipped |
 | `Guard::check()` asked whichever stripe its thread had used last | It asks the guard's |
 
+The fault search then found one more, which crashed: the scope refers to a life's fabric, and outlived it when that life had ended and the call unlocked its last guard.
+Those calls now keep the life until they return. The seed was `swarm/datasets/7/3/1000`.
+
 A wrong guess cost two rounds: I took the backup's second 2 s for `next_written()`, which asked a healthy stripe whether to go on waiting for a silent one. That was a
 fault too, and is fixed, but not this one.
 
@@ -51,4 +54,5 @@ Nothing rests on a withdrawal or on an unchanged release, so after either the th
 - In the simulator every such call with a timeout of 100 ms has ended 2.7 s into a stall, and a backup 3.5 s. Before, none ended.
 - After a commit to several stripes is cut short, its releases are held back on the healthy stripes' streams, which all of that peer's threads share. They wait until
   the silent stripe is back. Before, only the calling thread hung. A stream for each thread would end that.
+- A removal that shares the grant of another thread's can be left in doubt by that thread's deadline.
 - A deletion that is cut short leaves its bytes to be erased by the catalogue's next change, as a crash does.

@@ -55,7 +55,9 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time un
   const Time began = peer.platform().now();
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return {.error = guards.error()};
-  const SeenThrough seen_through = holding_of(guards->front()).see_through(until);
+  const std::shared_ptr<Holding> kept =
+      Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
+  const SeenThrough seen_through = kept->see_through(until);
   if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
       !own)
     return {.error = own.error()};

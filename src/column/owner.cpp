@@ -164,7 +164,9 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
   const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return guards.error();
-  const SeenThrough seen_through = holding_of(guards->front()).see_through(until);
+  const std::shared_ptr<Holding> kept =
+      Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
+  const SeenThrough seen_through = kept->see_through(until);
   Result<> done = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
   if (done) done = holding_of(guards->front()).call([&] { body(*guards, until); });
   for (Guard& guard : *guards) {

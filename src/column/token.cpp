@@ -136,7 +136,9 @@ Result<Token> Token::parse(std::string_view text) {
 Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
   return attempt([&] {
     Guard guard = column.lock(deadline).value();
-    const SeenThrough seen_through = holding_of(guard).see_through(deadline);
+    const std::shared_ptr<Holding> kept =
+        Access::shared_holding(guard);  // Its fabric must outlast the scope.
+    const SeenThrough seen_through = kept->see_through(deadline);
     const auto outcome = as_owner(
         guard, [&](Owner& owner) { return judge(owner, Access::open(column)->peer().pool().costs(), token); },
         deadline);
