@@ -308,7 +308,8 @@ The whole audit then passed eight runs of eight, in 158 to 175 s each at a load 
   healthy mirrors kept losing each other, and once a newcomer found no leader for 3 s. The proxy now reads the sender's number from its first report.
 - A newcomer gives up after 3 s with no leader, so `failover` judged that time on any machine. At a load average of 160 the two remaining mirrors were once starved for so long. It now tries for 20 s, and
   only a quiet machine must serve its first try.
-- The drills ran on an executor's threads. Once `flush` there counted each call as a new thread's, the drill that expects to hear of a loss once failed every time. Each drill now has a thread of its own.
+- The drills ran on an executor's threads. Once `flush` there counted each call as a new thread's, the drill that expects to hear of a loss once failed every time. Each drill was given a thread of its own, but the drill had been right: that was a regression, since fixed. It now runs on both kinds of thread.
+- `fairness` left out of N the commands that came and went during a wait. Once a waiter was passed 8 times among 7 peers that `status` had listed, while a `settle` had a seat too. Commands now count.
 - A drill cut a holder off from one stripe for 3 s, under a lease of 2 s, and expected it to live. Since a peer that has [lost a stripe](../docs/membership.md#a-lost-stripe) is revoked after its lease and a second, that
   was a race. Three drills replace it: a cut within the lease and an outage beyond it end no life, and a cut beyond it gives the next owner both domains, dirty.
 - The file in which a restore saves rows was taken for a client's record.

@@ -64,6 +64,27 @@ def may_have_lived(client: Client, censuses: list[Call], served: Call) -> bool:
     )
 
 
+def ended(command: Call, history: History) -> int:
+    """When its process had gone. One that never returned went with its client."""
+    last = (command.under or [command])[-1]
+    exits = (end["end"] for end in history.calls("exit") if end["record"] == command.client.name)
+    return int(next(exits, NEVER) if last["result"] == "lost" else last["end"])
+
+
+def unseen_commands(history: History, found: set[tuple[str, int]], served: Call) -> int:
+    """Each is a peer of its own, and counts until the others know that it has gone, a beat after its end."""
+    count = 0
+    for client in history.clients:
+        if client.interface == "command" and client.machine == served.client.machine:
+            count += sum(
+                call["start"] <= served["end"] and served["start"] - BEAT <= ended(call, history)
+                for call in client.calls.values()
+                if call["op"] in ("lock", "append", "settle")
+            )
+    others = {(each.host, each.pid) for each in history.clients if each.interface != "command"}
+    return max(0, count - len(found - others))
+
+
 def live_peers(history: History, look: Call, served: Call, passers: list[Call]) -> int:
     """Those that the look found, and those that it missed because they came or went during the wait."""
     found = {(host, pid) for host, pid in look["peers"]}
@@ -77,7 +98,8 @@ def live_peers(history: History, look: Call, served: Call, passers: list[Call]) 
         and client.made_calls_between(served["start"], served["end"])
     ]
     censuses = censuses_around(history, served) if missed else []
-    return len(found) + sum(may_have_lived(client, censuses, served) for client in missed)
+    lasting = sum(may_have_lived(client, censuses, served) for client in missed)
+    return len(found) + lasting + unseen_commands(history, found, served)
 
 
 def waiters_are_served(history: History, verdict: Verdict) -> None:

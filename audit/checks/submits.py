@@ -63,10 +63,9 @@ class Room:
 def passes_from(call: Call, joint: list[Call]) -> int:
     """It may pass rows that were handed over from this time on.
 
-    That is its start, unless it is an append under a guard, which a waiting row for several columns may need.
+    That is its start, unless its thread has a guard, which a waiting row for several columns may need.
     """
-    guarded = "has_guard" in call or ("tied" in call and "submission" not in call)
-    waiting = [each for each in joint if each["end"] > call["start"]] if guarded else []
+    waiting = [each for each in joint if each["end"] > call["start"]] if "has_guard" in call else []
     return min(int(each["start"]) for each in [call, *waiting])
 
 

@@ -42,7 +42,12 @@ DRILLS: dict[str, list[Callable[[Drill], None]]] = {
     "last-peer": [tables.newcomer_reclaims_everything],
     "fencing": [tables.unfenced_host_keeps_its_domains],
     "limits": [tables.limits_are_refused, rows.rows_and_bytes_do_not_mix, storage.sizes_are_respected],
-    "queues": [submits.full_queue_takes_nothing, submits.failures_are_told, submits.closing_flushes],
+    "queues": [
+        submits.full_queue_takes_nothing,
+        submits.failures_are_told,
+        submits.failures_are_told_to_a_pools_job,
+        submits.closing_flushes,
+    ],
     "ties": [features.tied_calls_end_with_the_guard],
     "whole-or-not": [features.refused_transactions_leave_nothing, features.refused_rows_leave_nothing],
     "room": [features.full_domains_can_grow],

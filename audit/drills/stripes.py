@@ -50,7 +50,7 @@ def short_cut_from_a_stripe_costs_no_life(drill: Drill) -> None:
         with fablock.Table(url([first.port, *link.ports])) as holder, fablock.Table(region, host="next"):
             guards = holder.lock_all(NAMES)
             link.cut("up", "down")
-            time.sleep(3)
+            time.sleep(6)
             link.heal()
             expect_to_hold(drill, guards, "the cut")
 

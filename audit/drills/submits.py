@@ -1,5 +1,7 @@
 """The limits of a peer's queue, and that no submission fails in silence."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, outcome, start_script
@@ -31,8 +33,8 @@ def full_queue_takes_nothing(drill: Drill) -> None:
         drill.expect("the rows", [row[0] for row in column.read()], list(range(fitting)))
 
 
-def failures_are_told(drill: Drill) -> None:
-    with fablock.Table(drill.region("flushed", NEVER_DEAD_MS)) as table:
+def failures_are_told(drill: Drill, name: str = "flushed") -> None:
+    with fablock.Table(drill.region(name, NEVER_DEAD_MS)) as table:
         column = table.column("rows", 4096)
         sent = [column.submit(bytes(size)) for size in (3000, 3000, 10)]
         drill.expect("flush", outcome(lambda: table.flush(PATIENCE)), "column_full")
@@ -43,6 +45,11 @@ def failures_are_told(drill: Drill) -> None:
         late = outcome(lambda: column.submit(b"row").wait(PATIENCE).position)
         drill.expect("a deleted column", late, "deleted")
         outcome(table.flush)
+
+
+def failures_are_told_to_a_pools_job(drill: Drill) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(failures_are_told, drill, "flushed-in-a-pool").result()
 
 
 def closing_flushes(drill: Drill) -> None:

@@ -15,13 +15,16 @@ def call(number, operation, span, result="ok", **fields):
 
 
 def violations(check, folder, *, fault=None, span=LONG, hosts=("alpha",), stalls=(), lease_ms=2000,
-               proxied=(), quiet=False):
+               proxied=(), tied_unlock=None, quiet=False):
     """One call of a client of alpha fails with `revoked`, at the end of the fault and the stalls."""
     records = {
         "conductor": call(1, "scenario", (0, 0), dead_after_ms=lease_ms, proxied_hosts=proxied),
         "victim": call(1, "lock", (12 * SECOND, 12 * SECOND), "revoked"),
         "neighbour": [],
     }
+    if tied_unlock:
+        records["victim"] += call(2, "lock", (0, 0)) + call(3, "append", (0, 0), holding=2, tied=True)
+        records["victim"] += call(4, "unlock", tied_unlock, guard=2)
     if fault:
         records["conductor"] += call(2, "fault", span, kind=fault, hosts=hosts)
     for name, stall in stalls:
@@ -41,6 +44,7 @@ NO_CAUSES = {
     "a moved leader": dict(fault="move_leader"),
     "a neighbour's pause": dict(fault="pause_peer", stalls=[("neighbour", LONG)]),
     "its own short stall": dict(stalls=[("victim", SHORT)]),
+    "a short wait for a tied commit": dict(tied_unlock=SHORT),
     "a short cut": dict(fault="cut_link", span=SHORT),
     "another host's cut": dict(fault="cut_link", hosts=["beta"]),
     "another host's revocation": dict(fault="revoke_host", hosts=["beta"]),
@@ -53,6 +57,7 @@ CAUSES = {
     "a cut": dict(fault="cut_link"),
     "a cut and then a stall": dict(fault="cut_link", span=SHORT, stalls=[("victim", (SHORT[1], LONG[1]))]),
     "a stall of its proxy": dict(stalls=[("conductor", LONG)], proxied=["alpha"]),
+    "a tied commit in doubt": dict(tied_unlock=LONG),
     "an operator": dict(fault="revoke_host", span=SHORT),
     "an old disk": dict(fault="old_disk", span=SHORT),
     "a short lease on a busy machine": dict(lease_ms=50),
