@@ -81,10 +81,11 @@ def rows_keep_their_order(history: History, verdict: Verdict) -> None:
             if count := bisect_left(times, passes_from(call, joint)):
                 in_order = found[name, call["row"]] > furthest[count - 1]
                 verdict.require(in_order, f"an earlier row of that peer is at {furthest[count - 1]}", call)
-        last = max(landed, key=lambda call: int(call["start"]), default=None)
+        last = max(landed, key=lambda call: passes_from(call, joint), default=None)
+        decided = passes_from(last, joint) if last else 0
         for call in calls:
             unanswered = call["result"] == "lost" and "holding" not in call
-            if unanswered and last and handed(call) < last["start"] and (name, call["row"]) not in found:
+            if unanswered and last and handed(call) < decided and (name, call["row"]) not in found:
                 full = room.may_have_lacked(call, next(reversed(client.calls.values()))["start"])
                 verdict.require(full, "a later row landed, and this one did not", call, last)
 
