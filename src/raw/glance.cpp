@@ -66,6 +66,7 @@ bool Glance::read(const Ring& ring, const Costs& costs, std::span<const Read> re
 }
 
 bool Glance::read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads) {
+  *this = {};  // A look that found the domain grown may have left what it had learnt.
   const Address second_line = delivery_line(ring.layout, ring.entry.index);
   if (!costs.network) {
     line_ = read_line(ring.fabric, record_line(ring));

@@ -1,6 +1,7 @@
 // Reads with no lock: what they give, what they cost, and what they refuse.
 #include <gtest/gtest-spi.h>
 
+#include "raw/glance.hpp"
 #include "tests/raw/plain.hpp"
 
 namespace fablock::test {
@@ -51,6 +52,24 @@ TEST_F(Peek, PassesAHolderThatHasNotWritten) {
   const Result<Seen> refused = seatless(reader.process, "plain").peek(std::array{into(0, text)}, 1ms);
   EXPECT_TRUE(refused.is(Errc::timeout));
   EXPECT_THAT(refused.error().what(), HasSubstr(detail::text("seat ", writer.table.identity().seat)));
+}
+
+// A look that finds the domain grown is made again, and by then a dead writer may have an heir.
+TEST_F(Peek, PeekNamesAnOwnerThatHasNotWritten) {
+  const detail::SeatlessDomain stale(reader.process.platform(), reader.process.pool(), "plain");
+  written.grow(2 * kPage).value();
+  Guard dead = written.lock().value();
+  dead.write(0, bytes("half")).value();
+  scene.revoke(writer);
+  detail::Glance glance;
+  std::optional<Guard> heir;
+  int looks = 0;
+  const Result<bool> valid = stale.call([&](const detail::Ring& ring) {
+    if (++looks == 2) heir = domain.lock().value();
+    return glance.read(ring, stale.costs(), {});
+  });
+  ASSERT_TRUE(valid.value());
+  EXPECT_EQ(glance.seen().epoch + 1, heir.value().epoch());
 }
 
 TEST_F(Peek, SaysThatTheDomainIsDirtyUntilItIsMarkedClean) {
