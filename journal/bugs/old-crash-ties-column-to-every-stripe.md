@@ -15,3 +15,6 @@ own stripe. Passing over silent stripes would have been simpler, but could lose 
 **Test.** `SilentCall.OldCrashTiesColumnToEveryStripe`, and `Promises.ADeciderOnAnotherStripeIsAskedThoughAnOwnerHasComeBetween` for what must still hold.
 
 **Cost.** One more write for each such column, in no further round trip. A column that has never had a row still asks every stripe, since plain domains use that phase.
+
+**A slip that CI caught.** Each of those records' writes ends in a fence, so the next column's row, on another stripe, waited for it. A row for 32 columns on four stripes took 30 round trips, where
+`CommitTrips.GrowWithTheStripesAndNotWithTheColumns` allows 7. Only the decision waits for them now.

@@ -66,20 +66,29 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   Owner decider(holding_of(guards[lead]));
   std::array<Promise, kMaxColumnsPerRow> promises;
   std::size_t count = 0;
+  // Only the decision must come after these writes, so one stripe's do not wait for another's.
+  Fabric& fabric = decider.ring.fabric;
+  const Stripes before = fabric.followed();
+  Stripes written = 0;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     if (i == lead) continue;
     Owner owner(holding_of(guards[i]));
     const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
-    if (stripe_of(guards[i]) != stripe_of(guards[lead])) owner.post_phase(Phase::writing);
+    if (stripe_of(guards[i]) != stripe_of(guards[lead])) {
+      owner.post_phase(Phase::writing);
+      written |= fabric.followed();
+      fabric.follow(before);
+    }
     promises[count++] = {owner.ring.entry.index, Promise::kTail, owner.ring.entry.generation, end};
   }
   const Position end = store_linked(decider, lead, 0);
   const Bytes list = std::as_bytes(std::span(promises).first(count));
   decider.ring.publish(decider.tail(), decider.store(end, {.promises = true}, list));
   // A fence orders only this thread's accesses across stripes, and another thread may commit.
-  if (std::ranges::count(guards, stripe_of(guards[lead]), stripe_of) != std::ssize(guards))
-    decider.ring.fabric.complete();
+  if (std::ranges::count(guards, stripe_of(guards[lead]), stripe_of) == std::ssize(guards)) return;
+  fabric.follow(written | fabric.followed());
+  fabric.complete();
 }
 
 // Changes whenever one of the columns is written. 0 if one has no draft of its present grant.
