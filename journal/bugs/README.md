@@ -1,66 +1,93 @@
 # Bugs
 
-The work has four stages. Stage 1 is done, and **stage 2 comes next.** Stage 1 also took most of stage 2's fixes: the wrong answers, security and the new sweep.
+The work has four stages. Stages 1 and 2 are done, and **stage 3 comes next.** Stage 2 also took most of stage 3's fixes. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md).
 
 ## What comes next
 
-1. The open and partly fixed bugs below, worst first. These come from this work's own fixes: [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md),
-   [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md), [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) and [marks-pile-up-in-memory](marks-pile-up-in-memory.md).
-   So does [the slower `submit`](../costs-of-format-3.md), which misses a published target.
-2. The stricter checkers, and the comments on switches. The recorder's judge must also learn that a row too large for an empty column gives `invalid_argument`. The models in `spec/` have one dead life at a time, and no duty.
+1. The open and partly fixed bugs below, worst first. Three losses have a fix left to try: [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md),
+   [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) and [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md). The two wrong answers about asyncio's fences were
+   weighed, and no fix was built.
+2. These come from this work's own fixes: [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md), [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md),
+   [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md), [task-refused-anothers-lock](task-refused-anothers-lock.md),
+   [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) and [marks-pile-up-in-memory](marks-pile-up-in-memory.md).
 3. The removal tests, whose `catches.json` is of the release, and the long searches. Neither has run on this code.
-4. Most expected failures of the open bugs are not strict, so a fix does not announce itself. Take the mark off by hand.
+4. The checkers: the search's 250 ms still start at the last fault, and the audit has no power loss of a server. `tests/ubsan.supp` stays; [sanitizers.md](../sanitizers.md) weighs the ways to be rid of it.
+5. Two known issues have no test. Most expected failures are not strict, so a fix does not announce itself: take the mark off by hand.
+
+## Promises that a fix narrowed
+
+Each is in the manual, and in the changelog where it needs a step.
+
+| Promise of the release | Now | Why |
+|---|---|---|
+| A peer's rows keep the order of their calls | An append under a guard passes another thread's `submit_all` | [The two would deadlock](append-deadlocks-behind-joint-row.md) |
+| A thread hears of each lost row once | A new thread, task or pool's job hears of it until its sender has | [Nothing says whom it flushes for](../flush-and-order.md) |
+| A pause shorter than the lease costs nothing | On `direct`, a repairer that pauses inside a store is killed | Promise 4 won. It is a known issue |
+| A file is refused after any restart | Not if its last peer closed it. A snapshot of a closed file is then caught only by the state folder | [A clean restart needed a restore](clean-restart-refuses-region.md) |
 
 ## Leads with no test
 
+- `swarm/servers/56/…/500` once reported a revocation with no cause. It is probably the search's own `revoke` fault, held up by a restarting stripe, which records no excuse.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
+- In 51 of 1,475 restores of damaged copies, the restore or the read after it failed outright. Nobody looked into why.
+- Twice, `restore URL` failed straight after a killed one.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
-- A container that was restarted just after a kill got `invalid_argument` three times. The next start worked.
-- Two peers of one job may stop each other in `JobName::scan`.
-- After `init --force`, a dataset that had over 2^32 rows can have its numbers used again.
-- A flush in a new helper task, as in `wait_for(helper())`, is a new caller, and misses a loss that another flush has reported.
-- A seated peek on stripe 1 can time out while stripe 0 is paused, as in the release.
-- The marks' thread calls `getenv` every second, which may race with a program's `setenv`.
+- A stream that fails midway and is tried again stores only its remaining rows. The first error is not transient.
+- Whoever may read one region and write another can copy the first's id, and so still name its jobs.
+- Cloned machines that share a boot id would share `run`'s sightings. Mirrors that share a host name, a path and a state folder may outrank each other.
+- A peer with no `/sys` may zero a file's stamp of its mounting.
 - Joins, closes and word servers wait for a state folder whose disk is frozen.
 
 ## The testers
 
-All were models, and each was new to the code. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
+All were models, and each was new to the code. Most of stage 2's stopped after 20 to 50 minutes. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
 
-| What it tested | Finds | What held |
-|---|---|---|
-| The release's core, with a record of its own | 13 | 667 runs, 49 M calls and 38,000 faults. Its check of promise L10 passed a forgery, so proves nothing |
-| The release's clients | 10 | |
-| The release's tools | 11 | |
-| The fixes of rows and guards | 9 | 1.7 M rows under 550 faults; 3,077 unknown tokens settled; 266 flipped bits |
-| Those of disks and restores | 9 | 39 upgrades, 110 disks put back, 169 pairs of killed restores, 14 backups |
-| Those of mirrors and `run` | 5 | 12 runs of mirrors, 122 foundings |
-| Those of deadlines and exits | 6 | About 410 stalled calls |
-| The new sweep | 4 | About 16,000 faults with no two owners; 175 dead holders all freed; 864 peeks |
-| The new proofs of death | 6 | About 12,000 grants under 214 kills and stops; 129 nested runs |
-| The later fixes of the marks | 6 | About 14,000 opens under 438 kills and pauses with no false refusal; 40 histories of three stripes. Damage to verdicts was only read |
+| Stage | What it tested | Finds | What held |
+|---|---|---|---|
+| 1 | The release's core, with a record of its own | 13 | 667 runs, 49 M calls and 38,000 faults. Its check of promise L10 passed a forgery, so proves nothing |
+| 1 | The release's clients | 10 | |
+| 1 | The release's tools | 11 | |
+| 1 | The fixes of rows and guards | 9 | 1.7 M rows under 550 faults; 3,077 unknown tokens settled; 266 flipped bits |
+| 1 | Those of disks and restores | 9 | 39 upgrades, 110 disks put back, 169 pairs of killed restores, 14 backups |
+| 1 | Those of mirrors and `run` | 5 | 12 runs of mirrors, 122 foundings |
+| 1 | Those of deadlines and exits | 6 | About 410 stalled calls |
+| 1 | The new sweep | 4 | About 16,000 faults with no two owners; 175 dead holders all freed; 864 peeks |
+| 1 | The new proofs of death | 6 | About 12,000 grants under 214 kills and stops; 129 nested runs |
+| 1 | The later fixes of the marks | 6 | About 14,000 opens under 438 kills and pauses with no false refusal; 40 histories of three stripes |
+| 2 | The core through servers, with a record | 8 | 106 scenes and 26,737 faults, with a forgery rejected for each of 12 promises. It did not judge times, since the machine was saturated |
+| 2 | Python, asyncio and Arrow | 11 | 241,822 rows under kills and pauses; 105 histories of datasets; 59 upgrades |
+| 2 | The upgrade, restores and old disks | 13 | About 650 histories across the three formats |
+| 2 | The fixes of flushes, verdicts and datasets | 5 | 2.1 M rows under 189 faults; 96 killed packers; 1,475 restores |
+| 2 | Those of hosts and jobs | 6 | 194 takeovers across namespaces; 720 execs; 234 restarts of containers |
+| 2 | Those of disks and mirrors | 4 | 230 disks that dropped out; 24 upgrades; 151 faults of mirrors |
+| 2 | Those of the lock | 6 | 274,000 grants under 3,364 kills and pauses |
+| 2 | Those of deadlines, backups and rows | 9 | About 1,100 cuts in mid-call; 1,200 backups; 6,000 growths |
+| 2 | Those of `direct`, and of moved copies | 6 | 381,912 grants under 948 faults; 11,065 scans |
+| 2 | The later fixes of lost stripes and old copies | 6 | 4,524 rows for several columns under 177 faults; 1,197 kills; 12 staggered outages |
 
-They also judged the tests that the fixes changed, and found the changes justified. These are weaker than what they replaced, or than their case:
+They, and one reviewer, also judged the tests that the fixes changed. Several had been weakened, and were put back. These are still weaker than what they replaced, or than their case:
 
 - `Repairer.RepairLivesRunOut` allows over 1 s, where the old test held a peer with no repair life left to 250 ms by revoking it. That limit is a known issue now.
 - `Direct.DirectWritersStarveHeartbeat` calls `expedite()` itself, and `test_direct_large_crash_fences_host` has no second host.
 - The `SweepsDuty` limits start six round trips after the revocation.
+- A test on real processes allows a minute once its bug is fixed, where it allowed 3 to 5 s as an expected failure. So `test_append_deadlocks_behind_joint_row` would not notice a stall of 10 s.
+- Four tests on real processes judged a time or rested on luck, and are now in the simulator only: those of lost-replies-stall-stripe, slow-follower-takes-the-lead, paused-waiter-blocks-torn-reclaim and standby-of-many-takes-over-late.
+- `test_returning_follower_fills_memory` allows 900 MiB under 2.3 times the load, where it allowed 384, and `test_full_logs_deadlock_after_restart` has larger disks.
+- `test_confined_survivor_waits_for_paused_holder` was never seen to fail without its fix, and `ManyDeaths.LargeClusterStallsAfterDeaths` passes without one. raft-assertion-aborts-mirror has no test in CI.
 
-The inspection of the upper layers' calls allows three more functions of `locate.hpp`: `refuse_copy`, `is_half_formatted` and `note_table_in`. None hands out memory. The store's crash search now draws in one order in every build, so the
-sanitizer's build no longer meets [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md), which has its own test. No tester has judged the inspection's list.
+Many of stage 2's new C++ tests were not run against their bugs. Nobody has checked these late changes to checkers: the search accepts `unavailable` from a growth, creation, removal or drop that its deadline left in doubt, and the audit counts short-lived commands
+among the peers of promise 5, retries a newcomer for 20 s after a failover, and lets a tied commit in doubt excuse a life's end.
 
-Of the last tester's finds, one was known, one was a wrong sentence in the manual, and one is meant: sharing a file by path needs its mark shared too.
-The fixes of the finds in the sweep and in the proofs of death have had no new tester.
 
 ## Every bug
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 100 | 6 | 3 |
-| wrong | 72 | 0 | 3 |
+| loss | 100 | 6 | 4 |
+| wrong | 73 | 0 | 3 |
 | security | 21 | 2 | 0 |
 | late | 45 | 15 | 6 |
-| stuck | 124 | 7 | 8 |
+| stuck | 124 | 7 | 12 |
 | minor | 22 | 0 | 9 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
@@ -140,6 +167,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | open |
 | [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
+| [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | open |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
@@ -239,6 +267,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
+| [peek-names-an-owner-that-has-not-written](peek-names-an-owner-that-has-not-written.md) | wrong | rare | fixed |
 | [relocatable-install-doubles-signals](relocatable-install-doubles-signals.md) | wrong | rare | fixed |
 | [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | open |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
@@ -345,7 +374,9 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [blocked-log-stalls-mirror](blocked-log-stalls-mirror.md) | stuck | plain | fixed |
 | [cancelled-block-keeps-lock](cancelled-block-keeps-lock.md) | stuck | plain | fixed |
 | [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | open |
+| [cut-off-call-keeps-healthy-lock](cut-off-call-keeps-healthy-lock.md) | stuck | plain | open |
 | [cut-off-neighbours-keep-lock](cut-off-neighbours-keep-lock.md) | stuck | plain | fixed |
+| [cut-off-unlock-keeps-domain](cut-off-unlock-keeps-domain.md) | stuck | plain | open |
 | [deleted-regions-mark-blocks-init](deleted-regions-mark-blocks-init.md) | stuck | plain | fixed |
 | [dirty-domain-needs-stripe-zero](dirty-domain-needs-stripe-zero.md) | stuck | plain | fixed |
 | [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
@@ -381,6 +412,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [stop-swallows-task-cancel](stop-swallows-task-cancel.md) | stuck | plain | fixed |
 | [task-waits-for-own-lock](task-waits-for-own-lock.md) | stuck | plain | fixed |
 | [timed-out-creation-keeps-catalogue](timed-out-creation-keeps-catalogue.md) | stuck | plain | fixed |
+| [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md) | stuck | plain | open |
 | [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
 | [uneven-disks-hang-mirrors](uneven-disks-hang-mirrors.md) | stuck | plain | fixed |
 | [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
@@ -459,6 +491,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [format-under-run-kills-itself](format-under-run-kills-itself.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
 | [moved-file-misses-its-mark-after-power-loss](moved-file-misses-its-mark-after-power-loss.md) | stuck | rare | fixed |
+| [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md) | stuck | rare | open |
 | [old-restore-closes-upgraded-region](old-restore-closes-upgraded-region.md) | stuck | rare | open |
 | [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
 | [peers-of-one-job-stop-each-other](peers-of-one-job-stop-each-other.md) | stuck | rare | fixed |

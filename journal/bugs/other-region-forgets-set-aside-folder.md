@@ -10,7 +10,8 @@ Found by a model that tested the fixes of moved copies.
 
 **Fix.** A mark that tells of a restore is kept, and a server's marks now say whether its file was restored by path. Keeping every mark would have each new region read those of all that were ever deleted.
 
-**What is left.** The path's mark of a server that was only moved, or only restored through its URL, can still be cleared away in that moment.
+**What is left.** The path's mark of a server that was only moved, or only restored through its URL, can still be cleared away in that moment. Another tester showed it, and
+`test_swept_mark_lets_old_folder_serve` is the expected failure.
 
 **Test.** `test_other_region_forgets_set_aside_folder`.
 

@@ -4,12 +4,14 @@ import pathlib
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
 from files import copy, overwrite
 from known import known_bug, promised
 from mirrors import Mirrors
+from peers import Peer
 from scene import eventually
 from servers import Server
 
@@ -231,3 +233,44 @@ def test_upgraded_original_of_restored_copy_repeats_epochs(scene):
     for line in range(1, 64):
         overwrite(region, VISITS_AT + 64 * line, (1 << 20).to_bytes(8, "little"))
     assert_refused(scene, region)
+
+
+def move_a_server_and_add_a_row(scene):
+    """Gives the server, which has stopped, its folder, and where the old one is set aside."""
+    folder, aside = scene.folder / "data", scene.folder / "aside"
+    folder.mkdir()
+    server = Server(scene, scene.region(name="data/pool")).start()
+    scene.fablock("append", server.url, "rows", stdin="one")
+    server.process.end(signal.SIGTERM)
+    folder.rename(aside)
+    subprocess.run(["cp", "-a", "--sparse=always", aside, folder], check=True)
+    scene.fablock("append", server.start("--moved").url, "rows", stdin="two")
+    server.process.end(signal.SIGTERM)
+    return server, folder, aside
+
+
+@known_bug(steady=False)
+def test_used_old_disk_outranks_live_file(scene):
+    """It is refused when it comes back, even if an idle peer has looked at it elsewhere."""
+    server, folder, aside = move_a_server_and_add_a_row(scene)
+    elsewhere = Server(scene, aside / "pool").start()
+    looker = Peer(scene, elsewhere.url)
+    time.sleep(3)
+    looker.run("table.close()")
+    elsewhere.process.end(signal.SIGTERM)
+
+    folder.rename(scene.folder / "live")
+    aside.rename(folder)
+    status, said = scene.attempt("cat", server.start().url, "rows")
+    promised(status != 0 or "two" in said, f"it serves only {said!r}")
+
+
+@known_bug(steady=False)
+def test_swept_mark_lets_old_folder_serve(scene):
+    """It is refused, even if the user made an unrelated region while nothing was at its path."""
+    server, folder, aside = move_a_server_and_add_a_row(scene)
+    folder.rename(scene.folder / "live")
+    scene.fablock("append", scene.region(name="unrelated"), "other", stdin="a row")
+    aside.rename(folder)
+    status, said = scene.attempt("cat", server.start().url, "rows")
+    promised(status != 0 or "two" in said, f"it serves only {said!r}")

@@ -1,0 +1,80 @@
+"""One stripe is out, or out of one peer's reach, and the others should go on."""
+import os
+import signal
+import time
+
+import pytest
+
+from known import known_bug, promised
+from links import Link, serve_stripes
+from peers import STUCK, Peer
+from scene import within
+from servers import url_of
+
+
+@known_bug(steady=False)
+@pytest.mark.parametrize("call, theirs", [
+    ("table.lock('mine')", f"table.domain('theirs', 4096, {STUCK + 2})"),
+    ("fablock.append_all([near, far], [b'a', b'b'])", f"table.lock('near', {STUCK + 2})"),
+], ids=["creation", "append_all"])
+def test_cut_off_call_keeps_healthy_lock(scene, call, theirs):
+    """The others, who reach every stripe, get the catalogue or the column that the call has locked."""
+    first, second = serve_stripes(scene, dead_after_ms=1000)
+    link = Link(scene, second)
+    other = Peer(scene, url_of(first, second))
+    other.run("table.domains(['spare', 'near', 'far', 'last'])")
+    stranded = Peer(scene, url_of(first, link))
+    stranded.run("near, far = table.column('near'), table.column('far'); near.append(b'a'); far.append(b'b')")
+    time.sleep(1.5)  # It no longer stays for offers.
+    link.cut()
+    stranded.begin(call)
+    time.sleep(0.5)
+    promised(other.attempt(theirs) == "done", other.value)
+
+
+@known_bug(steady=False)
+def test_cut_off_unlock_keeps_domain(scene):
+    """Its domain there is freed, also if it tries to unlock it."""
+    first, second = serve_stripes(scene, dead_after_ms=1000)
+    link = Link(scene, second)
+    other = Peer(scene, url_of(first, second))
+    other.run("table.domains(['far', 'leader'])")
+    holder = Peer(scene, url_of(first, link)).holding("leader")
+    holder.run("far = table.lock('far'); far.write(0, b'x')")
+    link.cut()
+    assert holder.attempt("far.unlock()") == "Unavailable"
+    promised(other.can_lock("far", 8), other.value)
+
+
+@known_bug(steady=False)
+def test_unlock_on_dead_stripe_stops_others(scene):
+    """A thread that only gave up a lock on a silent stripe can still use the others."""
+    servers = serve_stripes(scene)
+    peer = Peer(scene, url_of(*servers))
+    peer.run("table.domains(['far', 'leader', 'spare', 'near'])")
+    assert peer.can_lock("near")
+    peer.holding("leader").run("far = table.lock('far'); far.read(0, 1)")
+    servers[1].process.pause()
+    peer.attempt("far.unlock()")
+    wrote, locked = peer.attempt("guard.write(0, b'x')"), peer.can_lock("near", 2)
+    promised(wrote == "done" and locked, f"write: {wrote}, lock: {locked}: {peer.value}")
+
+
+@known_bug(steady=False)
+def test_newcomer_keeps_stripes_refusal(scene):
+    """It works once the stripe is served, even if the server's first start refused everyone."""
+    first, second = serve_stripes(scene)
+    url = url_of(first, second)
+    for name in "far", "near":
+        scene.fablock("append", url, name, stdin="a row")
+    second.process.end(signal.SIGTERM)
+    peer = Peer(scene, url)
+    assert peer.can_lock("near")
+    os.unlink(f"{second.path}.fablock-mark.stripe1")
+    assert "--moved" in second.start().said()
+    time.sleep(1)  # The peer makes no call meanwhile.
+    second.process.end(signal.SIGTERM)
+    second.start("--moved")
+    assert Peer(scene, url).can_lock("far")
+    far, near = (within(3, lambda: peer.can_lock(name, 1)) for name in ("far", "near"))
+    promised(far and near, f"far: {far}, near: {near}: {peer.value}")
