@@ -34,3 +34,6 @@ the `fork`. glibc's allocator guards against this, and GCC 12's sanitizer does n
 under it, so the one with a pool of workers runs only in the release build. The C++ tests that fork met it later: [forks-under-asan.md](forks-under-asan.md).
 
 Python's other tests run under both sanitizers too, with the runtime preloaded into an ordinary interpreter.
+
+**A lifeline at a presence's address.** Once a seat's latch had a presence, which is mapped and unmapped within a join, the thread sanitizer reported a race in 6 of 717 runs of one test on `direct`: between that `mmap` and another thread's lifeline.
+It does not see `shmat`, so it took the segment for the mapping that last had its address. A counter already told it about one segment after another. Each segment now replaces a mapping that the sanitizer has seen, the counter is gone, and 1,123 runs passed.

@@ -1,6 +1,7 @@
 #include "platform/lifeline.hpp"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -17,15 +18,15 @@ namespace {
 constexpr std::size_t kSegmentBytes = 0xFAB;
 constexpr unsigned kSegmentMode = S_IRUSR | S_IWUSR;
 
-// A segment may get the address of an earlier one. The kernel orders their uses, but ThreadSanitizer sees
-// only this.
-std::atomic<unsigned> attachments{0};
-
+// ThreadSanitizer does not see shmat(), and would take the segment for whatever last had its address. It does
+// see the mapping that the segment replaces.
 SharedMutex attach(int segment, int flags) {
-  void* const address = shmat(segment, nullptr, flags);
-  ++attachments;
-  const bool failed = reinterpret_cast<std::intptr_t>(address) == -1;
-  return SharedMutex(failed ? nullptr : static_cast<pthread_mutex_t*>(address));
+  void* const place = mmap(nullptr, kSegmentBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (place == MAP_FAILED) return nullptr;
+  if (shmat(segment, place, flags | SHM_REMAP) == place)
+    return SharedMutex(static_cast<pthread_mutex_t*>(place));
+  munmap(place, kSegmentBytes);
+  return nullptr;
 }
 
 // The word that the kernel knows. It has the holder's thread number until that thread unlocks or dies.
@@ -60,10 +61,7 @@ class HeldLifeline {
 
 }  // namespace
 
-void DetachSegment::operator()(pthread_mutex_t* mutex) const {
-  --attachments;
-  shmdt(mutex);
-}
+void DetachSegment::operator()(pthread_mutex_t* mutex) const { shmdt(mutex); }
 
 std::uint32_t hold_lifeline() {
   static thread_local const HeldLifeline mine;
