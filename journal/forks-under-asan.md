@@ -19,4 +19,9 @@ sanitizer. Format 3 made it likely: merely opening a pool now starts the marks' 
 `Child.CanAllocateThoughItsParentsThreadsWereAllocating` hung in four runs of four without the handlers, and passed twenty of twenty with them. The command keeps the shared runtime, since Python's tests preload that.
 The runtime's quarantine has a lock that cannot be reached, and is held for a few instructions.
 
+The thread sanitizer's allocator has the same flaw, and no function to lock it with. That test hung under it once, and now skips it. 1,838 runs of the other forking tests under it did not hang, but the risk is there.
+
+Repeating the suite under load found two more tests that failed now and then. One is in [sanitizers.md](sanitizers.md). The other was any test of the released servers' files: all unpack one table, and in the user's one state folder
+they saw each other's restores. One failed 20 of 42 runs beside copies of itself, and none of 70 with a folder of its own, which each now has.
+
 `scripts/test` now repeats a failed stage's last lines in its summary, so that the end of a log names the test.

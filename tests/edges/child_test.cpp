@@ -15,6 +15,9 @@ void allocate_in_many_sizes() {
 }
 
 TEST(Child, CanAllocateThoughItsParentsThreadsWereAllocating) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "That sanitizer's runtime has no function that takes its allocator's locks";
+#endif
   const std::jthread busy([](const std::stop_token& stop) {
     while (!stop.stop_requested()) std::thread(allocate_in_many_sizes).join();
   });

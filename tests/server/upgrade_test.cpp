@@ -38,8 +38,19 @@ bool dies_starting(const std::string& path, int changes,
          }).wait() == kDied;
 }
 
+// Every test unpacks the same table. In one state folder, those that run side by side would see each other's
+// restores.
+class WithItsOwnStateFolder : public testing::Test {
+ public:
+  WithItsOwnStateFolder() { setenv("XDG_STATE_HOME", state_.file("state").c_str(), 1); }
+  ~WithItsOwnStateFolder() override { unsetenv("XDG_STATE_HOME"); }
+
+ private:
+  TemporaryFolder state_;
+};
+
 // version1/make says what the files hold. Unpacking them makes them copies.
-class Version1 : public testing::Test {
+class Version1 : public WithItsOwnStateFolder {
  protected:
   // Each time to a new place, or the marks would know it for an older copy.
   std::string unpack(const std::string& name) {
@@ -137,7 +148,7 @@ TEST_F(Version1, FirstReleasesCopyOutranksMarks) {
   EXPECT_THAT(opening(path), fails_with(Errc::refused, "old disk"));
 }
 
-class Version2 : public testing::Test {
+class Version2 : public WithItsOwnStateFolder {
  protected:
   Version2() { unpack(); }
 
