@@ -23,5 +23,6 @@ The thread sanitizer's allocator has the same flaw, and no function to lock it w
 
 Repeating the suite under load found two more tests that failed now and then. One is in [sanitizers.md](sanitizers.md). The other was any test of the released servers' files: all unpack one table, and in the user's one state folder
 they saw each other's restores. One failed 20 of 42 runs beside copies of itself, and none of 70 with a folder of its own, which each now has.
+`LoneServer.TakesOnTwoMirrorsUnderLoad` failed once under the thread sanitizer, beside a second whole run: its client was refused for 3 s. It did not wait for its server to start, and now does. The server's log was not kept, so a slow start is a guess.
 
 `scripts/test` now repeats a failed stage's last lines in its summary, so that the end of a log names the test.

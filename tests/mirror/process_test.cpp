@@ -195,6 +195,7 @@ TEST(LoneServer, TakesOnTwoMirrorsUnderLoad) {
   Cluster cluster({"--mirrors", "1"});
   const std::unique_ptr<Child> lone =
       cluster.spawn({"serve", cluster.file(0), "--listen", cluster.address(0)}, cluster.file(0) + ".log");
+  ASSERT_TRUE(eventually([&] { return cluster.log(0).find("tcp://") != std::string::npos; }));
   Load load("tcp://" + cluster.address(0));
   load.await_progress();
   lone->send(SIGTERM);
