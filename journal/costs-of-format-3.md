@@ -1,8 +1,25 @@
 # What the fixes of format 3 cost
 
-[The manual](../docs/performance.md#format-3) has the figures of 671a639 against 75ab827, with their method. [one-sweeper.md](one-sweeper.md#on-real-processes) has the sweep's, which is faster.
+## After stage 2
 
-`lock` and the mirrored `submit` are unchanged. `submit` on memory is not: its p99 is about fifty times the release's in runs of 2 s, and its highest rate is 18% lower.
+[The manual](../docs/performance.md#format-3) has the ranges of 300ead8 against 75ab827, with their method. These are the runs, in order. [one-sweeper.md](one-sweeper.md#on-real-processes) has the first figures of the new sweep.
+
+| Load | 75ab827 | 300ead8 |
+|---|---|---|
+| `lock`, p99 in µs | 123, 140, 126 | 1,159, 187, 7,864 |
+| `submit`, p99 in µs | 448, 425, 320 | 325, 364, 1,671 |
+| `submit`, 2.8 M/s offered, held in M/s | 2.70, 2.66, 2.58 | 2.37, 2.65, 2.31 |
+| `append`, p99 in ms | 44, 54, 43 | 0.18, 0.19, 0.94 |
+| Mirrored `submit`, p99 in ms | 107, 102, 113 | 114, 115, 124 |
+
+The worst runs of 300ead8 had the most steal, 0.9 to 1.6%, but the release's third had nearly as much. Why `lock` varies so is not known. `append` probably gained by [queueing at once](bugs/append-passed-more-than-n-times.md).
+
+An earlier set, of df47368, ran on a host that was short of processors, and both sides swung by a factor of two or more. There `append` held 15,000, 360,000 and 328,000 a second against the release's 230,000, 400,000 and 400,000, so queueing at once may cost
+much when cores are taken away. Beside 32 busy programs it held 199,000, 352,000 and 362,000 against 193,000, 248,000 and 397,000.
+
+## After stage 1
+
+At 671a639, `lock` and the mirrored `submit` were unchanged. `submit` on memory was not: its p99 was 13 to 14 ms against 0.17 to 0.29, and its highest rate 2.21 to 2.24 M/s against 2.69 to 2.73.
 
 Most of that came late. The same runs at a2eb634, which had nearly all the fixes, gave:
 

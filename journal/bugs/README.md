@@ -30,6 +30,7 @@ Each is in the manual, and in the changelog where it needs a step.
 - `swarm/servers/56/…/500` once reported a revocation with no cause. It is probably the search's own `revoke` fault, held up by a restarting stripe, which records no excuse.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
 - In 51 of 1,475 restores of damaged copies, the restore or the read after it failed outright. Nobody looked into why.
+- The case `revoked-peer-hangs-after-move` once waited 15 s in vain for mirror 0 to lead, on a busy machine. It passed when run again.
 - Twice, `restore URL` failed straight after a killed one.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
 - A stream that fails midway and is tried again stores only its remaining rows. The first error is not transient.
