@@ -41,7 +41,7 @@ Each is in the manual, and in the changelog where it needs a step.
 
 ## The testers
 
-All were models, and each was new to the code. Most of stage 2's stopped after 20 to 50 minutes. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
+All were models, and each was new to the code. Most of stage 2's stopped after 10 to 50 minutes. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
 
 | Stage | What it tested | Finds | What held |
 |---|---|---|---|
