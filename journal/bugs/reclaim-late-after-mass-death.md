@@ -22,3 +22,6 @@ Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 
 The test is `ManyDeaths.ReclaimLateAfterMassDeath`.
 
 **What is left.** The scene on real processes has not been timed again, for lack of a quiet machine.
+
+**On real processes, after stage 2.** The case still fails. Beside a run of CI, 6 of 31 lives were reclaimed late, the longest in 495 ms. Just after that run had ended, 18 of 31 were, the longest in 405 ms. After stage 1 the longest
+was 307 ms, so stage 2's changes may have made it worse, though the simulator says the opposite. That has not been looked into.
