@@ -7,6 +7,7 @@
 #include "fabric/direct/host_board.hpp"
 #include "fabric/direct/self_test.hpp"
 #include "fabric/file/pool_file.hpp"
+#include "fabric/rseq/sequence.hpp"
 #include "membership/lives.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -123,25 +124,41 @@ TEST_F(Direct, AnyHostRevokesAPausedRepairLifeAndSparesItsProcess) {
   EXPECT_EQ(repairer.wait(), 0);
 }
 
-// A repairer on the west host is paused within a store, and the east has asked to revoke its repair life.
+// A repairer on the west host stops within a store, and the east asks to revoke its repair life.
 class PausedInAStore : public Direct {
  protected:
-  void SetUp() override {
-    Direct::SetUp();
-    const Shared<std::atomic<bool>> ready;
+  static constexpr Address kWord = 1 << 16;
+
+  // `repair` is given the pool, and the fabrics of the peer's own life and of its repair life.
+  void start(const std::function<int(FilePool&, Fabric&, Fabric&)>& repair) {
     repairer.emplace([&] {
       const auto pool = open({.host = "west"});
       const auto own = pool->attach(kWestSeat, detail::kLifeStep);
-      const HostBoard board(static_cast<FilePool&>(*pool).file(), "west");
-      const OpenStores::Note note(board.open_stores(kWestSeat), 0, kLineBytes, OpenStores::Need::repair);
-      *ready = true;
-      wait_to_be_killed();
-      return 0;
+      return repair(static_cast<FilePool&>(*pool), *own, *pool->attach(kWestSeat, 1));
     });
-    ASSERT_TRUE(eventually([&] { return ready->load(); }));
-    repairer->pause();
+    ASSERT_TRUE(eventually([&] { return *stage == kStalled; }));
     east = open({.host = "east"});
     east->revoke(kWestSeat, kSilent);
+  }
+
+  // The very instruction that stores faults, after every check. The handler waits to be let go.
+  void start_and_fault_in_a_store() {
+    start([&](FilePool& pool, Fabric& own, Fabric& repair) {
+      write_word(repair, kWord, 1);
+      static std::byte* const page = pool.file().reserved(kWord);
+      static std::atomic<Stage>& shared_stage = *stage;
+      signal(SIGSEGV, [](int) {
+        for (shared_stage = kStalled; shared_stage != kLetGo;) continue;
+        mprotect(page, getpagesize(), PROT_READ | PROT_WRITE);
+      });
+      mprotect(page, getpagesize(), PROT_READ);
+      const Result<> late = attempt([&] {
+        write_word(repair, kWord, 2);
+        repair.complete();
+      });
+      own.complete();
+      return late.is(Errc::revoked) && read_word(own, kWord) == 1 ? 0 : 1;
+    });
   }
 
   // Gives the life that a neighbour has revoked.
@@ -152,24 +169,57 @@ class PausedInAStore : public Direct {
     return east->revoked_through(kWestSeat);
   }
 
+  enum Stage { kStarting, kStalled, kLetGo };
+  const Shared<std::atomic<Stage>> stage;
   std::optional<Child> repairer;
   std::shared_ptr<Pool> east;
 };
 
 TEST_F(PausedInAStore, IsEndedByANeighbour) {
+  start([&](FilePool& pool, Fabric& /*own*/, Fabric& /*repair*/) {
+    const HostBoard board(pool.file(), "west");
+    const OpenStores::Note note(board.open_stores(kWestSeat), 0, OpenStores::kNoSequence);
+    *stage = kStalled;
+    wait_to_be_killed();
+    return 0;
+  });
+  repairer->pause();
   EXPECT_EQ(east->revoked_through(kWestSeat), 0);
   ASSERT_EQ(let_a_neighbour_act(), detail::kLifeStep);
   EXPECT_EQ(repairer->wait(), 128 + SIGKILL);
 }
 
-// These two are known issues, of which one must stay: only a kill stops that store.
-TEST_F(PausedInAStore, DirectPausedRepairerHoldsDomain) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(east->revoked_through(kWestSeat), 1), "revoked_through");
+TEST_F(PausedInAStore, ShortPauseKillsLongLeaseLeader) {
+  if (!has_sequences()) GTEST_SKIP() << "needs restartable sequences";
+  start_and_fault_in_a_store();
+  repairer->pause();
+  EXPECT_EQ(let_a_neighbour_act(), 1);
+  *stage = kLetGo;
+  repairer->resume();
+  EXPECT_EQ(repairer->wait(), 0);
 }
 
-TEST_F(PausedInAStore, ShortPauseKillsLongLeaseLeader) {
-  const Life revoked = let_a_neighbour_act();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(revoked, detail::kLifeStep), "kLifeStep");
+// It has no wait channel, so only a visit shows that it has lost its processor.
+TEST_F(PausedInAStore, IsStoppedThoughItsThreadRunsOn) {
+  if (!has_sequences()) GTEST_SKIP() << "needs restartable sequences";
+  start_and_fault_in_a_store();
+  EXPECT_EQ(let_a_neighbour_act(), 1);
+  *stage = kLetGo;
+  EXPECT_EQ(repairer->wait(), 0);
+}
+
+// A known issue: no other host can tell a stopped thread from a slow one.
+TEST_F(PausedInAStore, DirectPausedRepairerHoldsDomain) {
+  start([&](FilePool& pool, Fabric& /*own*/, Fabric& /*repair*/) {
+    const HostBoard board(pool.file(), "west");
+    const OpenStores::Note note(board.open_stores(kWestSeat), 0, gettid());
+    *stage = kStalled;
+    wait_to_be_killed();
+    return 0;
+  });
+  repairer->pause();
+  east->revoke(kWestSeat, kSilent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(east->revoked_through(kWestSeat), 1), "revoked_through");
 }
 
 TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {

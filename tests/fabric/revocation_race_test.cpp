@@ -6,8 +6,8 @@
 
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/mapped/stopwatch.hpp"
-#include "fabric/mapped/switch_out.hpp"
-#include "fabric/mapped/visitor.hpp"
+#include "fabric/rseq/switch_out.hpp"
+#include "fabric/rseq/visitor.hpp"
 #include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 

@@ -22,8 +22,6 @@ namespace {
 using Stage = HostBoard::Stage;
 
 constexpr std::chrono::milliseconds kFencerPeriod{20};
-// What promise 4 leaves for a repairer's one store, once a survivor has found it silent.
-constexpr auto kStorePatience = 3 * kFencerPeriod;
 constexpr auto kPulsePatience = 10 * kFencerPeriod;
 // The kernel may keep the memory of a process that has died young, and so its presence, for a while.
 constexpr std::chrono::seconds kPresencePatience{3};
@@ -157,7 +155,11 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
   // A joiner that has not seen the request would write its seat over the next pool's control plane.
   const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
   const Attachment occupant = board_.occupant(seat);
-  if (is_repair_life(revocation.life, occupant) && board_.open_stores(seat).repair_is_open()) return;
+  if (is_repair_life(revocation.life, occupant) && !board_.open_stores(seat).repairers().empty() &&
+      !(own_seat &&
+        unless_short([&] { return stalled_repairs_.stop(seat, occupant.process, revocation.life); }))) {
+    return;
+  }
   const bool no_occupant =
       vacated(seat, occupant, revocation.life) ||
       (own_seat && unless_short([&] { return fence_process(seat, occupant, revocation.cause); }));
@@ -370,15 +372,11 @@ void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
   JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started).end();
 }
 
-// Only the end of its process stops a repair life that has paused in the middle of a store.
 Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
-  const Time now = system_platform().now();
-  Unserved& unserved = unserved_[seat];
-  if (unserved.life != request.life) unserved = {request.life, now};
   const Attachment occupant = board_.occupant(seat);
   const bool stuck = is_repair_life(request.life, occupant) &&
                      !SeatedFabric::is_here(file_, seat, occupant.life) &&
-                     now - unserved.since >= kStorePatience && board_.open_stores(seat).repair_is_open();
+                     stalled_repairs_.needs_a_kill(seat, request.life);
   return stuck ? Revocation{occupant.life, request.by, Cause::silent} : request;
 }
 

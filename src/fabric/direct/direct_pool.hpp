@@ -1,9 +1,8 @@
 // Real fabric memory, or a plain file, with no shim. Seats belong to hosts, and revocation ends the process.
 #pragma once
 
-#include <map>
-
 #include "fabric/direct/host_fence.hpp"
+#include "fabric/direct/stalled_repairs.hpp"
 #include "fabric/file/file_pool.hpp"
 #include "fabric/file/presence.hpp"
 
@@ -28,11 +27,6 @@ class DirectPool final : public FilePool {
   void end_every_life() override;
 
  private:
-  struct Unserved {
-    Life life = 0;
-    Time since{};
-  };
-
   void upgrade();
   void require_neighbours_in_reach() const;
   bool goes_soon(Seat seat, const Attachment& occupant) const;
@@ -53,6 +47,7 @@ class DirectPool final : public FilePool {
   void serve_requests();
 
   HostBoard board_;
+  StalledRepairs stalled_repairs_{file_, board_};
   const std::string badge_;
   const ForkCheck fork_check_;
   std::unique_ptr<HostFence> host_fence_;
@@ -61,7 +56,6 @@ class DirectPool final : public FilePool {
   // the badge.
   std::once_flag fencer_started_;
   std::atomic<std::uint32_t> stopping_{0};
-  std::map<Seat, Unserved> unserved_;  // That thread's own.
   std::unique_ptr<Activity> fencer_;
 };
 

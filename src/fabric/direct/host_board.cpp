@@ -182,7 +182,7 @@ Revocation HostBoard::read(Stage stage, Seat seat) const {
 }
 
 bool HostBoard::closed_here(Seat seat, Life life) const {
-  const std::uint64_t word = row(owner(seat), Stage::requested)[seat];
+  const std::uint64_t word = request_here(seat);
   return !is_sound(word) || unpack_revocation(word).life >= life || roll_.pool_id != file_.label().id;
 }
 

@@ -60,6 +60,8 @@ class HostBoard {
   Revocation read(Stage stage, Seat seat) const;
   // Whether this host has heard the request, or its word is damaged. It costs no trip to the memory.
   bool closed_here(Seat seat, Life life) const;
+  // The word that closed_here() goes by.
+  const RevocationWord& request_here(Seat seat) const { return row(owner(seat), Stage::requested)[seat]; }
 
   Attachment occupant(Seat seat) const;
   // For the holder of the seat's latch.

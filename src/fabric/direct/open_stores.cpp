@@ -10,22 +10,38 @@ namespace {
 constexpr unsigned kCountBits = 16;
 static_assert(OpenStores::kMostBytes / kLineBytes + 1 < 1U << kCountBits);
 constexpr std::uint64_t kOfARepair = std::uint64_t{1} << 63;
+constexpr unsigned kThreadShift = 40;
 
 std::uint64_t pack_range(const LineRange& lines) {
   return lines.first / kLineBytes << kCountBits | (lines.end - lines.first) / kLineBytes;
 }
 
+AddressRange unpack_range(std::uint64_t note) {
+  const bool of_a_repair = (note & kOfARepair) != 0;
+  const std::uint64_t first = of_a_repair ? note % (std::uint64_t{1} << kThreadShift) : note >> kCountBits;
+  const std::uint64_t count = of_a_repair ? 1 : note % (1U << kCountBits);
+  return {first * kLineBytes, (first + count) * kLineBytes};
+}
+
 }  // namespace
 
 OpenStores::Note::Note(OpenStores& stores, Address address, std::size_t size, Need need)
-    : shown_(need == Need::repair ? &stores : nullptr),
-      range_(pack_range({address, size}) | (need == Need::repair ? kOfARepair : 0)) {
-  const auto words = std::span(stores.ranges_).subspan(need == Need::urgent ? 0 : 1);
+    : shown_(nullptr), range_(pack_range({address, size})) {
+  take_one_of(std::span(stores.ranges_).subspan(need == Need::urgent ? 0 : 1));
+}
+
+OpenStores::Note::Note(OpenStores& stores, Address line, pid_t thread)
+    : shown_(&stores),
+      range_(kOfARepair | static_cast<std::uint64_t>(thread) << kThreadShift | line / kLineBytes) {
+  take_one_of(std::span(stores.ranges_).subspan(1));
+  stores.publish();
+}
+
+void OpenStores::Note::take_one_of(std::span<std::atomic<std::uint64_t>> words) {
   for (;; system_platform().yield()) {
     for (std::atomic<std::uint64_t>& word : words) {
       if (std::uint64_t free = 0; word.compare_exchange_strong(free, range_)) {
         word_ = &word;
-        if (shown_ != nullptr) shown_->publish();
         return;
       }
     }
@@ -37,17 +53,20 @@ OpenStores::Note::~Note() {
   if (shown_ != nullptr) shown_->publish();
 }
 
-bool OpenStores::repair_is_open() const {
+std::vector<pid_t> OpenStores::repairers() const {
   processor_invalidate(std::as_bytes(std::span(ranges_)));
   processor_fence();
-  return std::ranges::any_of(ranges_, [](std::uint64_t range) { return (range & kOfARepair) != 0; });
+  std::vector<pid_t> threads;
+  for (const std::uint64_t note : ranges_) {
+    if ((note & kOfARepair) != 0) threads.push_back(static_cast<pid_t>((note & ~kOfARepair) >> kThreadShift));
+  }
+  return threads;
 }
 
 std::vector<AddressRange> OpenStores::noted() const {
   std::vector<AddressRange> all;
   for (const std::uint64_t range : ranges_) {
-    const Address begin = ((range & ~kOfARepair) >> kCountBits) * kLineBytes;
-    if (range != 0) all.push_back({begin, begin + range % (1U << kCountBits) * kLineBytes});
+    if (range != 0) all.push_back(unpack_range(range));
   }
   return all;
 }

@@ -5,6 +5,8 @@
 // what is noted. Only the seat's own host writes the line, so atomics work on it.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <vector>
 
@@ -15,28 +17,33 @@ namespace fablock::detail {
 class alignas(kLineBytes) OpenStores {
  public:
   static constexpr std::size_t kMostBytes = 1 << 20;
+  static constexpr pid_t kNoSequence = 0;
 
-  // One note is kept for the thread that beats, which the program's own must not crowd out. Every host can
-  // see a repair life's.
-  enum class Need : std::uint8_t { ordinary, urgent, repair };
+  // One note is kept for the thread that beats, which the program's own must not crowd out.
+  enum class Need : std::uint8_t { ordinary, urgent };
 
   // Notes one store while it lives. It waits if seven others are open.
   class Note {
    public:
     Note(OpenStores& stores, Address address, std::size_t size, Need need);
+    // A repair life's, which every host can see. It names the thread, if that stores in restartable
+    // sequences.
+    Note(OpenStores& stores, Address line, pid_t thread);
     Note(const Note&) = delete;
     ~Note();
 
    private:
+    void take_one_of(std::span<std::atomic<std::uint64_t>> words);
+
     const OpenStores* const shown_;  // Null unless it is a repair life's.
     std::uint64_t range_;
     std::atomic<std::uint64_t>* word_ = nullptr;
   };
 
   std::vector<AddressRange> noted() const;
-  // From any host.
-  bool repair_is_open() const;
-  // Once the process has exited. Afterwards nothing that it stored is left in this host's caches.
+  // The threads that repair lives' notes name. Any host may ask.
+  std::vector<pid_t> repairers() const;
+  // Once those stores have stopped. Afterwards nothing that it stored is left in this host's caches.
   void write_back(const PoolFile& file) const;
   // For the seat's next process.
   void clear();
@@ -44,7 +51,8 @@ class alignas(kLineBytes) OpenStores {
  private:
   void publish() const;
 
-  // Whether it is a repair life's (1), the first line's number (47), and how many (16).
+  // A zero (1), the first line's number (47), and how many (16). A repair life's is a one (1), the thread
+  // (23) and the line's number (40).
   std::array<std::atomic<std::uint64_t>, 8> ranges_;
 };
 

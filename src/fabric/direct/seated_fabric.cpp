@@ -2,15 +2,19 @@
 
 #include <pthread.h>
 
+#include <cstring>
 #include <set>
 
 #include "fabric/file/holes.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/processor.hpp"
+#include "fabric/rseq/sequence.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
+
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
 // Of the whole process, because a life may be revoked through another Pool than the one that attached it.
 struct Seated {
@@ -45,6 +49,11 @@ class StoreUnderWay {
   std::atomic<std::uint32_t>& count_;
 };
 
+void flush_now(std::span<const std::byte> bytes) {
+  processor_flush(bytes);
+  processor_fence();
+}
+
 }  // namespace
 
 SeatedFabric::SeatedFabric(const PoolFile& file, const HostBoard& board, Seat seat, Life life,
@@ -71,21 +80,45 @@ SeatedFabric::~SeatedFabric() {
 void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
   std::byte* const start = reach(address, bytes.size());
   const StoreUnderWay under_way(stores_under_way_);
-  for_each_part<OpenStores::kMostBytes>(
-      address, bytes, [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
-        if (closed()) return;
-        std::byte* const to = start + (unit + offset - address);
-        const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size(),
-                                    is_repair_life() ? OpenStores::Need::repair : need);
-        if (is_repair_life() && board_.read(HostBoard::Stage::requested, seat_).life >= life_) {
-          closed_ = true;
-          return;
-        }
-        processor_store(to, part);
-        processor_flush({to, part.size()});
-        processor_fence();
-      });
+  const auto store_part = [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
+    if (closed()) return;
+    std::byte* const to = start + (unit + offset - address);
+    if (is_repair_life()) return store_for_repair(unit, to, part);
+    const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size(), need);
+    processor_store(to, part);
+    flush_now({to, part.size()});
+  };
+  if (is_repair_life()) {
+    for_each_part<kLineBytes>(address, bytes, store_part);
+  } else {
+    for_each_part<OpenStores::kMostBytes>(address, bytes, store_part);
+  }
   file_.count_write(seat_);
+}
+
+void SeatedFabric::store_for_repair(Address line, std::byte* to, std::span<const std::byte> part) {
+  const bool whole_words = (reinterpret_cast<std::uintptr_t>(to) | part.size()) % kWordBytes == 0;
+  const bool in_sequences = whole_words && has_sequences();
+  const OpenStores::Note note(board_.open_stores(seat_), line,
+                              in_sequences ? gettid() : OpenStores::kNoSequence);
+  if (board_.read(HostBoard::Stage::requested, seat_).life >= life_) {
+    closed_ = true;
+    return;
+  }
+  in_sequences ? store_until_closed(to, part) : processor_store(to, part);
+  flush_now({to, part.size()});
+}
+
+// The gate also changes for a request that names an earlier life.
+void SeatedFabric::store_until_closed(std::byte* to, std::span<const std::byte> words) {
+  const RevocationWord& gate = board_.request_here(seat_);
+  for (std::size_t done = 0; done < words.size();) {
+    const std::uint64_t open = gate;
+    if (closed()) return;
+    std::uint64_t word = 0;
+    std::memcpy(&word, &words[done], kWordBytes);
+    if (store_while_open(gate, open, reinterpret_cast<std::uint64_t*>(to + done), word)) done += kWordBytes;
+  }
 }
 
 // Each store has flushed itself.

@@ -2,6 +2,7 @@
 //
 // A repair life has no `presence`, since it shares its peer's seat. It shows each store and then looks for a
 // request, and a revoker does the reverse. So any host can stop it between two stores, and spare the process.
+// Its own host can do so within a store too: see StalledRepairs.
 #pragma once
 
 #include "fabric/direct/direct_fabric.hpp"
@@ -32,6 +33,8 @@ class SeatedFabric final : public DirectFabric {
   void check_access() override;
   bool is_repair_life() const { return presence_ == nullptr; }
   bool closed();
+  void store_for_repair(Address line, std::byte* to, std::span<const std::byte> part);
+  void store_until_closed(std::byte* to, std::span<const std::byte> words);
 
   const PoolFile& file_;
   const HostBoard& board_;

@@ -3,7 +3,7 @@
 #include <bit>
 #include <utility>
 
-#include "fabric/mapped/switch_out.hpp"
+#include "fabric/rseq/switch_out.hpp"
 #include "fabric/shim/shim_body.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"

@@ -3,7 +3,7 @@
 
 #include "fabric/file/file_pool.hpp"
 #include "fabric/mapped/control.hpp"
-#include "fabric/mapped/visitor.hpp"
+#include "fabric/rseq/visitor.hpp"
 
 namespace fablock::detail {
 

@@ -4,7 +4,8 @@
 
 #include <bit>
 
-#include "fabric/mapped/switch_out.hpp"
+#include "fabric/rseq/sequence.hpp"
+#include "fabric/rseq/switch_out.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -23,8 +24,6 @@ struct Sequence {
 
 #if defined(__x86_64__)
 
-bool has_sequences() { return __rseq_size != 0; }
-
 // Stores `count` words, one at a time, and gives how many are left. No word may land twice, and a restart
 // repeats the sequence: but movsq stores a word and moves on in one step, so the repeat takes up where it
 // stopped. The exchange is a full fence, so a revoker that misses the slot has been seen by the check. If the
@@ -34,16 +33,7 @@ std::size_t store_unless_closed(const Sequence& sequence, std::uint64_t* to, con
   const std::uint64_t* const end = to + count;
   static_assert(sizeof(ProcessorSlot) == 1U << 6);
   asm volatile(
-      ".pushsection __rseq_cs, \"aw?\"\n"
-      ".balign 32\n"
-      "3: .long 0, 0\n"
-      "   .quad 1f, 2f - 1f, 4f\n"
-      ".popsection\n"
-      "   jmp 4f\n"
-      "   .byte 0x0f, 0xb9, 0x3d\n"  // Makes the signature read as an undefined instruction.
-      "   .long %c[signature]\n"
-      "4: leaq 3b(%%rip), %%rax\n"
-      "   movq %%rax, %%fs:%c[descriptor](%[area])\n"
+      FABLOCK_BEGIN_SEQUENCE
       "1: movl %%fs:%c[processor](%[area]), %%eax\n"
       "   cmpl %[processors], %%eax\n"
       "   jae 2f\n"
@@ -64,23 +54,15 @@ std::size_t store_unless_closed(const Sequence& sequence, std::uint64_t* to, con
       "   jb 7b\n"
       "2:\n"
       : "+&D"(to), "+&S"(from)
-      : [area] "r"(__rseq_offset), [slots] "r"(sequence.slots), [writer] "r"(sequence.writer),
+      : FABLOCK_SEQUENCE_OPERANDS, [slots] "r"(sequence.slots), [writer] "r"(sequence.writer),
         [thread] "r"(sequence.thread), [requested] "r"(sequence.requested), [open] "r"(sequence.open),
-        [end] "r"(end), [signature] "i"(RSEQ_SIG), [processors] "i"(kMaxProcessors),
-        [descriptor] "i"(offsetof(rseq, rseq_cs)), [processor] "i"(offsetof(rseq, cpu_id))
+        [end] "r"(end), [processors] "i"(kMaxProcessors), [processor] "i"(offsetof(rseq, cpu_id))
       : "rax", "rcx", "cc", "memory");
   return end - to;
 }
 
-// The kernel reads the descriptor that a thread last named, and this code may be unloaded by then.
-void forget_sequence() {
-  asm volatile("movq $0, %%fs:%c1(%0)" : : "r"(__rseq_offset), "i"(offsetof(rseq, rseq_cs)) : "memory");
-}
-
 #else
 
-bool has_sequences() { return false; }
-void forget_sequence() {}
 std::size_t store_unless_closed(const Sequence& /*sequence*/, std::uint64_t* /*to*/,
                                 const std::uint64_t* /*from*/, std::size_t count) {
   return count;

@@ -1,4 +1,4 @@
-#include "fabric/mapped/switch_out.hpp"
+#include "fabric/rseq/switch_out.hpp"
 
 #include <linux/magic.h>
 #include <sched.h>
@@ -58,11 +58,16 @@ std::uint64_t this_thread_word() {
   return known.second;
 }
 
-// A state of "stopped" is shown a moment before the switch, which may then never come. A wait channel is not.
+bool has_ended(pid_t thread) { return kill(thread, 0) != 0 && errno == ESRCH; }
+
 bool has_left(std::uint64_t thread_word, unsigned processor) {
   if (syndrome(thread_word) != 0 || thread_word >> 32 != this_thread_word() >> 32) return false;
-  const auto thread = static_cast<pid_t>(thread_word & kThreadBits);
-  if (kill(thread, 0) != 0 && errno == ESRCH) return true;
+  return thread_has_left(static_cast<pid_t>(thread_word & kThreadBits), processor);
+}
+
+// A state of "stopped" is shown a moment before the switch, which may then never come. A wait channel is not.
+bool thread_has_left(pid_t thread, unsigned processor) {
+  if (has_ended(thread)) return true;
   const auto stat = has_own_proc() ? read_stat(thread) : std::nullopt;
   if (!stat) return false;
   if (stat->state == 'Z' || stat->processor != processor) return true;

@@ -1,9 +1,9 @@
-#include "fabric/mapped/visitor.hpp"
+#include "fabric/rseq/visitor.hpp"
 
 #include <sched.h>
 #include <sys/resource.h>
 
-#include "fabric/mapped/switch_out.hpp"
+#include "fabric/rseq/switch_out.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
 
