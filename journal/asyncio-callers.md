@@ -28,6 +28,30 @@ the start of an unlock and the unlock.
 One wrong step: the task was added as a user of its guard while it was still the guard's keeper, which adds nothing, and the guard then moved to the block. Tasks
 started inside the block were fenced, and the leader itself was not. The test has all three kinds for that reason.
 
+## Tasks that the context does not place
+
+A context says where a task descends from. That left four bugs: a server's handlers descend from where it was started, a task can outlive its block, `gather` hides who waits, and a block can change hands.
+
+**Handlers.** A loop's task factory sees each task being made, and who makes it. One that a callback makes is a *stray*: no task started it, so nothing says whose work it does, and every block of the loop fences it.
+So is a callback that calls the library itself, as a protocol's does. The factory is wrapped at the loop's first `aio.lock`, before the wait, and stays.
+
+| Option | Why not |
+|---|---|
+| Fence every task that is made while a block is open | It needs `all_tasks()` at each grant, and an outsider's `wait_for(helper())` would be refused |
+| Fence strays only by the blocks that were open at their birth | A connection that is made between two terms escapes the second |
+| Let a stray's own block fence no other stray | Right for a server that locks in each request. But a leader that `run_coroutine_threadsafe` started is a stray too, and its handlers' rows would land |
+| **Every block fences every stray** | Chosen, and the only one built. A revocation refuses a server's rows while any of its requests is in a block, as the release did |
+
+A handler that was running before the factory came cannot be told from the worker of [aio-guard-fails-other-tasks](bugs/aio-guard-fails-other-tasks.md): both are older tasks that hold nothing, and asyncio keeps no record of who made them.
+
+**Outliving.** A block's fence has a count of its own, which only a successful unlock lifts. The objection had been that the task which called `aio.lock` keeps the block in its context, so that its later children would be refused for ever.
+The block now remembers the contexts that it was put into, and takes itself out of them as it ends. The copies keep it. A count can so outlast its peer, and names it by a weak pointer, since a new table is likely to get the same address.
+
+**Waiting.** A wait now asks for every task that is awaiting it, too. Python 3.14 has a call for that. Before it, the done callbacks show the way: a task's own carries its context, and those of `gather`, `shield`, `wait`, `wait_for` and
+`TaskGroup` hold the future that they will end. This reads private names, but where they are missing it only fails to refuse. The release's holder that starts an append, unlocks and then awaits it is not waiting when the append starts.
+
+**Handing on.** A block that an `AsyncExitStack` entered stops refusing once its task starts another, which may be the one that will end it. Tasks that share a context are told apart by who entered the block.
+
 ## Taking a place
 
 `aio.submit` takes its row's place at once, and polls until the queue has room for it. The row may be committed meanwhile, and then a cancellation cannot take it back.

@@ -1,6 +1,6 @@
 # deposed-blocks-tasks-outlive-fence
 
-State: open.
+State: fixed.
 
 Found by a model that tested Python and asyncio. The release has it too.
 
@@ -8,7 +8,8 @@ Found by a model that tested Python and asyncio. The release has it too.
 
 **Cause.** A fence ends with its guard.
 
-**Not fixed.** The fence could outlast a block whose life was revoked. But a task that was first started inside it for everybody's use, such as a pool's writer, would then be refused for ever, with nothing to let go of. So would the later
-children of the task that called `aio.lock`, if another entered the block. Use a `TaskGroup`, or pass `under=guard`.
+**Fix.** Only a successful unlock lifts the fence from the tasks that were started inside. See [asyncio-callers.md](../asyncio-callers.md#tasks-that-the-context-does-not-place).
 
-**Test.** `test_deposed_leaders_tasks_append[inside]`, an expected failure.
+**Test.** `test_deposed_blocks_tasks_outlive_fence` and `test_deposed_leaders_tasks_append[inside]`.
+
+**Cost.** A task or server that was first started inside a block for everybody's use is refused for good if that block loses its lock. It must be started outside, or in a new context.

@@ -1,6 +1,6 @@
 # gather-waits-for-own-lock
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of deadlines and rows.
 
@@ -8,6 +8,9 @@ Found by a model that tested the fixes of deadlines and rows.
 
 **Cause.** [The check](task-waits-for-own-lock.md) asks about the task that awaits, and `gather` makes a new one.
 
-**Not fixed yet.** Asking about the task that made the call refuses a holder that starts the append and unlocks before it awaits it. The two look the same when the append starts.
+**Fix.** It also asks about each task that is awaiting that one. See [asyncio-callers.md](../asyncio-callers.md#tasks-that-the-context-does-not-place). Asking about the task that made the call had refused a holder that starts the append and unlocks before it awaits it.
+A holder that begins to await only after the append has started is still not refused, as a thread that joins such a thread is not.
 
-**Test.** `test_gather_waits_for_own_lock`, an expected failure.
+**Test.** `test_gather_waits_for_own_lock` and `test_a_wait_that_its_holder_awaits_is_refused`.
+
+**Cost.** `wait_for` around such a wait now raises `InvalidArgument` at once, as it does from Python 3.12, and no longer times out.

@@ -1,6 +1,6 @@
 # task-refused-anothers-lock
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of deadlines and rows.
 
@@ -8,6 +8,9 @@ Found by a model that tested the fixes of deadlines and rows.
 
 **Cause.** [An `async with` pins its guards](task-waits-for-own-lock.md) to the caller that entered it, and callers are told apart by their contexts.
 
-**Not fixed yet.** Nothing shows that a block has been handed on. The pin stays, since the hang that it ends needs only a plain mistake. Enter the block in the worker.
+**Fix.** The pin goes when the block may have changed hands, or when a second task with that context wants the domain. See [asyncio-callers.md](../asyncio-callers.md#tasks-that-the-context-does-not-place).
+Nothing shows a stack being passed through a queue to a task that was already running. Its first task is still refused, and must enter the block in the worker.
 
-**Test.** `test_task_refused_anothers_lock`, an expected failure.
+**Test.** `test_task_refused_anothers_lock` and `test_task_refused_lock_of_one_that_shares_its_context`.
+
+**Cost.** A task that entered through a stack, started another and then waits for itself hangs, as in the release.

@@ -8,7 +8,7 @@ Found by a model that tested Python and asyncio.
 
 **Cause.** Pins belonged to threads. An `async with` made none, and its wait ran on another thread.
 
-**Fix.** A pin names its caller. An `async with` pins for its task alone, and an await is checked against that task's pins before it starts. Other tasks of the thread may wait as before. We first checked the task that had *called* `aio.append`, which refused a holder that starts the append as a task and unlocks before it awaits it. So a wait that `wait_for` runs in another task is not refused, and ends at its timeout.
+**Fix.** A pin names its caller. An `async with` pins for its task alone, and an await is checked against that task's pins before it starts. Other tasks of the thread may wait as before. We first checked the task that had *called* `aio.append`, which refused a holder that starts the append as a task and unlocks before it awaits it. [A wait that runs in another task](gather-waits-for-own-lock.md) was mended later.
 
 **Test.** `test_task_waits_for_own_lock`.
 

@@ -10,10 +10,12 @@ import asyncio
 import functools
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager, suppress
+from contextlib import (
+    AbstractAsyncContextManager, AsyncExitStack, ExitStack, asynccontextmanager, contextmanager, suppress,
+)
 from typing import Any, TypeVar
 
-from fablock import _native
+from fablock import _native, _tasks
 from fablock._listener import Listener, listening
 from fablock._native import (
     Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
@@ -104,7 +106,7 @@ def submit(
 
 async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
     peer = _native.PeerName(column.domain)
-    _native.require_not_held([column.domain])
+    _tasks.require_not_held([column.domain])
     with listening(peer, peer.receipts) as listener:
         submission = await _submit(caller, column, row, under)
         await _until_done(submission, listener)
@@ -136,10 +138,10 @@ async def _result_of(errand: Errand, block: Block | None = None) -> tuple[Guard,
             errand.discard()
 
 
-async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
+async def _unlock(caller: Caller, block: Block, guards: tuple[Guard, ...], dirty: bool) -> None:
     """A thread that the block has stopped waiting for may still be inside a call of one of the guards."""
     cancellation = None
-    while (errand := _native.unlocking(caller, guards, dirty)) is None:
+    while (errand := _native.unlocking(caller, block, guards, dirty)) is None:
         try:
             await asyncio.sleep(_LOOK_AGAIN_EVERY)
         except asyncio.CancelledError as error:
@@ -172,52 +174,47 @@ def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | No
 
 @asynccontextmanager
 async def _holding(
-    caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain]
+    caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain], portable: bool
 ) -> AsyncIterator[tuple[Guard, ...]]:
-    _native.require_not_held(domains)
-    block.enter()
-    with listening(Bell, Bell):  # The unlock must not need a new descriptor.
+    _tasks.require_not_held(domains)
+    with _tasks.inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block)
         try:
             with _inherited_by_thread(guards, task):
                 yield guards
         except BaseException:
             with suppress(Error):  # It must not hide the block's own exception.
-                await _unlock(caller, guards, True)
+                await _unlock(caller, block, guards, True)
             raise
-        await _unlock(caller, guards, False)
-
-
-def _for_present_task(domains: list[Domain]) -> AbstractAsyncContextManager[tuple[Guard, ...]]:
-    caller, task, block = Caller(), None, Block()
-    with suppress(RuntimeError):  # With no loop the caller is the thread.
-        task = asyncio.current_task()
-    block.enter()
-    return _holding(caller, task, block, domains)
-
-
-@asynccontextmanager
-async def _only(holding: AbstractAsyncContextManager[tuple[Guard, ...]]) -> AsyncIterator[Guard]:
-    async with holding as (guard,):
-        yield guard
+        await _unlock(caller, block, guards, False)
 
 
 class _Locking(AbstractAsyncContextManager[T]):
     """As a decorator it locks anew for each call."""
 
-    def __init__(self, make: Callable[[], AbstractAsyncContextManager[T]]) -> None:
-        self._make, self._block = make, make()
+    _held: AbstractAsyncContextManager[tuple[Guard, ...]] | None = None
+
+    def __init__(self, domains: list[Domain], choose: Callable[[tuple[Guard, ...]], T]) -> None:
+        self._domains, self._choose = domains, choose
+        caller, task, block = Caller(), None, Block()
+        with suppress(RuntimeError):  # With no loop the caller is the thread.
+            task = asyncio.current_task()
+            block.enter()
+        self._hold = functools.partial(_holding, caller, task, block, domains)
 
     async def __aenter__(self) -> T:
-        return await self._block.__aenter__()
+        if self._held is not None:
+            raise RuntimeError("the result of aio.lock() can be entered only once")
+        self._held = self._hold(sys._getframe(1).f_code is AsyncExitStack.enter_async_context.__code__)
+        return self._choose(await self._held.__aenter__())
 
     async def __aexit__(self, *exception: Any) -> bool | None:
-        return await self._block.__aexit__(*exception)
+        return None if self._held is None else await self._held.__aexit__(*exception)
 
     def __call__(self, function: Callable[..., Awaitable[R]]) -> Callable[..., Coroutine[Any, Any, R]]:
         @functools.wraps(function)
         async def locked(*arguments: Any, **options: Any) -> R:
-            async with self._make():
+            async with _Locking(self._domains, self._choose):
                 return await function(*arguments, **options)
 
         return locked
@@ -225,12 +222,12 @@ class _Locking(AbstractAsyncContextManager[T]):
 
 def lock_all(domains: Iterable[Domain]) -> _Locking[tuple[Guard, ...]]:
     """Holds all the domains for an `async with` block. Cancelling the wait leaves none held or dirty."""
-    return _Locking(functools.partial(_for_present_task, list(domains)))
+    return _Locking(list(domains), tuple)
 
 
 def lock(domain: Domain) -> _Locking[Guard]:
     """The same for one."""
-    return _Locking(lambda: _only(_for_present_task([domain])))
+    return _Locking([domain], lambda guards: guards[0])
 
 
 async def _flush(caller: Caller, table: Table) -> None:

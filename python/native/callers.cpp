@@ -1,34 +1,13 @@
+#include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/system.hpp"
 #include "submit/losses.hpp"
+#include "variable.hpp"
 
 namespace fablock::python {
 namespace {
 
 using detail::Caller;
-using Keepers = std::vector<std::weak_ptr<const SharedCaller>>;
-
-// A context variable whose value is a T.
-template <class T>
-class Variable {
- public:
-  explicit Variable(const char* name) : variable_(PyContextVar_New(name, nullptr)) {}
-
-  // Null if it has none. The context keeps it until the next set().
-  const T* get() const {
-    PyObject* found = nullptr;
-    if (PyContextVar_Get(variable_, nullptr, &found) != 0) throw py::error_already_set();
-    return found == nullptr ? nullptr : py::reinterpret_steal<py::capsule>(found).get_pointer<T>();
-  }
-
-  void set(T value) const {
-    const py::capsule held(new T(std::move(value)), [](void* kept) { delete static_cast<T*>(kept); });
-    checked(PyContextVar_Set(variable_, held.ptr()));
-  }
-
- private:
-  PyObject* variable_;
-};
 
 // A task has a context to itself, but that starts as a copy of another's.
 struct Own {
@@ -41,32 +20,32 @@ const Variable<Own>& own() {
   return variable;
 }
 
-const Variable<Keepers>& blocks() {
-  static const Variable<Keepers> variable("fablock.blocks");
-  return variable;
+// None if that module has not been imported.
+py::object result_of(py::handle module_name, py::handle function_name) {
+  PyObject* const module = PyDict_GetItem(PyImport_GetModuleDict(), module_name.ptr());
+  const py::object function = module == nullptr ? py::none() : py::getattr(module, function_name, py::none());
+  return function.is_none() ? function : call_python(function);
 }
 
 bool loop_is_running() {
   static const py::handle module_name = PyUnicode_InternFromString("_asyncio");
   static const py::handle function_name = PyUnicode_InternFromString("_get_running_loop");
-  PyObject* const module = PyDict_GetItem(PyImport_GetModuleDict(), module_name.ptr());
-  const py::object function = module == nullptr ? py::none() : py::getattr(module, function_name, py::none());
-  return !function.is_none() && !function().is_none();
+  return !result_of(module_name, function_name).is_none();
 }
+
+// Whether the running loop is in a callback, such as a protocol's.
+bool is_in_no_task() { return result_of(py::str("asyncio"), py::str("current_task")).is_none(); }
 
 // Null where the thread itself is the caller.
 Caller::Pointer present_task() {
-  const py::handle context = PyThreadState_Get()->context;
+  const py::handle context = present_context();
   if (!context) return nullptr;
   const Own* const known = own().get();
   if (known != nullptr && known->context().is(context)) return known->caller;
-  std::vector<Caller::Pointer> outer;
-  if (const Keepers* keepers = blocks().get()) {
-    for (const auto& keeper : *keepers) {
-      if (const auto alive = keeper.lock()) outer.push_back(alive->pointer);
-    }
-  }
-  if (outer.empty() && !loop_is_running()) return nullptr;
+  std::vector<Caller::Pointer> outer = Block::keepers();
+  const bool in_loop = loop_is_running();
+  if (outer.empty() && !in_loop) return nullptr;
+  if (in_loop && is_in_no_task()) outer.push_back(Block::keeper_of_strays());
   outer.push_back(Caller::current(detail::system_platform()));
   auto made = std::make_shared<Caller>(std::move(outer));
   own().set({py::weakref(context), made});
@@ -84,13 +63,12 @@ py::handle watch_present_job;
 Caller::Pointer present_job() {
   static const Variable<ThreadsJob> variable("fablock.job");
   const ThreadsJob* const known = variable.get();
-  if (known != nullptr && known->context().is(py::handle(PyThreadState_Get()->context)) &&
+  if (known != nullptr && known->context().is(present_context()) &&
       (known->is_running.is_none() || call_python(known->is_running).cast<bool>()))
     return known->hearer;
   std::ignore = checked(PyContext_CopyCurrent());  // It gives the thread a context if it has none.
   auto hearer = std::make_shared<Caller>();
-  variable.set(
-      {py::weakref(py::handle(PyThreadState_Get()->context)), call_python(watch_present_job), hearer});
+  variable.set({py::weakref(present_context()), call_python(watch_present_job), hearer});
   return hearer;
 }
 
@@ -115,15 +93,6 @@ Acting::Acting() {
 Acting::Acting(const SharedCaller& caller)
     : scope_(std::in_place, detail::system_platform(), caller.pointer) {}
 
-void Block::enter() const {
-  if (!loop_is_running()) return;
-  const Keepers* const known = blocks().get();
-  Keepers keepers = known != nullptr ? *known : Keepers();
-  std::erase_if(keepers, [&](const auto& keeper) { return keeper.expired() || keeper.lock() == keeper_; });
-  keepers.emplace_back(keeper_);
-  blocks().set(std::move(keepers));
-}
-
 py::handle Stops::variable() {
   static const py::handle made = PyContextVar_New("fablock.stops", py::tuple().ptr());
   return made;
@@ -139,7 +108,6 @@ Stops::Stops() {
 void bind_callers(py::module_& module) {
   watch_present_job = py::object(py::module_::import("fablock._jobs").attr("watch_present_job")).release();
   py::class_<SharedCaller>(module, "Caller").def(py::init(&SharedCaller::present));
-  py::class_<Block>(module, "Block").def(py::init()).def("enter", &Block::enter);
   module.attr("stops") = Stops::variable();
   py::class_<std::stop_source>(module, "StopSource")
       .def(py::init())

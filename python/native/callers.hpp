@@ -1,8 +1,9 @@
 // Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own guards and its
 // own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
-// that it was started in. Context variables carry that into asyncio.to_thread().
+// that it was started in, as blocks.hpp says.
 //
-// Everything here needs the interpreter's lock to be made, but runs no Python code unless it says so.
+// Everything here needs the interpreter's lock to be made, and runs no Python code unless it says so. But
+// before Python 3.12, a context's first caller asks asyncio for the present task.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -46,18 +47,6 @@ class Hearing {
 
  private:
   detail::Caller::Pointer before_;
-};
-
-// The keeper of one `async with` block's guards.
-class Block {
- public:
-  // Tasks that the present one starts from now on are inside it, for as long as it exists.
-  void enter() const;
-  const SharedCaller& keeper() const { return *keeper_; }
-
- private:
-  std::shared_ptr<const SharedCaller> keeper_ =
-      std::make_shared<SharedCaller>(SharedCaller{std::make_shared<detail::Caller>()});
 };
 
 // The Stops of the `with` blocks that the caller is in.

@@ -106,12 +106,18 @@ class SharedGuard {
   Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
   Result<> unlock() {
-    return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
+    const bool was_held = get().held();
+    Result<> unlocked = waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
+    lost_ |= was_held && !unlocked;
+    return unlocked;
   }
+  // Whether its unlock has failed.
+  bool lost() const { return lost_; }
 
  private:
   Guard guard_;
   bool waited_;
+  bool lost_ = false;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 
@@ -147,6 +153,7 @@ struct SharedReceipts {
 };
 
 class Bell;
+class Block;
 class Errand;
 class SharedMoment;
 class SharedTransaction;
@@ -161,6 +168,7 @@ concept bound =
            Dataset, DatasetReader, Snapshot, PeerName, SharedCaller, Block, Bell>;
 
 void bind_callers(py::module_& module);
+void bind_blocks(py::module_& module);
 void bind_table(py::module_& module);
 py::class_<SharedGuard> bind_guard(py::module_& module);
 HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& guard);

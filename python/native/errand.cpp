@@ -2,6 +2,7 @@
 // one event loop share one descriptor.
 #include <unistd.h>
 
+#include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/beacon.hpp"
 #include "platform/system.hpp"
@@ -57,20 +58,14 @@ class Errand {
   void cancel() { stop_.request_stop(); }
 
   // From now on the guards fence the block, the errand's caller and the present one.
-  py::tuple take(const Block* block) {
+  py::tuple take(Block* block) {
     if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
-    const SharedCaller taker = SharedCaller::present();
-    const Acting keeping(block != nullptr ? block->keeper() : taker);
+    const Acting taker;
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
     py::list guards;
     for (Guard& guard : granted) {
       detail::Access::use(guard);
-      for (const SharedCaller& user : {caller_, taker}) {
-        const Acting using_it(user);
-        detail::Access::use(guard);
-      }
-      const Acting holding_it(taker);
-      detail::Access::pin_to_caller(guard);
+      if (block != nullptr) block->keep(guard);
       guards.append(SharedGuard(std::move(guard)));
     }
     return guards;
@@ -119,7 +114,6 @@ Owned locking(const SharedCaller& caller, const std::vector<Domain>& domains) {
   return Owned(new Errand(caller, [domains](Deadline deadline) { return lock_all(domains, deadline); }));
 }
 
-// It asks about the task that awaits. The one that made the call may unlock meanwhile.
 void require_not_held(const std::vector<Domain>& domains) {
   const Acting acting;
   for (const Domain& domain : domains) {
@@ -129,22 +123,25 @@ void require_not_held(const std::vector<Domain>& domains) {
 }
 
 // Null while another thread is using one of the guards.
-Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty) {
+Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple& guards, bool dirty) {
   for (const py::handle each : guards) {
     if (each.cast<SharedGuard&>().in_use()) return nullptr;
   }
   const Acting acting(caller);
   const auto held = std::make_shared<std::vector<Guard>>();
+  bool lost = false;
   for (const py::handle each : guards) {
+    lost |= each.cast<SharedGuard&>().lost();
     Guard& guard = each.cast<SharedGuard&>().get();
     if (dirty) guard.mark_dirty();
     if (guard.held()) held->push_back(std::move(guard));
   }
-  return with_no_result(caller, [held](Deadline) {
+  return with_no_result(caller, [held, lost, fence = block.fence()](Deadline) {
     Result<> outcome;
     for (Guard& guard : *held) {
       if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;
     }
+    if (outcome && !lost) fence->lift();
     return outcome;
   });
 }
@@ -186,10 +183,11 @@ void bind_errand(py::module_& module) {
   HandleClass<Errand>(module, "Errand")
       .def("start", &Errand::start, "bell"_a.none(false), "tag"_a)
       .def("cancel", &Errand::cancel)
-      .def("take", [](Errand& errand,
-                      std::optional<const Block*> block) { return errand.take(block.value_or(nullptr)); })
+      .def("take",
+           [](Errand& errand, std::optional<Block*> block) { return errand.take(block.value_or(nullptr)); })
       .def("discard", &Errand::discard);
   module.def("locking", locking);
+  module.def("has_pins", [] { return detail::has_pins(detail::system_platform()); });
   module.def("require_not_held", require_not_held);
   module.def("unlocking", unlocking);
   module.def("fence_thread", fence_thread);

@@ -42,6 +42,7 @@ PYBIND11_MODULE(_native, module) {
 
   module.attr("version") = FABLOCK_VERSION;
   bind_callers(module);
+  bind_blocks(module);
   auto guard = bind_guard(module);
   bind_table(module);
   auto column = bind_column(module, guard);

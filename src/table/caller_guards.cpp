@@ -14,6 +14,14 @@ struct CallerGuards {
 
 }  // namespace
 
+GuardCount::GuardCount(const Caller& caller, const Peer& peer, const Tenure& tenure)
+    : caller(caller.serial),
+      peer(&peer),
+      peer_lives(peer.weak_from_this()),
+      tenure(tenure.serial),
+      seat(tenure.member->seat),
+      life(tenure.member->life) {}
+
 std::shared_ptr<GuardCount> count_guard(const Peer& peer, const Tenure& tenure) {
   Caller& caller = *Caller::current(peer.platform());
   auto& [mutex, counts] = caller.get<CallerGuards>();
@@ -35,7 +43,8 @@ std::shared_ptr<GuardCount> earliest_guards(const Peer& peer) {
     auto& [mutex, counts] = caller->get<CallerGuards>();
     const std::lock_guard lock(mutex);
     for (const auto& count : counts) {
-      if (count->peer == &peer && count->held != 0 && (!earliest || count->tenure < earliest->tenure))
+      if (count->held != 0 && count->peer == &peer && !count->peer_lives.expired() &&
+          (!earliest || count->tenure < earliest->tenure))
         earliest = count;
     }
   };
@@ -50,7 +59,9 @@ void require_no_revoked_guard(const Peer& peer, const Member& present) {
   if (!count || count->is_of(present)) return;
   count->told = true;
   throw Error(Errc::revoked,
-              "this thread still has a guard from before its peer was revoked: let go of it first", false);
+              "this thread still has a guard from before its peer was revoked: let go of it first, "
+              "or end this task if it was started under that guard",
+              false);
 }
 
 void Borrowers::add_present_caller(const Peer& peer, const Tenure& tenure) {

@@ -11,15 +11,11 @@ class Peer;
 
 // One caller's guards of one life. Any thread may let one go.
 struct GuardCount {
-  GuardCount(const Caller& caller, const Peer& peer, const Tenure& tenure)
-      : caller(caller.serial),
-        peer(&peer),
-        tenure(tenure.serial),
-        seat(tenure.member->seat),
-        life(tenure.member->life) {}
+  GuardCount(const Caller& caller, const Peer& peer, const Tenure& tenure);
 
   const std::uint64_t caller;
   const Peer* const peer;
+  const std::weak_ptr<const Peer> peer_lives;  // A count may outlast it, and another may get its address.
   const std::uint64_t tenure;
   const Seat seat;
   const Life life;

@@ -163,8 +163,8 @@ struct Access {
   static Holding* use(const Guard& guard);
   static GuardCount& count(const Guard& guard) { return *guard.count_; }
   // Guard::pin(), for the present caller alone.
-  static void pin_to_caller(Guard& guard) {
-    guard.pin_ = add_pin(guard.holding_->peer(), guard.holding_->entry(), Waiter::caller);
+  static std::shared_ptr<Pin> pin_to_caller(Guard& guard) {
+    return guard.pin_ = add_pin(guard.holding_->peer(), guard.holding_->entry(), Waiter::caller);
   }
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);

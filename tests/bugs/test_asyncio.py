@@ -11,7 +11,7 @@ import fablock
 import pytest
 from fablock import aio
 
-from known import known_bug, promised
+from known import promised
 from scene import PATIENCE, eventually
 from servers import Server
 
@@ -478,7 +478,6 @@ def test_task_waits_for_own_lock(table, outer):
     assert [bytes(row) for row in column.read()] == [b"own", b"another task's"]
 
 
-@known_bug
 def test_gather_waits_for_own_lock(table):
     column = table.column("events")
 
@@ -491,7 +490,6 @@ def test_gather_waits_for_own_lock(table):
     promised(run(main()) == [fablock.errors.InvalidArgument], "it waited")
 
 
-@known_bug
 def test_task_refused_anothers_lock(table):
     async def main():
         stack = contextlib.AsyncExitStack()
@@ -516,7 +514,6 @@ def test_lock_decorator_works_once(table, other):
         run(job())
 
 
-@known_bug
 @pytest.mark.parametrize("start", ["before", "inside"])
 def test_deposed_leaders_tasks_append(scene, region, table, other, start):
     """A handler's context is from where its server was started, and a task may outlive the block."""

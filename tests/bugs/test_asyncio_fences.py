@@ -1,0 +1,268 @@
+"""Which tasks an `async with aio.lock` fences, and which of their waits it refuses."""
+import asyncio
+import contextlib
+import contextvars
+import sys
+
+import fablock
+import pytest
+from fablock import aio
+
+from known import known_bug, promised
+from scene import PATIENCE
+
+Refused = fablock.errors.InvalidArgument
+
+
+@pytest.fixture
+def region(scene):
+    return scene.region("--profile", "free")
+
+
+@pytest.fixture
+def table(region):
+    with fablock.Table(region) as opened:
+        yield opened
+        with contextlib.suppress(fablock.Revoked):
+            opened.flush(PATIENCE)
+
+
+@pytest.fixture
+def depose(scene, region, table):
+    return lambda: scene.fablock("revoke", region, table.identity.seat)
+
+
+def run(main):
+    return asyncio.run(asyncio.wait_for(main, PATIENCE))
+
+
+async def outcome(awaitable):
+    try:
+        return await awaitable
+    except fablock.Error as error:
+        return type(error)
+
+
+async def lands(column):
+    """The first try may only tell of the revocation."""
+    return any([isinstance(await outcome(aio.append(column, b"row")), fablock.Receipt) for _ in range(3)])
+
+
+class Service:
+    """Each line that it gets is tried as a row."""
+
+    def __init__(self, column, style):
+        self.column, self.style, self.writers, self.stored = column, style, [], 0
+
+    async def start(self):
+        loop, service = asyncio.get_running_loop(), self
+
+        class Direct(asyncio.Protocol):
+            def connection_made(self, transport):
+                self.transport = transport
+
+            def data_received(self, data):
+                for _ in range(3):
+                    with contextlib.suppress(fablock.Revoked):
+                        service.column.append(data, PATIENCE)
+                        service.stored += 1
+                self.transport.write(b"\n")
+
+        async def handle(reader, writer):
+            with contextlib.closing(writer):
+                while await reader.readline():
+                    self.stored += await asyncio.ensure_future(lands(self.column))
+                    writer.write(b"\n")
+
+        self.server = await (asyncio.start_server(handle, "127.0.0.1", 0) if self.style == "streams"
+                             else loop.create_server(Direct, "127.0.0.1", 0))
+        return self
+
+    async def connect(self):
+        """Gives a function that says whether a request stored anything."""
+        reader, writer = await asyncio.open_connection(*self.server.sockets[0].getsockname())
+        self.writers.append(writer)
+
+        async def stores():
+            before = self.stored
+            writer.write(b"order\n")
+            await reader.readline()
+            return self.stored > before
+
+        await stores()
+        return stores
+
+    def close(self):
+        for each in (*self.writers, self.server):
+            each.close()
+
+
+async def serve_while_deposed(table, depose, style, connected):
+    with contextlib.closing(await Service(table.column("orders"), style).start()) as service:
+        stores = await service.connect() if connected == "first" else None
+        if connected == "between terms":
+            async with aio.lock(table.domain("leader")):
+                pass
+            stores = await service.connect()
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                stores = stores or await service.connect()
+                depose()
+                late = await stores()
+        assert await stores(), "the handler stayed fenced after the block"
+        return late
+
+
+@pytest.mark.parametrize("style, connected", [("streams", "inside"), ("streams", "between terms"),
+                                              ("protocol", "inside"), ("protocol", "first")])
+def test_deposed_leaders_handlers_append(table, depose, style, connected):
+    promised(not run(serve_while_deposed(table, depose, style, connected)), "the deposed leader's row landed")
+
+
+@known_bug
+def test_deposed_leaders_oldest_handlers_append(table, depose):
+    promised(not run(serve_while_deposed(table, depose, "streams", "first")), "its row landed")
+
+
+def test_a_block_fences_no_task_that_an_outsider_starts(table, depose):
+    column, held, done = table.column("clicks"), asyncio.Event(), asyncio.Event()
+
+    async def hold():
+        async with aio.lock(table.domain("leader")):
+            held.set()
+            await done.wait()
+
+    async def main():
+        holder = asyncio.ensure_future(hold())
+        await held.wait()
+        depose()
+        landed = await asyncio.ensure_future(lands(column))
+        done.set()
+        return landed, await outcome(holder)
+
+    assert run(main()) == (True, fablock.Revoked)
+
+
+def test_a_block_keeps_the_loops_task_factory(table):
+    made = []
+
+    def factory(loop, work, **options):
+        made.append(asyncio.Task(work, loop=loop, **options))
+        return made[-1]
+
+    async def main():
+        asyncio.get_running_loop().set_task_factory(factory)
+        async with aio.lock(table.domain("leader")):
+            task = asyncio.ensure_future(asyncio.sleep(0))
+            await task
+        return task in made
+
+    assert run(main())
+
+
+@pytest.mark.parametrize("ending", ["exit", "exception", "unlock", "in-another-task"])
+def test_deposed_blocks_tasks_outlive_fence(table, depose, ending):
+    column, turn = table.column("plans"), asyncio.Event()
+
+    async def work():
+        await turn.wait()
+        return [await lands(column), await asyncio.ensure_future(lands(column))]
+
+    async def main():
+        stack, block = contextlib.AsyncExitStack(), aio.lock(table.domain("leader"))
+        with pytest.raises(KeyError if ending == "exception" else fablock.Revoked):
+            async with stack:
+                entering = stack.enter_async_context(block)
+                guard = await (asyncio.ensure_future(entering) if ending == "in-another-task" else entering)
+                worker = asyncio.ensure_future(work())
+                depose()
+                if ending == "exception":
+                    raise KeyError
+                if ending == "unlock":
+                    guard.unlock()
+        assert await lands(column) and await asyncio.ensure_future(lands(column)), "the leader stayed fenced"
+        async with aio.lock(table.domain("leader")):  # A new term does not vouch for the old one's tasks.
+            turn.set()
+            return await worker
+
+    promised(run(main()) == [False, False], "the deposed leader's rows landed")
+
+
+def test_a_task_that_outlives_a_sound_block_outlasts_revocations(table, depose):
+    column, turn = table.column("plans"), asyncio.Event()
+
+    async def work():
+        await turn.wait()
+        return await lands(column)
+
+    async def main():
+        async with aio.lock(table.domain("set-up")):
+            worker = asyncio.ensure_future(work())
+        depose()
+        turn.set()
+        return await worker
+
+    assert run(main())
+
+
+async def in_a_group(work):
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(work)
+    return task.result()
+
+
+async def first_of_gather(work):
+    return (await asyncio.gather(work))[0]
+
+
+@pytest.mark.parametrize("through", [
+    asyncio.ensure_future, asyncio.shield, first_of_gather,
+    lambda work: asyncio.wait_for(first_of_gather(work), PATIENCE),
+    pytest.param(in_a_group, marks=pytest.mark.skipif(sys.version_info < (3, 11), reason="no TaskGroup"))])
+def test_a_wait_that_its_holder_awaits_is_refused(table, through):
+    column = table.column("events")
+
+    async def lock():
+        async with aio.lock(column.domain):
+            pass
+
+    async def main():
+        async with aio.lock(column.domain):
+            return [await through(outcome(aio.append(column, b"row"))), await through(outcome(lock()))]
+
+    promised(run(main()) == [Refused] * 2, "it was not refused")
+
+
+def test_a_holder_may_start_an_append_that_it_does_not_wait_for(table):
+    column = table.column("events")
+
+    async def main():
+        async with aio.lock(column.domain):
+            appending = asyncio.gather(aio.append(column, b"row"))
+            await asyncio.wait([appending, asyncio.ensure_future(asyncio.sleep(0))],
+                               return_when=asyncio.FIRST_COMPLETED)
+        await appending
+
+    run(main())
+    assert len(column.read()) == 1
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="tasks cannot share a context")
+def test_task_refused_lock_of_one_that_shares_its_context(table):
+    held = asyncio.Event()
+
+    async def first():
+        async with aio.lock(table.domain("job")):
+            held.set()
+            await asyncio.sleep(0)
+
+    async def second():
+        await held.wait()
+        async with aio.lock(table.domain("job")):
+            pass
+
+    async def main():
+        context = contextvars.copy_context()
+        await asyncio.gather(*(asyncio.create_task(work(), context=context) for work in (first, second)))
+
+    promised(run(outcome(main())) is None, "it was refused")
