@@ -258,8 +258,9 @@ void Checker::note_revocation(Seat seat, const detail::Revocation& revocation) {
     lost_seats_.insert(seat);
   }
   for (const auto& [index, ledger] : ledgers_) {
-    if (ledger.owner && ledger.owner->seat == seat && ledger.inside &&
-        record(index).holder_epoch() <= ledger.epoch) {
+    // The end of a repair life, which is below its peer's own, orphans nothing.
+    if (ledger.owner && ledger.owner->seat == seat && ledger.owner->life <= revocation.life &&
+        ledger.inside && record(index).holder_epoch() <= ledger.epoch) {
       orphans_[world_.layout().domain(index).record()] = index;
     }
   }
