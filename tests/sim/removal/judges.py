@@ -65,33 +65,58 @@ class Judge:
         return done.returncode, done.stdout
 
 
+OFFERS = Judge(SEARCHER, "swarm --runs 100 --mix offers", 90)
+SUBMISSIONS = Judge("submit_tests", "*")
+COLUMNS = Judge("column_tests", "-CatalogueCrash*:RandomTraffic*:SeveralColumns*:Mapped*", 90)
+CATALOGUE_CRASHES = Judge("column_tests", "CatalogueCrash*", 240)
+CAPACITY = Judge(SEARCHER, "swarm --runs 60 --mix capacity")
+RAW = Judge(SEARCHER, "swarm --runs 60 --mix raw")
+TRANSACTIONS = Judge("raw_tests", "*", 120)
+CALLS = Judge("leader_tests", "-DeadlinesIgnoredByBegunCalls*:SilentCall*")
+SWEEPS = Judge("fault_tests", "*Reclaim.*:Standby*:Spent*:Lease*:Exits*:Restful*:Silence*:Swept*:Ended*:Stale*:Paused*")
+# What goes first for a removal in each folder.
+NEAREST = {
+    "catalogue": (COLUMNS, CAPACITY, CATALOGUE_CRASHES),
+    "column": (COLUMNS, CAPACITY),
+    "offer": (SUBMISSIONS, OFFERS),
+    "raw": (RAW, TRANSACTIONS),
+    "reclaim": (SWEEPS,),
+    "submit": (SUBMISSIONS, OFFERS),
+    "table": (CALLS, COLUMNS),
+}
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
-    Judge(SEARCHER, "swarm --runs 100 --mix offers"),
     Judge("fault_tests", "Chain*:Fairness*:Sight*"),
     Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0 --seed 7"),
-    Judge(SEARCHER, "swarm --runs 300 --seed 1000 --calls 400"),
     Judge(SEARCHER, "orders --scenario three_queue --preemptions 2 --faults 0"),
-    Judge(SEARCHER, "steps"),
-    Judge(SEARCHER, "swarm --runs 100 --seed 2000 --calls 3000 --mix locks"),
-    Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network"),
-    # Scenarios scripted on the simulator, for what no search does, such as damage.
-    Judge("fault_tests", "*Visiting*"),
-    Judge("submit_tests", "*", 120),
+    SWEEPS,
+    Judge("fault_tests", "Cell*:Counters*:Damage.*:Gate*:Header*:Ownership*:Refusals*:Repairers*:SeatDamage*:*Visiting*"),
     Judge("sim_tests", "LongChain*"),
-    Judge(
-        "fault_tests",
-        "Cell*:Counters*:Damage*:Dash*:Death*:Header*:Ownership*:Repair*:Seat*:Stall*:Sweep*",
-        120,
-    ),
-    Judge("column_tests", "Blank*:Catalogue*:ColumnCrash*:Promises*", 120),
     Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
+    SUBMISSIONS,
+    CALLS,
+    COLUMNS,
+    OFFERS,
+    Judge(SEARCHER, "swarm --runs 300 --seed 1000 --calls 400", 120),
 )
-DEEP = tuple(
+SLOW = (
+    CAPACITY,
+    RAW,
+    TRANSACTIONS,
+    Judge(SEARCHER, "swarm --runs 100 --seed 2000 --calls 3000 --mix locks", 90),
+    Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network", 150),
+    Judge(SEARCHER, "steps", 300),
+    CATALOGUE_CRASHES,
+    Judge("fault_tests", "Stall*:Sweep*:Seats*", 360),
+    # The test that is left out needs more than MEMORY_BYTES.
+    Judge("fault_tests", "Dash*:Death*:DamageWhile*:DamageThat*-Dash.ByManyThatKeepTrying*", 600),
+    Judge("fault_tests", "Repair.*:Repairer.*", 600),
+)
+DEEP = SLOW + tuple(
     Judge(SEARCHER, arguments, 600)
     for arguments in (
         "orders --scenario two_read --seed 9",

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 
-from judges import DEEP, QUICK, SEARCHER, Catch, Judge, parse_judge
+from judges import DEEP, NEAREST, QUICK, SEARCHER, Catch, Judge, parse_judge
 from removals import Removal, find_removals, rewrite
 
 HERE = Path(__file__).resolve().parent
@@ -119,7 +119,8 @@ class Pass:
 
     def judges_of(self, removal: Removal) -> list[Judge]:
         last = None if self.arguments.afresh else self.catchers.get(removal.name)
-        return list(dict.fromkeys([parse_judge(last), *self.judges] if last else self.judges))
+        judges = [*NEAREST.get(Path(removal.path).parent.name, ()), *self.judges]
+        return list(dict.fromkeys([parse_judge(last), *judges] if last else judges))
 
     def judge(self, removal: Removal) -> str:
         reason = self.reasons.get(removal.name, "")
