@@ -40,13 +40,15 @@ void lead(const fablock::Table& table, const std::stop_token& quit) {
 
   Totals totals;
   std::optional<fablock::Position> cursor;
-  if (const fablock::Rows known = summary.read().value(); !known.rows.empty())
+  if (const fablock::Rows known = summary.read().value(); !known.rows.empty()) {
     add(totals, text(known[known.rows.size() - 1]) >> cursor.emplace());
+    // The last leader may have died before its truncation.
+    fablock::truncate_all(columns, std::array{*cursor, known.rows.back().position}).value();
+  }
 
-  bool untrimmed = cursor.has_value();  // The last leader may have died before its truncation.
   for (; !term.stop_requested() && !quit.stop_requested(); std::this_thread::sleep_for(5ms)) {
     const fablock::Rows fresh = events.read({.from = cursor}).value();
-    if (!std::exchange(untrimmed, false) && fresh.rows.empty()) continue;
+    if (fresh.rows.empty()) continue;
     for (std::size_t row = 0; row < fresh.rows.size(); ++row) add(totals, text(fresh[row]));
     cursor = fresh.next;
     std::string row = std::to_string(fresh.next);

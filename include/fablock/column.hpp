@@ -220,7 +220,8 @@ class [[nodiscard]] Draft {
 
   const std::optional<Error>& error() const noexcept { return receipt_.error; }
 
-  // Keeps the locks, unless the commit is cut short. A second commit only repeats the receipt.
+  // Keeps the guards, unless anything but a revocation cuts the commit short. A second commit only repeats
+  // the receipt.
   Receipt commit();
   // The unlock is the commit, so for one column it costs nothing more. It unlocks whatever the outcome.
   Receipt commit_and_unlock();

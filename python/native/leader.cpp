@@ -8,7 +8,8 @@ namespace fablock::python {
 // The unlock destroys the guard's callback, and so breaks the promise.
 class LossWatch {
  public:
-  explicit LossWatch(Guard& guard) {
+  explicit LossWatch(SharedGuard& shared) : guard_(py::cast(&shared)) {
+    Guard& guard = shared.get();
     const Acting acting;
     const auto promise = std::make_shared<std::promise<Error>>();
     cause_ = promise->get_future();
@@ -16,7 +17,8 @@ class LossWatch {
   }
 
   py::object wait() try {
-    return exception_for({.error = unlocked_get()});
+    const Error cause = unlocked_get();
+    return is_unlocked() ? py::none() : exception_for({.error = cause});
   } catch (const std::future_error&) {
     return py::none();
   }
@@ -27,6 +29,13 @@ class LossWatch {
     return cause_.get();
   }
 
+  // Its holder may have heard first, while this thread waited for the interpreter.
+  bool is_unlocked() const {
+    auto* const shared = guard_().cast<SharedGuard*>();
+    return shared == nullptr || (!shared->in_use() && !shared->get().held());
+  }
+
+  py::weakref guard_;
   std::shared_future<Error> cause_;
 };
 
@@ -46,7 +55,7 @@ void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClas
   py::class_<LossWatch>(module, "LossWatch").def("wait", &LossWatch::wait);
 
   const auto on_loss = [](SharedGuard& shared, const py::function& callback) {
-    py::module_::import("fablock.leader").attr("_call_back")(LossWatch(shared.get()), callback);
+    py::module_::import("fablock.leader").attr("_call_back")(LossWatch(shared), callback);
   };
   guard.def("on_loss", on_loss, "callback"_a).def("loss_fileno", [](SharedGuard& shared) {
     const Acting acting;

@@ -203,7 +203,11 @@ void Draft::decide(bool unlock) {
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
   if (done) return;
   receipt_.error = done.error();
-  abandon_all(guards_, decider);
+  if (!done.is(Errc::revoked)) return abandon_all(guards_, decider);
+  // A revoked guard holds nothing up, and fences its thread for as long as it is kept.
+  for (const Guard& guard : guards_) {
+    if (guard.held()) Access::count(guard).told = true;
+  }
 }
 
 }  // namespace fablock

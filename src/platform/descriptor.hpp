@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "platform/no_cancel.hpp"
+
 namespace fablock::detail {
 
 // Owns a file descriptor. A negative one is empty.
@@ -16,7 +18,9 @@ class Descriptor {
     return *this;
   }
   ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
+    if (number_ < 0) return;
+    const NoCancel no_cancel;
+    ::close(number_);
   }
 
   explicit operator bool() const { return number_ >= 0; }

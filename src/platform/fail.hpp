@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "fablock/error.hpp"
+#include "platform/no_cancel.hpp"
 
 namespace fablock::detail {
 
@@ -28,9 +29,10 @@ bool is_shortage(int number);
 // Fails with `what` and the reason in errno.
 [[noreturn]] void fail_errno(std::string_view what);
 
-// Runs `body`, and gives its value or the Error that it threw.
+// Runs `body`, and gives its value or the Error that it threw. Every public call goes through here.
 template <class Body>
 auto attempt(Body&& body) -> Result<std::invoke_result_t<Body>> {
+  const NoCancel no_cancel;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Body>>) {
       body();

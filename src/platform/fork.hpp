@@ -34,6 +34,7 @@ class Maker {
   template <class T>
   std::shared_ptr<T> own(T* object) const {
     return {object, [maker = *this](T* owned) {
+              const NoCancel no_cancel;
               if (!maker.forked()) delete owned;
             }};
   }

@@ -134,14 +134,16 @@ bool SystemPlatform::in_task() { return Task::current() != nullptr; }
 
 Locals& SystemPlatform::locals() {
   if (Task* const task = Task::current()) return task->locals();
-  // A thread's objects are destroyed before static ones, which may still unlock. Those get new Locals.
   thread_local constinit Locals* locals = nullptr;
   if (locals != nullptr) return *locals;
-  struct Tidy {
-    ~Tidy() { delete std::exchange(locals, nullptr); }
-  };
-  thread_local const Tidy tidy;
-  return *(locals = new Locals);
+  // They must outlast the thread's objects and its exit handlers, which may still have its guards. A key's
+  // destructor runs after the first, and not at all in exit().
+  static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
+  static constinit pthread_key_t key;
+  pthread_once(&once, [] { pthread_key_create(&key, [](void*) { delete std::exchange(locals, nullptr); }); });
+  locals = new Locals;
+  pthread_setspecific(key, locals);
+  return *locals;
 }
 
 std::uint32_t SystemPlatform::lifeline() { return hold_lifeline(); }

@@ -14,19 +14,28 @@ bool is_anothers(const detail::GuardCount& count, const detail::Peer& peer) {
   return count.caller != detail::Caller::current(peer.platform())->serial && !peer.forked();
 }
 
+// Those that were under way at the lock. Each thread counts its own.
+int unwindings_to_ignore(int at_lock, const Holding& holding) {
+  return at_lock != 0 && holding.locked_by == std::this_thread::get_id() ? at_lock : 0;
+}
+
 }  // namespace
 
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
 std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
-  if (guard.holding_->peer().forked()) {
-    std::ignore = new std::shared_ptr<Holding>(guard.holding_);
+  // Emptied first, since end_guard() waits for a callback, which may try to unlock it too.
+  std::shared_ptr<Holding> holding = std::move(guard.holding_);
+  const std::shared_ptr<GuardCount> count = std::move(guard.count_);
+  const std::shared_ptr<Pin> pin = std::move(guard.pin_);
+  if (holding->peer().forked()) {
+    std::ignore = new std::shared_ptr<Holding>(holding);
   } else {
-    guard.holding_->end_guard();
-    guard.holding_->borrowers.clear();
+    holding->end_guard();
+    holding->borrowers.clear();
   }
-  --std::exchange(guard.count_, nullptr)->held;
-  if (guard.pin_) std::exchange(guard.pin_, nullptr)->held = false;
-  return std::exchange(guard.holding_, nullptr);
+  --count->held;
+  if (pin) pin->held = false;
+  return holding;
 }
 
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
@@ -42,8 +51,12 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
 
 Holding* detail::Access::use(const Guard& guard) {
   Holding* const holding = guard.holding_.get();
-  if (holding != nullptr && is_anothers(*guard.count_, holding->peer()))
+  if (holding == nullptr) return nullptr;
+  if (is_anothers(*guard.count_, holding->peer()))
     holding->borrowers.add_present_caller(holding->peer(), holding->tenure());
+  // It has outlived an exception that was in flight at its lock, so a later one is not that one.
+  const int ignored = unwindings_to_ignore(guard.exceptions_at_lock_, *holding);
+  if (ignored != 0 && unwindings() < ignored) holding->locked_by = {};
   return holding;
 }
 
@@ -95,9 +108,7 @@ Guard& Guard::operator=(Guard&& other) noexcept {
 
 Guard::~Guard() {
   if (!holding_) return;
-  // Each thread counts its own exceptions.
-  const bool comparable = exceptions_at_lock_ != 0 && holding_->locked_by == std::this_thread::get_id();
-  if (detail::unwindings(this) > (comparable ? exceptions_at_lock_ : 0)) mark_dirty();
+  if (detail::unwindings(this) > unwindings_to_ignore(exceptions_at_lock_, *holding_)) mark_dirty();
   detail::Access::release_unheard(*this);
 }
 

@@ -33,6 +33,17 @@ def test_compactor_leaves_events_full(scene, language):
 
 
 @in_both_languages
+def test_compactor_cannot_finish_dead_leaders_work(scene, language):
+    region = scene.region()
+    with fablock.Table(region) as table:
+        events, totals = table.column("events"), table.column("totals", 8 << 10)
+        for _ in range(2):  # A third would not fit.
+            last = totals.append(b"%d\n%s 1" % (events.bounds()[1], b"x" * 3000))
+        scene.start(*example("compactor", language), region)
+        promised(within(PATIENCE / 3, lambda: totals.bounds()[0] == last.position), "the older row is never dropped")
+
+
+@in_both_languages
 def test_examples_misread_typed_rows(scene, language):
     region = scene.region()
     scene.fablock("append", "--lines", region, "events", stdin="pens 1,000\nred pens 3\nink 1 pens\nink 2\n")

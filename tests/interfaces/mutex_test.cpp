@@ -1,5 +1,7 @@
 #include "fablock/mutex.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include <future>
 #include <mutex>
 #include <thread>
@@ -48,6 +50,37 @@ TEST_P(MutexTest, CancelledThreadLeavesClean) {
   EXPECT_FALSE(leaves_dirty("returns", [] {}));
   EXPECT_TRUE(leaves_dirty("exits", [] { pthread_exit(nullptr); }));
   EXPECT_TRUE(leaves_dirty("cancelled", [] { pthread_cancel(pthread_self()), pthread_testcancel(); }));
+}
+
+// Its destructor locks, as that of a helper does which has let the mutex go for a slow call.
+struct Relock {
+  ~Relock() { mutex.lock(); }
+  Mutex& mutex;
+};
+
+// The mutex is locked while one exception is in flight, and unlocked by a second.
+void throw_twice(Mutex& mutex, const std::function<void()>& between) {
+  try {
+    const Relock relock{mutex};
+    throw std::runtime_error("the slow call failed");
+  } catch (const std::runtime_error&) {
+    const std::unique_lock section(mutex, std::adopt_lock);
+    between();
+    throw;
+  }
+}
+
+TEST_P(MutexTest, SecondExceptionLeavesClean) {
+  Mutex a = mutex("a");
+  const auto write_half = [&] { a.guard().write(0, std::as_bytes(std::span("half"))).value(); };
+  EXPECT_THROW(throw_twice(a, write_half), std::runtime_error);
+  EXPECT_TRUE(is_dirty("a"));
+}
+
+TEST_P(MutexTest, SecondExceptionLeavesAnUnusedGuardClean) {
+  Mutex a = mutex("a");
+  EXPECT_THROW(throw_twice(a, [] {}), std::runtime_error);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_dirty("a")), "is_dirty");
 }
 
 TEST_P(MutexTest, AUniqueLockKeepsOtherPeersOutUntilItEnds) {
