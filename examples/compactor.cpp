@@ -17,14 +17,18 @@ std::istringstream text(fablock::Bytes row) {
   return std::istringstream({reinterpret_cast<const char*>(row.data()), row.size()});
 }
 
-void add(Totals& totals, std::istream&& in) {
-  Totals found;
-  std::string key;
-  for (std::int64_t amount = 0; in >> key; found[key] += amount) {
-    if (!(in >> amount) || (!in.eof() && std::isspace(in.peek()) == 0))
-      return void(std::cerr << "left out a row in which '" << key << "' has no plain number\n");
+// All of the row or none. It is names and plain numbers, and every total must fit 64 bits.
+bool add(Totals& totals, std::istream&& in) {
+  Totals changed;
+  for (std::string key; in >> key;) {
+    if (key.starts_with("\uFEFF")) key.erase(0, 3);  // Editors start a file with it.
+    std::int64_t& total = changed.try_emplace(key, totals.contains(key) ? totals[key] : 0).first->second;
+    std::int64_t amount = 0;
+    if (!(in >> amount) || (!in.eof() && std::isspace(in.peek()) == 0)) return false;
+    if (__builtin_add_overflow(total, amount, &total)) return false;
   }
-  for (const auto& [name, amount] : found) totals[name] += amount;
+  for (const auto& [key, total] : changed) totals[key] = total;
+  return true;
 }
 
 void lead(const fablock::Table& table, const std::stop_token& quit) {
@@ -41,7 +45,9 @@ void lead(const fablock::Table& table, const std::stop_token& quit) {
   Totals totals;
   std::optional<fablock::Position> cursor;
   if (const fablock::Rows known = summary.read().value(); !known.rows.empty()) {
-    add(totals, text(known[known.rows.size() - 1]) >> cursor.emplace());
+    if (!add(totals, text(known[known.rows.size() - 1]) >> cursor.emplace()))
+      throw fablock::Error(fablock::Errc::corrupt,
+                           "the last row of `totals` is not names and 64-bit numbers");
     // The last leader may have died before its truncation.
     fablock::truncate_all(columns, std::array{*cursor, known.rows.back().position}).value();
   }
@@ -49,7 +55,11 @@ void lead(const fablock::Table& table, const std::stop_token& quit) {
   for (; !term.stop_requested() && !quit.stop_requested(); std::this_thread::sleep_for(5ms)) {
     const fablock::Rows fresh = events.read({.from = cursor}).value();
     if (fresh.rows.empty()) continue;
-    for (std::size_t row = 0; row < fresh.rows.size(); ++row) add(totals, text(fresh[row]));
+    for (std::size_t row = 0; row < fresh.rows.size(); ++row) {
+      if (!add(totals, text(fresh[row])))
+        std::cerr << "left out a row that is not names and 64-bit numbers: " << text(fresh[row]).str()
+                  << '\n';
+    }
     cursor = fresh.next;
     std::string row = std::to_string(fresh.next);
     for (const auto& [key, total] : totals) row += '\n' + key + ' ' + std::to_string(total);

@@ -5,21 +5,26 @@ column `totals`, which starts with how far it has read, and drops what that row 
 nothing to repair, and a leader that was paused and replaced can change neither column.
 """
 
+import codecs
 import re
 import signal
 import sys
 import threading
 import time
-from collections import Counter
 
 import fablock
 
 
-def add(totals: Counter[bytes], words: list[bytes]) -> None:
-    if len(words) % 2 or not all(re.fullmatch(rb"[-+]?\d{1,99}", amount) for amount in words[1::2]):
-        return print("left out a row that is not names and plain numbers:", b" ".join(words), file=sys.stderr)
+def add(totals: dict[bytes, int], words: list[bytes]) -> bool:
+    """All of the row or none. It is names and plain numbers, and every total must fit 64 bits."""
+    if len(words) % 2 or not all(re.fullmatch(rb"[-+]?\d{1,19}", amount) for amount in words[1::2]):
+        return False
+    changed: dict[bytes, int] = {}
     for key, amount in zip(words[::2], words[1::2]):
-        totals[key] += int(amount)
+        changed[key] = changed.get(key, totals.get(key, 0)) + int(amount)
+    if fits := all(-(2**63) <= total < 2**63 for total in changed.values()):
+        totals.update(changed)
+    return fits
 
 
 def lead(table: fablock.Table, stop: fablock.Stop) -> None:
@@ -30,19 +35,21 @@ def lead(table: fablock.Table, stop: fablock.Stop) -> None:
         print("leading in epoch", office.epoch, flush=True)
         events, summary = (table.column(name).under(office) for name in ("events", "totals"))
 
-        totals: Counter[bytes] = Counter()
+        totals: dict[bytes, int] = {}
         cursor = None
         if known := summary.read():
             first, *words = bytes(known[-1]).split()
             cursor = int(first)
-            add(totals, words)
+            if not add(totals, words):
+                sys.exit("the last row of `totals` is not names and 64-bit numbers")
             # The last leader may have died before its truncation.
             fablock.truncate_all([events, summary], [cursor, known.positions()[-1]])
 
         while not lost.wait(0.005) and not stop.requested:
             if fresh := events.read(cursor):
-                for row in fresh:
-                    add(totals, bytes(row).split())
+                for row in map(bytes, fresh):
+                    if not add(totals, row.removeprefix(codecs.BOM_UTF8).split()):
+                        print("left out a row that is not names and 64-bit numbers:", row, file=sys.stderr)
                 cursor = fresh.next
                 lines = [b"%d" % cursor, *(b"%s %d" % entry for entry in totals.items())]
                 receipt = summary.append(b"\n".join(lines))

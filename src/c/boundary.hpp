@@ -9,7 +9,9 @@
 
 struct fablock_table : fablock::Table {};
 struct fablock_domain : fablock::Domain {};
-struct fablock_guard : fablock::Guard {};
+struct fablock_guard : fablock::Guard {
+  fablock::Domain domain;  // Keeps the table open, whose close would wait for rows that need this lock.
+};
 struct fablock_column : fablock::Column {};
 struct fablock_reader : fablock::ColumnReader {};
 struct fablock_submission : fablock::Submission {};

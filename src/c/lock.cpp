@@ -15,7 +15,11 @@ int notice(std::span<fablock_guard* const> guards) {
 
 template <class Lock>
 int lock_one(const fablock_domain* domain, fablock_guard** guard, Lock&& lock) {
-  const int number = create(guard, "guard", [&] { return lock(*required(domain, "domain")); });
+  const int number = create(guard, "guard", [&]() -> Result<fablock_guard> {
+    Result<Guard> locked = lock(*required(domain, "domain"));
+    if (!locked) return locked.error();
+    return fablock_guard{*std::move(locked), *domain};
+  });
   return number != 0 ? number : notice({guard, 1});
 }
 
@@ -42,8 +46,8 @@ int fablock_lock_all(fablock_domain* const* domains, size_t count, int64_t timeo
 
     // The caller gets none until all have been allocated.
     std::vector<std::unique_ptr<fablock_guard>> made;
-    for (Guard& guard : *locked)
-      made.push_back(std::make_unique<fablock_guard>(fablock_guard{std::move(guard)}));
+    for (std::size_t i = 0; i < count; ++i)
+      made.push_back(std::make_unique<fablock_guard>(fablock_guard{std::move((*locked)[i]), *domains[i]}));
     std::ranges::transform(made, handles.begin(), [](auto& guard) { return guard.release(); });
     return notice(handles);
   });

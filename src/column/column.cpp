@@ -5,6 +5,7 @@
 #include "column/tied_call.hpp"
 #include "column/unlocked.hpp"
 #include "platform/side_by_side.hpp"
+#include "table/guard_call.hpp"
 
 namespace fablock {
 
@@ -66,7 +67,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time un
     if (const Result<> repaired = as_owner(
             guard, [](Owner&) {}, until);
         !repaired)
-      return {.error = repaired.error()};
+      return {.error = of_own_guard(repaired.error())};
   }
   Draft draft(*guards, rows);
   for (std::size_t i = 0; i < columns.size(); ++i) {

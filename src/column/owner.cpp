@@ -6,6 +6,7 @@
 #include "column/promise.hpp"
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
+#include "table/guard_call.hpp"
 
 namespace fablock {
 namespace detail {
@@ -168,7 +169,8 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
       Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
   const SeenThrough seen_through = kept->see_through(until);
   Result<> done = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
-  if (done) done = holding_of(guards->front()).call([&] { body(*guards, until); });
+  const bool allowed = bool(done);
+  if (allowed) done = holding_of(guards->front()).call([&] { body(*guards, until); });
   for (Guard& guard : *guards) {
     if (!done) {
       Access::give_back(guard, until);
@@ -177,7 +179,7 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
     }
   }
   if (done) tied.decided();
-  return done;
+  return done || !allowed ? done : of_own_guard(done.error());
 } catch (const Error& error) {
   return error;
 }

@@ -7,6 +7,7 @@
 #include "column/damage.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
+#include "table/guard_call.hpp"
 
 namespace fablock {
 
@@ -143,8 +144,9 @@ Result<std::optional<Position>> detail::locate_in(const Domain& column, const To
         guard, [&](Owner& owner) { return judge(owner, Access::open(column)->peer().pool().costs(), token); },
         deadline);
     // The unlock proves that this life still owned the column when it looked.
-    guard.unlock().value();
-    return outcome.value();
+    if (const Result<> unlocked = guard.unlock(); !unlocked) throw of_own_guard(unlocked.error());
+    if (!outcome) throw of_own_guard(outcome.error());
+    return *outcome;
   });
 }
 

@@ -29,6 +29,11 @@ Result<> use_holding(Holding& holding, GuardCount& count, Body&& body) {
   return Error(Errc::revoked, done.error().what(), false);
 }
 
+// For an error of a guard that the call took itself. It can take another, so a revocation passes.
+inline Error of_own_guard(const Error& error) {
+  return error.code() == Errc::revoked ? Error(Errc::revoked, error.what()) : error;
+}
+
 // Runs `body(holding)` as a public call.
 template <class Body>
 Result<> as_guard_call(const Guard& guard, Body&& body) {

@@ -75,7 +75,7 @@ void Mutex::unlock() noexcept {
 bool Mutex::lock_by(Deadline deadline) {
   const detail::Time until = deadline.from(platform_of(domain_).now());
   Result<Guard> locked = domain_.lock(until);
-  const bool held_by_this_thread = locked.is(Errc::invalid_argument) && until != detail::kNever;
+  const bool held_by_this_thread = locked.is(Errc::invalid_argument) && until < detail::kFarOff;
   return !held_by_this_thread && adopt(std::move(locked), until);
 }
 

@@ -43,6 +43,28 @@ def test_compactor_cannot_finish_dead_leaders_work(scene, language):
         promised(within(PATIENCE / 3, lambda: totals.bounds()[0] == last.position), "the older row is never dropped")
 
 
+def folded(scene, language, region, lines):
+    scene.fablock("append", "--lines", region, "events", stdin=lines)
+    leader = scene.start(*example("compactor", language), region)
+    eventually(lambda: scene.fablock("cat", region, "events") == "")
+    leader.terminate()
+    leader.finish()
+    return sorted(scene.fablock("cat", region, "totals").splitlines()[1:])
+
+
+def test_long_number_wipes_compactors_totals(scene):
+    region = scene.region()
+    folded(scene, "py", region, f"pens 3\nsim {10**19}\nink {2**63 - 1}\nink 1\n")
+    totals = folded(scene, "cpp", region, "pens 1\nink 1\n")
+    promised(totals == [f"ink {2**63 - 1}", "pens 4"], totals)
+
+
+@in_both_languages
+def test_compactor_miscounts_saved_file(scene, language):
+    totals = folded(scene, language, scene.region(), "\ufeffpens 3\r\npens 4")
+    promised(totals == ["pens 7"], totals)
+
+
 @in_both_languages
 def test_examples_misread_typed_rows(scene, language):
     region = scene.region()

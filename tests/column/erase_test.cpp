@@ -245,6 +245,26 @@ TEST(TruncatingSeveral, ACrashAtAnyStepDropsRowsFromAllOrNone) {
   });
 }
 
+TEST(TruncatingSeveral, RevokedCallSaysNotTransient) {
+  std::uint64_t refusals = 0;
+  for (;; ++refusals) {
+    Scene scene;
+    Peer& victim = scene.join();
+    const std::vector<Column> columns = victim.columns({"a", "b"});
+    auto call = victim.process.async([&] {
+      victim.process.at_step(refusals + 1, [&] {
+        victim.process.revoke();
+        victim.process.pause_for(1ms);
+      });
+      return bounds_all(columns);
+    });
+    const auto bounds = call.get();
+    if (bounds) break;
+    EXPECT_TRUE(bounds.is(Errc::revoked) && bounds.error().transient()) << "at step " << refusals;
+  }
+  EXPECT_GT(refusals, 4U);
+}
+
 TEST(TruncatingSeveral, ABadPositionDropsNothing) {
   Scene scene;
   const std::vector<Column> columns = scene.join().columns({"a", "b", "c"});

@@ -316,6 +316,24 @@ TEST_P(CTest, TruncateAllRefusesTail) {
   EXPECT_THAT(take_texts(rows), ElementsAre());
 }
 
+TEST_P(CTest, ClosingBeforeUnlockDropsRows) {
+  fablock_table* second = nullptr;
+  fablock_domain* domain = nullptr;
+  fablock_column* column = nullptr;
+  fablock_rows* rows = nullptr;
+  ASSERT_OK(fablock_open(region().c_str(), nullptr, &second));
+  ASSERT_OK(fablock_domain_open(second, "a", 0, kLong, &domain));
+  ASSERT_OK(fablock_column_open(domain, FABLOCK_KEEP_DIRTY, &column));
+  ASSERT_OK(fablock_lock(domain, &guard));
+  ASSERT_OK(fablock_submit(column, "pen", 3, kLong, nullptr, 0, nullptr));
+  fablock_column_close(column);
+  fablock_domain_close(domain);
+  fablock_close(second);
+  ASSERT_OK(fablock_unlock(&guard));
+  ASSERT_OK(fablock_read_all(&column_a, 1, kLong, &rows));
+  EXPECT_THAT(take_texts(rows), ElementsAre("pen"));
+}
+
 TEST_P(CTest, ManyDomainsAreOpenedAndRemovedAtOnce) {
   const std::array names{"a", "new"};
   std::array<fablock_domain*, 2> domains{};

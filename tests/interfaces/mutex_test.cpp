@@ -83,6 +83,14 @@ TEST_P(MutexTest, SecondExceptionLeavesAnUnusedGuardClean) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_dirty("a")), "is_dirty");
 }
 
+TEST_P(MutexTest, MutexRelockInStopScopeTimesOut) {
+  Mutex a = mutex("a");
+  const std::stop_source source;
+  const StopScope scope(source.get_token());
+  const std::scoped_lock lock(a);
+  EXPECT_TRUE(detail::attempt([&] { a.lock(); }).is(Errc::invalid_argument));
+}
+
 TEST_P(MutexTest, AUniqueLockKeepsOtherPeersOutUntilItEnds) {
   Mutex a = mutex("a");
   {
