@@ -40,7 +40,7 @@ def test_compactor_cannot_finish_dead_leaders_work(scene, language):
         for _ in range(2):  # A third would not fit.
             last = totals.append(b"%d\n%s 1" % (events.bounds()[1], b"x" * 3000))
         scene.start(*example("compactor", language), region)
-        promised(within(PATIENCE / 3, lambda: totals.bounds()[0] == last.position), "the older row is never dropped")
+        promised(within(PATIENCE / 3, lambda: totals.bounds()[0] == last.position), "the older row stays")
 
 
 def folded(scene, language, region, lines):
