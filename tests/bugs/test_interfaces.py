@@ -52,7 +52,7 @@ def test_loss_callback_starts_after_unlock(scene):
     promised(leader.run("events")[-1] == "unlocked", leader.value)
 
 
-@pytest.mark.parametrize("commit", ["guard.append(b'x')", "fablock.Transaction().append(guard, b'x').commit()"])
+@pytest.mark.parametrize("commit", ["guard.append(b'')", "fablock.Transaction().append(guard, b'').commit()"])
 def test_failed_append_unfences_deposed_thread(scene, commit):
     region = scene.region()
     leader = Peer(scene, region).holding("journal")
