@@ -35,6 +35,24 @@ and where two pools both have 0, a mark of format 3 decides.
 
 The price is that a server's file from before an upgrade is now known for an older copy wherever the state folder remembers its path. Tests that unpacked one file at one path again and again had to take a new folder each time.
 
+## Copies that have parted
+
+A count orders two states of one history. An old copy that was served elsewhere had its count raised by mere heartbeats, and then [passed for the live file](bugs/inspected-old-copy-outcounts-live-file.md).
+A mark now names the *stint* in which it counted, and the file must have had that stint up to that count.
+
+| Where a stint's name comes from | Outcome |
+|---|---|
+| The term's name, which clients already check | Not built. Only applied entries are in the lineage, so a mirror's mark would have to follow the state machine, and a start would have to apply before it could judge |
+| A new name only where the file's place changes, so that the list stays short | Not built. A block-level snapshot that is served elsewhere has the same place |
+| A random name at each start of a server, in its ledger | Kept. The ledger has room for 200. A mark from before all of those is believed to be an ancestor's, since another user's state folder may be that far behind |
+| By path, the identity of the file that was joined | Kept for the first and second marks. A copy needs a restore there, so one name does |
+| The same in the path's mark | Not built. A template that nobody has joined may be copied to one path again and again, and has a new name from the middle of its first join |
+
+Format 2's restores took no number, so the path's mark could not tell a restored copy from its original. The upgrade now stamps the catalogue's floors as a restore would, and a file with no number and a lower floor is refused.
+
+The path's marks were cleared away with the others, though a folder that is away is just what they are for. They now have a folder of their own, which nothing reads through or clears. A table that was only ever
+formatted and opened by path has none, since no earlier file can have its id. Each mirror's number has its own: three containers with one host name, one path and one state folder had accused each other at every start.
+
 ## Counting each write
 
 By path the count rose twice a second, and [a copy made in between](bugs/recent-copy-repeats-epochs.md) passed. A shorter period only shrinks that. The marks are now mapped, and each write
@@ -70,4 +88,5 @@ What lies short of that, and is still not noticed:
 - No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
 - By path, the second mark has visits and not writes. If its twin in memory is gone, as with a container, a snapshot or a disk that drops out hides the writes since the last visit: at most a second's.
 - By path, a disk that drops out in the middle of a write-back, after the last peer was killed, on a file system whose [mounting](closing.md) cannot be told.
+- A copy that has parted from a server's file, and been started 200 times since.
 - An older copy that is written over a file, which is then renamed without its mark.

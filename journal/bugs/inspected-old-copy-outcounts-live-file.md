@@ -1,6 +1,6 @@
 # inspected-old-copy-outcounts-live-file
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of moved copies.
 
@@ -8,6 +8,9 @@ Found by a model that tested the fixes of moved copies.
 
 **Cause.** A count orders two states of one history. These two had parted, and heartbeats raised the copy's count past the mark's.
 
-**Not fixed.** Giving a moved file a number [made this worse](looked-at-old-copy-outranks-live-file.md). What is left to try: the mark keeps the name of the last term, and a file must have that in its lineage, as it must for a client. There was no time to build it.
+**Fix.** A mark names the start of the server that it counted, and the file must have had that start up to that count: see [Copies that have parted](../latest-copy.md#copies-that-have-parted).
+Giving a moved file a number had [made this worse](looked-at-old-copy-outranks-live-file.md).
 
-**Test.** `test_inspected_old_copy_outcounts_live_file` is an expected failure.
+**Test.** `test_inspected_old_copy_outcounts_live_file`. `test_a_server_that_was_moved_away_may_come_back` is its control.
+
+**Cost.** 3,200 bytes of the ledger, and the mark's spare word. If a server is started again after its file was copied to a new place, that copy needs a restore to come back. A copy that has been started 200 times elsewhere is still judged by its count.

@@ -1,6 +1,6 @@
 # marks-pile-up-in-memory
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the fixes. The marks are new.
 
@@ -8,6 +8,9 @@ Found by a model that tried to break the fixes. The marks are new.
 
 **Cause.** A mark is collected only if its region's path is gone, and the path exists whenever a successor's mark is made.
 
-**Not fixed yet.** The old marks are also what exposes a folder that was [set aside](set-aside-folder-lowers-epochs.md) and comes back. One mark for the place would have to stand for all of them.
+**Fix.** Making a mark clears away all but the last four of its forerunners at that path. What exposes a folder that was [set aside](set-aside-folder-lowers-epochs.md) is the path's mark, which stays, and
+which a table no longer gets unless it was served, restored, replaced or upgraded. Machines and containers may share a home and a path, so a forerunner must also have the same host name, device and folder above its own.
 
-**Test.** `test_marks_pile_up_in_memory`, an expected failure.
+**Test.** `test_marks_pile_up_in_memory`, which now counts the twins too.
+
+**Cost.** A region that five others have replaced loses its second mark, as a deleted one does.

@@ -1,6 +1,6 @@
 # other-region-forgets-set-aside-folder
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the fixes of moved copies.
 
@@ -8,11 +8,10 @@ Found by a model that tested the fixes of moved copies.
 
 **Cause.** Making a mark clears away those of deleted regions, and a folder that is away looks deleted.
 
-**Fix.** A mark that tells of a restore is kept, and a server's marks now say whether its file was restored by path. Keeping every mark would have each new region read those of all that were ever deleted.
+**Fix.** The path's marks are never cleared away. They have a folder of their own, so a new region does not read them.
 
-**What is left.** The path's mark of a server that was only moved, or only restored through its URL, can still be cleared away in that moment. Another tester showed it, and
-`test_swept_mark_lets_old_folder_serve` is the expected failure.
+**What failed.** The first fix kept only the marks that told of a restore by path. Another tester then lost a row of a server that had only been moved.
 
-**Test.** `test_other_region_forgets_set_aside_folder`.
+**Test.** `test_other_region_forgets_set_aside_folder` and `test_swept_mark_lets_old_folder_serve`.
 
-**Cost.** The marks of a deleted region that was once restored stay in the state folder.
+**Cost.** 8 KiB stay in the state folder for each stripe that was ever served, and each table that was restored or replaced.

@@ -1,6 +1,6 @@
 # upgraded-original-of-restored-copy-repeats-epochs
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of moved copies.
 
@@ -8,7 +8,11 @@ Found by a model that tested the fixes of moved copies.
 
 **Cause.** Both have restore number 0 and one pool id, so only their counts are compared, and those had parted.
 
-**Not fixed.** A number at the upgrade stopped this, and [let an old copy in](looked-at-old-copy-outranks-live-file.md), so it was taken out again. Refusing every file of format 2 beside a mark of format 3 would also refuse an upgrade that was killed between the mark and the file.
-What is left to try: the upgrade notes the table's epoch floor in the mark, and a file with a lower one is refused.
+**Fix.** The marks name the file that they counted, which exposes the original under the copy's own marks. For an original that comes back with its folder, the upgrade notes the table's floors, and a file
+with lower ones is refused. See [Copies that have parted](../latest-copy.md#copies-that-have-parted).
 
-**Test.** `test_upgraded_original_of_restored_copy_repeats_epochs` is an expected failure.
+**What failed.** A number at the upgrade [let an old copy in](looked-at-old-copy-outranks-live-file.md). Refusing every file of format 2 beside a mark of format 3 would also refuse an upgrade that was killed between the mark and the file.
+
+**Test.** `test_upgraded_original_of_restored_copy_repeats_epochs`, and `test_folder_of_a_copy_that_format_2_restored_outranks_its_originals` on files that the release made.
+
+**Cost.** None that was measured. An upgrade reads one more line.

@@ -1,6 +1,6 @@
 # used-old-disk-outranks-live-file
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the later fixes of lost stripes and old copies.
 
@@ -8,4 +8,6 @@ State: open.
 
 **Cause.** That of [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md): copies that have diverged are ranked by their counts, which heartbeats raise. The path's mark does not say which file it counted.
 
-**Test.** `test_used_old_disk_outranks_live_file`, an expected failure. It was found too late in its stage for a fix to be tested, and none was tried.
+**Fix and cost.** As there.
+
+**Test.** `test_used_old_disk_outranks_live_file`. It now raises the old copy's count by 20 grants, where it had waited 3 s for heartbeats.

@@ -229,9 +229,12 @@ void note_restore_in(const std::string& path, std::uint64_t table_id, const Rest
   stamp_restored_to(medium, floors);
 }
 
-void note_table_in(Pool& pool, std::uint64_t table_id) {
+void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors) {
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);
-  if (mapped != nullptr && mapped->file().visits()) stamp_table_id(mapped->file().medium(), table_id);
+  if (mapped == nullptr || !mapped->file().visits()) return;
+  const Medium& medium = mapped->file().medium();
+  if (floors.epoch > restored_to(medium).epoch) stamp_restored_to(medium, floors);
+  stamp_table_id(medium, table_id);
 }
 
 bool opens_by_path(const std::string& path) {
@@ -245,7 +248,7 @@ void restore_file(const std::string& path, const OpenOptions& options,
     fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
   std::shared_ptr<FilePool> pool = open_alone(path, options);
   Marks(pool->file().medium(), pool->file().label().id).require_writable();
-  if (!pool->file().save()) {
+  if (!pool->file().save() || pool->file().may_hide_refused_write()) {
     pool.reset();  // Its descriptors have yet to report that failure.
     pool = open_alone(path, options);
     // Or the restore would rest on pages that only the kernel's cache has.
@@ -271,6 +274,7 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
   // The server takes what it reads from the file to be on disk.
   if (!file.save()) fail_unsaved(medium);
   require_every_write(medium, file.closing()->closed());
+  if (file.may_hide_refused_write()) fail_unsaved(medium);
   // Each mirror may be given a copy.
   if (!moved && !label.mirrored && may_be_backup(medium))
     fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");

@@ -61,8 +61,8 @@ struct RestoresAt {
 RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 // Has the file carry its table's id and its floors wherever it is moved.
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors);
-// The id alone, for a format or a migration. It does nothing unless the pool is a file.
-void note_table_in(Pool& pool, std::uint64_t table_id);
+// The same for a format or a migration. It does nothing unless the pool is a file.
+void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors = {});
 
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);

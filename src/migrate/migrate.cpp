@@ -11,6 +11,7 @@
 // migrators from fencing each other without need.
 #include "migrate/migrate.hpp"
 
+#include "catalogue/lines.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "membership/join.hpp"
@@ -117,8 +118,15 @@ class Migration {
     platform_.sleep_until(platform_.now() + length);
   }
 
+  // As high as format 2's restores have left them. Zeros if that cannot be told.
+  RestoredTo floors() const {
+    if (version_of(read_header(*observer_, pool_.spec()).format) != 2) return {};
+    const Result<Root> root = attempt([&] { return read_root(*observer_, layout_); });
+    return root.is(Errc::corrupt) ? RestoredTo{} : RestoredTo{root->epoch_floor, root->position_floor};
+  }
+
   void try_once(std::span<const Revocation> revocations) {
-    note_table_in(pool_, layout_.salt());  // A mark of its table may have the file refused.
+    note_table_in(pool_, layout_.salt(), floors());  // A mark of its table may have the file refused.
     const std::unique_ptr<Member> member = take_a_seat(revocations);
     if (!member) return;
     const Result<> led = attempt([&] {

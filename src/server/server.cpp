@@ -72,7 +72,7 @@ class Server::Parts {
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
-    store.witness = &mark_.emplace(*file_, options_.stripe);
+    store.witness = &mark_.emplace(*file_, options_.stripe, options_.mirror);
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };

@@ -2,16 +2,22 @@
 import contextlib
 import mmap
 import os
+import pathlib
 import signal
 
 import pytest
 
+from files import peek
 from known import known_bug, promised
+from scene import eventually
 from servers import Server
-from volumes import Volume, needs_volumes
+from volumes import Volume, needs_volumes, run
 
 SMALL = dict(name="volume/region", peers=4, domains=8, size="16M")
 ROW = "confirmed " * 2000
+WARNINGS_AT = 176
+
+needs_sysfs = pytest.mark.skipif(not os.path.isdir("/sys/fs/ext4"), reason="needs sysfs")
 
 HOLDER = """
     table = fablock.Table(sys.argv[1])
@@ -29,6 +35,23 @@ def lose_the_last_writes(scene, volume, region):
     holder.end()
     volume.drop_out()
     return highest
+
+
+def sync_as_another_program(volume, region):
+    with open(region, "rb") as file, contextlib.suppress(OSError):
+        os.fsync(file.fileno())
+    volume.write_back()
+    volume.mend()
+
+
+@contextlib.contextmanager
+def without_sysfs():
+    """Only beside a Volume, which gives this process mounts of its own."""
+    run("mount", "-t", "tmpfs", "none", "/sys/fs")
+    try:
+        yield
+    finally:
+        run("umount", "/sys/fs")
 
 
 def assert_needs_a_restore(scene, region, highest):
@@ -51,7 +74,7 @@ def test_remounted_disk_repeats_epochs(scene):
 
 
 @needs_volumes
-@pytest.mark.skipif(not os.path.isdir("/sys/fs/ext4"), reason="needs sysfs")
+@needs_sysfs
 @pytest.mark.parametrize("last_peer", ["closed", "killed"])
 def test_half_written_back_disk_repeats_epochs(scene, last_peer):
     """The disk drops out when it has taken the page of counts, which every mark agrees with, and no other."""
@@ -135,12 +158,72 @@ def test_failed_write_back_loses_writes(scene, watched):
 
 
 @needs_volumes
-@pytest.mark.parametrize("last_peer", ["closed", pytest.param("killed", marks=known_bug(steady=False))])
+@pytest.mark.parametrize("last_peer", ["closed", pytest.param("killed", marks=needs_sysfs)])
 def test_other_programs_sync_hides_failed_write_back(scene, last_peer):
     volume, region = region_on_a_failing_disk(scene, last_peer)
-    with open(region, "rb") as file, contextlib.suppress(OSError):
+    sync_as_another_program(volume, region)
+    assert_needs_a_restore(scene, region, 0)
+    volume.remount()
+    assert scene.fablock("cat", region, "events") == "first" + ROW
+
+
+@needs_volumes
+@needs_sysfs
+def test_a_server_takes_over_no_file_whose_failed_write_back_was_hidden(scene):
+    volume, region = region_on_a_failing_disk(scene, "killed")
+    sync_as_another_program(volume, region)
+    server = Server(scene, region)
+    promised(not server.try_start() and "fablock restore" in server.said(), server.said())
+
+
+@known_bug(steady=False)
+@needs_volumes
+def test_hidden_write_back_goes_unnoticed_without_a_count(scene):
+    """Only ext4 has one, and only in /sys."""
+    volume, region = region_on_a_failing_disk(scene, "killed")
+    sync_as_another_program(volume, region)
+    with without_sysfs():
+        assert_needs_a_restore(scene, region, 0)
+
+
+@needs_volumes
+@needs_sysfs
+@pytest.mark.parametrize("last_peer", ["closed", "killed"])
+def test_another_files_failed_write_back_costs_no_restore(scene, last_peer):
+    """Unless nobody was there to see that it was another's."""
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    holder = scene.python(HOLDER, region)
+    highest = int(holder.hear())
+    stamped = peek(region, WARNINGS_AT, 8)
+    run("fallocate", "--length", os.path.getsize(region), region)
+    other = volume.folder / "other"
+    other.touch()
+    os.truncate(other, 1 << 20)
+    volume.refuse_new_pages(other)
+    with open(other, "r+b", buffering=0) as file, pytest.raises(OSError):
+        file.write(ROW.encode())
         os.fsync(file.fileno())
     volume.mend()
+    if last_peer == "killed":
+        count = pathlib.Path("/sys/fs/ext4", os.path.basename(volume.device), "warning_count")
+        assert stamped != (heard := (int(count.read_text()) + 1).to_bytes(8, "little"))
+        eventually(lambda: peek(region, WARNINGS_AT, 8) == heard)
+    holder.end() if last_peer == "killed" else holder.finish(stdin=b"\n")
+    assert scene.grant(region, "events")[0] > highest
+
+
+@needs_volumes
+@needs_sysfs
+def test_peer_without_sysfs_hides_remount(scene):
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    with without_sysfs():
+        first = scene.python(HOLDER, region)
+        first.hear()
+    scene.grant(region, "other")
+    first.end()
+    volume.remount()
     assert_needs_a_restore(scene, region, 0)
 
 

@@ -1,4 +1,5 @@
 """Marks outlast what they watch, and do not stand in the way of ordinary work."""
+import contextlib
 import os
 import pathlib
 import shutil
@@ -8,7 +9,7 @@ import subprocess
 import pytest
 
 from files import copy
-from known import known_bug, needs_namespaces, needs_root, promised
+from known import needs_namespaces, needs_root, promised
 from peers import Peer
 from scene import FABLOCK, within
 from servers import Server, url_of
@@ -225,7 +226,6 @@ def test_unused_stripe_serves_among_used_ones(scene, unused, jobs):
     assert scene.grant(url, "nightly") == (highest + 1, False)
 
 
-@known_bug
 def test_marks_pile_up_in_memory(scene):
     """A region that is made anew in one place leaves no marks of its forerunners."""
     job = scene.folder / "job"
@@ -233,5 +233,10 @@ def test_marks_pile_up_in_memory(scene):
         shutil.rmtree(job, ignore_errors=True)
         job.mkdir()
         scene.fablock("run", scene.region(name="job/region", **SMALL), "orders", "--", "true")
-    marks = list((scene.folder / "state/fablock/marks").iterdir())
-    promised(len(marks) < 12, f"{len(marks)} marks are left")
+    marks = list((scene.folder / "state/fablock/marks").rglob("*"))
+    promised(len(marks) <= 5, f"{len(marks)} marks are left")
+    twins = 0
+    for twin in pathlib.Path(f"/dev/shm/fablock-marks-{os.geteuid()}").glob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            twins += bytes(job) in twin.read_bytes()
+    promised(twins <= 5, f"{twins} twins are left")

@@ -165,8 +165,9 @@ def test_work_goes_on_without_the_second_mark(scene, place, monkeypatch, state):
     elif state == "a file":
         monkeypatch.setenv("XDG_STATE_HOME", place.path)
     else:
-        for mark in (scene.folder / "state/fablock/marks").iterdir():
-            mark.write_bytes(b"\xff" * 100)
+        for mark in (scene.folder / "state/fablock/marks").rglob("*"):
+            if mark.is_file():
+                mark.write_bytes(b"\xff" * 100)
     assert [place.grant()[0] for _ in range(2)] == [epoch + 1, epoch + 2]
 
 
@@ -176,7 +177,7 @@ def test_the_second_marks_of_deleted_regions_do_not_pile_up(scene):
         scene.grant(scene.region(name=f"{name}/region", **SMALL), "nightly")
         if name != "a":
             shutil.rmtree(scene.folder / name)
-    assert len(os.listdir(scene.folder / "state/fablock/marks")) == 2 * 2  # The file's and the path's.
+    assert len(os.listdir(scene.folder / "state/fablock/marks")) == 2
 
 
 def test_a_copy_from_before_the_first_serve_does_not_open_by_path(scene):

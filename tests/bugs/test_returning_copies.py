@@ -4,15 +4,13 @@ import pathlib
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
 
 from files import copy, overwrite
-from known import known_bug, promised
+from known import needs_namespaces, promised
 from mirrors import Mirrors
-from peers import Peer
-from scene import eventually
+from scene import FABLOCK, eventually
 from servers import Server
 
 SMALL = dict(peers=4, domains=8, size="16M")
@@ -213,7 +211,6 @@ def test_restore_through_sound_server_takes_no_number(scene):
     assert_refused(scene, live.start().url)
 
 
-@known_bug
 def test_inspected_old_copy_outcounts_live_file(scene):
     live, old = live_server_and_its_old_copy(scene)
     for _ in range(20):
@@ -223,7 +220,6 @@ def test_inspected_old_copy_outcounts_live_file(scene):
     assert_refused(scene, live.start().url)
 
 
-@known_bug
 def test_upgraded_original_of_restored_copy_repeats_epochs(scene):
     """A copy that format 2 restored has its original's pool id, and may have counted less."""
     region = of_format_2(scene.folder / "live", "mapped")
@@ -233,6 +229,66 @@ def test_upgraded_original_of_restored_copy_repeats_epochs(scene):
     for line in range(1, 64):
         overwrite(region, VISITS_AT + 64 * line, (1 << 20).to_bytes(8, "little"))
     assert_refused(scene, region)
+
+
+def test_folder_of_a_copy_that_format_2_restored_outranks_its_originals(scene):
+    archive, live = FORMAT_2.with_name("restored.tar.xz"), scene.folder / "live"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
+    (scene.folder / "restored").rename(live)
+    highest = scene.grant(live / "region", "a")[0]
+    restored = live.rename(scene.folder / "restored")
+    (scene.folder / "original").rename(live)
+    assert_refused(scene, live / "region")
+    put_back(restored, live)
+    assert scene.grant(live / "region", "a")[0] == highest + 1
+
+
+def test_twin_outcounts_live_file(scene):
+    """Both are copies of a file that nobody had joined, so neither needed a restore."""
+    region, twin = scene.region(**SMALL), scene.folder / "twin"
+    copy(region, twin)
+    highest = scene.grant(region, "a")[0]
+    for _ in range(20):
+        scene.grant(twin, "another")
+    for line in range(1, 64):  # As if it had been written from every seat.
+        overwrite(twin, VISITS_AT + 64 * line, (1 << 20).to_bytes(8, "little"))
+    twin.rename(region)
+    assert_refused(scene, region)
+    scene.fablock("restore", region)
+    assert scene.grant(region, "a")[0] > highest
+
+
+def test_a_server_that_was_moved_away_may_come_back(scene):
+    server = Server(scene, home := scene.region(**SMALL))
+    for epoch, path in enumerate([home, scene.folder / "away", scene.folder / "further", home], start=1):
+        if path != server.path:
+            copy(server.path, scene.folder / "on its way")
+            server.path = shutil.move(scene.folder / "on its way", path)
+        assert scene.grant(server.start("--moved").url, "a") == (epoch, False)
+        server.process.end()
+
+
+@needs_namespaces
+def test_mirrors_on_one_path_outrank_each_other(scene):
+    """As in containers that share the machine's name and a state folder, and have a volume each."""
+    mirrors, data = Mirrors(scene), scene.folder / "data"
+    for folder in data, *mirrors.files:
+        folder.mkdir()
+    scene.region("--mirrors", 3, name="mirror0/region", **SMALL)
+    for epoch in range(1, 4):
+        for number, volume in enumerate(mirrors.files):
+            with open(f"{volume}.log", "w") as log:
+                mirrors.processes[number] = scene.start(
+                    "unshare", "--mount", "sh", "-c", f'mount --bind {volume} {data} && exec "$@"', "sh",
+                    FABLOCK, "serve", data / "region", "--mirror", number, "--cluster", mirrors.url, stdout=log)
+
+        def accused():
+            return [said for said in map(mirrors.said, range(3)) if "old disk" in said]
+
+        eventually(lambda: accused() or mirrors.settled())
+        promised(not accused(), accused())
+        assert scene.grant(mirrors.url, "a")[0] == epoch
+        mirrors.stop()
 
 
 def move_a_server_and_add_a_row(scene):
@@ -249,14 +305,12 @@ def move_a_server_and_add_a_row(scene):
     return server, folder, aside
 
 
-@known_bug(steady=False)
 def test_used_old_disk_outranks_live_file(scene):
-    """It is refused when it comes back, even if an idle peer has looked at it elsewhere."""
+    """It is refused when it comes back, however much it has been used elsewhere."""
     server, folder, aside = move_a_server_and_add_a_row(scene)
     elsewhere = Server(scene, aside / "pool").start()
-    looker = Peer(scene, elsewhere.url)
-    time.sleep(3)
-    looker.run("table.close()")
+    for _ in range(20):
+        scene.grant(elsewhere.url, "another")
     elsewhere.process.end(signal.SIGTERM)
 
     folder.rename(scene.folder / "live")
@@ -265,7 +319,6 @@ def test_used_old_disk_outranks_live_file(scene):
     promised(status != 0 or "two" in said, f"it serves only {said!r}")
 
 
-@known_bug(steady=False)
 def test_swept_mark_lets_old_folder_serve(scene):
     """It is refused, even if the user made an unrelated region while nothing was at its path."""
     server, folder, aside = move_a_server_and_add_a_row(scene)

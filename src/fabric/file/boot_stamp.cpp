@@ -26,6 +26,7 @@ enum Word : std::uint8_t {
   kTakenWrites,
   kTableId,
   kMounting,  // It is written before kBoot.
+  kWarnings,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -109,11 +110,15 @@ void stamp_if_remounted(const Medium& medium) {
 
 std::uint64_t stamped_boot(const Medium& medium) { return get(medium, kBoot); }
 
+std::uint64_t stamped_identity(const Medium& medium) { return get(medium, kFile); }
+
 bool was_joined(const Medium& medium) { return get(medium, kJoined) != 0; }
 
 void stamp_once(const Medium& medium) {
   const bool whole = get(medium, kJoined) != 0 && get(medium, kVolume) != 0;
-  if (!whole || get(medium, kSyncedFile) != medium.identity()) stamp_this_boot(medium);
+  // A peer with no /sys may have been the first.
+  const bool lacks_mounting = get(medium, kMounting) == 0 && medium.mounting() != 0;
+  if (!whole || lacks_mounting || get(medium, kSyncedFile) != medium.identity()) stamp_this_boot(medium);
 }
 
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
@@ -125,6 +130,10 @@ void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
 bool has_unsaved_pages(const Medium& medium) { return get(medium, kUnsavedPages) != 0; }
 
 void stamp_unsaved_pages(const Medium& medium, bool unsaved) { put(medium, kUnsavedPages, unsaved ? 1 : 0); }
+
+std::uint64_t stamped_warnings(const Medium& medium) { return get(medium, kWarnings); }
+
+void stamp_warnings(const Medium& medium, std::uint64_t warnings) { put(medium, kWarnings, warnings); }
 
 std::uint64_t restore_number(const Medium& medium) { return get(medium, kRestore); }
 

@@ -29,6 +29,8 @@ void stamp_once(const Medium& medium);
 // The same for a closed file, which may have been stamped under another boot or mounting.
 void stamp_if_remounted(const Medium& medium);
 std::uint64_t stamped_boot(const Medium& medium);
+// The Medium::identity() of the file that was first joined, or last restored. 0 if there is none.
+std::uint64_t stamped_identity(const Medium& medium);
 // Whether a peer has joined this file, or the one that it was copied from.
 bool was_joined(const Medium& medium);
 
@@ -44,6 +46,9 @@ bool has_unsaved_pages(const Medium& medium);
 void stamp_unsaved_pages(const Medium& medium, bool unsaved);
 
 // None of these syncs.
+// The Medium::warnings() up to which some peer would have heard of a failed write-back.
+std::uint64_t stamped_warnings(const Medium& medium);
+void stamp_warnings(const Medium& medium, std::uint64_t warnings);
 std::uint64_t restore_number(const Medium& medium);
 void stamp_restore_number(const Medium& medium, std::uint64_t number);
 // As Claim::marked_at.

@@ -3,17 +3,21 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <map>
 
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
 namespace fs = std::filesystem;
 
-// After its page a distant mark has, as text, the device and the path of the mark beside the file.
+// After its page a distant mark has, as text, its Subject.
 constexpr off_t kSubjectAt = kMarkBytes;
+// One of them may only have been set aside, or come back with a snapshot.
+constexpr std::size_t kForerunnersKept = 4;
 
 // The device of the path, or of the nearest folder above it that exists. 0 if that cannot be told.
 dev_t device_at(fs::path path) {
@@ -25,33 +29,65 @@ dev_t device_at(fs::path path) {
   return found.st_dev;
 }
 
-// A region whose disk is not mounted here and now may come back, and that is when its mark is needed.
-bool region_is_deleted(const fs::path& mark) {
-  std::ifstream file(mark);
+// What a mark is about.
+struct Subject {
   dev_t device = 0;
-  std::string beside;
-  if (!(file.seekg(kSubjectAt) >> device >> std::ws) || !std::getline(file, beside, '\0')) return false;
-  return access(beside.c_str(), F_OK) != 0 && errno == ENOENT && device_at(beside) == device &&
-         access(beside.substr(0, beside.rfind(".fablock-mark")).c_str(), F_OK) != 0;
+  std::string beside{};
+  std::uint64_t site = 0;  // Tells apart the machines and containers that have this path.
+
+  bool operator==(const Subject&) const = default;
+
+  // A region whose disk is not mounted here and now may come back, and that is when its mark is needed.
+  bool is_deleted() const {
+    return access(beside.c_str(), F_OK) != 0 && errno == ENOENT && device_at(beside) == device &&
+           access(beside.substr(0, beside.rfind(".fablock-mark")).c_str(), F_OK) != 0;
+  }
+};
+
+Subject subject_at(const std::string& beside) {
+  const std::string host = system_platform().host_name();
+  const fs::path above = fs::path(beside).parent_path().parent_path();
+  return {device_at(beside), beside, hash(std::span(host), identity_of(above))};
 }
 
-// A folder that is away looks deleted too. The original of a restored region may come back in its place.
-bool tells_of_a_restore(const fs::path& mark) {
-  const Result<std::optional<Mark>> read = attempt([&] { return read_mark(mark, {}); });
-  return read && *read && (*read)->floors.epoch != 0;
+std::optional<Subject> subject_of(const fs::path& mark) {
+  std::ifstream file(mark);
+  Subject subject;
+  file.seekg(kSubjectAt) >> subject.device >> std::ws;
+  if (!std::getline(file, subject.beside, '\0')) return std::nullopt;
+  file >> subject.site;
+  return subject;
+}
+
+// Deletes the marks of deleted regions, and those of all but the last few that `next` has replaced.
+void clear_away(const fs::path& folder, const Subject& next) {
+  std::error_code another_was_first;
+  std::multimap<fs::file_time_type, fs::path> forerunners;
+  for (const fs::directory_entry& mark : fs::directory_iterator(folder)) {
+    const std::optional<Subject> subject =
+        mark.is_regular_file(another_was_first) ? subject_of(mark) : std::nullopt;
+    if (subject == next) {
+      forerunners.emplace(mark.last_write_time(another_was_first), mark);
+    } else if (subject && subject->is_deleted()) {
+      fs::remove(mark, another_was_first);
+    }
+  }
+  while (forerunners.size() > kForerunnersKept)
+    fs::remove(forerunners.extract(forerunners.begin()).mapped(), another_was_first);
 }
 
 }  // namespace
 
-DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64_t key)
-    : beside_(std::move(beside)) {
-  if (!folder.empty()) path_ = folder / "marks" / text(std::hex, hash(std::span(beside_), key));
+DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64_t key, Kept kept)
+    : beside_(std::move(beside)), kept_(kept) {
+  if (folder.empty()) return;
+  path_ = folder / (kept == Kept::for_good ? "marks/paths" : "marks") /
+          text(std::hex, hash(std::span(beside_), key));
 }
 
 // Anybody may have taken the folder's name.
 DistantMark DistantMark::in_memory() const {
   DistantMark twin = *this;
-  twin.is_twin_ = true;
   if (path_.empty()) return twin;
   const std::string folder = "/dev/shm/fablock-marks-" + std::to_string(geteuid());
   mkdir(folder.c_str(), S_IRWXU);
@@ -78,15 +114,11 @@ Descriptor DistantMark::write(const Mark& mark) const {
 void DistantMark::create() const {
   const fs::path folder = fs::path(path_).parent_path();
   fs::create_directories(folder);
-  std::error_code another_was_first;
-  for (const fs::directory_entry& mark : fs::directory_iterator(folder)) {
-    if (mark.is_regular_file(another_was_first) && region_is_deleted(mark) &&
-        (is_twin_ || !tells_of_a_restore(mark)))
-      fs::remove(mark, another_was_first);
-  }
+  const Subject subject = subject_at(beside_);
+  if (kept_ == Kept::with_its_region) clear_away(folder, subject);
   const Descriptor file = open_mark(path_, {});
-  const std::string subject = std::to_string(device_at(beside_)) + ' ' + beside_;
-  if (pwrite(file.get(), subject.data(), subject.size(), kSubjectAt) < 0) fail_errno(path_);
+  const std::string said = text(subject.device, ' ', subject.beside, '\0', subject.site);
+  if (pwrite(file.get(), said.data(), said.size(), kSubjectAt) < 0) fail_errno(path_);
 }
 
 }  // namespace fablock::detail

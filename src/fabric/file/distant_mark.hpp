@@ -11,8 +11,12 @@ namespace fablock::detail {
 // meets that file's.
 class DistantMark {
  public:
+  // A folder that is away looks deleted, so a mark that is about what may come back is kept for good.
+  enum class Kept : std::uint8_t { with_its_region, for_good };
+
   // In that state folder, which is empty if the user has none.
-  DistantMark(const std::filesystem::path& folder, std::string beside, std::uint64_t key);
+  DistantMark(const std::filesystem::path& folder, std::string beside, std::uint64_t key,
+              Kept kept = Kept::with_its_region);
   // Its twin in the machine's memory, where no store waits for a disk or fails with one.
   DistantMark in_memory() const;
 
@@ -21,8 +25,8 @@ class DistantMark {
 
   // Empty if it is missing or damaged.
   std::optional<Mark> read() const;
-  // Gives the file, or nothing if it could not be written. Making one deletes those of deleted regions that
-  // were never restored.
+  // Gives the file, or nothing if it could not be written. Making one deletes those of regions that have
+  // gone.
   Descriptor write(const Mark& mark) const;
 
  private:
@@ -30,7 +34,7 @@ class DistantMark {
 
   std::string beside_;
   std::string path_;
-  bool is_twin_ = false;
+  Kept kept_;
 };
 
 }  // namespace fablock::detail

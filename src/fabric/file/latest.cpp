@@ -2,8 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "fabric/file/boot_stamp.hpp"
-#include "fabric/file/distant_mark.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/state_folder.hpp"
@@ -14,20 +15,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint32_t kMirrors = 3;
+
 std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
   const std::array identities{medium.identity(), identity_of(mark.parent_path())};
   const std::string name = mark.filename();
   return hash(std::span(name), hash(std::span(identities))) | 1;
-}
-
-// Mirrors may share a home and a path, but not a
-// host's name too.
-std::optional<DistantMark> mark_of_path(const fs::path& folder, const Medium& medium,
-                                        const std::string& beside) {
-  const std::uint64_t table_id = stamped_table_id(medium);
-  if (table_id == 0) return std::nullopt;
-  const std::string host = system_platform().host_name();
-  return DistantMark(folder, beside, hash(std::span(host), table_id));
 }
 
 std::string usual_name(const std::string& file) {
@@ -49,6 +42,14 @@ std::string name_in_use(const std::string& file) {
 
 }  // namespace
 
+bool Claim::includes(const Mark& mark) const {
+  if (mark.rank.restore != rank.restore || mark.rank.count == 0 || mark.stint == 0) return true;
+  const auto counted = std::ranges::find(stints, mark.stint, &Stint::name);
+  if (counted == stints.end())
+    return stints.size() == Stint::kRemembered && mark.rank.count <= stints[0].first;
+  return mark.rank.count <= (counted + 1 == stints.end() ? rank.count : counted[1].first);
+}
+
 std::optional<Doubt> Testimony::doubt(const Claim& file) const {
   using enum Doubt::Kind;
   if (file.rank < highest) {
@@ -56,6 +57,9 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
     return Doubt{lacks_writes ? condemned : outranked, highest_mark};
   }
   if (file.rank.restore == 0 && file.entry < entry) return Doubt{outranked, path};
+  for (const auto& [mark, its_path] : of_this_pool) {
+    if (!file.includes(mark)) return Doubt{parted, its_path};
+  }
   if (this->damaged) return Doubt{Doubt::Kind::damaged, path};
   if (!beside && file.marked_at != 0 && file.marked_at == place) return Doubt{unmarked, path};
   return std::nullopt;
@@ -68,10 +72,12 @@ bool OpenMarks::put(const Mark& mark) const {
   return put_mark(beside, mark);
 }
 
-Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe)
+Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe,
+             std::optional<std::uint32_t> mirror)
     : medium_(medium),
       pool_id_(pool_id),
       of_server_(stripe.has_value()),
+      mirror_(mirror),
       path_(path_for(medium.path(), stripe)),
       place_(place_of(medium, path_)),
       state_folder_(state_folder()) {}
@@ -113,7 +119,9 @@ void Marks::fail_unusable(const Error& why) const {
 Testimony Marks::read(Reach reach) const {
   Testimony said{.path = path_, .place = place_};
   const auto hear = [&](const Mark& mark, const std::string& path) {
+    if (mark.floors.epoch > said.floors.epoch) said.floors_mark = path;
     said.floors = said.floors.raised_to(mark.floors);
+    if (mark.pool_id == pool_id_) said.of_this_pool.emplace_back(mark, path);
     Rank rank = mark.rank;
     // Another pool's count says nothing of this one. Files of earlier formats have no restore numbers to go
     // by, so the one that was upgraded here stays the latest.
@@ -137,27 +145,49 @@ Testimony Marks::read(Reach reach) const {
   }
   if (reach == Reach::all) {
     hear(distant.read().value_or(Mark{}), distant.path());
-    if (const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_))
-      hear(of_path->read().value_or(Mark{}), of_path->path());
+    for (const DistantMark& mark : of_path_to_hear()) hear(mark.read().value_or(Mark{}), mark.path());
   }
   if (said.twin) hear(*said.twin, said.twin_path);
   return said;
+}
+
+// Servers may share a home and a path, but not a host's name and a mirror's number too.
+std::optional<DistantMark> Marks::of_path(std::optional<std::uint32_t> mirror) const {
+  const std::uint64_t table_id = stamped_table_id(medium_);
+  if (table_id == 0) return std::nullopt;
+  const std::string server = text(system_platform().host_name(), mirror ? text('/', *mirror) : "");
+  return DistantMark(state_folder_, path_, hash(std::span(server), table_id), DistantMark::Kept::for_good);
+}
+
+// A mirror's rank says nothing of another mirror's file.
+std::vector<DistantMark> Marks::of_path_to_hear() const {
+  std::vector<DistantMark> marks;
+  const auto add = [&](std::optional<std::uint32_t> mirror) {
+    if (std::optional<DistantMark> mark = of_path(mirror)) marks.push_back(*std::move(mark));
+  };
+  add(std::nullopt);
+  for (std::uint32_t mirror = 0; of_server_ && mirror < kMirrors; ++mirror) {
+    if (mirror_.value_or(mirror) == mirror) add(mirror);
+  }
+  return marks;
 }
 
 OpenMarks Marks::write_distant(const Mark& mark) const {
   OpenMarks open{.distant = DistantMark(state_folder_, path_, place_).write(mark)};
   // What has been written over a condemned file may be another table, or an older copy.
   if (mark.rank.count == Rank::kCondemned) return open;
-  Descriptor of_path = mark_path(mark);
-  if (of_server_) open.of_path = std::move(of_path);
+  if (of_server_) {
+    open.of_path = mark_path(mark);
+  } else if (mark.rank.restore == 0 || mark.floors.epoch != 0) {  // Or no earlier file has this table.
+    // By path a copy needs a restore, so there is nothing to count.
+    mark_path({mark.pool_id, {mark.rank.restore}, mark.floors});
+  }
   return open;
 }
 
-// A server's file may be moved to a new disk, and the old one come back. By path a copy needs a restore.
 Descriptor Marks::mark_path(const Mark& mark) const {
-  const std::optional<DistantMark> of_path = mark_of_path(state_folder_, medium_, path_);
-  if (!of_path) return Descriptor();
-  return of_path->write({mark.pool_id, {mark.rank.restore, of_server_ ? mark.rank.count : 0}, mark.floors});
+  const std::optional<DistantMark> own = of_path(mirror_);
+  return own ? own->write(mark) : Descriptor();
 }
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {

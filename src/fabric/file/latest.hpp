@@ -3,7 +3,11 @@
 //
 //   A file has a rank: its restore number, and then a count of its use. Marks outside the file remember the
 //   highest rank that has been in use under its name, of whichever pool. The file is the latest if no mark
-//   outranks it, and the mark that it says it has is there to be read.
+//   outranks it, it has been through all that the marks have counted, and the mark that it says it has is
+//   there to be read.
+//
+// Counts cannot order two copies that have both been used since they parted. So a file's use is divided into
+// stints, of which no two copies share one after they part, and a mark names the stint that it counted.
 //
 // Invariants:
 //   1. The file's rank is raised first and a mark's second, and they are read in the reverse order. So a file
@@ -18,28 +22,42 @@
 // so where they cannot be kept, work goes on without them:
 //   - the second mark, in the user's state folder;
 //   - its twin in memory, for peers, whose writes must not wait for that folder's disk;
-//   - the path's, in the state folder too, which outlasts the file and its folder. It has a table's restore
-//     number and floors, and a server's count.
+//   - the path's, in the state folder too, which outlasts the file and its folder, and is never cleared
+//     away. It has a table's restore number and floors, and a server's count.
 //
 // What counts as use is in visits.hpp, and for a server it is each block of its log. Whether the file is the
 // one that was in use at all, and not a copy of it, is for boot_stamp.hpp and the server's ledger.
 #pragma once
 
+#include <vector>
+
 #include "fablock/error.hpp"
-#include "fabric/file/mark.hpp"
+#include "fabric/file/distant_mark.hpp"
 
 namespace fablock::detail {
+
+// A server begins one at each start. By path there is only one, since a copy needs a restore.
+struct Stint {
+  static constexpr std::size_t kRemembered = 200;
+
+  std::uint64_t name = 0;   // Not 0.
+  std::uint64_t first = 0;  // The count as it began.
+};
 
 // What a file says of itself.
 struct Claim {
   Rank rank{};
-  std::uint64_t marked_at = 0;  // The Marks::place() where it last made its mark, or 0.
-  std::uint64_t entry = 0;      // A server's last, which is what its marks counted in format 2.
+  std::uint64_t marked_at = 0;      // The Marks::place() where it last made its mark, or 0.
+  std::uint64_t entry = 0;          // A server's last, which is what its marks counted in format 2.
+  std::span<const Stint> stints{};  // Its latest, oldest first.
+
+  // Whether the file has all that the mark has counted. True if that is too long ago to tell.
+  bool includes(const Mark& mark) const;
 };
 
 // Why a file is not taken for the latest.
 struct Doubt {
-  enum class Kind : std::uint8_t { outranked, condemned, damaged, unmarked };
+  enum class Kind : std::uint8_t { outranked, parted, condemned, damaged, unmarked };
 
   Kind kind;
   std::string mark;
@@ -51,6 +69,8 @@ struct Testimony {
   std::string highest_mark{};
   std::uint64_t entry = 0;  // As in Claim.
   RestoredTo floors{};
+  std::string floors_mark{};
+  std::vector<std::pair<Mark, std::string>> of_this_pool{};  // Each with its path.
 
   // Of the mark beside the file.
   std::string path{};
@@ -82,7 +102,8 @@ class Marks {
 
   // Those of peers, or of one stripe's server: counts that grow apart need marks of their own. The medium
   // must outlive it, and may not be a device.
-  Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe = {});
+  Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe = {},
+        std::optional<std::uint32_t> mirror = {});
 
   // The path of the one beside a file.
   static std::string path_for(const std::string& file, std::optional<std::uint32_t> stripe = {});
@@ -106,11 +127,15 @@ class Marks {
 
  private:
   [[noreturn]] void fail_unusable(const Error& why) const;
+  // Empty if the table's id is not known.
+  std::optional<DistantMark> of_path(std::optional<std::uint32_t> mirror) const;
+  std::vector<DistantMark> of_path_to_hear() const;
   bool has_twin() const { return !of_server_ && !medium_.in_memory(); }
 
   const Medium& medium_;
   const std::uint64_t pool_id_;
   const bool of_server_;
+  const std::optional<std::uint32_t> mirror_;
   const std::string path_;
   const std::uint64_t place_;
   const std::filesystem::path

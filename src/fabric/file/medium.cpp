@@ -51,6 +51,13 @@ std::uint64_t identity_at(int folder, const char* name, const std::string& path)
   return hash(std::span(birth));
 }
 
+// As sysfs has it. Empty if it is no disk, or there is no sysfs.
+std::string disk_name(dev_t device) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink(text("/sys/dev/block/", major(device), ':', minor(device)), unknown)
+      .filename();
+}
+
 }  // namespace
 
 void reserve_standard_streams() {
@@ -111,15 +118,18 @@ std::uint64_t Medium::volume() const {
 // A mount's id would not do, since each container has its own. These file systems make a folder in sysfs as
 // they open a disk, and sysfs numbers its folders in turn.
 std::uint64_t Medium::mounting() const {
-  const dev_t device = status().st_dev;
-  std::error_code unknown;
-  const std::filesystem::path disk = std::filesystem::read_symlink(
-      "/sys/dev/block/" + std::to_string(major(device)) + ":" + std::to_string(minor(device)), unknown);
-  if (unknown) return 0;
+  const std::string disk = disk_name(status().st_dev);
+  if (disk.empty()) return 0;
   for (const std::filesystem::path system : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
-    if (struct stat folder{}; stat((system / disk.filename()).c_str(), &folder) == 0) return folder.st_ino;
+    if (struct stat folder{}; stat((system / disk).c_str(), &folder) == 0) return folder.st_ino;
   }
   return 0;
+}
+
+std::uint64_t Medium::warnings() const {
+  std::ifstream file("/sys/fs/ext4/" + disk_name(status().st_dev) + "/warning_count");
+  std::uint32_t count = 0;
+  return file >> count ? std::uint64_t{count} + 1 : 0;
 }
 
 bool Medium::still_named() const {

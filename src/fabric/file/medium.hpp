@@ -50,6 +50,9 @@ class Medium {
   std::uint64_t volume() const;
   // Another each time that the kernel reads its disk afresh, and the same in every container. 0 if unknown.
   std::uint64_t mounting() const;
+  // Grows, within one mounting, with each write that its disk refuses, and with the rare other troubles that
+  // the file system warns of. 0 if that cannot be told.
+  std::uint64_t warnings() const;
   // Whether the path that was opened still leads to this file, as far as this process can see.
   bool still_named() const;
   // A descriptor with locks of its own.

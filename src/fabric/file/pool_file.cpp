@@ -42,7 +42,9 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
   mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
   visits_.emplace(medium_, mapping_, label);
   closing_.emplace(medium_, mapping_);
-  if (medium_.intent() == Intent::write && !medium_.in_memory()) write_backs_ = medium_.reopen();
+  if (medium_.intent() == Intent::read || medium_.in_memory()) return;
+  write_backs_ = medium_.reopen();
+  warnings_at_open_ = medium_.warnings();
 }
 
 PoolFile::~PoolFile() {
@@ -102,6 +104,7 @@ void PoolFile::require_sound() const {
   if (!written_back()) fail_unsaved(medium_);
   require_every_write(medium_, closing_->closed());
   if (may_be_backup(medium_)) fail_copied(medium_);
+  if (may_hide_refused_write()) fail_unsaved(medium_);
   visits_->require_latest();
   visits_->require_never_served();
 }
@@ -122,6 +125,7 @@ void PoolFile::admit(Life life, Life revoked) {
   require_sound();
   visits_->require_writable();  // While an earlier release can still open the file.
   raise_label();
+  vouch_for_write_backs();
   stamp_once(medium_);
   use_.join_peers();
   closing_->reopen();
@@ -129,7 +133,9 @@ void PoolFile::admit(Life life, Life revoked) {
   if (joined_.exchange(true) || medium_.in_memory()) return;
   // The state folder's disk may stall, which no access and no heartbeat must feel.
   distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this] {
-    if (fate_ == Fate::present) visits_->tell_state_folder();
+    if (fate_ != Fate::present) return;
+    vouch_for_write_backs();
+    visits_->tell_state_folder();
   });
 }
 
@@ -171,6 +177,26 @@ bool PoolFile::written_back() const {
   constexpr off_t kPastTheEnd = off_t{1} << 62;
   return !write_backs_ ||
          note_write_back(sync_file_range(write_backs_.get(), kPastTheEnd, 1, SYNC_FILE_RANGE_WAIT_BEFORE));
+}
+
+// A peer that is there will hear for itself.
+bool PoolFile::may_hide_refused_write() const {
+  if (joined_ || use_.has_other_peers() || closing_->closed() || is_copy(medium_)) return false;
+  const std::uint64_t now = medium_.warnings(), heard = stamped_warnings(medium_);
+  return heard != 0 && now != 0 && heard < now;
+}
+
+// It cannot speak for the time between the last stamp and its own opening, unless the file was closed then.
+void PoolFile::vouch_for_write_backs() const {
+  if (!write_backs_) return;
+  const std::uint64_t now = medium_.warnings(), heard = stamped_warnings(medium_);
+  const bool no_gap = closing_->closed() || (now != 0 && (heard == 0 || heard >= warnings_at_open_));
+  if (now == heard || !no_gap) return;
+  if (written_back()) {
+    stamp_warnings(medium_, now);
+  } else {
+    fate_ = Fate::unsaved;
+  }
 }
 
 // The kernel takes a page that the disk refused for clean, and may drop it. No later sync says so again.

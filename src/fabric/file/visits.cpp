@@ -28,12 +28,15 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
   Testimony said = marks_.read(reach);
   const Rank rank{restore_number(medium_), true_count()};
-  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at})) refuse(*doubt);
+  const std::array stints{Stint{stamped_identity(medium_)}};
+  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints})) refuse(*doubt);
   if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
   const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
   if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.twin_path});
-  // A restore elsewhere gets a later number whether or not it knew of those that were made here.
   const std::uint64_t floor = restored_to(medium_).epoch;
+  // The restores of format 2 took no number.
+  if (rank.restore == 0 && floor < said.floors.epoch) refuse({Doubt::Kind::outranked, said.floors_mark});
+  // A restore elsewhere gets a later number whether or not it knew of those that were made here.
   if (said.beside && said.beside->rank.restore < rank.restore && floor != 0 &&
       floor <= said.beside->floors.epoch) {
     fail(Errc::bad_region, medium_.path(), " was restored to epochs that its place has had already, as ",
@@ -62,6 +65,9 @@ void Visits::refuse(const Doubt& doubt) const {
       fail(Errc::bad_region, file, " is an older copy of the region that ", doubt.mark,
            " remembers, and lacks later writes: put the right file back, or run `fablock restore` on this "
            "one");
+    case Doubt::Kind::parted:
+      fail(Errc::bad_region, file, " is another copy than the one that ", doubt.mark,
+           " remembers, and lacks its writes: put the right file back, or run `fablock restore` on this one");
     case Doubt::Kind::condemned:
       fail(Errc::bad_region, file, " has lost writes, or an older copy was written over it, as ", doubt.mark,
            " remembers: run `fablock restore` on it");
@@ -78,7 +84,10 @@ std::uint64_t Visits::true_count() const {
 }
 
 Mark Visits::mark_after(const Testimony& said) const {
-  return {label_.id, {restore_number(medium_), true_count()}, restored_to(medium_).raised_to(said.floors)};
+  return {label_.id,
+          {restore_number(medium_), true_count()},
+          restored_to(medium_).raised_to(said.floors),
+          stamped_identity(medium_)};
 }
 
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
@@ -133,7 +142,9 @@ std::uint64_t Visits::fresh_restore_number() const {
 void Visits::stage() const {
   const Testimony said = marks_.read();
   if (!said.beside)
-    marks_.write({label_.id, {fresh_restore_number()}, said.floors, /*staged=*/true}, Marks::Sync::yes);
+    marks_.write(
+        {.pool_id = label_.id, .rank = {fresh_restore_number()}, .floors = said.floors, .staged = true},
+        Marks::Sync::yes);
 }
 
 void Visits::start_afresh() const {

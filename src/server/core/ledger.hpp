@@ -1,6 +1,10 @@
 // The record at the root of a stripe's area, which names its last checkpoint.
 #pragma once
 
+#include <algorithm>
+
+#include "fabric/file/latest.hpp"
+#include "server/core/block.hpp"
 #include "server/core/log_format.hpp"
 #include "server/core/pages.hpp"
 
@@ -35,6 +39,17 @@ struct Ledger {
   std::uint64_t marked_at = 0;  // As in Claim.
   std::uint64_t used = 0;       // A client had written by the ledger's position.
   std::uint64_t mapped = 0;     // The file had been used by path before it was first served.
+  std::array<Stint, Stint::kRemembered> stints{};  // As in Claim, with unnamed ones before them.
+
+  std::span<const Stint> named_stints() const {
+    return {std::ranges::find_if(stints, &Stint::name), stints.end()};
+  }
+  void begin(const Stint& stint) {
+    std::shift_left(stints.begin(), stints.end(), 1);
+    stints.back() = stint;
+  }
 };
+
+static_assert(sizeof(Ledger) <= TwinRecord::kMaxContentBytes);
 
 }  // namespace fablock::detail::server

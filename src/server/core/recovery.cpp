@@ -66,14 +66,17 @@ std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions&
     return Fault{Kind::old_disk,
                  "other stripes have been written in its file, and this one never was served"};
 
-  const Claim claim{{ledger.restore, found.flushes.empty() ? ledger.log_first : found.flushes.back().end()},
+  const Claim claim{{ledger.restore, found.log_end()},
                     options.moved ? 0 : ledger.marked_at,
-                    (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index};
+                    (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
+                    ledger.named_stints()};
   const std::optional<Doubt> doubt = options.witness->testimony().doubt(claim);
   if (!doubt) return std::nullopt;
   switch (doubt->kind) {
     case Doubt::Kind::outranked:
       return Fault{Kind::old_disk, text("the mark ", doubt->mark, " remembers later state")};
+    case Doubt::Kind::parted:
+      return Fault{Kind::old_disk, text("the mark ", doubt->mark, " remembers another copy's later state")};
     case Doubt::Kind::condemned:
       return Fault{Kind::old_disk,
                    text("the mark ", doubt->mark, " says that a client has seen later state")};

@@ -20,6 +20,8 @@ struct Recovery {
 
   std::optional<Fault> fault;       // The first that was found.
   std::vector<std::string> losses;  // All of them that cost anything.
+
+  BlockNumber log_end() const { return flushes.empty() ? ledger.log_first : flushes.back().end(); }
 };
 
 // Whatever cannot be read is blank.

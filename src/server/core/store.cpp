@@ -150,6 +150,7 @@ class Store::Parts : public Log::Listener {
 
 void Store::Parts::start() {
   ++ledger.starts;
+  if (options.witness != nullptr) ledger.begin({options.witness->stint(), found.log_end()});
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = stored(fault ? std::optional(fault->kind) : std::nullopt);

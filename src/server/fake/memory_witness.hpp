@@ -8,17 +8,27 @@ namespace fablock::detail::server {
 class MemoryWitness final : public Witness {
  public:
   // For each start of the server.
-  void recall() { testimony_.highest = rank_; }
+  void recall() {
+    testimony_.highest = mark_.rank;
+    testimony_.of_this_pool = {{mark_, testimony_.highest_mark}};
+    ++starts_;
+  }
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return false; }
-  std::uint64_t next_restore(std::uint64_t highest) override { return std::max(highest, rank_.restore) + 1; }
-  void save(Rank rank) override { rank_ = std::max(rank_, rank); }
-  void note_flush(std::uint64_t end, bool /*writes*/) override { rank_.count = std::max(rank_.count, end); }
+  std::uint64_t stint() const override { return starts_; }
+  std::uint64_t next_restore(std::uint64_t highest) override {
+    return std::max(highest, mark_.rank.restore) + 1;
+  }
+  void save(Rank rank) override { mark_ = {.rank = std::max(mark_.rank, rank), .stint = starts_}; }
+  void note_flush(std::uint64_t end, bool /*writes*/) override {
+    mark_.rank.count = std::max(mark_.rank.count, end);
+  }
 
  private:
   Testimony testimony_{.highest_mark = "in memory"};
-  Rank rank_;
+  Mark mark_;
+  std::uint64_t starts_ = 0;
 };
 
 }  // namespace fablock::detail::server

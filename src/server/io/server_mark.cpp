@@ -1,15 +1,18 @@
 #include "server/io/server_mark.hpp"
 
 #include "fabric/file/boot_stamp.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail::server {
 
-ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe)
+ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror)
     : disk_(file.disk()),
-      marks_(file.medium(), file.label().id, stripe),
+      marks_(file.medium(), file.label().id, stripe, mirror),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
-      mark_{.pool_id = file.label().id, .floors = restored_to(file.medium())} {}
+      mark_{.pool_id = file.label().id,
+            .floors = restored_to(file.medium()),
+            .stint = system_platform().random() | 1} {}
 
 std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));

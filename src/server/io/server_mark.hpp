@@ -11,10 +11,11 @@ namespace fablock::detail::server {
 class ServerMark final : public Witness {
  public:
   // The file must outlive it.
-  ServerMark(StripeFile& file, std::uint32_t stripe);
+  ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror);
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
+  std::uint64_t stint() const override { return mark_.stint; }
   std::uint64_t next_restore(std::uint64_t highest) override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;

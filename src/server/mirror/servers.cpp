@@ -93,6 +93,7 @@ Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(
     if (place.stripe.value_or(stripe) != stripe) continue;
     word::ServerOptions its = options;
     its.stripe = stripe;
+    its.mirror = place.mirror;
     its.listen =
         options.listen.empty() ? stripes[stripe][place.mirror] : port_after(options.listen, each.size());
     its.report = [report = options.report, stripe](const std::string& news) {
