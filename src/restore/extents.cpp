@@ -25,50 +25,96 @@ bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
   return true;
 }
 
-// The domain's own lines are from before its growth. So is its whole stripe, or else only their page.
-bool is_still_in_old_extent(Pool& pool, Fabric& fabric, const Layout& layout, const SalvagedDomain& domain,
-                            std::span<const SalvagedDomain> all) {
-  DomainEntry old = domain.entry;
-  old.extent = domain.copied.value();
-  const Position tail = domain.record ? std::max(tail_of(domain.record->cargo), old.origin) : old.origin;
-  const std::size_t old_rows = find_rows(pool, {fabric, layout, old}, tail).size();
-  const std::size_t new_rows = find_rows(pool, {fabric, layout, domain.entry}, tail).size();
-  if (old_rows != 0 || new_rows != 0) return old_rows > new_rows;
-  const bool reused = std::ranges::any_of(all, [&](const SalvagedDomain& other) {
-    return &other != &domain && other.copied && overlap(*other.copied, old.extent);
+// By its own stripe's word.
+bool is_anothers(const Extent& extent, const SalvagedDomain& domain, std::span<const SalvagedDomain> all) {
+  return std::ranges::any_of(all, [&](const SalvagedDomain& other) {
+    return &other != &domain && other.copied && overlap(*other.copied, extent);
   });
-  return old.extent.address != domain.entry.extent.address && !reused && !is_erased(pool, fabric, old.extent);
+}
+
+// A domain whose own lines are from before its growth. So is its whole stripe, or else only their page.
+struct Outgrown {
+  Outgrown(Pool& pool, Fabric& fabric, const Layout& layout, SalvagedDomain& domain,
+           std::span<const SalvagedDomain> all)
+      : domain(&domain), old(domain.copied.value()), grown(domain.entry.extent) {
+    DomainEntry before = domain.entry;
+    before.extent = old;
+    const Position tail =
+        domain.record ? std::max(tail_of(domain.record->cargo), before.origin) : before.origin;
+    const std::size_t old_rows = find_rows(pool, {fabric, layout, before}, tail).size();
+    const std::size_t new_rows = find_rows(pool, {fabric, layout, domain.entry}, tail).size();
+    const bool reused = is_anothers(old, domain, all);
+    const bool has_rows = old_rows != 0 || new_rows != 0;
+    seems_old = has_rows ? old_rows > new_rows
+                         : old.address != grown.address && !reused && !is_erased(pool, fabric, old);
+    may_go_back = !reused && new_rows <= old_rows;
+    may_be_plain = !has_rows && tail == before.origin;
+    has_bytes_in_grown =
+        !has_rows && seems_old && !is_anothers(grown, domain, all) && !is_erased(pool, fabric, grown);
+  }
+
+  Extent& chosen() const { return domain->entry.extent; }
+
+  SalvagedDomain* domain;
+  Extent old, grown;
+  bool seems_old = false;
+  bool may_go_back = false;  // Nothing shows that it is in the grown extent.
+  bool may_be_plain = false;
+  bool has_bytes_in_grown = false;
+};
+
+// One that only may be in its grown extent must not take it from a domain whose contents are still there.
+void make_way(std::span<const Outgrown> outgrown, std::span<const SalvagedDomain> all) {
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (const Outgrown& one : outgrown) {
+      const auto is_still_there = [&](const SalvagedDomain& other) {
+        if (&other == one.domain || other.copied != other.entry.extent ||
+            !overlap(other.entry.extent, one.grown))
+          return false;
+        // Unless that one has left, and the bytes there are this one's.
+        const auto its = std::ranges::find(outgrown, &other, &Outgrown::domain);
+        return !one.may_be_plain || its == outgrown.end() || !its->has_bytes_in_grown;
+      };
+      if (one.chosen() == one.old || !one.may_go_back || std::ranges::none_of(all, is_still_there)) continue;
+      one.chosen() = one.old;
+      moved = true;
+    }
+  }
+}
+
+// Another may have moved into an old extent, and have rows there too.
+void evict(std::span<const Outgrown> outgrown, std::span<const SalvagedDomain> all) {
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (const Outgrown& one : outgrown) {
+      const auto is_in_the_way = [&](const SalvagedDomain& other) {
+        return &other != one.domain && other.copied && overlap(other.entry.extent, one.chosen());
+      };
+      if (one.chosen() == one.grown || std::ranges::none_of(all, is_in_the_way)) continue;
+      one.chosen() = one.grown;
+      moved = true;
+    }
+  }
 }
 
 }  // namespace
 
 void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<SalvagedDomain> domains,
                     Losses& losses) {
-  // Each with the extent that its entry has.
-  std::vector<std::pair<SalvagedDomain*, Extent>> outgrown;
+  std::vector<Outgrown> outgrown;
   for (SalvagedDomain& domain : domains) {
     DomainEntry& entry = domain.entry;
     if (!domain.copied || domain.copied == entry.extent) continue;
     // Extents only grow, so the larger is the newer.
     const bool newer = domain.copied->size > entry.extent.size;
-    if (!newer) outgrown.emplace_back(&domain, entry.extent);
-    if (newer || is_still_in_old_extent(pool, fabric, layout, domain, domains)) entry.extent = *domain.copied;
+    if (newer || outgrown.emplace_back(pool, fabric, layout, domain, domains).seems_old)
+      entry.extent = *domain.copied;
   }
-  // Another may have moved into an old extent, and have rows there too.
-  for (bool moved = true; std::exchange(moved, false);) {
-    for (auto& [domain, grown] : outgrown) {
-      const auto is_in_the_way = [&, domain = domain](const SalvagedDomain& other) {
-        return &other != domain && other.copied && overlap(other.entry.extent, domain->entry.extent);
-      };
-      if (domain->entry.extent == grown || std::ranges::none_of(domains, is_in_the_way)) continue;
-      domain->entry.extent = grown;
-      moved = true;
-    }
-  }
-  for (const auto& [domain, grown] : outgrown) {
-    losses.name(domain->entry.name,
+  make_way(outgrown, domains);
+  evict(outgrown, domains);
+  for (const Outgrown& one : outgrown) {
+    losses.name(one.domain->entry.name,
                 "its own lines are from before it grew, so later writes may be lost; it has ",
-                domain->entry.extent.size, " bytes");
+                one.chosen().size, " bytes");
   }
 }
 

@@ -132,6 +132,40 @@ TEST(Salvage, RestoreBlanksGrownDomain) {
   }
 }
 
+// The whole stripe goes back, or only its table, to before one domain grew into the space that another left.
+TEST(Salvage, RestoreEvictsGrownDomain) {
+  for (const bool whole_stripe : {true, false}) {
+    for (const bool leaver_is_plain : {true, false}) {
+      for (const bool newcomer_is_plain : {true, false}) {
+        SCOPED_TRACE(text(whole_stripe, leaver_is_plain, newcomer_is_plain));
+        Rig rig(Rig::shape(2));
+        rig.open().domain("leaver", 4 * Rig::kPage).value();
+        rig.open().domains(Texts{"b", "c", "d", "newcomer", "f", "g"}, Rig::kPage).value();
+        const auto put = [&](const char* name, bool plain, const char* word) {
+          plain ? write(rig, name, word) : fill(rig, name, {word});
+        };
+        const auto get = [&](const char* name, bool plain) {
+          return plain ? Texts{read(rig, name)} : rig.rows(name);
+        };
+        put("leaver", leaver_is_plain, "mine");
+        if (!newcomer_is_plain) fill(rig, "newcomer", {"gone"}), drop(rig, "newcomer", 1);
+        const detail::Address left = rig.entry("leaver").extent.address;
+        const Rig::Copy old = rig.copy(rig.layout.stripe_bytes(),
+                                       whole_stripe ? rig.layout.stripe_bytes() : rig.layout.table_bytes());
+        rig.open().find("leaver")->grow(5 * Rig::kPage).value();
+        rig.open().find("newcomer")->grow(2 * Rig::kPage).value();
+        ASSERT_EQ(rig.entry("newcomer").extent.address, left);
+        put("newcomer", newcomer_is_plain, "late");
+        rig.put_back(old);
+        EXPECT_TRUE(names(rig.restore(), "leaver"));
+        EXPECT_THAT(get("leaver", leaver_is_plain), ElementsAre("mine"));
+        EXPECT_NE(get("newcomer", newcomer_is_plain), Texts{"mine"});
+        EXPECT_THAT(rig.faults(), IsEmpty());
+      }
+    }
+  }
+}
+
 // Its count of unwritten bytes reads as that of a column that format 1 made, and that has grown by a page.
 struct GrownColumnOfFormat1 : Rig {
   GrownColumnOfFormat1() {
