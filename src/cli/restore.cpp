@@ -11,11 +11,14 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
+#include "fabric/word/url.hpp"
 #include "platform/system.hpp"
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
+#include "server/io/stripe_file.hpp"
 #include "server/server.hpp"
 
 namespace fablock::cli {
@@ -100,19 +103,40 @@ bool refuse_early(const std::string& region, const OpenOptions& open, NoteFiles&
   return static_cast<bool>(restorable);
 }
 
+// No note of a mirror's counts, and the restore would learn that only once it had closed every stripe.
+void require_above_for_mirrors(const std::string& url, const RestoreOptions& options) {
+  const auto is_lone = [](const std::vector<std::string>& servers) { return servers.size() == 1; };
+  if (options.above || std::ranges::any_of(word::parse_url(url), is_lone)) return;
+  fail(Errc::invalid_argument,
+       "no note can say how high earlier restores raised the epochs of mirrors, so give --above: the highest "
+       "epoch that you know was granted, or that a restore printed");
+}
+
+// Or it would take the others for lost, and take out every row that they have a part of.
+void require_every_stripe(const std::string& file) {
+  if (const std::optional<std::uint32_t> stripe = server::stripe_served_elsewhere(file)) {
+    fail(Errc::invalid_argument, "stripe ", *stripe, " has never been served from ", file,
+         ": start every stripe's server on the best file that it has, and restore their URL");
+  }
+}
+
 Restored restore_region(const RegionArguments& region, const RestoreOptions& options) {
   const bool remote = word::is_remote(region.path);
   NoteFiles here(region.path);
   Restored restored;
+  if (!remote) mend_label(Medium(region.path));
   const bool copy = !remote && is_copy(Medium(region.path));
   std::optional<word::LocalServers> servers;
-  if (!remote && !opens_by_path(region.path))
+  if (!remote && !opens_by_path(region.path)) {
+    require_every_stripe(region.path);
     servers.emplace(word::ServerOptions{.region = region.path,
                                         .secret_file = region.options.secret_file,
                                         .threads = 1,
                                         .table_id_in = table_id_in});
+  }
   const std::string name = servers ? servers->url() : region.path;
   const bool in_service = refuse_early(name, region.options, here, options);
+  if (remote && !in_service) require_above_for_mirrors(name, options);
   const bool original = remote ? in_service : !copy;  // Servers that are out of service may have a copy.
   if (original && in_service && is_in_an_old_job(system_platform(), *open_pool(name, region.options)))
     refuse_own_job();

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::chrono::seconds kDevicePatience{60};  // A fence command may have to run.
 constexpr std::chrono::seconds kFilePatience{1};
+constexpr std::string_view kDraftSuffix = ".partial-";
 
 // The label alone chooses, so a region is never opened through two back ends.
 std::shared_ptr<FilePool> pool_in(Medium medium, const Label& label, const OpenOptions& options,
@@ -94,6 +95,27 @@ std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions&
   return pool;
 }
 
+// A backup locks its draft before it writes the label.
+void delete_if_abandoned(const std::string& draft) {
+  const Medium medium(draft, O_NOFOLLOW);
+  read_label(medium);
+  const bool is_draft = medium.status().st_uid == geteuid() && stamped_identity(medium) == 0;
+  if (!is_draft || !try_lock_byte(medium.descriptor(), kUseLockByte, F_WRLCK)) return;
+  unlink(Marks::path_for(draft).c_str());
+  unlink(draft.c_str());
+}
+
+void delete_abandoned_drafts(const std::filesystem::path& folder) {
+  std::error_code unreadable;
+  for (std::filesystem::directory_iterator next(folder, unreadable), end; next != end;
+       next.increment(unreadable)) {
+    const std::string suffix = next->path().extension();
+    if (suffix.starts_with(kDraftSuffix) && suffix.size() == kDraftSuffix.size() + 16 &&
+        suffix.find_first_not_of("0123456789abcdef", kDraftSuffix.size()) == std::string::npos)
+      std::ignore = attempt([&] { delete_if_abandoned(next->path()); });
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Intent intent) {
@@ -145,13 +167,15 @@ void create_backup_file(const std::string& path, const Pool& source, const std::
   if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
   const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };
   if (std::error_code unknown; std::filesystem::exists(path, unknown)) fail_taken();
-  const std::string draft = text(path, ".partial-", std::hex, system_platform().random());
+  delete_abandoned_drafts(std::filesystem::absolute(path).parent_path());
+  const std::string draft = text(path, kDraftSuffix, std::hex, system_platform().random() | 1ULL << 63);
   const auto* const direct = dynamic_cast<const DirectPool*>(&source);
   const auto stamp_and_fill = [&](Pool& pool) {
     stamp_as_backup(Medium(draft));
     fill(pool);
   };
   const Result<> made = attempt([&] {
+    const UseLock not_abandoned(Medium(draft, O_CREAT | O_EXCL), Use::shared);
     create_pool(draft, source.spec(), /*overwrite=*/false, stamp_and_fill,
                 direct != nullptr ? direct->named_hosts() : std::vector<std::string>());
     if (link(draft.c_str(), path.c_str()) == 0) return;
@@ -267,10 +291,15 @@ void restore_file(const std::string& path, const OpenOptions& options,
 }
 
 Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
-    : pool_(std::make_unique<MappedPool>(Medium(medium.path()), label, Use::exclusive)),
-      old_programs_(medium, label.version),
-      revocations_(label.spec.seats) {
+    : old_programs_(medium, label.version) {
+  const auto open = [&](Use use) { pool_ = std::make_unique<MappedPool>(Medium(medium.path()), label, use); };
+  if (const Result<> alone = attempt([&] { open(Use::exclusive); }); !alone) {
+    if (!alone.is(Errc::already_exists)) alone.value();
+    not_alone_ = alone.error();
+    open(Use::shared);
+  }
   const PoolFile& file = pool_->file();
+  require_no_peer();
   // The server takes what it reads from the file to be on disk.
   if (!file.save()) fail_unsaved(medium);
   require_every_write(medium, file.closing()->closed());
@@ -279,8 +308,28 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
   if (!moved && !label.mirrored && may_be_backup(medium))
     fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");
   file.visits()->require_latest(moved ? Visits::Vouched::yes : Visits::Vouched::no);
-  pool_->read_revocations(0, revocations_);
+  last_revocations();  // Damaged ones fail it before the mark is touched.
   file.visits()->hand_over();
+}
+
+void Takeover::require_no_peer() const {
+  const PoolFile& file = pool_->file();
+  const auto is_open = [&](const SeatControl& seat) {
+    return seat.last_attached > file.read(seat.completed).life;
+  };
+  if (not_alone_ && std::ranges::any_of(ControlPlane(file).seats.first(file.spec().seats), is_open))
+    throw Error(*not_alone_);
+}
+
+std::vector<Revocation> Takeover::last_revocations() const {
+  require_no_peer();
+  std::vector<Revocation> revocations(pool_->spec().seats);
+  pool_->read_revocations(0, revocations);
+  return revocations;
+}
+
+void Takeover::outwait_lookers() const {
+  if (not_alone_) system_platform().sleep_until(system_platform().now() + 2 * PoolFile::kLookPeriod);
 }
 
 std::uint64_t Takeover::visits() const {

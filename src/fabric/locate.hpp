@@ -74,18 +74,27 @@ void restore_file(const std::string& path, const OpenOptions& options,
 
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
 // lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
+//
+// Any reader can feign the lock by which a peer shows itself. Beside such a lock it goes by what only a
+// writer can change: a peer notes its life and then looks at the file's length, and the server makes the file
+// longer and then sees that every noted life is revoked.
 class Takeover {
  public:
   Takeover(const Medium& medium, const Label& label, bool moved);
 
-  std::span<const Revocation> revocations() const { return revocations_; }
+  // Ask once the file is longer. It fails if a peer has joined meanwhile.
+  std::vector<Revocation> last_revocations() const;
+  // Returns once those who only look at the file would find it gone, and so cannot miss the server's writes.
+  void outwait_lookers() const;
   // It is higher in a later copy, and 0 only if the file has been neither joined nor restored.
   std::uint64_t visits() const;
 
  private:
+  void require_no_peer() const;
+
   std::unique_ptr<FilePool> pool_;
+  std::optional<Error> not_alone_;
   OldProgramsLockedOut old_programs_;
-  std::vector<Revocation> revocations_;
 };
 
 }  // namespace fablock::detail

@@ -100,6 +100,8 @@ std::uint64_t table_id_in(const Line& header) {
   return attempt([&] { return format_of(header); }) ? header[kTableId] : 0;
 }
 
+bool is_of_format_3(const Line& header) { return table_id_in(header) != 0 && low(header[kVersion]) == 3; }
+
 void erase_header(Fabric& fabric) {
   post_line(fabric, Layout::header(), {});
   fabric.complete();

@@ -46,6 +46,16 @@ Floors noted_floors(RestoreNotes& notes, const Layout& layout, const Floors& fou
   return floors;
 }
 
+void mend_header(Pool& pool) {
+  const std::unique_ptr<Fabric> fabric = pool.administer();
+  const Line found = read_line(*fabric, Layout::header());
+  const std::optional<Line> mended = decode_mended(
+      found, [](const Line& line) { return table_id_in(line) != 0 ? std::optional(line) : std::nullopt; });
+  if (!mended || *mended == found) return;
+  post_line(*fabric, Layout::header(), *mended);
+  make_durable(pool, *fabric);
+}
+
 class Restorer {
  public:
   Restorer(Platform& platform, Pool& pool, const RestoreOptions& options)
@@ -190,6 +200,7 @@ void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, con
 }
 
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
+  mend_header(pool);
   migrate_alone(pool);
   return Restorer(platform, pool, options).run(notes);
 }

@@ -60,6 +60,8 @@ struct ServerOptions {
   std::function<std::vector<std::byte>(std::span<const std::byte>)> note_keeper{};
   // Given the region's first line, the id of its table, or 0. A mark goes by that id.
   std::function<std::uint64_t(const std::array<std::uint64_t, 8>&)> table_id_in{};
+  // Given the same, whether the restores and formats of earlier releases are to be refused.
+  std::function<bool(const std::array<std::uint64_t, 8>&)> is_of_format_3{};
 };
 
 // Serves one stripe from threads of its own.

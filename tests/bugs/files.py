@@ -1,7 +1,10 @@
 """A file's bytes, for tests that damage them or look for what should be gone."""
+import contextlib
+import ctypes
 import errno
 import mmap
 import os
+import struct
 import subprocess
 
 
@@ -48,3 +51,22 @@ def find_all(path, wanted):
                 found.append(at)
                 at += 1
     return found
+
+
+@contextlib.contextmanager
+def watching_departures(folder):
+    """Gives a function for the names that have been deleted or renamed away since."""
+    in_moved_from, in_delete, header = 0x40, 0x200, struct.Struct("iIII")
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(folder), in_moved_from | in_delete) >= 0
+
+        def departures():
+            names, rest = [], events.read(1 << 16)
+            while rest:
+                end = header.size + header.unpack_from(rest)[3]
+                names.append(rest[header.size:end].rstrip(b"\0").decode())
+                rest = rest[end:]
+            return names
+
+        yield departures

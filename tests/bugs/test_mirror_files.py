@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from files import copy
+from files import copy, overwrite, watching_departures
 from known import promised
 from mirrors import Mirrors, unpack
 from scene import FABLOCK, eventually
@@ -125,3 +125,14 @@ def test_cluster_retires_old_mirror(scene):
     copy(old, f"{region}.mirror1")
     status, said = run()
     promised(status == 0, said)
+
+
+def test_stripe_servers_race_over_damaged_file(scene):
+    """The name of the file must never be free, or the other stripe's server would make one of its own."""
+    mirrors = Mirrors(scene, stripes=2).init().start().settle()
+    mirrors.stop(1)
+    overwrite(mirrors.files[1], 0, bytes(4096))
+    with watching_departures(scene.folder) as departures:
+        mirrors.start(1).settle()
+        promised("mirror1" not in departures(), "it was renamed")
+    assert (scene.folder / "mirror1.damaged").exists()

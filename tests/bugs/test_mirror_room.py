@@ -3,10 +3,10 @@ import pathlib
 import re
 import signal
 
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from mirrors import Mirrors
 from peers import STUCK, Peer
-from scene import eventually, within
+from scene import PATIENCE, eventually, within
 from volumes import run, small_disk
 
 
@@ -35,13 +35,14 @@ def test_uneven_disks_hang_mirrors(scene):
     promised(within(STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_smallest_mirror_stays_full_for_good(scene):
     mirrors = on_disks_of(scene, "80M", "80M", "40M")
     fill_up(scene, mirrors)
     scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
-    promised(within(STUCK, mirrors.settled), mirrors.look())
+    promised(within(PATIENCE, mirrors.settled), mirrors.look())
+    mirrors.stop(0, sign=signal.SIGKILL)
+    promised(within(PATIENCE, lambda: takes_a_row(scene, mirrors)), "the stripe cannot spare another")
 
 
 @needs_namespaces

@@ -1,10 +1,20 @@
 """`fablock restore` as a command. tests/restore has what it makes of a region."""
 import json
+import pathlib
+import socket
+import struct
+import subprocess
 
 import fablock
+import pytest
 
-from files import find_all, flip
+from files import copy, find_all, flip
 from known import promised
+from mirrors import Mirrors
+from scene import PATIENCE, eventually
+from servers import Server, url_of
+
+OK, REFUSED, WORKING = 0, 2, 5
 
 
 def test_a_second_restore_prints_the_losses_that_the_first_could_not(scene):
@@ -22,3 +32,70 @@ def test_a_second_restore_prints_the_losses_that_the_first_could_not(scene):
     assert "recovered-1-1" in losses[0]["message"]
     assert scene.fablock("cat", region, "recovered-1-1") == "a row"
     assert json.loads(scene.fablock("restore", "--json", region))["losses"] == []
+
+
+@pytest.mark.parametrize("line", [0, 2 << 20], ids=["label", "header"])
+def test_restore_refuses_flipped_header(scene, line):
+    region = scene.region(size="16M")
+    scene.fablock("append", region, "events", stdin="a row")
+    for word in range(8):
+        flip(region, line + 8 * word, 1 + 7 * word)
+        assert scene.attempt("cat", region, "events")[0] != 0
+        ending = scene.attempt("restore", region)
+        promised(ending[0] == 0, ending)
+        assert scene.fablock("cat", region, "events") == "a row"
+
+
+def greet_as_an_old_restore(server):
+    """Gives the reply's status."""
+    greeting = b"fabword\n" + struct.pack("<II", 3, 0) + bytes(32)
+    attach = struct.pack("<B32xQ4I3B5x", 1, 77, 0, 1, 0, 0, 4, 1, 1)
+    with socket.create_connection(("127.0.0.1", server.port), PATIENCE) as link, link.makefile("rb") as replies:
+        link.sendall(greeting + struct.pack("<I", len(attach)) + attach)
+        replies.read(len(greeting))
+        while (status := replies.read(struct.unpack("<I", replies.read(4))[0])[0]) == WORKING:
+            pass
+        return status
+
+
+def test_old_restore_closes_upgraded_region(scene):
+    archive = pathlib.Path(__file__).parents[1] / "server/version2/marked.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder, "lone"], check=True)
+    server = Server(scene, scene.folder / "lone").start("--moved")
+    assert greet_as_an_old_restore(server) == OK
+    scene.grant(server.url, "a")
+    promised(greet_as_an_old_restore(server) == REFUSED, "it may begin")
+    scene.fablock("restore", "--above", 9, server.url)
+
+
+def test_failed_restore_closes_healthy_stripe(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    scene.fablock("append", mirrors.url, "events", stdin="a row")
+    mirrors.stop()
+    for file in mirrors.files[1:]:
+        file.rename(f"{file}.aside")
+    mirrors.start()
+    eventually(lambda: any("lost their data" in mirror["note"] for mirror in mirrors.look()))
+    status, said = scene.attempt("restore", mirrors.url)
+    assert status != 0 and "--above" in said, said
+    promised(all(mirror["role"] != "leader" for mirror in mirrors.look()), "the restore has begun")
+    scene.fablock("restore", "--above", 1, mirrors.url)
+    assert scene.fablock("cat", mirrors.url, "events") == "a row"
+
+
+def test_restore_of_one_stripes_file_drops_rows(scene):
+    files = scene.region("--stripes", 2), scene.folder / "other"
+    copy(*files)
+    servers = [Server(scene, file, "--stripe", stripe).start() for stripe, file in enumerate(files)]
+    url = url_of(*servers)
+    peer = scene.python("""
+        with fablock.Table(sys.argv[1]) as table:
+            fablock.append_all([table.column("a"), table.column("b")], [b"row", b"row"])
+    """, url)
+    assert peer.finish() == (0, "")
+    for server in servers:
+        server.process.end()
+        status, said = scene.attempt("restore", "--above", 9, server.path)
+        promised(status != 0 and "URL" in said, said)
+        server.start()
+    assert [scene.fablock("cat", url, name) for name in "ab"] == ["row", "row"]

@@ -8,8 +8,8 @@ import pytest
 from files import copy, find_all
 from known import known_bug, needs_namespaces, promised
 from peers import Peer, outcomes
-from scene import PATIENCE, within
-from servers import Server
+from scene import PATIENCE, eventually, within
+from servers import Server, url_of
 
 HOSTS = "--fabric", "direct", "--hosts", "alpha,beta"
 
@@ -53,11 +53,32 @@ def test_read_lock_blocks_server_start(scene):
     assert scene.grant(server.url, "job")[0] > 0
 
 
-@known_bug
 def test_read_lock_blocks_first_start(scene):
+    """A real peer still keeps the server out, and loses nothing by its try."""
     lock_as_reader(scene, region := scene.region())
-    server = Server(scene, region)
+    peer, server = Peer(scene, region).holding("job"), Server(scene, region)
+    assert not server.try_start() and "open in another process" in server.said()
+    peer.run("table.column('rows').append(b'row'); guard.unlock(); table.close()")
     promised(server.try_start(), server.said())
+    assert scene.fablock("cat", server.url, "rows") == "row"
+    assert scene.grant(server.url, "job") == (2, False)
+
+
+def test_first_starts_beside_a_read_lock_take_turns(scene):
+    lock_as_reader(scene, region := scene.region("--stripes", 3))
+    servers = [Server(scene, region, "--stripe", stripe) for stripe in range(3)]
+    for server in servers:
+        server.launch()
+    eventually(lambda: all(server.url in server.said() or server.process.poll() for server in servers))
+    for name in "abc":
+        assert scene.grant(url_of(*servers), name) == (1, False)
+
+
+@known_bug
+def test_read_lock_blocks_restore(scene):
+    lock_as_reader(scene, region := scene.region())
+    ending = scene.attempt("restore", region)
+    promised(ending[0] == 0, ending)
 
 
 def test_forced_init_spares_named_hosts(scene):

@@ -2,6 +2,13 @@
 
 #include <gtest/gtest.h>
 
+// As in raft.cpp.
+#define static_assert(...) static_assert(true)
+extern "C" {
+#include <raft.h>
+}
+#undef static_assert
+
 namespace fablock::detail::server::mirror {
 namespace {
 
@@ -36,6 +43,26 @@ TEST(Raft, TheLogThatItStartsWithDecidesItsVoteAndCanBeOverwritten) {
   EXPECT_EQ(raft.append(2, {.term = kTerm + 2, .previous = shorter, .entry_term = kTerm + 2}),
             Raft::Match::taken);
   EXPECT_EQ(raft.committed(), kBase);
+}
+
+// Debian's build leaves out the assertion that such an entry has a batch, but still frees it.
+TEST(Raft, RaftAssertionAbortsMirror) {
+  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  const Append append{.term = kTerm + 2, .previous = kLast, .entry_term = kTerm + 2};
+  ASSERT_EQ(raft.append(2, append), Raft::Match::taken);
+
+  int freed = 0;
+  raft_heap counting = *raft_heap_get();
+  counting.data = &freed;
+  counting.free = [](void* count, void* memory) {
+    *static_cast<int*>(count) += memory != nullptr ? 1 : 0;
+    std::free(memory);
+  };
+  raft_heap_set(&counting);
+  const Raft::Match again = raft.append(2, append);
+  raft_heap_set_default();
+  EXPECT_EQ(again, Raft::Match::held);
+  EXPECT_EQ(freed, 1);
 }
 
 TEST(Raft, AnElectionThatComesToNothingIsFollowedByATrial) {

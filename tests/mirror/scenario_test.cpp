@@ -1,8 +1,6 @@
 // Faults that one mirror may have, and the ways back from them.
 #include "tests/mirror/scenario.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "server/core/area.hpp"
 #include "server/core/state_machine.hpp"
 
@@ -324,11 +322,11 @@ TEST_F(Scenario, ScrubMissesCachedPages) {
   host(2).disk.write_through(page, Bytes(64, std::byte{0x5A}));
   const std::uint64_t starts = host(2).report().starts[2].count;
   world_.run_for(5s);
-  const bool noticed = host(2).report().starts[2].count > starts;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
-  stripe_->kill(2);
-  stripe_->start(2);
-  run_until([&] { return host(2).mirror->status().numbers.copied_bytes > 0; });
+  EXPECT_GT(host(2).report().starts[2].count, starts);
+  EXPECT_TRUE(host(2).whole());
+  Bytes mended(64);
+  host(2).disk.read(page, mended);
+  EXPECT_NE(mended, Bytes(64, std::byte{0x5A}));
 }
 
 TEST_F(Scenario, ALoneServerServesWhileItFillsItsFirstMirrors) {

@@ -4,6 +4,7 @@
 namespace fablock::detail::server::search {
 namespace {
 
+using mirror::Replica;
 using testing::HasSubstr;
 
 constexpr Machine kOwnMachine = 99;
@@ -20,18 +21,23 @@ class Sender : public Client {
     open_stream(word::Role::peer, kWriters, 1);
   }
 
+  // With its next run.
+  void discard_every_page() { discarding_ = true; }
   bool wrote_every_page() const { return next_page_ == kStripeBytes && unanswered() == 0; }
 
  private:
   void act() override {
-    if (unanswered() == word::kMaxUnansweredRuns || next_page_ == kStripeBytes) return;
+    if (unanswered() == word::kMaxUnansweredRuns || (next_page_ == kStripeBytes && !discarding_)) return;
     Bytes run = word::message(word::Verb::run);
     ++head_.number;
     head_.put(run);
     const Bytes value = word::message(head_.number);
     word::AccessWriter accesses;
     accesses.put(run, {word::Operation::write, 0, word::kWordBytes, value.data()});
-    for (std::size_t page = 0; page < pages_in_a_run_; ++page, next_page_ += kPageBytes)
+    if (std::exchange(discarding_, false))
+      accesses.put(run, {word::Operation::discard, kUnwatched, kStripeBytes - kUnwatched});
+    for (std::size_t page = 0; page < pages_in_a_run_ && next_page_ < kStripeBytes;
+         ++page, next_page_ += kPageBytes)
       accesses.put(run, {word::Operation::write, next_page_, word::kWordBytes, value.data()});
     request(std::move(run),
             [this, number = head_.number](const Judge::Past& /*before*/, word::Reader /*answer*/) {
@@ -43,6 +49,7 @@ class Sender : public Client {
   const std::size_t pages_in_a_run_;
   word::RunHead head_;
   Address next_page_ = kUnwatched;
+  bool discarding_ = false;
 };
 
 class Strain : public Scenario {
@@ -120,6 +127,31 @@ TEST_F(Strain, UnevenDisksHangMirrors) {
   EXPECT_THAT(sender.refusal(), HasSubstr("disk is full"));
   world_.run_for(2s);
   for (const Number number : {1, 2}) EXPECT_GT(host(number).disk.free_bytes(), 1 << 20);
+}
+
+TEST_F(Strain, SmallestMirrorStaysFullForGood) {
+  begin({.cache_bytes = 256 << 10});
+  cut_usual_clients_off();
+  host(2).disk.set_capacity(host(2).disk.stored_bytes() + (1 << 20));
+  const Replica& smallest = host(2).mirror->replica();
+  bool gave_up = false;
+  const auto watch_until = [&](const std::function<bool()>& condition) {
+    run_until([&] {
+      gave_up |= !smallest.has_log();
+      return condition();
+    });
+  };
+  Sender sender(world_, stripe_->judge(), servers(), /*pages_in_a_run=*/16);
+  watch_until([&] { return sender.wrote_every_page(); });
+  watch_until([this, end = world_.now() + 5s] { return world_.now() > end; });
+  ASSERT_TRUE(smallest.stuck());
+  EXPECT_FALSE(gave_up) << "it gave up its log for what cannot fit";
+
+  sender.discard_every_page();
+  watch_until([&] { return gave_up && smallest.state() == Replica::State::intact; });
+  world_.run_for(2s);
+  EXPECT_FALSE(smallest.stuck());
+  EXPECT_TRUE(stripe_->compare_pages());
 }
 
 // The leader's log is the longest, so no checkpoint of its own shows how much was committed.

@@ -286,5 +286,31 @@ TEST(PagesFromBeforeTheFirstStart, AreKeptAndChecksummed) {
   EXPECT_THAT(rig.read(kParts[2], kPageBytes), Gives(filled(kPageBytes, 1)));
 }
 
+TEST(ARestore, AfterKilledOneIsRefused) {
+  Rig rig;
+  rig.restart();
+  word::Attach client = identity(Role::control);
+  client.restoring = 1;
+  const ConnectionId killed = rig.network().dial();
+  ASSERT_THAT(rig.ask(killed, word::message(Verb::attach, client)), IsOk());
+  rig.network().say(killed, word::message(Verb::begin_restore, std::uint64_t{7}));
+  while (rig.loop().run_step()) continue;  // It is on its way to the disk.
+  rig.network().hang_up(killed);
+
+  const ConnectionId next = rig.attach(client);
+  rig.loop().run_until_idle();
+  ASSERT_THAT(rig.network().line(next).replies.at(0), IsOk());
+  EXPECT_THAT(rig.ask(next, word::message(Verb::read_revocations, 0U, 0U)), IsOk());
+  EXPECT_THAT(rig.ask(next, word::message(Verb::begin_restore, std::uint64_t{8})), IsOk());
+  EXPECT_THAT(rig.ask(next, word::message(Verb::end_restore)), IsOk());
+
+  // Two that chose one number must not both go on.
+  const ConnectionId first = rig.network().dial(), second = rig.network().dial();
+  for (const ConnectionId one : {first, second})
+    ASSERT_THAT(rig.ask(one, word::message(Verb::attach, client)), IsOk());
+  EXPECT_THAT(rig.ask(first, word::message(Verb::begin_restore, std::uint64_t{9})), IsOk());
+  EXPECT_EQ(rig.ask(second, word::message(Verb::begin_restore, std::uint64_t{9})).status, Status::refused);
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -66,6 +66,19 @@ bool has_damaged_label(const Medium& medium) {
   return false;
 }
 
+void mend_label(const Medium& medium) {
+  if (medium.is_device() || !has_damaged_label(medium)) return;
+  StoredLabel stored{};
+  const std::span bytes = std::as_writable_bytes(std::span(&stored, 1));
+  medium.read_start(bytes);
+  for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    const auto mask = static_cast<std::byte>(1U << bit % 8);
+    bytes[bit / 8] ^= mask;
+    if (stored.checksum == stored.sum()) return medium.write_start(bytes);
+    bytes[bit / 8] ^= mask;
+  }
+}
+
 Label read_label(const Medium& medium) {
   const std::string& path = medium.path();
   StoredLabel stored{};

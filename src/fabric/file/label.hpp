@@ -59,6 +59,8 @@ void check_spec(const PoolSpec& spec, Errc code, const std::string& path);
 
 // Whether it starts as a label does, and the rest is cut short or fails its checksum, or the reverse.
 bool has_damaged_label(const Medium& medium);
+// Puts it right if a file's has one flipped bit.
+void mend_label(const Medium& medium);
 // Gives the label even if it is not ready. Fails with Errc::bad_region if it is missing, damaged or newer.
 Label read_label(const Medium& medium);
 // The same, and refuses a half-formatted or truncated pool too. It waits for a format that is under way,

@@ -10,7 +10,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::chrono::milliseconds kLookPeriod{250};
 constexpr std::chrono::milliseconds kVisitPeriod{500};
 
 // Cheap enough to read at every access.
@@ -30,10 +29,8 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
       checked_(label.version > 1),
       current_(label.version == kLabelVersion) {
   if (medium_.is_device()) return;
+  require_no_server();
   const std::uint64_t size = medium_.size();
-  if (size >= label.medium_bytes() + kServerAreaBytes) {
-    fail(Errc::invalid_argument, medium_.path(), " belongs to a word server: open it as tcp://HOST:PORT");
-  }
   if (size > label.medium_bytes()) {
     fail(Errc::bad_region, medium_.path(), " has ", size - label.medium_bytes(),
          " stray bytes after its region");
@@ -139,6 +136,11 @@ void PoolFile::admit(Life life, Life revoked) {
   });
 }
 
+void PoolFile::require_no_server() const {
+  if (medium_.size() >= label_.medium_bytes() + kServerAreaBytes)
+    fail(Errc::invalid_argument, medium_.path(), " belongs to a word server: open it as tcp://HOST:PORT");
+}
+
 void PoolFile::count_write(Seat seat) const {
   if (!visits_) return;
   const bool counted = visits_->count_write(seat);
@@ -239,7 +241,7 @@ Revocation PoolFile::decode(std::uint64_t word) const {
 PoolFile::Fate PoolFile::look_for_file() const {
   if (!visits_) return Fate::present;
   if (mapping_.lost()) return Fate::lost;
-  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
+  if (!medium_.still_named() || medium_.size() != label_.medium_bytes()) return Fate::replaced;
   // A label that cannot be read may be one that is being raised.
   const Result<Label> stored = attempt([&] { return read_label(medium_); });
   const bool went_back = !note_visits(coarse_now());

@@ -31,6 +31,8 @@ class ForkCheck {
 
 class PoolFile {
  public:
+  static constexpr std::chrono::milliseconds kLookPeriod{250};  // Of require_present().
+
   PoolFile(Medium medium, const Label& label, Use use = Use::shared);
   PoolFile(const PoolFile&) = delete;
   ~PoolFile();
@@ -84,6 +86,9 @@ class PoolFile {
   void require_sound() const;
   // The same, and unless `life` can be attached to a seat which is revoked through `revoked`. Counts a visit.
   void admit(Life life, Life revoked);
+
+  // Fails if a word server has begun to take the file over.
+  void require_no_server() const;
 
   // A life calls it once a write has landed, and before that is confirmed.
   void count_write(Seat seat) const;

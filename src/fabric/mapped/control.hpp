@@ -11,7 +11,8 @@ struct SeatControl {
   // second.
   alignas(kLineBytes) RevocationWord requested;
   RevocationWord completed;
-  std::atomic<Life> last_unshown;  // The highest life that was attached with no Presence shown.
+  std::atomic<Life> last_unshown;   // The highest life that was attached with no Presence shown.
+  std::atomic<Life> last_attached;  // The highest of all, for a Takeover.
   // Kept here so that the counts of a killed peer survive it.
   alignas(kLineBytes) std::array<std::atomic<std::uint64_t>, kHazardNames.size()> hazards;
 };

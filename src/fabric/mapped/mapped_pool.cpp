@@ -13,6 +13,10 @@ namespace {
 constexpr std::chrono::milliseconds kPunchPatience{2};
 constexpr std::chrono::milliseconds kVisitPatience{2};
 
+void raise(std::atomic<Life>& highest, Life life) {
+  for (Life seen = 0; seen < life && !highest.compare_exchange_weak(seen, life);) continue;
+}
+
 }  // namespace
 
 Costs MappedPool::costs() const { return costs_of(latency_of(spec().profile)); }
@@ -26,9 +30,9 @@ std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   const auto presence = std::make_shared<const Presence>(file_.medium(), seat);
   // This back end notes no node, and the file beneath an overlay has others.
   const bool shown = presence->shown() && !Presence::is_on_an_overlay(file_.medium());
-  for (Life last = 0; !shown && last < life;) {
-    if (control.last_unshown.compare_exchange_weak(last, life)) break;
-  }
+  if (!shown) raise(control.last_unshown, life);
+  raise(control.last_attached, life);
+  file_.require_no_server();
   return make_mapped_fabric({file_, control, seat, life, gate, false, presence}, spec().profile);
 }
 

@@ -29,6 +29,7 @@ Attach Remote::introduce(Attach attach) const {
   attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
+  attach.knows_format_3 = 1;
   return attach;
 }
 

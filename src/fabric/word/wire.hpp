@@ -87,7 +87,8 @@ struct Attach {
   std::uint8_t urgent = 0;     // Served ahead of data.
   std::uint8_t restoring = 0;  // Accepts a server that serves nobody else.
   std::uint8_t read_only = 0;  // A server sets it for a user who may only read its file.
-  std::array<std::uint8_t, 4> reserved{};
+  std::uint8_t knows_format_3 = 0;
+  std::array<std::uint8_t, 3> reserved{};
 };
 
 struct Welcome {

@@ -57,7 +57,11 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
             Bytes& reply) {
   const StateMachine& machine = store.machine();
   const State& state = machine.state();
-  if (const std::optional<Error> objection = state.access.objection(client)) throw Error(*objection);
+  // A restore greets before it begins, whichever came before it.
+  const bool greets =
+      client.restoring != 0 && (request.verb == Verb::attach || request.verb == Verb::read_revocations);
+  if (const std::optional<Error> objection = state.access.objection(client); objection && !greets)
+    throw Error(*objection);
   reply.clear();
   word::put(reply, word::Status::ok, store.applied().index);
   const auto [begin, end] = request.range;

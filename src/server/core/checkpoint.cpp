@@ -83,14 +83,21 @@ void Checkpoint::make_plan(const Area& area) {
   midway.root = after.root = plan_directories(area, order);
   midway.state_sum = after.state_sum = hash(std::span(state_), area.seed());
   midway.state_bytes = after.state_bytes = static_cast<std::uint32_t>(state_.size());
+  const auto plan_holes = [&] {
+    for (const auto [first, end] : changes.holes)
+      plan_.push_back({discard, area.page_at(first), (end - first) * kPageBytes});
+  };
+  if (frees_first) {
+    plan_.push_back({save_midway});
+    plan_holes();
+  }
   for (const std::uint64_t copy : {0, 1})
     plan_write(area.state_at(after.state_place) + copy * kMaxStateBytes, state_);
 
   plan_.push_back({save_midway});
 
   plan_.push_back({discard, area.state_at(after.state_place ^ 1), Area::kStatePlaceBytes});
-  for (const auto [first, end] : changes.holes)
-    plan_.push_back({discard, area.page_at(first), (end - first) * kPageBytes});
+  if (!frees_first) plan_holes();
   for (const Item* item : order) {
     if (item->level == 0) plan_write(area.page_at(item->number), bytes_of(*item->page));
     if (item->sum == kHole)

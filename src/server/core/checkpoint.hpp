@@ -33,6 +33,8 @@ class Checkpoint {
   PageChanges changes;
   // For steps 2 and 4. The first piece adds the checksums to both.
   Ledger midway, after;
+  // For a wipe, whose ledger vouches for nothing. It begins with step 2 and the holes, and so needs no room.
+  bool frees_first = false;
 
  private:
   struct Action {

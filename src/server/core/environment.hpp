@@ -42,6 +42,8 @@ class Disk {
 
   // Holes read as zeros.
   virtual void read(std::uint64_t offset, std::span<std::byte> into) = 0;
+  // From the disk itself, and not from a cache. The offset, the size and the memory are whole pages.
+  virtual void read_uncached(std::uint64_t offset, std::span<std::byte> into) { read(offset, into); }
   virtual void write(std::uint64_t offset, View bytes) = 0;
   // Returns once these bytes are synced, without waiting for any others.
   virtual void write_through(std::uint64_t offset, View bytes) = 0;

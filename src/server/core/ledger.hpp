@@ -41,6 +41,7 @@ struct Ledger {
   std::uint64_t mapped = 0;     // The file had been used by path before it was first served.
   std::array<Stint, Stint::kRemembered> stints{};  // As in Claim, with unnamed ones before them.
 
+  bool never_served() const { return starts == 0 && used == 0; }
   std::span<const Stint> named_stints() const {
     return {std::ranges::find_if(stints, &Stint::name), stints.end()};
   }

@@ -22,6 +22,22 @@ Sum sum_of(const Page& page, const Area& area, unsigned level, std::uint64_t num
   return (hash(std::span(page), area.seed() + area.page_at(number) + level) & ~Sum{3}) | 4;
 }
 
+std::uint64_t StoredNode::offset(const Area& area) const {
+  return level == 0 ? area.page_at(number) : area.directory_at(level, number, sum & 1);
+}
+
+bool StoredNode::matches(const Page& found, const Area& area) const {
+  return sum_of(found, area, level, number) == (sum & ~Sum{1});
+}
+
+std::string StoredNode::damage(const Area& area, const Result<>& read) const {
+  const PageNumber first = number * span_of(level);
+  const std::uint64_t count = std::min(span_of(level), area.pages() - first);
+  return text(level > 0 ? "the checksums of the " : "the ", count * kPageBytes, " bytes at address ",
+              area.page_at(first) - kRegionOffset,
+              read ? " are damaged" : text(" cannot be read (", read.error().what(), ")"));
+}
+
 Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes,
              std::pmr::memory_resource& memory)
     : disk_(disk),
@@ -87,14 +103,14 @@ Pages::Node* Pages::child(Node& parent, std::size_t slot, bool create) {
 
 void Pages::load(Node& node, Sum sum) {
   if (sum == kUnsummed && node.level > 0) return rebuild(node);
-  const std::uint64_t offset =
-      node.level == 0 ? area_.page_at(node.number) : area_.directory_at(node.level, node.number, sum & 1);
-  const Result<> read = attempt([&] { disk_.read(offset, std::as_writable_bytes(std::span(*node.page))); });
+  const StoredNode stored{node.level, node.number, sum};
+  const Result<> read =
+      attempt([&] { disk_.read(stored.offset(area_), std::as_writable_bytes(std::span(*node.page))); });
   if (read && redoing_ && node.level == 0) return make_dirty(node);
-  const Sum found = sum_of(*node.page, area_, node.level, node.number);
-  if (read && sum == kUnsummed) return set_sum(*node.parent, node.slot(), found);
-  if (read && found == (sum & ~Sum{1})) return;
-  note_damage(node, read ? "are damaged" : text("cannot be read (", read.error().what(), ")"));
+  if (read && sum == kUnsummed)
+    return set_sum(*node.parent, node.slot(), sum_of(*node.page, area_, 0, node.number));
+  if (read && stored.matches(*node.page, area_)) return;
+  note_damage(stored.damage(area_, read));
   node.level > 0 ? rebuild(node) : make_dirty(node);
 }
 
@@ -111,13 +127,9 @@ void Pages::rebuild(Node& directory) {
   make_dirty(directory);
 }
 
-void Pages::note_damage(const Node& node, std::string_view how) {
+void Pages::note_damage(std::string sentence) {
   if (damage_.size() == kMaxDamageNamed) damage_.emplace_back("more pages are damaged");
-  if (damage_.size() > kMaxDamageNamed) return;
-  const PageNumber first = node.number * span_of(node.level);
-  const std::uint64_t count = std::min(span_of(node.level), area_.pages() - first);
-  damage_.push_back(text(node.level > 0 ? "the checksums of the " : "the ", count * kPageBytes,
-                         " bytes at address ", area_.page_at(first) - kRegionOffset, " ", how));
+  if (damage_.size() < kMaxDamageNamed) damage_.push_back(std::move(sentence));
 }
 
 void Pages::make_dirty(Node& node) {
@@ -185,6 +197,18 @@ PageNumber Pages::next_stored(Node& directory, PageRange range) {
   return range.end;
 }
 
+void Pages::list_stored(PageNumber number, std::vector<StoredNode>& into) {
+  Node* directory = &top_;
+  for (unsigned level = top_.level; directory != nullptr && level-- > 0;) {
+    const std::size_t slot = number / span_of(level) % kFanOut;
+    Node* const node = level > 0 ? child(*directory, slot, false) : (*directory->children)[slot];
+    const Sum sum = (*directory->page)[slot];
+    if (sum != kHole && sum != kUnsummed && (node == nullptr || (!node->dirty && !node->frozen)))
+      into.push_back({level, number / span_of(level), sum});
+    directory = node;
+  }
+}
+
 // Second chance: a node goes if it has not been used since it was last looked at.
 void Pages::evict() {
   const std::size_t steps = kEvictionSteps + kEvictionStepsForANode * std::exchange(newly_loaded_, 0);
@@ -225,7 +249,7 @@ void Pages::redo(const Step& rewrite) {
     Page& page = *reinterpret_cast<Page*>(change(number));
     if (sum == sum_of(page, area_, 0, number)) continue;
     page = as_found;
-    note_damage(*descend(number, true), "are damaged");
+    note_damage(StoredNode{0, number, sum}.damage(area_));
   }
 }
 

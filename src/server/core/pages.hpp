@@ -24,6 +24,19 @@ struct PageRange {
   PageNumber first = 0, end = 0;
 };
 
+// A page or a directory, as the file should have it.
+struct StoredNode {
+  unsigned level;
+  std::uint64_t number;
+  Sum sum;
+
+  bool operator==(const StoredNode&) const = default;
+  std::uint64_t offset(const Area& area) const;
+  bool matches(const Page& found, const Area& area) const;
+  // A sentence, for one that does not match or that `read` failed to get.
+  std::string damage(const Area& area, const Result<>& read = {}) const;
+};
+
 // All that has changed since the last checkpoint, as it was at one moment.
 struct PageChanges {
   struct Item {
@@ -61,6 +74,8 @@ class Pages {
   void discard(PageRange range);
   // The first page of the range that is not a hole, or its end.
   PageNumber next_stored(PageRange range);
+  // Adds a stored page and the directories above it, but for those that a checkpoint has yet to write.
+  void list_stored(PageNumber number, std::vector<StoredNode>& into);
   void evict();
 
   // A sentence for each page or directory that failed its checksum. It was taken as the file has it.
@@ -117,7 +132,7 @@ class Pages {
   Node* child(Node& parent, std::size_t slot, bool create);
   void load(Node& node, Sum sum);
   void rebuild(Node& directory);
-  void note_damage(const Node& node, std::string_view how);
+  void note_damage(std::string sentence);
   void make_dirty(Node& node);
   void unshare(Node& node);
   void set_sum(Node& directory, std::size_t slot, Sum sum);

@@ -3,14 +3,15 @@
 namespace fablock::detail::server {
 
 Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) {
+  const auto* begin = request.control ? std::get_if<BeginRestoreCommand>(&*request.control) : nullptr;
+  // Since it attached, the beginning of one that was killed may have come through.
+  if (begin != nullptr && begin->restore > access_.restore) client.region.restore = access_.restore;
   const Result<bool> fresh = attempt([&] {
     if (const std::optional<Error> objection = access_.objection(client)) throw Error(*objection);
     return request.control ? is_new(*request.control) : is_new(client, request);
   });
   if (!fresh) return {false, proposed_, fresh.error()};
-  if (const auto* begin = request.control ? std::get_if<BeginRestoreCommand>(&*request.control) : nullptr) {
-    client.region.restore = begin->restore;
-  }
+  if (begin != nullptr) client.region.restore = begin->restore;
   if (!*fresh) return {false, proposed_};
 
   if (request.control) {

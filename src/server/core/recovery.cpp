@@ -17,10 +17,9 @@ void note(Recovery& found, const Fault& fault) {
 bool moving_explains(Kind fault) { return fault == Kind::copied || fault == Kind::unmarked; }
 
 void read_ledger(Recovery& found, TwinRecord& record, const StoreOptions& options) {
-  std::optional<Bytes> stored = record.load();
+  const std::optional<Ledger> stored = load_ledger(record);
   if (!stored) return note(found, {Kind::damaged, "both copies of its ledger are lost"});
-  stored->resize(sizeof(Ledger));
-  const auto ledger = found.ledger = word::Reader(*stored).take<Ledger>();
+  const Ledger& ledger = found.ledger = *stored;
   if (ledger.version != 2 && ledger.version != Ledger::kVersion) {
     fail(Errc::bad_region, "the server's area has version ", ledger.version,
          ", which this build cannot read");
@@ -62,7 +61,7 @@ bool was_used(const Recovery& found) {
 std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions& options) {
   const Ledger& ledger = found.ledger;
   // No client writes before every stripe has a server, so this one's was started on another file.
-  if (ledger.starts == 0 && ledger.used == 0 && options.witness->file_had_writes())
+  if (ledger.never_served() && options.witness->file_had_writes())
     return Fault{Kind::old_disk,
                  "other stripes have been written in its file, and this one never was served"};
 
@@ -90,6 +89,13 @@ std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions&
 }  // namespace
 
 State blank_state(const Label& label) { return {.access = {std::vector<word::Ended>(label.spec.seats)}}; }
+
+std::optional<Ledger> load_ledger(TwinRecord& record) {
+  std::optional<Bytes> stored = record.load();
+  if (!stored) return std::nullopt;
+  stored->resize(sizeof(Ledger));
+  return word::Reader(*stored).take<Ledger>();
+}
 
 Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOptions& options) {
   Recovery found;

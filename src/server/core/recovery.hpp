@@ -24,6 +24,8 @@ struct Recovery {
   BlockNumber log_end() const { return flushes.empty() ? ledger.log_first : flushes.back().end(); }
 };
 
+// Of any version. Empty if both copies are lost.
+std::optional<Ledger> load_ledger(TwinRecord& record);
 // Whatever cannot be read is blank.
 Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOptions& options);
 

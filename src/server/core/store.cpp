@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "server/core/checkpoint.hpp"
+#include "server/core/file_check.hpp"
 #include "server/core/log.hpp"
 #include "server/core/pace.hpp"
 #include "server/core/recovery.hpp"
@@ -83,6 +84,7 @@ class Store::Parts : public Log::Listener {
   void launch_checkpoint();
   void write_piece();
   void end_piece(const Result<>& outcome);
+  void retry_piece();
   bool in_a_hurry() const { return under_way->done || !awaiting_quiet.empty() || filling || cramped; }
   void end_checkpoint();
   void go_on();
@@ -95,6 +97,10 @@ class Store::Parts : public Log::Listener {
     return limit * (100 - options.haste_percent) / 100;
   }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
+  // With --memory the log takes its space during its first lap.
+  std::uint64_t log_blocks_to_come() const {
+    return options.memory ? log->blocks() - std::min(log->blocks(), log->head()) : 0;
+  }
   // As in Pace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
@@ -137,7 +143,8 @@ class Store::Parts : public Log::Listener {
   bool written = found.written;
   bool mapped = ledger.mapped != 0;
   bool ever_logged = found.unused_block != 0;
-  bool filling = false;  // A copy is coming in.
+  bool wipe_waits = false;  // Its step is the last that awaits quiet.
+  bool filling = false;     // A copy is coming in.
   bool salvaging = false;
   bool stopping = false;
   std::deque<Step> awaiting_quiet;
@@ -191,9 +198,7 @@ void Store::Parts::keep_watching() {
 }
 
 std::uint64_t Store::Parts::pages_left() {
-  // With --memory the log takes its space during its first lap.
-  const std::uint64_t log_blocks = options.memory ? log->blocks() : 0;
-  const std::uint64_t log_pages = log_blocks - std::min(log_blocks, log->head());
+  const std::uint64_t log_pages = log_blocks_to_come();
   const std::uint64_t free = gauge.free_pages(loop.now(), pages->new_pages() + log_pages + promised);
   // Some file systems need room for an overwrite too, for a moment. That keeps none from the other stripes.
   const std::uint64_t owed = pages->unsaved_pages() + log_pages;
@@ -313,7 +318,7 @@ void Store::Parts::write_piece() {
 void Store::Parts::end_piece(const Result<>& outcome) {
   if (!outcome) {
     checkpoint_trouble = outcome.error();
-    if (outcome.is(Errc::no_space)) loop.post_at(loop.now() + kRetryAfter, [this] { write_piece(); });
+    if (outcome.is(Errc::no_space)) loop.post_at(loop.now() + kRetryAfter, [this] { retry_piece(); });
     return on_flush_failed(outcome.error());
   }
   if (under_way->checkpoint.done()) return end_checkpoint();
@@ -324,6 +329,14 @@ void Store::Parts::end_piece(const Result<>& outcome) {
   });
   consider_checkpoint();
   listener.on_checkpoint();
+}
+
+// It may never fit, and a wipe has no use for it, or for what was to follow it.
+void Store::Parts::retry_piece() {
+  if (!wipe_waits || !log->idle()) return write_piece();
+  under_way.reset();
+  awaiting_quiet.erase(awaiting_quiet.begin(), awaiting_quiet.end() - 1);
+  go_on();
 }
 
 void Store::Parts::end_checkpoint() {
@@ -351,6 +364,7 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
   // From now on it outranks whatever has been in this place.
   if (options.witness != nullptr)
     under_way->checkpoint.after.restore = options.witness->next_restore(ledger.restore);
+  under_way->checkpoint.frees_first = fault_after == Kind::empty;
   under_way->checkpoint.midway.fault = stored(fault_midway);
   under_way->checkpoint.after.fault = stored(fault_after);
   under_way->checkpoint.after.log_first = first;
@@ -530,8 +544,9 @@ void Store::wipe(Step done) {
   parts.fault = {Kind::empty};
   parts.log->drop_queue();
   if (parts.under_way && parts.under_way->awaits_log) parts.under_way.reset();
+  parts.wipe_waits = true;
   parts.when_quiet([&parts, done = std::move(done)] {
-    parts.filling = false;
+    parts.filling = parts.wipe_waits = false;
     parts.found.stranded = parts.found.unapplied = {};
     parts.found.losses.clear();
     parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes, *parts.options.page_memory);
@@ -575,6 +590,21 @@ void Store::finish_copy(Position position, View state, Step done) {
 
 void Store::scrub(Step done) { parts_->scrub_from(0, std::move(done)); }
 
+// Checkpoints have the same worker, so none can change those pages before they have been read.
+void Store::check_file(std::uint64_t from, std::size_t max_bytes,
+                       std::function<void(std::optional<std::uint64_t>)> done) {
+  Parts& parts = *parts_;
+  const auto job =
+      std::make_shared<FileCheck>(*parts.pages, parts.area, from, std::max(max_bytes / kPageBytes, 1UL));
+  parts.after_use();
+  parts.loop.offload(
+      Worker::checkpoint, [&parts, job] { job->run(parts.disk); },
+      [&parts, job, done = std::move(done)] {
+        if (job->damage()) parts.raise({Kind::damaged, *job->damage()});
+        done(job->next());
+      });
+}
+
 void Store::salvage(Index index, std::function<void(const std::vector<std::string>&)> done) {
   Parts& parts = *parts_;
   if (!parts.fault) parts.fault = {Kind::old_disk};
@@ -617,6 +647,17 @@ std::optional<Error> Store::lack_of_space() const {
 }
 
 DiskUse Store::disk_use() const { return parts_->disk.use(); }
+
+bool Store::checkpoint_lacks_space() const {
+  return parts_->checkpoint_trouble && parts_->checkpoint_trouble->code() == Errc::no_space;
+}
+
+std::uint64_t Store::pages_in_file() const {
+  const std::uint64_t all = disk_use().file_bytes / kPageBytes;
+  return all - std::min(all, parts_->log->blocks() - parts_->log_blocks_to_come());
+}
+
+std::uint64_t Store::new_pages() const { return parts_->pages->new_pages(); }
 
 Room Store::room() { return {parts_->pages_left(), applied().index}; }
 

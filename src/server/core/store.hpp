@@ -157,6 +157,10 @@ class Store {
 
   // Checks every stored page, a few at each turn of the loop. A fault cancels it.
   void scrub(Step done);
+  // Checks some stored pages, from that one on, as the disk itself has them. Damage is a fault. Gives the
+  // page to go on from, unless it has reached the end.
+  void check_file(std::uint64_t from, std::size_t max_bytes,
+                  std::function<void(std::optional<std::uint64_t>)> done);
   // For a restore of a store with a fault: goes on from whatever has survived, above `index` and closed to
   // all but a restore. Gives a sentence for each loss. It includes start(), and may throw as that does.
   void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);
@@ -169,6 +173,11 @@ class Store {
   void promise_pages(std::uint64_t pages);
   bool short_of_space() { return room().pages < Room::kFew; }
   DiskUse disk_use() const;
+  // Then it stores nothing more, a truncation included, until there is room or it is wiped.
+  bool checkpoint_lacks_space() const;
+  // How much the file takes of its disk, without this stripe's log, and how much a checkpoint would add.
+  std::uint64_t pages_in_file() const;
+  std::uint64_t new_pages() const;
 
  private:
   class Parts;

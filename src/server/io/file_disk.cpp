@@ -6,13 +6,17 @@
 namespace fablock::detail::server {
 
 FileDisk::FileDisk(const Medium& medium)
-    : medium_(medium), synced_(medium.reopen()), through_{{{medium.reopen()}, {medium.reopen()}}} {
+    : medium_(medium),
+      synced_(medium.reopen()),
+      through_{{{medium.reopen()}, {medium.reopen()}}},
+      uncached_(medium.reopen()) {
+  fcntl(uncached_.get(), F_SETFL, O_DIRECT);  // A file system that refuses has only its cache to show.
   medium.reveal_writes();
 }
 
-void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
+void FileDisk::read(int descriptor, std::uint64_t offset, std::span<std::byte> into) const {
   while (!into.empty()) {
-    const ssize_t size = pread(medium_.descriptor(), into.data(), into.size(), static_cast<off_t>(offset));
+    const ssize_t size = pread(descriptor, into.data(), into.size(), static_cast<off_t>(offset));
     if (size < 0) fail_errno(text("cannot read ", medium_.path()));
     if (size == 0) fail(Errc::bad_region, medium_.path(), " was truncated while in use");
     offset += size;

@@ -14,7 +14,12 @@ class FileDisk : public Disk {
   // The medium must outlive it.
   explicit FileDisk(const Medium& medium);
 
-  void read(std::uint64_t offset, std::span<std::byte> into) override;
+  void read(std::uint64_t offset, std::span<std::byte> into) override {
+    read(medium_.descriptor(), offset, into);
+  }
+  void read_uncached(std::uint64_t offset, std::span<std::byte> into) override {
+    read(uncached_.get(), offset, into);
+  }
   void write(std::uint64_t offset, View bytes) override { write(medium_.descriptor(), offset, bytes, 0); }
   void write_through(std::uint64_t offset, View bytes) override;
   void discard(std::uint64_t offset, std::uint64_t size) override;
@@ -35,6 +40,7 @@ class FileDisk : public Disk {
     std::mutex in_use{};
   };
 
+  void read(int descriptor, std::uint64_t offset, std::span<std::byte> into) const;
   void write(int descriptor, std::uint64_t offset, View bytes, int flags) const;
 
   const Medium& medium_;
@@ -42,6 +48,7 @@ class FileDisk : public Disk {
   // while it lasts, and none shares that of sync(), which must hear of every write since the last.
   const Descriptor synced_;
   std::array<Syncer, 2> through_;  // One for each worker.
+  const Descriptor uncached_;
   std::optional<Debts> debts_;
 };
 

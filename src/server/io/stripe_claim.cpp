@@ -27,23 +27,37 @@ bool has_exited(std::uint64_t word) {
 }  // namespace
 
 StripeClaim::StripeClaim(const Medium& medium, const Label& label, std::uint32_t stripe)
-    : medium_(medium), word_at_(kFirstWordAt + stripe * sizeof(std::uint64_t)) {
-  const auto byte = static_cast<std::int64_t>(version1_area(label, stripe));
-  const int file = medium.descriptor();
-  if (try_for(kLocksLinger, [&] { return try_lock_byte(file, byte, F_WRLCK); })) {
-    forget_holder();
-    return;
-  }
-  const bool shared = try_lock_byte(file, byte, F_RDLCK);
-  if (shared && try_take_word()) return;
+    : medium_(medium),
+      byte_(static_cast<std::int64_t>(version1_area(label, stripe))),
+      word_at_(kFirstWordAt + stripe * sizeof(std::uint64_t)) {
+  if (try_for(kLocksLinger, [&] { return try_alone(); }) || try_share()) return;
   fail(Errc::already_exists, "another server is serving stripe ", stripe, " of ", medium.path(),
-       shared
+       mapping_
            ? ", or did so in another container: if it has ended, stop whoever has a shared lock on the file"
            : "");
 }
 
+StripeClaim::StripeClaim(const Medium& medium)
+    : medium_(medium), byte_(kFormatLockByte), word_at_(kFirstWordAt - sizeof(std::uint64_t)) {
+  if (!try_for(ByteLock::kPatience, [&] { return try_alone() || try_share(); }))
+    fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
+}
+
 StripeClaim::~StripeClaim() {
   if (word_ != nullptr) *word_ = 0;
+  unlock_byte(medium_.descriptor(), byte_);
+}
+
+bool StripeClaim::try_alone() {
+  if (!try_lock_byte(medium_.descriptor(), byte_, F_WRLCK)) return false;
+  forget_holder();
+  return true;
+}
+
+bool StripeClaim::try_share() {
+  if (try_lock_byte(medium_.descriptor(), byte_, F_RDLCK) && try_take_word()) return true;
+  unlock_byte(medium_.descriptor(), byte_);
+  return false;
 }
 
 // Whoever the word names would still share the byte.

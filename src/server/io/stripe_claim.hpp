@@ -1,4 +1,4 @@
-// Keeps a second server off one stripe of a file.
+// Keeps a second server off one stripe of a file, or off all of it during a first start.
 //
 // It is a lock on a byte, which any reader can deny with a shared one. A server that meets that takes a
 // shared lock too, which keeps out every server that got an exclusive one or ever could. Those that share the
@@ -19,17 +19,21 @@ class StripeClaim {
   // The kernel may let go of a killed process's locks some time after it has reported the exit.
   static constexpr std::chrono::seconds kLocksLinger{2};
 
-  // Fails with Errc::already_exists if another server has it, or may have. It lasts until the medium is
-  // closed, which must outlive it.
+  // Fails with Errc::already_exists if another server has it, or may have. The medium must outlive it.
   StripeClaim(const Medium& medium, const Label& label, std::uint32_t stripe);
+  // Of what the stripes share. It keeps formats out too, and waits as a ByteLock does.
+  explicit StripeClaim(const Medium& medium);
   StripeClaim(const StripeClaim&) = delete;
   ~StripeClaim();
 
  private:
+  bool try_alone();
+  bool try_share();
   void forget_holder() const;
   bool try_take_word();
 
   const Medium& medium_;
+  const std::int64_t byte_;
   const std::uint64_t word_at_;
   std::optional<Mapping> mapping_;  // Only beside a reader's lock.
   std::atomic<std::uint64_t>* word_ = nullptr;

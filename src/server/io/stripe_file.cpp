@@ -22,6 +22,24 @@ std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
   return std::clamp(std::min(wanted, free_bytes / 4 / label.spec.stripes), kMinLogBytes, kMaxLogBytes);
 }
 
+std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
+  const Medium medium(path, Intent::read);
+  const Label label = read_ready_label(medium);
+  if (medium.size() != full_length(label)) return std::nullopt;
+  FileDisk disk(medium);
+  bool used = has_taken_writes(medium);
+  std::optional<std::uint32_t> unserved;
+  for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
+    const Area area(label, stripe);
+    TwinRecord record(disk, area.ledger_at(), area.seed());
+    const std::optional<Ledger> ledger = load_ledger(record);
+    if (ledger && ledger->never_served()) unserved = stripe;
+    // Format 2 did not say whether a client had written.
+    used |= ledger && ledger->version == 2 && ledger->starts != 0;
+  }
+  return used ? unserved : std::nullopt;
+}
+
 StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)
     : medium_(path),
       label_(read_ready_label(medium_)),
@@ -35,10 +53,14 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
     fail(Errc::invalid_argument, path, " has stripes 0 to ", label_.spec.stripes - 1, ", and no stripe ",
          stripe);
   }
-  // Only a first start changes what the stripes share. A later one takes no lock that a reader can deny.
-  const bool converted = medium_.size() == full_length(label_) && label_.version == kLabelVersion;
-  const ByteLock no_format(medium_, kFormatLockByte,
-                           converted ? ByteLock::Mode::shared : ByteLock::Mode::exclusive);
+  // Only a first start changes what the stripes share.
+  std::optional<ByteLock> no_format;
+  std::optional<StripeClaim> whole_file;
+  if (medium_.size() == full_length(label_) && label_.version == kLabelVersion) {
+    no_format.emplace(medium_, kFormatLockByte, ByteLock::Mode::shared);
+  } else {
+    whole_file.emplace(medium_);
+  }
   label_ = read_label(medium_);
   const std::uint64_t length = medium_.size();
   const bool has_version1_area =
@@ -75,13 +97,17 @@ StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
 // Being longer keeps mapped peers out from then on.
 void StripeFile::adopt() {
   disk_.resize(label_.medium_bytes());
-  const Takeover alone(medium_, label_, moved_);
-  Origin origin{blank_state(label_)};
-  std::ranges::transform(alone.revocations(), origin.state.access.ended.begin(), word::Ended::from);
-  origin.visits = alone.visits();
-  origin.state.access.restore = restore_number(medium_);
-  origin.state.first_served = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
-  create_areas([&](std::uint32_t /*stripe*/) { return origin; });
+  const Takeover takeover(medium_, label_, moved_);
+  const auto now = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  create_areas([&](std::uint32_t /*stripe*/) {
+    Origin origin{blank_state(label_)};
+    std::ranges::transform(takeover.last_revocations(), origin.state.access.ended.begin(), word::Ended::from);
+    origin.visits = takeover.visits();
+    origin.state.access.restore = restore_number(medium_);
+    origin.state.first_served = now;
+    return origin;
+  });
+  takeover.outwait_lookers();
   disk_.resize(full_length(label_));
   disk_.sync();
 }

@@ -14,6 +14,9 @@ namespace fablock::detail::server {
 
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
 
+// A stripe that has never been served from this file although others have been used, if there is one.
+std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
+
 class StripeFile {
  public:
   // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.

@@ -41,7 +41,10 @@ void create_blank_file(const word::ServerOptions& options, const Label& label, s
   disk.sync();
   if (old.size() != 0) {
     options.report(text(old.path(), " is damaged. It is kept as ", path, ".damaged, and filled afresh"));
-    std::filesystem::rename(path, path + ".damaged");
+    // If its name were free for a moment, another stripe's server would make a file of its own.
+    const std::string kept = path + ".damaged";
+    unlink(kept.c_str());
+    if (link(path.c_str(), kept.c_str()) != 0) std::filesystem::rename(path, kept);
   }
   std::filesystem::rename(blank.path(), path);
   sync_folder_of(path);

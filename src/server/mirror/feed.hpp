@@ -34,6 +34,7 @@ class Feed {
 
   // Assumes nothing more about the follower: it may be another process now, with an older disk.
   void restart();
+  void begin_copy();
   void hear(const Ack& ack);
   // Sends what there is room for, and at least `news` if the round is new. True if it would send more at
   // once.

@@ -39,10 +39,11 @@ void Follower::hear(Raft& raft, const Append& append, View payload) {
 }
 
 bool Follower::hear(const CopyBegin& begin) {
-  if (begin.attempt < attempt_ || replica_.state() == Replica::State::settling) return false;
   const Tail& tail = replica_.tail();
-  if (can_take_entries() && (tail.has(begin.lacking) || begin.lacking.index < tail.base().index))
-    return false;
+  const bool gets_on =
+      replica_.state() == Replica::State::settling ||
+      (can_take_entries() && (tail.has(begin.lacking) || begin.lacking.index < tail.base().index));
+  if (begin.attempt < attempt_ || (gets_on && !replica_.stuck())) return false;
   copy_attempt_ = attempt_ = begin.attempt;
   matched_ = taken_copy_bytes_ = 0;
   return true;
@@ -79,8 +80,10 @@ void Follower::answer() {
   with_old_round.round = sent_.round;
   if (with_old_round == sent_ && replica_.about_to_store()) return;
   if (news == std::exchange(sent_, news)) return;
-  const Room room = replica_.state() == Replica::State::intact ? replica_.store().room() : Room{};
-  links_.send(leader_, news, room.pages < Room::kPlenty ? std::as_bytes(std::span(&room, 1)) : View());
+  const Space space{replica_.state() == Replica::State::intact ? replica_.store().room() : Room{},
+                    replica_.stuck() ? replica_.store().pages_in_file() : 0};
+  const bool plenty = space.room.pages == Room::kPlenty && space.stuck_at == 0;
+  links_.send(leader_, news, plenty ? View() : std::as_bytes(std::span(&space, 1)));
 }
 
 }  // namespace fablock::detail::server::mirror

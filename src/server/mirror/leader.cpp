@@ -43,7 +43,7 @@ Room Leader::room(const Room& own) const {
   };
   if (std::ranges::none_of(feeds_, stores)) return own;
   const auto room_of = [&](const Feed& feed) {
-    const Room& said = rooms_[feed.follower()];
+    const Room& said = spaces_[feed.follower()].room;
     if (!stores(feed)) return Room{0, own.after};
     return said.pages < Room::kPlenty ? said : Room{.after = own.after};
   };
@@ -87,12 +87,12 @@ std::optional<Time> Leader::next_round() const {
   return answered_ == round_ ? Time{} : round_at_ + gap();
 }
 
-void Leader::hear(Number follower, const Ack& ack, const Room& room) {
+void Leader::hear(Number follower, const Ack& ack, const Space& space) {
   if (ack.index > replica_.tail().last().index || ack.round > round_) {
     word::Reader::malformed("a mirror has acknowledged what was never sent");
   }
   feed(follower).hear(ack);
-  rooms_[follower] = room;
+  spaces_[follower] = space;
   raft_.acknowledged(follower, feed(follower).matched());
   answered_ = std::max(answered_, ack.round);
   while (!reads_.empty() && reads_.front().round <= answered_) {  // rule: confirming reads
@@ -108,6 +108,20 @@ void Leader::tick() {
   const std::uint64_t answered = std::exchange(answered_by_last_tick_, answered_);
   for (Feed& feed : feeds_) feed.compare(answered);
   consider_handing_over();
+  consider_refilling(feeds_[0], feeds_[1]);
+  consider_refilling(feeds_[1], feeds_[0]);
+}
+
+// A follower whose disk has filled cannot store the truncation that would empty it. It gets a copy, once that
+// would take less room than it has now.
+void Leader::consider_refilling(Feed& feed, const Feed& other) {
+  const std::uint64_t stuck_at = spaces_[feed.follower()].stuck_at;
+  if (stuck_at == 0 || ticks_ < next_refill_ || !links_.reaches(feed.follower())) return;
+  if (!fit(other) || other.matched() < std::max(feed.matched(), first_)) return;
+  const Store& store = replica_.store();
+  if ((store.pages_in_file() + store.new_pages()) * 9 / 8 >= stuck_at) return;
+  next_refill_ = ticks_ + tuning_.refill;
+  feed.begin_copy();
 }
 
 // To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, or

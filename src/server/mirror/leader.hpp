@@ -46,7 +46,7 @@ class Leader {
   // The same for the round that reads are waiting for.
   std::optional<Time> next_round() const;
 
-  void hear(Number follower, const Ack& ack, const Room& room);
+  void hear(Number follower, const Ack& ack, const Space& space);
   void tick();
   // True if it would send more at once.
   bool send(Time now);
@@ -72,6 +72,7 @@ class Leader {
   void time_commits(Time now);
   Index append(std::uint8_t kind, Bytes payload);
   void consider_handing_over();
+  void consider_refilling(Feed& feed, const Feed& other);
   bool fit(const Feed& feed) const;
   bool may_wipe(const Feed& feed) const;
 
@@ -83,13 +84,13 @@ class Leader {
   const Term term_;
   Index first_;
   std::array<Feed, 2> feeds_;
-  std::array<Room, kMirrors> rooms_{};  // As the followers last said.
+  std::array<Space, kMirrors> spaces_{};  // As the followers last said.
   Time proposed_at_{}, round_at_{};
   std::optional<Timed> timed_;
   Duration commit_time_{};
   std::uint64_t round_ = 1, answered_ = 0, answered_by_last_tick_ = 0;
   std::deque<Read> reads_;
-  Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, stuck_ = 0, next_hand_over_ = 0;
+  Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, stuck_ = 0, next_hand_over_ = 0, next_refill_ = 0;
   std::uint64_t checkpoint_pieces_ = 0;
   std::optional<HandOver> hand_over_;
   bool both_emptied_ = false;

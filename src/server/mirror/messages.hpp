@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "server/core/entry.hpp"
+#include "server/core/room.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -120,7 +121,12 @@ struct Append {
   bool has_entry() const { return entry_term != 0; }
 };
 
-// The body is the follower's Room, unless it has plenty.
+struct Space {
+  Room room{};
+  std::uint64_t stuck_at = 0;  // Its Store::pages_in_file(), if Replica::stuck().
+};
+
+// The body is the follower's Space, unless it has plenty.
 struct Ack {
   static constexpr Kind kKind = Kind::ack;
   enum class Verdict : std::uint32_t {

@@ -133,7 +133,7 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
       return;
     case Kind::ack:
       if (const auto ack = rest.take<Ack>(); in_term(ack.term) && leader_)
-        leader_->hear(from, ack, rest.rest().empty() ? Room{} : rest.take<Room>());
+        leader_->hear(from, ack, rest.rest().empty() ? Space{} : rest.take<Space>());
       return;
     case Kind::copy_begin:
       if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {

@@ -65,7 +65,8 @@ std::string Mirror::why_no_service() const {
       "two of the stripe's mirrors have lost their data or gone back, so acknowledged writes may be gone. ";
   const Census all = census();
   if (all.sound_rival() == kNobody) {
-    return loss + "`fablock restore` goes on from what is left, and marks every domain dirty";
+    return loss +
+           "`fablock restore` goes on from what is left, and marks every domain dirty. It needs --above";
   }
   return text(loss, "The file of ", name(all.best_remains()), " has the latest, but is damaged, and that of ",
               name(all.sound_rival()), " is sound, but behind. Choose one: move the other file away, ",

@@ -127,9 +127,11 @@ void Replica::tick() {
 }
 
 void Replica::scrub(std::size_t bytes) {
-  if (!scrubbed_ || state_ != State::intact || store_.fault()) return;
-  const StoredPages read = store_.read_stored(*scrubbed_, bytes);
-  scrubbed_ = read.bytes.empty() ? std::nullopt : std::optional(read.address + read.bytes.size());
+  if (!scrubbed_ || state_ != State::intact || store_.fault() || std::exchange(scrubbing_, true)) return;
+  store_.check_file(*scrubbed_, bytes, [this](std::optional<std::uint64_t> next) {
+    scrubbing_ = false;
+    if (scrubbed_) scrubbed_ = next;
+  });
 }
 
 void Replica::wipe() {

@@ -81,6 +81,8 @@ class Replica : private Store::Listener {
   // These two are as of the last tick.
   void tick();
   bool short_of_space() const { return short_of_space_; }
+  // Its disk has no room for what it must write before it can store more.
+  bool stuck() const { return state_ != State::wiping && store_.checkpoint_lacks_space(); }
   // For how long an entry has waited, with none stored meanwhile.
   Ticks disk_wait() const { return disk_wait_; }
 
@@ -119,7 +121,8 @@ class Replica : private Store::Listener {
   HardState saved_, saving_;
   std::vector<Step>* last_waiters_ = nullptr;  // Those of the newest save, while it is under way.
   std::vector<Entry> stranded_;                // What a faulty one had yet to apply.
-  std::optional<Address> scrubbed_ = 0;
+  std::optional<std::uint64_t> scrubbed_ = 0;  // The next page.
+  bool scrubbing_ = false;
   bool short_of_space_ = false;
   Ticks disk_wait_ = 0;
   Bytes copied_state_;
