@@ -1,6 +1,6 @@
 # old-restore-closes-upgraded-region
 
-State: open.
+State: fixed.
 
 Found by a model that tested the upgrade and old disks.
 
@@ -8,8 +8,9 @@ Found by a model that tested the upgrade and old disks.
 
 **Cause.** That program goes on when it cannot read the region, and its requests are the same as a new one's.
 
-**Fix.** None. A server does not know the region's format. It could refuse every old program's restore, by a new value in `attach`, but that would refuse those that are right during an upgrade too. Nothing is lost, and a restore by the new program opens the stripe.
+**Fix.** A client says in `attach` that it knows format 3. Stripe 0, which every program greets first, refuses a restore or a format that does not, if the region's header has that format. Refusing every old program would
+have refused those that are right, while the servers are new and the region is not yet.
 
-**Test.** None, since it needs the old program.
+**Test.** `test_old_restore_closes_upgraded_region` sends the old program's greeting. The release's own command was also run against both formats.
 
-**Cost.** Every domain is dirty afterwards.
+**Cost.** A spare byte of `attach`.

@@ -10,7 +10,7 @@ Suspected by a model that read the Raft library's source, and shown by the model
 
 **Fix.** Each entry gets a batch of one byte, which we free if the library takes the entry.
 
-**Test.** None that CI runs, since it links Debian's build, where the fault changes nothing. With the asserting build, 54 tests of `tests/mirror` and 450 seeds of the search passed after the fix.
+**Test.** `Raft.RaftAssertionAbortsMirror` gives the library a counting allocator, and sees it free the batch of an entry that is sent again. With the asserting build, 54 tests of `tests/mirror` and 450 seeds of the search passed after the fix.
 They never met the other assertion that was suspected, of a snapshot at term 0: a mirror starts the library only at `kFirstMirroredTerm` or later.
 
 **Cost.** An allocation for each entry that a follower receives.

@@ -1,6 +1,6 @@
 # read-lock-blocks-server-start
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that fixed the host's bugs.
 
@@ -17,4 +17,4 @@ A file of locks had been rejected, since two names of one region would give two.
 
 **Cost.** Such a start takes two seconds more. If its server is killed, one in another container cannot tell that, and is refused until the reader's lock goes.
 
-**What is left.** A first start, an upgrade, a format and a restore must know that nobody has the file mapped. Peers show that by shared locks, so that readers cannot keep them out, and so a reader can pass for one. `test_read_lock_blocks_first_start` is an expected failure.
+A first start was [fixed later](read-lock-blocks-first-start.md).

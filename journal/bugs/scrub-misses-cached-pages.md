@@ -1,6 +1,6 @@
 # scrub-misses-cached-pages
 
-State: open.
+State: fixed.
 
 Suspected by a model that read the mirrors' code, and shown by another.
 
@@ -9,7 +9,11 @@ Suspected by a model that read the mirrors' code, and shown by another.
 **Cause.** The scrub reads through the store's cache, and the store through the kernel's. So damage to the pages most in use stays hidden until they are dropped or the mirror restarts. No damaged page is ever
 served. But if two mirrors have such damage, and restart together, the stripe needs a restore that an earlier copy would have spared it.
 
-**Not fixed.** Passing over the store's cache is a few lines, and would pass the test, but the kernel's would still hide a real disk's decay. Dropping that too makes the stripe's own thread wait for the disk, on
-all three mirrors at about the same time each day, which could cost elections. The reads belong on a worker thread, checked against checksums that a checkpoint may change meanwhile. That was not tried.
+**Fix.** The loop lists the checksums of the next pages and their directories, leaving out what has yet to be written. The checkpoints' worker reads them with `O_DIRECT` and compares. It does its jobs in order, so a later checkpoint
+cannot change a page before it is read. The scrub also no longer makes the stripe's own thread wait for a page, or pushes others out of either cache.
 
-**Test.** `Scenario.ScrubMissesCachedPages` in `tests/mirror/scenario_test.cpp`, an expected failure.
+Dropping the kernel's cache instead was weighed. It skips large folios that reach beyond the range, and dropping a whole stripe's would slow all three mirrors at once.
+
+**Test.** `Scenario.ScrubMissesCachedPages`. It has only the store's cache: no test damages a disk beneath the kernel's.
+
+**Cost.** One more descriptor for each stripe. A checkpoint's piece may wait for 256 KiB of reading.

@@ -1,6 +1,6 @@
 # smallest-mirror-stays-full-for-good
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of old copies.
 
@@ -8,7 +8,17 @@ Found by a model that tested the fixes of old copies.
 
 **Cause.** The stripe goes on while two have room. The third's checkpoint then never ends, its log fills, and the truncation never reaches it.
 
-**Not fixed.** Going by the smallest disk would let one full follower stop every writer, which mirrors are there to prevent. It should give up its log for a copy instead. That needs a way to abandon a checkpoint with no room
-to write the next, and a rule against emptying itself again and again while the stripe is too large for it. `status` says that its disk is full. Starting it with no file mends it.
+**Fix.** A follower whose checkpoint has no room tells the leader how large its file is. Once the leader's own is a ninth smaller, and the third mirror is fit and as far on, the leader sends a copy. A wipe abandons
+a checkpoint that waits for room, and makes its holes before it writes anything new.
 
-**Test.** `test_smallest_mirror_stays_full_for_good` is an expected failure.
+| Weighed | Why not |
+|---|---|
+| Go by the smallest disk | One full follower would stop every writer, which mirrors are there to prevent |
+| Let the follower try a copy now and then | It would give up its log for what cannot fit, or for a disk that somebody else has filled for a minute |
+| Count the free space too | Room that has just come back would look like a reason to copy |
+| Apply the truncation in memory, and checkpoint after it | The log, which is full, must have every entry since the last checkpoint |
+
+**Test.** `test_smallest_mirror_stays_full_for_good`, which now also kills another mirror afterwards. `Strain.SmallestMirrorStaysFullForGood` also sees that no copy begins before the truncation.
+
+**Cost.** One more sync for each wipe. Files are compared whole, so a leader whose disk compresses, or has fewer stripes, may send a copy that does not fit, at most once a minute. With `--memory` a log that is in its first lap can
+be what lacks the room, and that still needs an operator.
