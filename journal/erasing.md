@@ -47,3 +47,18 @@ Appends and submits only look at a held column, so the eraser never heard them, 
 
 A step is a page of zeros, or 512 KiB of a hole. A turn lasts at least a quarter as long as the wait before it, so that a slow queue cannot keep the unlock for long. The cost is in the promise: if the
 truncator dies between two turns, or another holder keeps the column for 250 ms, the bytes stay until the next truncation.
+
+## What an ended life leaves
+
+That cost was reported as a bug. A task now goes on behind a long hold, and any later call under the lock finishes a dead truncator's work. What remained was a column that nobody uses again.
+
+| Option | Why not |
+|---|---|
+| Every unlock looks at the head after a life has ended | It covers a long hold, but not a truncator that dies with the lock or between turns |
+| The sweep erases in the domains that it frees | A truncator between turns holds nothing, and erasing would delay the reclaim |
+| A mark in the truncator's seat, so that only its death starts a search | One more write for each truncation, in a line that only the heartbeat writes |
+| Every peer searches after each death | 64 searches where one will do |
+| **Whoever marks a life as swept searches all domains** | Chosen, and the only one built |
+
+So each unfinished erasure has a life that answers for it. One that closes with work left does not mark itself, and its sweeper takes the work up; if that one dies or closes first, so does its own. The search waits half a second, to keep out of the
+reclaim's way and to serve a crowd of deaths at once. A peer that closes sooner searches at once, and gives a holder only 250 ms, so that short programs are not held up by a leader. With no peer left, the rows stay until the next one joins.

@@ -1,6 +1,6 @@
 # truncation-leaves-dropped-bytes
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the limits that the docs admit.
 
@@ -15,7 +15,7 @@ looks at the head line if any life has ended since it last did, and finishes an 
 
 **Test.** `ContendedTruncation.TruncationLeavesDroppedBytes` and `WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend`, and `ClosingTruncator.LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend`.
 
-**What is left.** With the truncator gone, a column that nobody uses again keeps the rows. `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold` is the expected failure.
-The second fix had turned it into a passing test by adding an append, and a reviewer had it put back.
+A column that nobody used again still kept the rows. The second fix had hidden that by adding an append to the test, and a reviewer had it put back. Now the peer that sweeps a life
+[looks for what it left](../erasing.md#what-an-ended-life-leaves), in datasets too. `ClosingTruncator.TruncationLeavesDroppedBytesBehindAVeryLongHold` and the two `ContendedTruncation.WhoseTruncatorDies…` tests with no append show that.
 
-**Cost.** A close can take 10 s longer. On memory, one more read for each peer and column after a life has ended. If that meets a living truncator's erasure, the rest is done in one hold.
+**Cost.** A close can take 10 s longer. On memory, one more read for each peer and column after a life has ended. If that meets a living truncator's erasure, the rest is done in one hold. Half a second after a sweep, one peer reads every domain's entry and head.

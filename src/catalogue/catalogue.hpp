@@ -67,6 +67,9 @@ DomainIndex highest_index(Fabric& fabric, const Layout& layout);
 // In order of index. A damaged entry fails with Errc::corrupt, or is described in `faults` and left out.
 std::vector<DomainEntry> list_domains(Fabric& fabric, const Layout& layout,
                                       std::vector<std::string>* faults = nullptr);
+// Adds those from `first` up to `end`, in two round trips.
+void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex end,
+                std::vector<DomainEntry>& entries, std::vector<std::string>* faults);
 // Describes each damaged line, each name that cannot be looked up, and any lost index or space.
 std::vector<std::string> check_catalogue(Fabric& fabric, const Layout& layout);
 

@@ -84,6 +84,8 @@ std::optional<DomainEntry> search_every_entry(Fabric& fabric, const Layout& layo
   return {};
 }
 
+}  // namespace
+
 void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex end,
                 std::vector<DomainEntry>& entries, std::vector<std::string>* faults) {
   const auto noting_damage = [&](auto&& body) {
@@ -109,8 +111,6 @@ void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainI
     });
   }
 }
-
-}  // namespace
 
 // An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
 // if no change was under way when the walk began.

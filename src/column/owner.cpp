@@ -10,10 +10,7 @@
 
 namespace fablock {
 namespace detail {
-namespace {
 
-// Whether the last dropped row is still there, and nothing else can settle its token. Format 1 left such
-// rows. They wait for the next truncation.
 bool settles_tokens(const Ring& ring, const Bounds& bounds) {
   if (bounds.head == ring.entry.origin) return false;
   std::array<std::byte, kLineBytes> last;
@@ -23,8 +20,6 @@ bool settles_tokens(const Ring& ring, const Bounds& bounds) {
   const auto header = read_header(ring, bounds.head - lines);
   return header && !end_of_hold(ring, ring.read_head_line(), header->epoch, bounds.tail).sure;
 }
-
-}  // namespace
 
 Holding& holding_of(const Guard& guard) {
   Holding* const holding = Access::use(guard);
@@ -70,12 +65,14 @@ void Owner::adopt_erasure_of_the_dead() {
   const Member& member = *holding_.tenure().member;
   const std::uint64_t lives_ended = member.roster.lives_revoked();
   if (std::exchange(memory.lives_ended, lives_ended) == lives_ended) return;
-  if (member.pool.costs().network || ring.entry.dataset || tail() == ring.entry.origin) return;
-  const Result<> erased = attempt([&] {
-    const HeadLine line = ring.read_head_line();
-    if (line.erasing && !settles_tokens(ring, {line.head, tail()})) drop_and_erase(line.head);
-  });
-  if (!erased.is(Errc::corrupt)) erased.value();
+  if (member.pool.costs().network || ring.entry.dataset) return;
+  if (const Result<> erased = attempt([&] { finish_erasure(); }); !erased.is(Errc::corrupt)) erased.value();
+}
+
+void Owner::finish_erasure() {
+  if (tail() == ring.entry.origin) return;
+  const HeadLine line = ring.read_head_line();
+  if (line.erasing && !settles_tokens(ring, {line.head, tail()})) drop_and_erase(line.head);
 }
 
 void Owner::prepare_for_rows(Time deadline) {

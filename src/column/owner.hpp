@@ -71,6 +71,8 @@ class Owner {
   bool has_rows_before(Position position);
   // Truncates at a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
+  // Only that, for a column.
+  void finish_erasure();
   // Only moves the head, and gives the rest. That must wait until the record is out of Phase::redo.
   Eraser drop(Position head);
 
@@ -87,6 +89,10 @@ class Owner {
   Holding& holding_;
   bool found_full_ = false;  // The rest of a batch need not read the head again.
 };
+
+// Whether the last dropped row is still there, and nothing else can settle its token. Format 1 left such
+// rows. They wait for the next truncation.
+bool settles_tokens(const Ring& ring, const Bounds& bounds);
 
 // Fails with Errc::not_held if the guard is empty.
 Holding& holding_of(const Guard& guard);

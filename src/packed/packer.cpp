@@ -271,6 +271,12 @@ void Packer::store(Holding& holding, const Bulk& bulk) {
   }).value();
 }
 
+void Packer::finish_erasure(Holding& holding) {
+  const Store store = store_of(Owner(holding));
+  const Heads heads = store.read_heads();
+  erase_up_to(holding, store, heads, heads.first_block);
+}
+
 void Packer::drop_before(Holding& holding, RowNumber row) {
   Owner owner(holding);
   attempt_as_owner(owner, [&] {

@@ -50,6 +50,8 @@ class Packer {
   // Writes the blocks, and stores their manifest at the tail without flushing it.
   void store(Holding& holding, const Bulk& bulk);
   void drop_before(Holding& holding, RowNumber row);
+  // Erases the blocks that a drop has left, all in this hold.
+  void finish_erasure(Holding& holding);
 
  private:
   // Why the log could not be packed, and what must change before another try.

@@ -1,25 +1,56 @@
 #include "table/chores.hpp"
 
 #include "platform/fail.hpp"
+#include "platform/interruption.hpp"
+#include "table/tenure.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Deaths come in crowds, and their reclaims go first.
+constexpr std::chrono::milliseconds kLookAfter{500};
+// A short program should not wait long for what others have left.
+constexpr std::chrono::milliseconds kInheritedWaitAtClose{250};
+
+}  // namespace
 
 // A guard may outlive its table, so this can meet the close.
-void Chores::adopt(std::function<bool()> turn) {
+void Chores::start(std::function<bool()> body) {
   ++adopting_;
-  if (until_.load() == kNever) {
-    std::ignore = attempt([&] {
-      tasks_.start([this, turn = std::move(turn)]() mutable {
-        while (platform_.now() < until_.load() && turn()) continue;
-        turn = nullptr;  // It may be all that keeps an ended life.
-      });
-    });
-  }
+  auto run = [this, body = std::move(body)]() mutable {
+    if (!body()) dropped_ = true;
+    body = nullptr;  // It may be all that keeps an ended life.
+  };
+  if (closed_at_.load() != kNever || !attempt([&] { tasks_.start(std::move(run)); })) dropped_ = true;
   --adopting_;
 }
 
+void Chores::adopt(std::function<bool()> turn) {
+  start([this, turn = std::move(turn)] {
+    while (!closed_for(kWaitAtClose)) {
+      if (!turn()) return true;
+    }
+    return false;
+  });
+}
+
+void Chores::inherit(Peer& peer, const std::shared_ptr<Tenure>& tenure) {
+  if (look_due_in_.exchange(tenure->serial) == tenure->serial) return;
+  start([this, &peer, tenure] {
+    const std::uint32_t ticket = closing_.ticket();
+    if (closed_at_.load() == kNever) closing_.wait(ticket, platform_.now() + kLookAfter);
+    std::uint64_t due_in = tenure->serial;
+    if (!look_due_in_.compare_exchange_strong(due_in, 0)) return true;  // A later life has it to do.
+    const std::uint64_t look = ++looks_;
+    const Interruption ending([&] { return looks_ != look || closed_for(kInheritedWaitAtClose); });
+    const Result<> erased = attempt([&] { erase_leftovers(peer, tenure); });
+    return erased || erased.is(Errc::revoked) || looks_ != look;
+  });
+}
+
 void Chores::close() {
-  until_ = platform_.now() + kWaitAtClose;
+  closed_at_ = platform_.now();
+  closing_.raise();
   while (adopting_ != 0) platform_.yield();
   tasks_.join();
 }

@@ -57,17 +57,17 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
                                  const OpenOptions& options, Settled settled) {
   std::shared_ptr<Peer> peer =
       Maker(platform).own(new Peer(platform, std::move(pool), protocol, options, std::move(settled)));
-  peer->keeper_ = platform.start_thread("fablock-beat", [self = peer.get()] { self->keep(); });
-  Result<std::shared_ptr<Tenure>> first = attempt([&] { return peer->tenure(peer->join_by_); });
-  while (first.is(Errc::revoked) && options.rejoin)
-    first = attempt([&] { return peer->tenure(peer->join_by_); });
-  first.value();
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
     if (!peer->forked() && peer->on_close) peer->on_close();
     if (!peer->forked()) peer->chores.close();
     peer.reset();
   });
   peer->handle_ = handle;
+  peer->keeper_ = platform.start_thread("fablock-beat", [self = peer.get()] { self->keep(); });
+  Result<std::shared_ptr<Tenure>> first = attempt([&] { return peer->tenure(peer->join_by_); });
+  while (first.is(Errc::revoked) && options.rejoin)
+    first = attempt([&] { return peer->tenure(peer->join_by_); });
+  first.value();
   return handle;
 }
 
@@ -234,7 +234,11 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
     Time next_beat = began + heartbeat.interval();
     if (answered && !sweeper) {
       if (platform_.now() >= noticed || member.roster.live_count() == 1) {
-        sweeper.emplace(tenure->locks, settled_);
+        sweeper.emplace(tenure->locks, [this, tenure](Member& marker, Seat seat, Life life) {
+          const bool settled = !settled_ || settled_(marker, seat, life);
+          if (settled) chores.inherit(*this, tenure);
+          return settled;
+        });
         offer_to_callers(tenure);
       } else {
         next_beat = std::min(next_beat, noticed);
@@ -255,7 +259,7 @@ void Peer::leave(Tenure& tenure) {
   // The mark speaks for the seat's earlier lives too, and a grant to a life that has been swept needs another
   // sweep.
   if (member.roster.state(member.seat).needs_sweep() || !tenure.locks.handed_to_the_dead().empty() ||
-      tenure.locks.owes_releases() || member.repair_lives.in_doubt()) {
+      tenure.locks.owes_releases() || member.repair_lives.in_doubt() || chores.any_dropped()) {
     return;
   }
   if (mark_swept(member, member.seat, member.life, settled_))

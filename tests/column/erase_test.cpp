@@ -1,6 +1,4 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
-#include <gtest/gtest-spi.h>
-
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -173,8 +171,7 @@ class ClosingTruncator : public ContendedTruncation {
 TEST_F(ClosingTruncator, WaitsForTheErasing) { EXPECT_FALSE(leaves_rows_behind(2s)); }
 
 TEST_F(ClosingTruncator, TruncationLeavesDroppedBytesBehindAVeryLongHold) {
-  const bool left = leaves_rows_behind(11s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(left), "left");
+  EXPECT_FALSE(leaves_rows_behind(11s));
 }
 
 TEST_F(ClosingTruncator, LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend) {
@@ -196,6 +193,36 @@ TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextApp
   Draft(kept, bytes("later")).commit_and_unlock().value();
   EXPECT_FALSE(has_secret());
   EXPECT_THAT(rows_locked(theirs), ElementsAre("later"));
+}
+
+TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedThoughNobodyUsesTheColumn) {
+  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
+  truncate(guard).value();
+  guard.unlock().value();
+  Guard kept = staying.get();
+  truncator.process.kill();
+  scene.revoke(truncator);
+  scene.world.run_for(2s);
+  ASSERT_TRUE(has_secret());
+  kept.unlock().value();
+  scene.world.run_for(1s);
+  EXPECT_FALSE(has_secret());
+  EXPECT_FALSE(theirs.domain().lock().value().dirty());
+}
+
+TEST_F(ContendedTruncation, WhoseTruncatorDiesInItsHoldIsFinishedByAShortProgram) {
+  auto waiting = queue_up([&] { return theirs.domain().lock(); });
+  truncate(guard).value();
+  ASSERT_TRUE(has_secret());
+  for (Peer* peer : {&truncator, &other}) peer->process.kill();
+  for (Peer* peer : {&truncator, &other}) scene.revoke(*peer);
+  sim::Process& process = scene.world.start_process();
+  auto program = process.async([&] {
+    const Table table = process.open().value();
+    process.sleep_for(100ms);
+  });
+  ASSERT_TRUE(scene.world.run_until([&] { return program.done(); }));
+  EXPECT_FALSE(has_secret());
 }
 
 TEST_F(ContendedTruncation, LetsInAnAppendThatDoesNotQueue) {

@@ -1,0 +1,89 @@
+// Finishing the erasures that ended lives have left. Nothing records whose an erasure is, so this looks at
+// all domains.
+#include "column/owner.hpp"
+#include "packed/packer.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr DomainIndex kDomainsAtOnce = 256;
+
+bool has_leftovers(const Ring& ring, const Line& head) {
+  const HeadLine line = decode_head_line(ring.layout, ring.entry, head);
+  if (!ring.entry.dataset) {
+    return line.erasing &&
+           !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))});
+  }
+  if (tail_of(ring.read_cargo()) == ring.entry.origin) return false;
+  const std::shared_ptr<const StoredShape> stored = StoredShape::read(ring);
+  const Heads heads = Store(ring, *stored).read_heads();
+  return heads.erased != heads.first_block;
+}
+
+// What is wrong with one domain is for its own users to hear of.
+template <class Body>
+bool unless_at_fault(Body&& body) {
+  const Result<bool> result = attempt(body);
+  const bool at_fault = result.is(Errc::corrupt) || result.is(Errc::deleted) || result.is(Errc::exhausted) ||
+                        result.is(Errc::invalid_argument) || result.is(Errc::no_space);
+  return !at_fault && *result;
+}
+
+// The process's other tasks share this thread.
+void take_breath(Platform& platform) {
+  platform.yield();
+  if (platform.expired(kFarOff)) fail(Errc::timeout, "the search for dropped rows was interrupted");
+}
+
+std::vector<DomainEntry> find_leftovers(Member& member) {
+  std::vector<DomainEntry> found;
+  const DomainIndex end = highest_index(member.fabric, member.layout) + 1;
+  for (DomainIndex first = 1; first < end; first += kDomainsAtOnce) {
+    std::vector<DomainEntry> entries;
+    std::vector<std::string> faults;
+    list_batch(member.fabric, member.layout, first, std::min(first + kDomainsAtOnce, end), entries, &faults);
+    for (const DomainEntry& entry : entries)
+      request_line(member.fabric, head_line(member.layout, entry.index));
+    member.fabric.fence();
+    for (const DomainEntry& entry : entries) {
+      const Line head = load_line(member.fabric, head_line(member.layout, entry.index));
+      const Ring ring{member.fabric, member.layout, entry, &member.pool};
+      if (unless_at_fault([&] { return has_leftovers(ring, head); })) found.push_back(entry);
+    }
+    take_breath(member.platform);
+  }
+  return found;
+}
+
+// True if somebody's hold has kept it from that.
+bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry) {
+  Holding holding(peer.shared_from_this(), tenure, std::make_shared<LatestEntry>(entry));
+  const Time until = peer.platform().now() + Holding::kChoresPatience;
+  if (!holding.acquire(until)) return true;
+  peer.platform().mark("chore.inherited", entry.index);
+  const SeenThrough seen_through = holding.see_through(until);
+  const Result<> erased = attempt([&] {
+    Owner owner(holding);
+    owner.repair(until);
+    entry.dataset ? Packer().finish_erasure(holding) : owner.finish_erasure();
+    holding.fabric().complete();
+  });
+  holding.give_back(until);
+  if (!erased.is(Errc::timeout)) erased.value();
+  return !erased;
+}
+
+}  // namespace
+
+void erase_leftovers(Peer& peer, const std::shared_ptr<Tenure>& tenure) {
+  Member& member = *tenure->member;
+  const ScopedDeadline until_interrupted(member.fabric, kFarOff);
+  for (std::vector<DomainEntry> left = find_leftovers(member); !left.empty();) {
+    std::erase_if(left, [&](const DomainEntry& entry) {
+      take_breath(member.platform);
+      return !unless_at_fault([&] { return is_held_up(peer, tenure, entry); });
+    });
+  }
+}
+
+}  // namespace fablock::detail
