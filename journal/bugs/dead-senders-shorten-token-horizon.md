@@ -1,6 +1,6 @@
 # dead-senders-shorten-token-horizon
 
-State: open.
+State: fixed.
 
 Found by a model that tested the core through servers.
 
@@ -8,7 +8,9 @@ Found by a model that tested the core through servers.
 
 **Cause.** A successor copies the verdicts of the parcels that the mailbox's head shows. The head has their bytes and not their number, so it copies as many as could fit: 22 lines, for one such row.
 
-**Not fixed yet.** Slots that were never used are now left out, which helps only while the mailbox is young. The head has no spare bit. A count in a second word could be stale beside an equal head, and a verdict would then be missed, which
-is worse than a short horizon.
+**Fix.** A second word has the next parcel's number, and lands before the head. A count of the head's parcels could have been stale beside an equal head, and a verdict would then be missed. The next number only grows within a life, so beside an older head it errs on the high side.
+If it is damaged, as many are copied as could fit. Reading the parcels themselves would not do, since the sweep wipes them. Nor would leaving out verdicts that the log has already, which fails for a sender that has used all its slots.
 
-**Test.** `Mailbox.DeadSendersShortenTokenHorizon`, an expected failure.
+**Test.** `Mailbox.DeadSendersShortenTokenHorizon`.
+
+**Cost.** Through a server, one more write of 8 bytes with each head, in the same round trip. The word lies in space that the heads did not use.

@@ -82,6 +82,19 @@ struct Slots {
   bool ruled;
 };
 
+// At most so many parcels lie in that head. A number that is newer than the head errs on the high side,
+// unless it is a later life's, which has made its own copies.
+std::size_t most_parcels(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender, const Head& head) {
+  const std::size_t bytes = (head.end + map.ring_bytes() - head.base) % map.ring_bytes();
+  const std::size_t most = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
+  if (most <= 1) return most;
+  const Address at = map.next_number(holder, sender);
+  std::uint64_t word = 0;
+  read_words(fabric, at, {&word, 1});
+  const std::optional<Life> next = map.decode_life(at, word);
+  return next ? std::min<std::size_t>(static_cast<std::uint16_t>(*next - head.base_number), most) : most;
+}
+
 // The last head shows every parcel that was undecided when it was written. If it cannot be read, any may be.
 // False if one of their verdicts is missing.
 bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
@@ -95,11 +108,7 @@ bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat send
   read_words(fabric, at, {&word, 1});
   slots.load(fabric);
   const std::optional<Head> head = Head::decode(map, at, word);
-  std::size_t count = map.window();
-  if (head) {
-    const std::size_t bytes = (head->end + map.ring_bytes() - head->base) % map.ring_bytes();
-    count = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
-  }
+  const std::size_t count = head ? most_parcels(fabric, map, holder, sender, *head) : map.window();
   bool whole = true;
   for (std::size_t i = 0; i < count; ++i) whole &= slots.add(head.value_or(Head{}).base_number + i, into);
   return whole;

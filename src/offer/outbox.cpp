@@ -71,6 +71,13 @@ void Outbox::post_parcels(Fabric& fabric) {
 }
 
 void Outbox::post_head(Fabric& fabric) const {
+  if (map_.for_network()) {
+    const Address next_at = map_.next_number(holder_, sender_);
+    const std::uint64_t next = map_.encode_life(next_at, next_number_);
+    fabric.store(next_at, std::as_bytes(std::span(&next, 1)));
+    fabric.flush(next_at, sizeof next);
+    fabric.fence();
+  }
   const Address at = map_.head(holder_, sender_);
   const Line line{Head{base_, end_, static_cast<std::uint16_t>(base_number_)}.encode(map_, at)};
   fabric.store(at, std::as_bytes(std::span(line)).first(map_.granule()));

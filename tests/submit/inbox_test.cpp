@@ -1,8 +1,6 @@
 // One mailbox, with its two ends worked by hand.
 #include "offer/inbox.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "catalogue/offer_space.hpp"
 #include "offer/kept_verdicts.hpp"
 #include "offer/outbox.hpp"
@@ -94,8 +92,18 @@ TEST_F(Mailbox, DeadSendersShortenTokenHorizon) {
   detail::KeptVerdicts kept(member_of(sender), served);
   const std::uint64_t before = kept.trail().count;
   kept.inherit(holder.seat);
-  const std::uint64_t lines = kept.trail().count - before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lines, 1U), "lines");
+  EXPECT_EQ(kept.trail().count - before, 1U);
+
+  // Each of a head's parcels is copied, and all that could be there if their number is damaged.
+  for (int parcel = 0; parcel < 6; ++parcel) last.put({}, 0, bytes(pattern(200)));
+  last.post_head(memory);
+  memory.fence();
+  kept.inherit(holder.seat);
+  EXPECT_EQ(kept.trail().count - before, 1U + 3);
+  detail::write_line(
+      memory, served.next_number(holder.seat, life.seat) / detail::kLineBytes * detail::kLineBytes, {});
+  kept.inherit(holder.seat);
+  EXPECT_EQ(kept.trail().count - before, 1U + 3 + (served.window() + 2) / 3);
 }
 
 }  // namespace
