@@ -7,6 +7,7 @@ namespace fablock::python {
 namespace {
 
 py::handle errors_module;
+py::handle ctype_holds_pointers;
 
 // In the struct module's notation, where a field's name stands between colons and Z also starts a complex
 // number.
@@ -21,12 +22,16 @@ bool describes_pointers(std::string_view format) {
   return false;
 }
 
-// NumPy's class, whose subclasses stand for one masked element and for one row of a masked table.
-bool is_masked(PyObject* object) {
+bool descends_from(PyObject* object, std::string_view type) {
   for (const py::handle base : py::handle(Py_TYPE(object)->tp_mro)) {
-    if (reinterpret_cast<PyTypeObject*>(base.ptr())->tp_name == std::string_view("MaskedArray")) return true;
+    if (reinterpret_cast<PyTypeObject*>(base.ptr())->tp_name == type) return true;
   }
   return false;
+}
+
+bool hides_pointers(PyObject* object) {
+  return descends_from(object, "_ctypes._CData") &&
+         call_python(ctype_holds_pointers, py::make_tuple(py::type::handle_of(object))).cast<bool>();
 }
 
 py::bytes frozen(py::handle object, std::string_view column) {
@@ -39,9 +44,10 @@ py::bytes frozen(py::handle object, std::string_view column) {
   if (PyObject_CheckBuffer(object.ptr()) == 0) throw refusal("a bytes-like object is required, not ", type);
   const py::object view = checked(PyMemoryView_FromObject(object.ptr()));
   const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
-  if (buffer.obj != nullptr && is_masked(buffer.obj))
+  // NumPy's class, whose subclasses stand for one masked element and for one row of a masked table.
+  if (buffer.obj != nullptr && descends_from(buffer.obj, "MaskedArray"))
     throw refusal("a masked array's bytes leave out its mask: store filled()");
-  if (describes_pointers(buffer.format)) {
+  if (describes_pointers(buffer.format) || (buffer.obj != nullptr && hides_pointers(buffer.obj))) {
     throw refusal("this ", type, " holds pointers (its format is '", buffer.format,
                   "'), which mean nothing to a reader: store the values");
   }
@@ -99,7 +105,11 @@ std::string path_of(py::handle path) {
   return py::reinterpret_steal<py::bytes>(bytes);
 }
 
-void prepare_errors() { errors_module = py::module_::import("fablock.errors").release(); }
+void prepare_errors() {
+  errors_module = py::module_::import("fablock.errors").release();
+  ctype_holds_pointers =
+      py::object(py::module_::import("fablock._ctypes_rows").attr("holds_pointers")).release();
+}
 
 void set_error(std::string_view code, const Error& error) {
   PyErr_SetObject(error_class(code).ptr(), exception_for(code, error).ptr());

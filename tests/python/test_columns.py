@@ -40,7 +40,31 @@ class Prices(ctypes.Structure):
     _fields_ = [("Open", ctypes.c_double), ("Prize", ctypes.c_double)]
 
 
-@pytest.mark.parametrize("row", [(ctypes.py_object * 2)("a", "b"), ctypes.pointer(ctypes.c_int()), Named()])
+class Packed(ctypes.Structure):
+    _pack_ = 1
+    _fields_ = [("flag", ctypes.c_byte), ("value", ctypes.py_object)]
+
+
+class Either(ctypes.Union):
+    _fields_ = [("number", ctypes.c_int64), ("named", Named)]
+
+
+class Extended(Named):
+    _fields_ = [("more", ctypes.c_int64)]
+
+
+class PackedValues(ctypes.Structure):
+    _pack_ = 1
+    _fields_ = [("flag", ctypes.c_byte), ("prices", Prices * 2), ("bits", ctypes.c_uint, 3)]
+
+
+def test_a_packed_structure_of_values_is_stored(table):
+    table.column("a").append(PackedValues(7))
+    assert bytes(table.column("a").read()[0]) == bytes(PackedValues(7))
+
+
+@pytest.mark.parametrize("row", [(ctypes.py_object * 2)("a", "b"), ctypes.pointer(ctypes.c_int()), Named(),
+                                 Packed(), (Packed * 2)(), memoryview(Either()), Extended()])
 def test_a_buffer_of_pointers_is_refused(table, row):
     with pytest.raises(TypeError, match="pointers"):
         table.column("a").append(row)
