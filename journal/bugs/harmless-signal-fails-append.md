@@ -1,6 +1,6 @@
 # harmless-signal-fails-append
 
-State: open.
+State: fixed.
 
 Found by a model that tested Python and asyncio. The release has it too.
 
@@ -8,6 +8,9 @@ Found by a model that tested Python and asyncio. The release has it too.
 
 **Cause.** A signal ends the wait as a deadline does, which abandons the offer. Python repeats only a call that has done nothing.
 
-**Not fixed yet.** It could settle the token and go on. But the token of a row that shares its parcel does not give that row's position, which the receipt needs. The call should instead keep its job while the handlers run.
+**Fix.** The peer goes on to hear the verdict of an abandoned offer, and fills in its job's receipt. So the call keeps that job while the handlers run, and waits for it again. It appends anew only if the offer was not taken.
+Settling the token would not have given the position of a row that shares its parcel.
 
-**Test.** `test_harmless_signal_fails_append`, an expected failure.
+**Test.** `test_harmless_signal_fails_append`, which now also counts the rows.
+
+**Cost.** None.

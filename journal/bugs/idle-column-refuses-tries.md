@@ -1,6 +1,6 @@
 # idle-column-refuses-tries
 
-State: open.
+State: fixed.
 
 Found by a model that tested the limits that the docs admit.
 
@@ -8,7 +8,9 @@ Found by a model that tested the limits that the docs admit.
 
 **Cause.** A holder stays for offers for 128 round trips, and leaves early only for a waiter that has announced itself. A try withdraws at once.
 
-**Not fixed yet.** A try could wait a few round trips when the record says that the holder serves. But it cannot tell an idle holder from a busy one, so each poll would end a busy hold, and send all its senders back to the lock. The try
-needs a way to ask that only an idle holder heeds. Meanwhile use `lock` with a short timeout.
+**Fix.** A try that has met a serving hold, its own peer's too, waits for up to 32 round trips as a `lock` would. We had wanted a way to ask that only an idle holder heeds, so that polls would not end busy holds. But such a hold is the
+library's own device, and a try is promised any domain that no caller holds.
 
-**Test.** `test_idle_column_refuses_tries`, an expected failure.
+**Test.** `Tries.IdleColumnRefusesTries`, which allows no refusal, and `Tries.ATryDoesNotOutwaitAHolderThatIsPaused`. The test on real processes rested on a time, and is gone.
+
+**Cost.** Each try at a served column ends that hold. One that still fails has taken from 50 ms to 1 s. A `lock` with no time keeps its deadline, and can still find the column busy.

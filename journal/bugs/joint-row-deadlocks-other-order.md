@@ -1,6 +1,6 @@
 # joint-row-deadlocks-other-order
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of deadlines and rows.
 
@@ -8,6 +8,9 @@ Found by a model that tested the fixes of deadlines and rows.
 
 **Cause.** The append [passes the row](append-deadlocks-behind-joint-row.md), but the row's task holds `a` while it waits for `b`, and lets go only at its own timeout. The append takes its lock out of order.
 
-**Not fixed yet.** A shorter timeout would cost every such row its place in the queue that much more often. The task should let go when a caller of its own peer waits.
+**Fix.** While the task waits, it looks every so often for a thread of its own peer that wants a column which it has. Then it lets go, and waits for the column in its way alone before it starts again. Starting again at once would have
+stalled each later append as well. Its patience doubles with each such round, so steady lockers cannot keep the row out. A shorter timeout would have cost every such row its place in the queue. Another peer that locks out of order still waits for the timeout, as it would for `append_all`.
 
-**Test.** `test_joint_row_deadlocks_other_order`, an expected failure.
+**Test.** `Order.JointRowDeadlocksOtherOrder` and `Order.ARowForSeveralColumnsGetsPastLockersThatNeverRest`. The test on real processes judged a time, and is gone.
+
+**Cost.** The append waits for 50 ms, or up to a second if the row has waited long. Each such round takes one more epoch of the later column.

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from fablock import _native
-from fablock._native import Block, Domain
+from fablock._native import Block
 from fablock.errors import InvalidArgument
 
 # By the id of the task that entered them, with whether it could hand each to another.
@@ -89,18 +89,18 @@ def _contexts_awaiting(task: object) -> Iterator[contextvars.Context]:
                 futures += _held_up_by(callback)
 
 
-def require_not_held(domains: list[Domain]) -> None:
-    """Refuses a wait for a domain that the present task holds, or one that waits for it."""
+def require_free_to_wait(check: Callable[[], object]) -> None:
+    """`check` refuses a wait for the present caller's own lock. It is asked for those that await it too."""
     if not _native.has_pins():
         return
     task = asyncio.current_task()
     try:
-        _native.require_not_held(domains)
+        check()
     except InvalidArgument:  # Tasks that share a context are one caller, but may wait for each other.
         others = [block for key, blocks in list(_open.items()) if key != id(task) for block in list(blocks)]
         if not [block for block in others if block.unpin(only_own=True)]:
             raise
-        _native.require_not_held(domains)
+        check()
     for context in _contexts_awaiting(task):
         with suppress(RuntimeError):  # It is the present one.
-            context.run(_native.require_not_held, domains)
+            context.run(check)

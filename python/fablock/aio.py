@@ -15,11 +15,12 @@ from contextlib import (
 )
 from typing import Any, TypeVar
 
-from fablock import _native, _tasks
+from fablock import _native
 from fablock._listener import Listener, listening
 from fablock._native import (
     Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
 )
+from fablock._tasks import inside, require_free_to_wait
 from fablock.errors import Error, Pending
 from fablock.table import Table
 
@@ -59,7 +60,7 @@ async def receipt(submission: Submission) -> Receipt:
         return submission.wait()
     with ExitStack() as stack:
         try:
-            submission._check_await()
+            require_free_to_wait(submission._check_await)
             listener = stack.enter_context(listening(submission._peer, submission._peer.receipts))
         except (Error, OSError) as error:
             raise Pending(f"the submission is on its way, but cannot be awaited: {error}") from error
@@ -82,6 +83,8 @@ def _cancel_later(task: asyncio.Task[Any]) -> None:
 async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Submission:
     submission = column._place(caller, row, under)
     try:
+        if not submission._has_room():
+            require_free_to_wait(submission._check_await)
         while not submission._has_room() and not _stopped():
             await asyncio.sleep(_LOOK_AGAIN_EVERY)
     except BaseException as interruption:
@@ -106,7 +109,7 @@ def submit(
 
 async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
     peer = _native.PeerName(column.domain)
-    _tasks.require_not_held([column.domain])
+    require_free_to_wait(lambda: _native.require_not_held([column.domain]))
     with listening(peer, peer.receipts) as listener:
         submission = await _submit(caller, column, row, under)
         await _until_done(submission, listener)
@@ -176,8 +179,8 @@ def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | No
 async def _holding(
     caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain], portable: bool
 ) -> AsyncIterator[tuple[Guard, ...]]:
-    _tasks.require_not_held(domains)
-    with _tasks.inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
+    require_free_to_wait(lambda: _native.require_not_held(domains))
+    with inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block)
         try:
             with _inherited_by_thread(guards, task):
@@ -232,6 +235,7 @@ def lock(domain: Domain) -> _Locking[Guard]:
 
 async def _flush(caller: Caller, table: Table) -> None:
     peer = table._peer
+    require_free_to_wait(lambda: _native.check_flush(peer))
     await _result_of(_native.flushing(caller, peer))
     peer.report_losses(caller)  # Not in the errand, whose result a cancellation would drop.
 

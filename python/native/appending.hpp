@@ -3,6 +3,8 @@
 #pragma once
 
 #include "calls.hpp"
+#include "platform/system.hpp"
+#include "submit/left_offer.hpp"
 
 namespace fablock::python {
 
@@ -26,6 +28,15 @@ SharedSubmission submit_by(const Domain& first, std::size_t bytes, Timeout timeo
   return {wait_in_line(timeout, within).value(), peer};
 }
 
+struct AppendTry {
+  Receipt receipt;
+  bool left_offer;
+};
+
+inline bool may_be_repeated(const AppendTry& ended) {
+  return may_be_repeated(ended.receipt) || (ended.left_offer && ended.receipt.is(Errc::timeout));
+}
+
 // `append` takes a Deadline.
 template <class Append>
 Receipt append_by(const Domain& domain, std::size_t bytes, Timeout timeout, Append&& append) {
@@ -35,7 +46,12 @@ Receipt append_by(const Domain& domain, std::size_t bytes, Timeout timeout, Appe
     Receipt receipt = append(std::chrono::seconds(0));
     if (!may_be_repeated(receipt)) return committed(std::move(receipt));
   }
-  return committed(wait_in_line(timeout, append));
+  detail::LeftOffer offer;
+  const auto within = [&](Deadline deadline) {
+    Receipt receipt = offer.append_or_resume(detail::system_platform(), deadline, std::ref(append));
+    return AppendTry{std::move(receipt), offer.pending()};
+  };
+  return committed(wait_in_line(timeout, within).receipt);
 }
 
 }  // namespace fablock::python

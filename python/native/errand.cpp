@@ -122,6 +122,11 @@ void require_not_held(const std::vector<Domain>& domains) {
   }
 }
 
+void check_flush(const Table& table) {
+  const Acting acting;
+  detail::check_await(table).value();
+}
+
 // Null while another thread is using one of the guards.
 Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple& guards, bool dirty) {
   for (const py::handle each : guards) {
@@ -153,8 +158,6 @@ void fence_thread(const py::tuple& guards) {
 
 // The first look is made here, so that no flush that ends before the errand starts can hide a loss.
 Owned flushing(const SharedCaller& caller, const Table& table) {
-  const Acting awaiting;
-  detail::check_await(table).value();
   const Acting acting(caller);
   std::ignore = detail::wait_for_submissions(table, std::chrono::seconds(0));
   return with_no_result(caller,
@@ -189,6 +192,7 @@ void bind_errand(py::module_& module) {
   module.def("locking", locking);
   module.def("has_pins", [] { return detail::has_pins(detail::system_platform()); });
   module.def("require_not_held", require_not_held);
+  module.def("check_flush", check_flush);
   module.def("unlocking", unlocking);
   module.def("fence_thread", fence_thread);
   module.def("flushing", flushing);

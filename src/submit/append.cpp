@@ -1,6 +1,7 @@
 // A blocking append. Its caller makes the column's visits while its job is first, and waits otherwise.
 #include "column/offered.hpp"
 #include "column/tied_call.hpp"
+#include "submit/left_offer.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -22,7 +23,10 @@ std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time d
     enqueue(lock, job, now);
   }
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
-    if (std::optional<Receipt> left = give_up(*job, *tenure->member)) return left;
+    if (std::optional<Receipt> left = give_up(*job, *tenure->member)) {
+      LeftOffer::note(*this, job, *left);
+      return left;
+    }
   }
   leave_work_to_tasks();
   if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);

@@ -49,9 +49,10 @@ template <class RowOrRows>
 Receipt append_in_order(std::span<const Column> columns, RowOrRows rows, Deadline deadline) {
   if (columns.empty()) return append_locked(columns, rows, kNever);
   const auto peer_of = [](const Column& column) -> Peer& { return Access::open(column.domain())->peer(); };
-  const Time until = deadline.from(peer_of(columns.front()).platform().now());
+  Time until = kNever;
   const Result<> in_turn = attempt([&] {
-    const TiedCall tied(columns);
+    const TiedCall tied(columns);  // First, or the unlock could not end a wait that has no deadline.
+    until = deadline.from(peer_of(columns.front()).platform().now());
     for (const Column& column : columns)
       peer_of(column).call([&] { wait_for_earlier_rows(column, until); }).value();
   });

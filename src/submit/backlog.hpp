@@ -69,7 +69,8 @@ class Backlog {
   // The same, even if there is none.
   void charge(const Lock& lock, Job& job);
   // The first jobs of the column that `accept` takes, up to `max_bytes`. A first that is larger is written
-  // alone, and never offered.
+  // alone, and never offered. It ends those whose guard's unlock has begun, which is about to cancel them:
+  // otherwise one could land after an earlier one had been cancelled.
   template <class Accept>
   Jobs take(Lock& lock, ColumnQueue& column, Job::Place place, std::size_t max_bytes, Accept&& accept);
   // Puts jobs that were not committed back at the front of their column.
@@ -110,12 +111,17 @@ class Backlog {
 using Lock = Backlog::Lock;
 
 template <class Accept>
-Jobs Backlog::take(Lock& /*lock*/, ColumnQueue& column, Job::Place place, std::size_t max_bytes,
+Jobs Backlog::take(Lock& lock, ColumnQueue& column, Job::Place place, std::size_t max_bytes,
                    Accept&& accept) {
   Jobs taken;
   std::size_t bytes = 0;
   while (!column.waiting.empty() && !column.waiting.front()->joint() && accept(*column.waiting.front())) {
     Job& job = *column.waiting.front();
+    if (job.unlocking.stop_requested()) {
+      refuse_if(lock, column, unlocked_error(),
+                [](const Job& each) { return each.unlocking.stop_requested(); });
+      continue;
+    }
     if (column.waiting.size() > 1) prefetch(**std::next(column.waiting.begin()));
     bytes += job.bytes();
     if (bytes > max_bytes && (!taken.empty() || place == Job::Place::offered)) break;

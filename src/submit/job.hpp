@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "column/owner.hpp"
+#include "column/tied_call.hpp"
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
@@ -163,6 +164,7 @@ inline bool passes(const Error& error) {
 }
 
 inline Error revoked_error() { return {Errc::revoked, "this peer was revoked and has lost its locks"}; }
+inline Error unlocked_error() { return {Errc::cancelled, kGuardUnlocked}; }
 inline Error closed_error() { return {Errc::timeout, "the table was closed before the row was committed"}; }
 
 // Stores the jobs' rows from `at` on, without flushing them, and returns their end. Each job's receipt then

@@ -57,10 +57,16 @@ void Submitter::wait_for_room(const Submission& submission, Deadline deadline) {
   const std::shared_ptr<Job>& job = submission.job_;
   if (job->admitted) return;
   Submitter& submitter = *job->submitter;
-  if (!submitter.wait_until(submitter.resolve(deadline), nullptr,
-                            [&](Lock& lock) { return submitter.backlog.admit(lock, *job); }))
+  const Time until = submitter.resolve(deadline);
+  const Result<> may_wait = attempt([&] {
+    if (until > submitter.platform_.now()) submitter.require_no_wait_for_self(*job, Waiter::thread);
+  });
+  if (!may_wait ||
+      !submitter.wait_until(until, nullptr, [&](Lock& lock) { return submitter.backlog.admit(lock, *job); }))
     submitter.stop_waiting_for_room(job);
-  if (!job->admitted) throw queue_full(*job);
+  if (job->admitted) return;
+  if (!may_wait) fail(may_wait.error().code(), queue_full(*job).what(), ", and ", may_wait.error().what());
+  throw queue_full(*job);
 }
 
 // A job that is being committed cannot be taken back, so it stays, though the queue is then too long.

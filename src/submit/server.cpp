@@ -7,6 +7,7 @@ namespace fablock::detail {
 
 void Server::adopt(Adoption adoption, Time now) {
   const DomainIndex index = adoption.column->entry().index;
+  adoption.holding->seen_served = true;
   served_.emplace(index, Served{adoption.column, std::move(adoption.holding), now, now})
       .first->second.last_row_in_pass = pass_;
 }

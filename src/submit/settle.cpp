@@ -2,6 +2,7 @@
 // and committing rows to several columns.
 #include "column/tied_call.hpp"
 #include "column/token.hpp"
+#include "submit/joint_locks.hpp"
 #include "submit/memory.hpp"
 #include "submit/submitter.hpp"
 
@@ -149,9 +150,10 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
   job->for_each_part([&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
   job->for_each_row([&](Bytes row) { rows.push_back(row); });
 
+  JointLocks locks(domains);
   Receipt receipt{.error = closed_error()};
   // It throws an error that passes to go on, if need be in the next life.
-  const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>&) {
+  const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>& tenure) {
     if (receipt.outcome == Outcome::unknown) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
         return Access::open(domain)->entry().index;
@@ -162,15 +164,18 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       if (receipt) return receipt.error.reset();
       if (receipt.is(Errc::no_space)) return;
     }
-    std::vector<Guard> guards = [&] {
+    const auto lock = [&](std::span<const Domain> wanted) {
       const UntilClosed until_closed(closing_);
       const Interruption unlocking(job->unlocking, kGuardUnlocked);
-      return lock_all(domains, kCloseTimeout).value();
-    }();
-    if (!job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
+      return lock_all(wanted, kCloseTimeout);
+    };
+    std::vector<Guard> guards;
+    if (job->may_land_in(life_id(*tenure->member))) guards = locks.take(*tenure, lock).value();
+    if (guards.empty() || !job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
       receipt = {.error = revoked_error()};
       return;
     }
+    if (job->unlocking.stop_requested()) throw unlocked_error();  // As in Backlog::take().
     Draft draft(guards, rows);
     auto guard = guards.begin();
     job->for_each_part([&](const Job::Part& part) {

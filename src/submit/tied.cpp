@@ -11,8 +11,7 @@ class TiedJob final : public Tie::Pending {
       : submitter_(submitter.shared_from_this()), job_(std::move(job)) {}
 
   void cancel() override {
-    if (job_->state != Job::kDone && !job_->blocking)
-      submitter_->cancel(job_, {Errc::cancelled, kGuardUnlocked});
+    if (job_->state != Job::kDone && !job_->blocking) submitter_->cancel(job_, unlocked_error());
   }
 
   bool has_ended(Tie& tie) override {

@@ -31,7 +31,12 @@ std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool
 Result<Guard> lock_by(OpenDomain& domain, Deadline deadline, Errc if_taken) {
   const Time began = domain.peer().platform().now();
   const Time until = deadline.from(began);
-  auto holding = domain.peer().call([&] { return acquire(domain, until, if_taken != Errc::busy); });
+  const bool waits = if_taken != Errc::busy;
+  auto holding = domain.peer().call([&] {
+    std::shared_ptr<detail::Holding> granted = acquire(domain, until, waits);
+    const detail::Duration more = granted || waits ? detail::Duration() : domain.time_to_make_way();
+    return more == more.zero() ? granted : acquire(domain, domain.peer().platform().now() + more, waits);
+  });
   if (holding && *holding) return Access::guard(*std::move(holding));
   if (!holding && !holding.is(Errc::timeout)) return holding.error();
   const std::string cause = holding ? domain.not_granted() : holding.error().what();

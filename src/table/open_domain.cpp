@@ -29,6 +29,8 @@ bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).gran
 
 Visit Holding::visit(const Call& call) {
   Visit visit = visit_unless_deleted(call);
+  if (visit.grant || visit.record)
+    seen_served.store(visit.record && visit.record->serving(), std::memory_order_relaxed);
   if (visit.grant && !keep(Hold(local_, *visit.grant), call.deadline)) visit.grant.reset();
   return visit;
 }
@@ -242,6 +244,15 @@ std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
 std::shared_ptr<Holding> OpenDomain::bound() {
   const std::lock_guard lock(mutex_);
   return holding_;
+}
+
+// On memory it stays for microseconds.
+Duration OpenDomain::time_to_make_way() {
+  using namespace std::chrono_literals;
+  const std::shared_ptr<Holding> holding = bound();
+  const Costs costs = peer_->pool().costs();
+  if (!holding || !holding->seen_served || !costs.network) return {};
+  return std::clamp<Duration>(32 * costs.access, 50ms, 1s);
 }
 
 std::string OpenDomain::not_granted() {

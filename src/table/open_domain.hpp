@@ -71,10 +71,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void work_until_wanted(Time not_before = Time::min());
 
   Attachment attachment;
-  Borrowers borrowers;        // Of the present guard.
-  Epoch writing_in = 0;       // The last grant whose own record has said that it writes.
-  Epoch repaired_in = 0;      // The last grant in which its column was repaired.
-  std::thread::id locked_by;  // Set only if that thread was being unwound.
+  Borrowers borrowers;                   // Of the present guard.
+  Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
+  Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
+  std::atomic<bool> seen_served{false};  // The last hold that this peer saw, or its own, was only serving.
+  std::thread::id locked_by;             // Set only if that thread was being unwound.
 
  private:
   Visit visit_unless_deleted(Call call);
@@ -120,6 +121,8 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   // Null if the deadline passes. Fails with Errc::deleted if the domain is gone. Allocates nothing once
   // bound.
   std::shared_ptr<Holding> acquire(Time deadline);
+  // How long a try that has failed should wait for the holder to leave, which only one that serves does.
+  Duration time_to_make_way();
   // Why the deadline has passed.
   std::string not_granted();
   // The error of a wait that has run out, which it counts. It reads the region to name the holder.

@@ -64,14 +64,6 @@ def test_append_deadlocks_behind_joint_row(scene):
     promised(peer.outcome() != "hung", "the append and the row wait for each other")
 
 
-@known_bug(steady=False)
-def test_joint_row_deadlocks_other_order(scene):
-    """The same, if the column that it holds is the later."""
-    peer = with_columns(Peer(scene, scene.region()), "ab").holding("b")
-    peer.run("threading.Thread(target=fablock.submit_all, args=([a, b], [b'1', b'2'])).start()")
-    promised(peer.attempt("time.sleep(0.3); a.append(b'audit', 2)") == "done", peer.value)
-
-
 def test_joint_rows_deadlock_two_peers(scene):
     """Peers that take their locks in order do not deadlock through rows that they have only queued."""
     region = scene.region()
@@ -91,6 +83,26 @@ def test_flush_waits_for_own_lock(scene, wait):
     peer = with_columns(Peer(scene, scene.region()), "a")
     peer.begin(f"with table.lock('a'): submission = a.submit(b'row'); {wait}")
     promised(peer.outcome() != "hung", "the thread waits for itself")
+
+
+@pytest.mark.parametrize("code", ["""
+    with table.lock('a'):
+        for _ in range(5): a.submit(bytes(1 << 20))
+""", """
+    import asyncio
+    from fablock import aio
+    async def main():
+        async with aio.lock(a.domain):
+            for _ in range(5): await aio.submit(a, bytes(1 << 20))
+    asyncio.run(main())
+"""], ids=["with", "async with"])
+def test_submit_waits_for_own_lock(scene, code):
+    """So is a wait for room that only its unlock can make. The refused row is not taken."""
+    peer = Peer(scene, scene.region())
+    peer.run("a = table.column('a', 16 << 20)")
+    promised(peer.attempt(code) == "InvalidArgument", peer.value)
+    peer.run("table.flush()")
+    assert peer.run("len(a.read())") == 3
 
 
 def test_submit_waits_for_catalogue(scene):
@@ -136,21 +148,6 @@ def test_memory_shortage_keeps_lock(scene):
         worker.process.end()
 
 
-@known_bug(steady=False)
-def test_idle_column_refuses_tries(scene):
-    """Once every append has returned, a try gets the column."""
-    url = Link(scene, Server(scene, scene.region(), "--memory").start(), round_trip=0.008).url
-    trier, *writers = (with_columns(Peer(scene, url), ["events"]) for _ in range(3))
-    for _ in range(4):
-        for writer in writers:
-            writer.begin("for _ in range(30): events.append(b'row')")
-        assert outcomes(writers) == ["done", "done"]
-        time.sleep(0.15)
-        tries = (trier.attempt("events.domain.try_lock().unlock()") for _ in range(2))
-        promised("done" in tries, trier.value)
-
-
-@known_bug(steady=False)
 def test_harmless_signal_fails_append(scene):
     """After a signal whose handler raises nothing, an append with no timeout goes on."""
     url = Server(scene, scene.region(), "--memory").start().url
@@ -168,6 +165,7 @@ def test_harmless_signal_fails_append(scene):
         for writer in writers:
             writer.process.resume()
         promised(appender.outcome() == "done", appender.value)
+    assert appender.run("sum(row == b'mine' for row in events.read())") == 10
 
 
 @known_bug(steady=False)

@@ -1,4 +1,5 @@
 // Columns that are tied to a guard, in the simulator.
+#include "column/tied_call.hpp"
 #include "tests/submit/serving.hpp"
 
 namespace fablock::test {
@@ -111,6 +112,44 @@ TEST_F(Ties, TheUnlockCancelsOtherThreadsCalls) {
   EXPECT_TRUE(truncation.get().is(Errc::cancelled));
   blocker.unlock().value();
   EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
+}
+
+TEST_F(Ties, UnlockHangsBehindTiedAppendAll) {
+  Guard blocker = block("x");
+  tied.submit(bytes("a")).value();
+  auto behind = ann.process.async([&] { return append_all(both, pair); });
+  scene.world.run_for(100ms);
+  auto unlock = ann.process.async([&] { return leading.unlock(); });
+  scene.world.run_for(2s);
+  EXPECT_TRUE(unlock.done());
+  blocker.unlock().value();
+  EXPECT_TRUE(behind.get().is(Errc::cancelled));
+  EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
+}
+
+// The unlock ends the wait of the row for both columns at once, and cancels the others once the last call has
+// left.
+TEST_F(Ties, UnlockLeavesHoleInTiedRows) {
+  const Guard blocker = block("y");
+  const std::array cancelled{submit_all(both, pair).value(), tied.submit(bytes("later")).value()};
+  auto call = ann.process.async([&] {
+    const detail::TiedCall slow({&tied, 1});
+    ann.process.sleep_for(200ms);
+  });
+  scene.world.run_for(100ms);
+  leading.unlock().value();
+  for (const Submission& each : cancelled) EXPECT_TRUE(each.wait(0s)->is(Errc::cancelled));
+  EXPECT_THAT(rows_in_the_end("x"), IsEmpty());
+}
+
+TEST_F(Ties, TiedJointRowOutlivesRevocation) {
+  const Guard blocker = block("y");
+  const Submission joint = submit_all(both, pair).value();
+  scene.world.run_for(100ms);
+  scene.revoke(ann);
+  const Result<Receipt> receipt = joint.wait(1s);
+  EXPECT_TRUE(receipt && receipt->is(Errc::revoked));
+  EXPECT_TRUE(bob.column("x").append(bytes("successor's"), 1s));
 }
 
 TEST_F(Ties, TheUnlockCancelsAnAppendThatWaitsForThePeersNextLife) {

@@ -57,6 +57,40 @@ TEST_F(Order, AppendAllKeepsItsDeadlineBehindASubmission) {
   EXPECT_THAT(rows_unlocked(both[1]), IsEmpty());
 }
 
+TEST_F(Order, JointRowDeadlocksOtherOrder) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const std::array joint{bytes("joint"), bytes("joint")};
+  Guard held = both[1].domain().lock().value();
+  ann.process.async([&] { submit_all(both, joint).value(); }).get();
+  for (int row = 0; row < 20; ++row) {
+    scene.world.run_for(300ms);
+    EXPECT_TRUE(both[0].append(bytes("a"), 2s));
+    EXPECT_TRUE(both[0].domain().lock(2s));
+  }
+  held.unlock().value();
+  flush(ann.table).value();
+  EXPECT_EQ(rows_unlocked(both[0]).back(), "joint");
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("joint"));
+}
+
+TEST_F(Order, ARowForSeveralColumnsGetsPastLockersThatNeverRest) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  bool landed = false;
+  const auto hold_in_turns = [&](Peer& peer, const char* name) {
+    return peer.process.async([&, domain = peer.column(name).domain()] {
+      while (!landed) {
+        const Guard held = domain.lock().value();
+        peer.process.sleep_for(400ms);
+      }
+    });
+  };
+  std::array lockers{hold_in_turns(ann, "x"), hold_in_turns(bob, "y"), hold_in_turns(scene.join(), "y")};
+  scene.world.run_for(100ms);
+  EXPECT_TRUE(submit_all(both, std::array{bytes("x"), bytes("y")})->wait(20s));
+  landed = true;
+  for (auto& locker : lockers) locker.get();
+}
+
 TEST_F(Order, AppendAllUnderAGuardPassesOnlyOtherThreadsRowsForSeveralColumns) {
   const std::vector<Column> both = ann.columns({"x", "y"});
   const std::array others{bytes("other's"), bytes("other's")};

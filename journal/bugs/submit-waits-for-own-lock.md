@@ -1,0 +1,15 @@
+# submit-waits-for-own-lock
+
+State: fixed.
+
+Found by a model that tested the core by path, with guards, ties and deadlines. The release has it too.
+
+**How it showed.** A thread submitted to a column inside its own `with` on it. Once the queue was full it hung, with the lock.
+
+**Cause.** The wait for room was the one wait for a row that did not [look at the waiter's pins](../flush-and-order.md#waits-for-oneself).
+
+**Fix.** It does, in asyncio too, and takes its row back. A full queue of other columns needs no such check, since the row's own turn comes anyway.
+
+**Test.** `test_submit_waits_for_own_lock`.
+
+**Cost.** None.
