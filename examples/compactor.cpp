@@ -13,21 +13,17 @@
 using namespace std::chrono_literals;
 using Totals = std::map<std::string, std::int64_t>;
 
-std::istringstream text(fablock::Bytes row) {
-  return std::istringstream({reinterpret_cast<const char*>(row.data()), row.size()});
-}
+std::string text(fablock::Bytes row) { return {reinterpret_cast<const char*>(row.data()), row.size()}; }
 
-// All of the row or none. It is names and plain numbers, and every total must fit 64 bits.
-bool add(Totals& totals, std::istream&& in) {
+// All of the row or none. It must be names and plain numbers, and every total must fit 64 bits.
+bool add(Totals& totals, const std::string& row) {
   Totals changed;
-  for (std::string key; in >> key;) {
-    if (key.starts_with("\uFEFF")) key.erase(0, 3);  // Editors start a file with it.
-    std::int64_t& total = changed.try_emplace(key, totals.contains(key) ? totals[key] : 0).first->second;
-    std::int64_t amount = 0;
-    if (!(in >> amount) || (!in.eof() && std::isspace(in.peek()) == 0)) return false;
-    if (__builtin_add_overflow(total, amount, &total)) return false;
+  std::istringstream in(row.substr(row.starts_with("\uFEFF") ? 3 : 0) + '\n');  // Editors add that mark.
+  for (auto [key, count] = std::pair<std::string, std::int64_t>(); in >> key;) {
+    std::int64_t& sum = changed.try_emplace(key, totals.contains(key) ? totals[key] : 0).first->second;
+    if (!(in >> count) || !std::isspace(in.peek()) || __builtin_add_overflow(sum, count, &sum)) return false;
   }
-  for (const auto& [key, total] : changed) totals[key] = total;
+  for (const auto& [key, sum] : changed) totals[key] = sum;
   return true;
 }
 
@@ -41,26 +37,18 @@ void lead(const fablock::Table& table, const std::stop_token& quit) {
   const std::array columns{fablock::Column(table.domain("events").value()).under(office),
                            fablock::Column(table.domain("totals").value()).under(office)};
   const auto& [events, summary] = columns;
-
   Totals totals;
-  std::optional<fablock::Position> cursor;
   if (const fablock::Rows known = summary.read().value(); !known.rows.empty()) {
-    if (!add(totals, text(known[known.rows.size() - 1]) >> cursor.emplace()))
-      throw fablock::Error(fablock::Errc::corrupt,
-                           "the last row of `totals` is not names and 64-bit numbers");
+    const std::string last = text(known[known.rows.size() - 1]) + '\n';
+    if (!add(totals, last.substr(last.find('\n')))) throw std::range_error("the totals do not fit 64 bits");
     // The last leader may have died before its truncation.
-    fablock::truncate_all(columns, std::array{*cursor, known.rows.back().position}).value();
+    fablock::truncate_all(columns, std::array{std::stoul(last), known.rows.back().position}).value();
   }
-
   for (; !term.stop_requested() && !quit.stop_requested(); std::this_thread::sleep_for(5ms)) {
-    const fablock::Rows fresh = events.read({.from = cursor}).value();
+    const fablock::Rows fresh = events.read().value();
     if (fresh.rows.empty()) continue;
-    for (std::size_t row = 0; row < fresh.rows.size(); ++row) {
-      if (!add(totals, text(fresh[row])))
-        std::cerr << "left out a row that is not names and 64-bit numbers: " << text(fresh[row]).str()
-                  << '\n';
-    }
-    cursor = fresh.next;
+    for (std::size_t row = 0; row < fresh.rows.size(); ++row)
+      if (!add(totals, text(fresh[row]))) std::cerr << "left out a row: " << text(fresh[row]) << '\n';
     std::string row = std::to_string(fresh.next);
     for (const auto& [key, total] : totals) row += '\n' + key + ' ' + std::to_string(total);
     const fablock::Receipt receipt = summary.append(std::as_bytes(std::span(row)));
@@ -81,7 +69,7 @@ int main(int argc, char** argv) {
     for (; !quit.stop_requested(); std::this_thread::sleep_for(50ms)) {
       try {
         lead(table, quit);
-      } catch (const fablock::Error& error) {  // Such as a revocation. The next leader goes on from `totals`.
+      } catch (const std::exception& error) {  // Such as a revocation. The next leader goes on from `totals`.
         if (!quit.stop_requested()) std::cerr << error.what() << '\n';
       }
     }

@@ -36,24 +36,21 @@ def lead(table: fablock.Table, stop: fablock.Stop) -> None:
         events, summary = (table.column(name).under(office) for name in ("events", "totals"))
 
         totals: dict[bytes, int] = {}
-        cursor = None
         if known := summary.read():
             first, *words = bytes(known[-1]).split()
-            cursor = int(first)
             if not add(totals, words):
                 sys.exit("the last row of `totals` is not names and 64-bit numbers")
             # The last leader may have died before its truncation.
-            fablock.truncate_all([events, summary], [cursor, known.positions()[-1]])
+            fablock.truncate_all([events, summary], [int(first), known.positions()[-1]])
 
         while not lost.wait(0.005) and not stop.requested:
-            if fresh := events.read(cursor):
+            if fresh := events.read():
                 for row in map(bytes, fresh):
                     if not add(totals, row.removeprefix(codecs.BOM_UTF8).split()):
                         print("left out a row that is not names and 64-bit numbers:", row, file=sys.stderr)
-                cursor = fresh.next
-                lines = [b"%d" % cursor, *(b"%s %d" % entry for entry in totals.items())]
+                lines = [b"%d" % fresh.next, *(b"%s %d" % entry for entry in totals.items())]
                 receipt = summary.append(b"\n".join(lines))
-                fablock.truncate_all([events, summary], [cursor, receipt.position])
+                fablock.truncate_all([events, summary], [fresh.next, receipt.position])
 
 
 def main(region: str = "compactor.region", lease_ms: str = "10000") -> None:

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "dataset/arrow_import.hpp"
 #include "dataset/stream.hpp"
 #include "platform/fail.hpp"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr std::string_view kNotNull = " not null";
 
 py::handle converter;
+py::handle begin_reading;
 py::handle note_reading;
 
 template <class Node>
@@ -95,6 +97,7 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
 
 void prepare_rows() {
   converter = py::object(py::module_::import("fablock._values").attr("plain")).release();
+  begin_reading = py::object(py::module_::import("fablock._streams").attr("begin_reading")).release();
   note_reading = py::object(py::module_::import("fablock._streams").attr("note_reading")).release();
 }
 
@@ -122,6 +125,11 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
 void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline deadline) {
   capsules_ = call_python(rows.attr("__arrow_c_stream__"));
   auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
+  // The wrong columns use up nothing.
+  call([&] {
+    return detail::attempt([&] { detail::Importer::of(detail::DatasetInput::shape_of(dataset), batches); });
+  }).value();
+  call_python(begin_reading, py::make_tuple(rows));
   Patience patience;
   const Result<> read = [&] {
     const SignalWatch watch(patience, /*ends_waits=*/false);

@@ -1,5 +1,6 @@
 #include "dataset/arrow_import.hpp"
 
+#include "dataset/numbers.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock {
@@ -159,6 +160,10 @@ ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
     refuse("cannot hold a null");
   if (type.kind == Type::string && !is_all_utf8(type, view, batch.length))
     refuse("cannot hold text that is not UTF-8");
+  for (std::int64_t row = 0; type.kind == Type::decimal && row < batch.length; ++row) {
+    if (const std::optional<Bytes> value = view.at(type, row); value && !fits_precision(type, *value))
+      refuse(text("cannot hold ", decimal_text(type, *value)));
+  }
   return view;
 }
 

@@ -189,6 +189,35 @@ def test_a_stream_that_waits_for_room_in_asyncio_is_read_only_once(table):
     assert read(events.snapshot()) == pa.concat_tables([large, large])
 
 
+def test_failed_stream_retry_stores_nothing(table):
+    batch = pa.record_batch({"n": [1, 2]})
+    events, other = table.dataset("events", batch.schema), table.dataset("other", {"text": "string"})
+
+    def breaking():
+        yield batch
+        raise ConnectionResetError("the source went away")
+
+    broken = pa.RecordBatchReader.from_batches(batch.schema, breaking())
+    for message in "went away", "open it anew":
+        with pytest.raises(errors.InvalidArgument, match=message):
+            events.append(broken)
+    misdirected = pa.RecordBatchReader.from_batches(batch.schema, [batch])
+    with pytest.raises(errors.InvalidArgument):
+        other.append(misdirected)
+    events.append(misdirected)
+    assert len(events.snapshot()) == 2
+
+
+def test_batch_overflows_decimal_column(table):
+    prices = table.dataset("prices", {"price": "decimal128(4, 2)"})
+    values = pa.array([None, decimal.Decimal("99.99"), decimal.Decimal("123456.78")])
+    batch = pa.table({"price": values.cast(pa.decimal128(4, 2), safe=False)})
+    with pytest.raises(errors.InvalidArgument, match="'price' cannot hold 123456.78"):
+        prices.append(batch)
+    prices.append(batch.slice(0, 2))
+    assert len(prices.snapshot()) == 2
+
+
 def test_the_example_is_short_and_finds_the_right_totals():
     example = Path(__file__).parents[2] / "examples/ingest.py"
     assert len(example.read_text().splitlines()) < 60

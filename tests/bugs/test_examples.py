@@ -66,6 +66,15 @@ def test_compactor_miscounts_saved_file(scene, language):
 
 
 @in_both_languages
+def test_compactor_stuck_after_operators_truncate(scene, language):
+    region = scene.region()
+    folded(scene, language, region, "pens 3\n")
+    scene.fablock("append", region, "events", stdin="junk 1")
+    scene.fablock("truncate", region, "events")
+    assert folded(scene, language, region, "pens 4\n") == ["pens 7"]
+
+
+@in_both_languages
 def test_examples_misread_typed_rows(scene, language):
     region = scene.region()
     scene.fablock("append", "--lines", region, "events", stdin="pens 1,000\nred pens 3\nink 1 pens\nink 2\n")
