@@ -52,7 +52,7 @@ Nothing rests on a withdrawal or on an unchanged release, so after either the th
 ## Costs
 
 - In the simulator every such call with a timeout of 100 ms has ended 2.7 s into a stall, and a backup 3.5 s. Before, none ended.
-- After a commit to several stripes is cut short, its releases are held back on the healthy stripes' streams, which all of that peer's threads share. They wait until
-  the silent stripe is back. Before, only the calling thread hung. A stream for each thread would end that.
+- After a commit to several stripes is cut short, its releases were held back on the healthy stripes' streams, which all of that peer's threads share.
+  [One silent stripe](silent-stripes.md) ended that, and replaced the second reason above.
 - A removal that shares the grant of another thread's can be left in doubt by that thread's deadline.
 - A deletion that is cut short leaves its bytes to be erased by the catalogue's next change, as a crash does.

@@ -1,6 +1,6 @@
 # cut-off-call-keeps-healthy-lock
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the later fixes of lost stripes and old copies.
 
@@ -8,4 +8,8 @@ State: open.
 
 **Cause.** `LinkWatch` spares a life that has only a call on the lost stripe if it holds any lock, and counts that call's own.
 
-**Test.** `test_cut_off_call_keeps_healthy_lock`, an expected failure. It was found too late in its stage for a fix to be tested, and none was tried.
+**Fix.** A lock that a call keeps until a stripe answers makes the life need that stripe. A creation waits for its stripe without the catalogue, and `lock_all` takes nothing while it knows one to be silent. [One silent stripe](../silent-stripes.md) has the options.
+
+**Test.** `test_cut_off_call_keeps_healthy_lock`, `LostStripe.CutOffCallKeepsHealthyLock` and the two tests after it.
+
+**Cost.** Such a peer is revoked after its lease, and loses its other locks.

@@ -1,6 +1,6 @@
 # cut-off-unlock-keeps-domain
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the later fixes of lost stripes and old copies.
 
@@ -8,4 +8,8 @@ State: open.
 
 **Cause.** `LockTable::owe` clears `held`, so `stake_in` takes an owed release for a mere call, which is spared.
 
-**Test.** `test_cut_off_unlock_keeps_domain`, an expected failure. It was found too late in its stage for a fix to be tested, and none was tried.
+**Fix.** A release that has yet to finish makes the life need its stripe. See [One silent stripe](../silent-stripes.md).
+
+**Test.** `test_cut_off_unlock_keeps_domain` and `LostStripe.CutOffUnlockKeepsDomain`.
+
+**Cost.** The peer loses its other locks after its lease, as it would have without the unlock.

@@ -1,6 +1,6 @@
 # cut-off-waiter-keeps-grant
 
-State: open.
+State: fixed.
 
 Found by the model that fixed [loss-notice-misses-stripe](loss-notice-misses-stripe.md), of which it is the rest.
 
@@ -8,6 +8,8 @@ Found by the model that fixed [loss-notice-misses-stripe](loss-notice-misses-str
 
 **Cause.** Only a revocation takes a grant back, and that ends the peer's other locks too.
 
-**Why it is open.** I first had such a peer revoked. But it cannot tell a call that landed from one that did not, so one timed-out try deposed a healthy leader.
+**Fix.** The waiter cannot tell whether it has been granted the domain: revoking every such peer had let one timed-out try depose a healthy leader. Now a peer that finds it in its way revokes it. See [One silent stripe](../silent-stripes.md).
 
-**Test.** `LostStripe.CutOffWaiterKeepsGrant`, an expected failure.
+**Test.** `LostStripe.CutOffWaiterKeepsGrant`, the two tests after it, and `LostStripes.AWaiterWatchesWhoeverIsInItsWay`.
+
+**Cost.** The waiter loses its other locks. Whoever wants the domain must stay in the region for a lease.

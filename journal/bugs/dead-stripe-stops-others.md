@@ -1,6 +1,6 @@
 # dead-stripe-stops-others
 
-State: partly fixed.
+State: fixed.
 
 Found by a model whose part was not recorded.
 
@@ -10,6 +10,6 @@ Found by a model whose part was not recorded.
 
 **Fix.** Nothing waits for a withdrawal, or for giving a lock back. [Calls that have begun](../deadlines.md) has the rule, the options and the costs.
 
-**What is left.** [A commit that the outage cuts short](cut-commit-stops-other-stripes.md) still stops the other stripes that it touched.
+[A commit that the outage cuts short](cut-commit-stops-other-stripes.md) was fixed later.
 
 **Test.** `SilentCall.DeadStripeStopsOthers` and `test_dead_stripe_stops_others`.

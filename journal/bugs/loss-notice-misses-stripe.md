@@ -26,4 +26,4 @@ The peer cannot tell its link's fault from the server's. A watcher can, and coun
 **Cost.** Seven spare bits of the beat. A peer of several stripes wakes four more times a second. Its guards are warned together, so those on healthy stripes hear of an outage of a stripe where it holds another.
 A `run` freezes its command in an outage of its domain's stripe, as in one of stripe 0.
 
-**What is left.** A waiter that is spared for its other locks keeps a grant that it cannot reach: [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md).
+A waiter that was spared for its other locks still kept a grant that it could not reach: [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md).

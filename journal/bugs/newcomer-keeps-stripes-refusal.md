@@ -1,6 +1,6 @@
 # newcomer-keeps-stripes-refusal
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the later fixes of lost stripes and old copies.
 
@@ -8,4 +8,9 @@ State: open.
 
 **Cause.** The fix of [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md). `WordPool::check_other_stripes` keeps any error as its verdict on the stripe. Only "never used" should be final. The release refused the open.
 
-**Test.** `test_newcomer_keeps_stripes_refusal`, an expected failure. It was found too late in its stage for a fix to be tested, and none was tried.
+**Fix.** No failure is final. `StripeCheck` asks again whenever a link is about to use a stripe whose last check has failed. That is as safe as opening the table again, so even "never used" passes once the right file is served.
+I first thought of asking again from the failure's callback, but that would call a refusing server a hundred times a second.
+
+**Test.** `test_newcomer_keeps_stripes_refusal`.
+
+**Cost.** One more connection to a stripe whose first check failed.

@@ -1,6 +1,6 @@
 # timed-out-append-all-keeps-lock
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of deadlines and rows. The release hangs in the call instead.
 
@@ -8,6 +8,8 @@ Found by a model that tested the fixes of deadlines and rows. The release hangs 
 
 **Cause.** The healthy column's release is ordered behind the thread's writes to the silent stripe, though nothing that was committed rests on them.
 
-**Not fixed yet.** That order is what keeps a commit safe, so only a call that is known to have committed nothing may drop it. There was no time to make and test that change.
+**Fix.** A draft, a transaction or a repair that fails before its commit leaves no order behind, and nor does a failed release. [One silent stripe](../silent-stripes.md) says why that is safe.
 
-**Test.** `test_timed_out_append_all_keeps_lock`, an expected failure.
+**Test.** `test_timed_out_append_all_keeps_lock`, `Bystanders.TimedOutAppendAllKeepsLock` and `Bystanders.OutlastALockedRead`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # unlock-on-dead-stripe-stops-others
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the later fixes of lost stripes and old copies.
 
@@ -8,4 +8,8 @@ State: open.
 
 **Cause.** Only `Hold::release_by` lets the thread's later accesses pass the release that timed out. `Hold::release`, which an unlock takes, does not.
 
-**Test.** `test_unlock_on_dead_stripe_stops_others`, an expected failure. It was found too late in its stage for a fix to be tested, and none was tried.
+**Fix.** `Hold::release` does it, for both. See [One silent stripe](../silent-stripes.md).
+
+**Test.** `test_unlock_on_dead_stripe_stops_others` and `Bystanders.UnlockOnDeadStripeStopsOthers`.
+
+**Cost.** None.

@@ -109,6 +109,9 @@ class SteppedFabric final : public Fabric {
   Time deadline() const override { return fabric_->deadline(); }
   detail::Stripes followed() override { return fabric_->followed(); }
   void follow(detail::Stripes stripes) override { fabric_->follow(stripes); }
+  void catch_up(Address address) override {
+    if (process_.alive()) fabric_->catch_up(address);
+  }
   bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
   bool write_unanswered(std::uint32_t stripe) const override { return fabric_->write_unanswered(stripe); }
   void expedite() override { fabric_->expedite(); }

@@ -85,6 +85,7 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
                                                  : plan_for_rows(owner, size);
   growth.copy = [&, copy = std::move(growth.copy)](const DomainEntry& grown) {
     ++owner.memory.drafts;  // A draft lies past the tail, and is left behind.
+    member.fabric.catch_up(entry.extent.address);
     holding.warn_of_growth();
     copy(grown);
     member.fabric.complete();

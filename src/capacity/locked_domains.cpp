@@ -23,7 +23,9 @@ void LockedDomains::give_back(std::shared_ptr<Holding>& holding) const {
 std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, Time deadline) {
   const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric, deadline_);
   std::shared_ptr<Holding> holding = peer_.open(entry)->bind(tenure_, kNever);
-  return holding->acquire(deadline) ? holding : nullptr;
+  if (!holding->acquire(deadline)) return nullptr;
+  holding->hold().kept_for(kEveryStripe);
+  return holding;
 }
 
 // Over a network, a window of locks is tried at once. To wait for one while holding later ones could close a

@@ -81,7 +81,9 @@ void retire_plain_data(Holding& holding) {
 class Doomed {
  public:
   Doomed(std::shared_ptr<Holding> holding, Time deadline)
-      : holding_(std::move(holding)), deadline_(deadline) {}
+      : holding_(std::move(holding)), deadline_(deadline) {
+    holding_->hold().kept_for(kEveryStripe);
+  }
   Doomed(Doomed&&) = default;
   ~Doomed() {
     if (holding_) std::ignore = attempt([&] { holding_->give_back(deadline_); });

@@ -62,6 +62,7 @@ void Change::post(Address address) { post_ahead(address, edited_.extract(address
 void Change::post_ahead(Address address, const Line& line) {
   const auto stored = stored_.find(address);
   if (stored != stored_.end() && stored->second == line) return;
+  fabric_.catch_up(address);
   post_line(fabric_, address, line);
   stored_[address] = line;
 }

@@ -77,7 +77,8 @@ class Creator {
     }
   }
 
-  // A write to a stripe that is out would hold back the catalogue's release until that stripe was back.
+  // A write to a stripe that is out would hold back the catalogue's release until that stripe was back. So
+  // would a wait for it, which is left to the caller.
   void hear_from_stripes() {
     if (!member_.pool.costs().network) return;
     const DomainIndex last = added_.empty() ? 0 : std::ranges::max(added_, {}, &DomainEntry::index).index;
@@ -85,6 +86,7 @@ class Creator {
     for (const DomainEntry& entry : added_) stripes.insert(layout_.stripe_of(entry.index));
     for (DomainIndex index = highest_ + 1; index <= last; ++index) stripes.insert(layout_.stripe_of(index));
     stripes.erase(0);
+    const OwnDeadline unless_silent(member_.fabric, member_.platform.now());
     for (const std::uint32_t stripe : stripes) request_line(member_.fabric, stripe * layout_.stripe_bytes());
     member_.fabric.fence();
     for (const std::uint32_t stripe : stripes) load_line(member_.fabric, stripe * layout_.stripe_bytes());
@@ -156,6 +158,7 @@ class Creator {
       if (entry.index > highest_) cargoes[entry.index - highest_ - 1] = {entry.origin, entry.stamp()};
     }
     for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
+      member_.fabric.catch_up(layout_.domain(index).record());
       locks_.protocol().post_new_domain(
           member_.fabric, layout_, index,
           {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});
@@ -163,6 +166,7 @@ class Creator {
       plan.change.post(state_line(layout_, index));
     }
     member_.fabric.fence();
+    member_.fabric.catch_up(kRootLine);
     for (int write = 0; write < kWritesToOutlastDamage; ++write) {
       catalogue_.commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
     }
@@ -170,6 +174,7 @@ class Creator {
 
   void write(Change& change) {
     for (const DomainEntry& entry : added_) {
+      member_.fabric.catch_up(layout_.domain(entry.index).record());
       post_empty_column(member_.fabric, layout_, entry);
       change.put_line(name_line(layout_, entry.index), encode_name(layout_, entry));
       change.post(name_line(layout_, entry.index));

@@ -22,7 +22,10 @@ void erase(Pool& pool, Fabric& fabric, AddressRange range) {
   while (range.begin < range.end) {
     const AddressRange part =
         range.end - range.begin < kWorthAsking ? range : next_written(pool, fabric, range);
-    if (part.begin < part.end) fabric.discard(part.begin, part.end - part.begin);
+    if (part.begin < part.end) {
+      fabric.catch_up(part.begin);
+      fabric.discard(part.begin, part.end - part.begin);
+    }
     range.begin = part.end;
   }
 }

@@ -112,6 +112,7 @@ Root read_root(Fabric& fabric, const Layout& layout) {
 }
 
 void write_root(Fabric& fabric, const Layout& layout, const Root& root) {
+  fabric.catch_up(kRootLine);
   write_line(fabric, kRootLine, encode_root(layout, root));
 }
 

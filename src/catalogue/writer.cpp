@@ -37,6 +37,7 @@ Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
 // The root says whether a change was cut short, so the dirty notice is not needed.
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
   Hold hold = acquire_for_catalogue(locks, kCatalogueIndex, deadline);
+  hold.kept_for(kEveryStripe);
   const SeenThrough seen_through(locks.member().platform, locks.member().fabric, deadline);
   const Result<> done = attempt([&] { body(hold); });
   hold.release({.epoch = hold.grant().epoch, .cargo = hold.grant().cargo});

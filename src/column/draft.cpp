@@ -3,6 +3,7 @@
 
 #include "column/commit.hpp"
 #include "column/promise.hpp"
+#include "fabric/order.hpp"
 
 namespace fablock {
 
@@ -34,6 +35,7 @@ std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
 Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(guards, {}, &Guard::epoch); }
 
 Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
+  owner.ring.fabric.catch_up(owner.ring.entry.extent.address);
   owner.note_draft(owner.tail() + frame_lines(row.size() + (link != 0 ? kLinkBytes : 0)));
   return owner.store(owner.tail(), header, row, link);
 }
@@ -143,7 +145,7 @@ Result<> commit_together(std::span<Guard> guards, Guard& decider, bool unlock) {
   if (Result<> decided = commit_draft(decider, false, Phase::promising); !decided) return decided;
   const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
   if (follow_in_every_column(guards, decider, unlock) && post_decision(decider, unlock))
-    std::ignore = attempt([&] { holding->fabric().complete(); });
+    std::ignore = holding->peer().call([&] { holding->fabric().complete(); });
   return {};
 }
 
@@ -165,7 +167,9 @@ Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row
     if (guards.size() == 1) {
       write_alone(guards.front(), rows.front());
     } else {
-      write_together(guards, [&](std::size_t i) { return rows[same_row ? 0 : i]; });
+      unordered_if_it_fails(holding_of(guards.front()).fabric(), [&] {
+        write_together(guards, [&](std::size_t i) { return rows[same_row ? 0 : i]; });
+      });
     }
     receipt_.position = Owner(holding_of(guards.front())).tail();
     receipt_.epoch = guards.front().epoch();

@@ -6,6 +6,7 @@
 #include "column/promise.hpp"
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
+#include "fabric/order.hpp"
 #include "table/guard_call.hpp"
 
 namespace fablock {
@@ -40,10 +41,12 @@ void Owner::keep_promises(Time deadline) {
 }
 
 void Owner::repair(Time deadline) {
-  keep_promises(deadline);
-  if (phase_of(grant().cargo) == Phase::redo) finish_redo(deadline);
-  adopt_rows_of_the_dead();
-  adopt_erasure_of_the_dead();
+  unordered_if_it_fails(ring.fabric, [&] {
+    keep_promises(deadline);
+    if (phase_of(grant().cargo) == Phase::redo) finish_redo(deadline);
+    adopt_rows_of_the_dead();
+    adopt_erasure_of_the_dead();
+  });
 }
 
 void Owner::adopt_rows_of_the_dead() {

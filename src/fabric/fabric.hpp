@@ -43,6 +43,7 @@ using Copies = std::span<const Copy>;
 
 using Stripes = std::uint64_t;  // A bit for each.
 inline constexpr Stripes kEveryStripe = ~Stripes{0};
+constexpr Stripes only_stripe(std::uint32_t stripe) { return Stripes{1} << stripe; }
 
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
@@ -124,6 +125,9 @@ class Fabric {
   // A fence, after which the thread's accesses wait for every write that this life has made to those stripes,
   // and no longer for its own to the others. Those still land.
   virtual void follow(Stripes /*stripes*/) {}
+  // Waits until the thread may store there, and can time out as a load does. A store cannot: it would stay
+  // queued behind the silent stripe, and every other thread's accesses to its own would wait behind it.
+  virtual void catch_up(Address /*address*/) {}
   // From now on the calling thread's accesses do not queue behind those of other threads. For heartbeats.
   virtual void expedite() {}
   // Whether such an access has been sent to a server and not answered yet. It never waits.

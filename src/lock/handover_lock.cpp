@@ -142,7 +142,7 @@ bool HandoverLock::last_try(bool had_no_time) {
     if (poll_twice() && try_enter()) return true;
     withdraw();
     const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
-    if (const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle)) {
+    if (const std::optional<Slot> rival = find_rival()) {
       if (!until) until = view_.now() + view_.tuning().longest_repair(member_.roster.live_count());
       if (had_no_time && rival->repairer() && outwait_repairer(*until)) continue;
       break;
@@ -299,8 +299,14 @@ bool HandoverLock::out_of_patience(Manner manner) {
   return view_.read_claim().seat() == view_.me();
 }
 
-bool HandoverLock::stuck() {
-  return !accounted_for(view_, record_, attempt_.obstacle) && view_.read_record() == record_;
+bool HandoverLock::stuck() { return !find_rival() && view_.read_record() == record_; }
+
+// It may be cut off from this stripe, and not know that it holds the domain.
+std::optional<Slot> HandoverLock::find_rival() {
+  const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle);
+  if (rival && rival->may_hold(attempt_.obstacle, record_))
+    member_.obstacles.add(attempt_.obstacle, member_.layout.stripe_of(view_.index()));
+  return rival;
 }
 
 bool HandoverLock::repair(Pace& pace) {

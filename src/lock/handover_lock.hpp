@@ -79,6 +79,7 @@ class HandoverLock final : public DomainLock {
   bool served_by_the_living();
   bool out_of_patience(Manner manner);
   bool stuck();
+  std::optional<Slot> find_rival();
   bool repair(Pace& pace);
   void require_room() const;
 

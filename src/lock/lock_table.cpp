@@ -1,5 +1,6 @@
 #include "lock/lock_table.hpp"
 
+#include "fabric/order.hpp"
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
@@ -62,7 +63,9 @@ void Hold::release(const Grant& outcome) {
   const std::optional<Convoy> convoy = convoy_behind(local);
   const Duration waited = local.waited;
   const bool holds_more = end_count(local);
-  local.table->release_with(&DomainLock::release, {&local, outcome});
+  unordered_if_it_fails(member.fabric, [&] {
+    local.table->release_with(&DomainLock::release, {&local, outcome});
+  });
   if (holds_more || member.platform.in_task()) return;
   convoy ? member.yield_policy.back_off(*convoy) : member.yield_policy.between_locks(waited);
 }
@@ -75,11 +78,8 @@ void Hold::release_by(const Grant& outcome, Time deadline) {
     return table.try_release({std::exchange(local_, nullptr), outcome}, deadline);
   Member& member = table.member();
   const ScopedDeadline bounded(member.fabric, deadline);
-  const Stripes followed = member.fabric.followed();
   const Result<> released = attempt([&] { release(outcome); });
-  if (!released.is(Errc::timeout) || member.over) return released.value();
-  member.fabric.follow(
-      followed);  // Nothing rests on this release, so the other stripes need not wait for it.
+  if (!released.is(Errc::timeout) || member.over) released.value();
 }
 
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
@@ -153,6 +153,10 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
   const Stripes followed = member_.fabric.followed();
+  if (followed != 0) {
+    const ScopedDeadline bounded(member_.fabric, call.deadline);
+    if (attempt([&] { catch_up(local); }).is(Errc::timeout)) return {.contended = true};
+  }
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
   if (!visit.grant) {
@@ -199,37 +203,55 @@ std::vector<UnrecordedHold> LockTable::unrecorded_holds() {
 
 // An unanswered write may be a release, or the withdrawal of a call that has given up.
 Stake LockTable::stake_in(std::uint32_t stripe) {
-  bool called = member_.fabric.write_unanswered(stripe);
+  Stake stake = member_.fabric.write_unanswered(stripe) ? Stake::call : Stake::none;
   const std::lock_guard lock(mutex_);
   for (const auto& [index, local] : locks_) {
-    if (member_.layout.stripe_of(index) != stripe) continue;
+    if ((local.needs & only_stripe(stripe)) != 0) stake = Stake::debt;
+    if (stripe_of(local) != stripe) continue;
     if (local.held) return Stake::hold;
-    called |= local.gate.taken();
+    if (local.gate.taken()) stake = std::max(stake, Stake::call);
   }
-  return called ? Stake::call : Stake::none;
+  return stake;
 }
 
-// A release that times out has queued a write behind all of its thread's, so the sweeper cannot overtake
-// them.
+bool LockTable::thread_holds_any(Platform& platform) {
+  return *platform.locals().get<ThreadHolds>().count != 0;
+}
+
+void LockTable::catch_up(const LocalLock& local) const {
+  Fabric& fabric = member_.fabric;
+  if ((fabric.followed() & ~only_stripe(stripe_of(local))) == 0) return;
+  fabric.fence();
+  fabric.catch_up(record_of(local));
+}
+
 void LockTable::release_with(void (DomainLock::*release)(const Grant&), const Owed& owed) {
   LocalLock& local = *owed.first;
   Passage passage(local.gate, member_.platform);
+  note_needs_of_release(local);
   const Result<> released = member_.or_end([&] {
-    Result<> result = attempt([&] { (*local.lock.*release)(owed.second); });
+    Result<> result = attempt([&] {
+      catch_up(local);
+      (*local.lock.*release)(owed.second);
+    });
     if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
     return result;
   });
-  if (released) return;
+  if (released) return local.needs.store(0, std::memory_order_relaxed);
   passage.stay();
   owe(owed);
   released.value();
+}
+
+void LockTable::note_needs_of_release(LocalLock& local) const {
+  local.needs.store(only_stripe(stripe_of(local)) | member_.fabric.followed(), std::memory_order_relaxed);
 }
 
 // Not every lock's release can stop halfway, so it starts only once the memory has answered a read.
 void LockTable::try_release(const Owed& owed, Time deadline) {
   const Result<> answered = attempt([&] {
     const ScopedDeadline bounded(member_.fabric, deadline);
-    read_line(member_.fabric, member_.layout.domain(owed.first->index).record());
+    read_line(member_.fabric, record_of(*owed.first));
   });
   if (answered.is(Errc::timeout)) return owe(owed);
   const OwnDeadline bounded(member_.fabric, member_.platform.now() + patience::kRelease);
@@ -241,6 +263,7 @@ void LockTable::owe(const Owed& owed) {
   // Only the first time, or the sweeper would wake itself without a pause.
   const bool news = !std::exchange(owed.first->owed, true);
   end_count(*owed.first);
+  note_needs_of_release(*owed.first);
   {
     const std::lock_guard lock(mutex_);
     owed_.push_back(owed);
@@ -252,7 +275,14 @@ void LockTable::release_owed() {
   std::unique_lock lock(mutex_);
   const std::vector<Owed> all = std::exchange(owed_, {});
   lock.unlock();
-  for (const Owed& owed : all) try_release(owed, member_.platform.now());
+  Fabric& fabric = member_.fabric;
+  for (const Owed& owed : all) {
+    const Stripes followed = fabric.followed();
+    // It must not overtake the writes of the thread that began it.
+    fabric.follow(followed | owed.first->needs);
+    try_release(owed, member_.platform.now());
+    fabric.follow(followed);
+  }
 }
 
 bool LockTable::owes_releases() {

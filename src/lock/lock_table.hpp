@@ -23,6 +23,7 @@ struct LocalLock {
   Gate gate;
   std::atomic<bool> being_swept{false};  // The sweeper has passed the gate.
   std::atomic<bool> held{false};
+  std::atomic<Stripes> needs{0};  // While one of these is silent, the lock is kept though no guard wants it.
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
@@ -57,6 +58,8 @@ class Hold {
   bool wanted_locally() const { return local_->gate.has_waiters(); }
   // Whether the thread that asked for it holds no other.
   bool is_only_one() const { return *local_->holds == 1; }
+  // Says that its call will keep it until those stripes have answered.
+  void kept_for(Stripes stripes) { local_->needs.store(stripes, std::memory_order_relaxed); }
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 
@@ -73,8 +76,13 @@ struct UnrecordedHold {
   bool operator==(const UnrecordedHold&) const = default;
 };
 
-// What a life has under way in some domains.
-enum class Stake { none, call, hold };
+// What a life has under way on one stripe, from the least to the most.
+enum class Stake {
+  none,
+  call,  // It may have left a claim there.
+  debt,  // It cannot give up some lock, there or elsewhere, until that stripe answers.
+  hold,
+};
 
 class LockTable {
  public:
@@ -102,7 +110,10 @@ class LockTable {
 
   Stake stake_in(std::uint32_t stripe);
 
-  // Tries the releases that Hold::release_by() put off.
+  // Whether the calling thread has asked for a hold, of any table, that has yet to end.
+  static bool thread_holds_any(Platform& platform);
+
+  // Tries the releases that have been put off.
   void release_owed();
   bool owes_releases();
 
@@ -115,7 +126,12 @@ class LockTable {
 
   void release_with(void (DomainLock::*release)(const Grant&), const Owed& owed);
   void try_release(const Owed& owed, Time deadline);
+  // Before the lock's first write, which would otherwise be held back where all threads' accesses queue.
+  void catch_up(const LocalLock& local) const;
+  void note_needs_of_release(LocalLock& local) const;
   void owe(const Owed& owed);
+  std::uint32_t stripe_of(const LocalLock& local) const { return member_.layout.stripe_of(local.index); }
+  Address record_of(const LocalLock& local) const { return member_.layout.domain(local.index).record(); }
 
   Member& member_;
   const Protocol& protocol_;

@@ -6,6 +6,7 @@
 #include "membership/lookout.hpp"
 #include "membership/lost_stripe.hpp"
 #include "membership/met_flags.hpp"
+#include "membership/obstacles.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
 #include "membership/roster.hpp"
@@ -74,6 +75,7 @@ class Member {
   QueuedThreads queued_threads;
   Lookout lookout;
   MetFlags met_flags;
+  Obstacles obstacles;
   Roster roster;
   RepairLives repair_lives{*this};
   YieldPolicy yield_policy{platform};

@@ -28,7 +28,7 @@ class Silence {
     const Duration gap = now - last_read_;
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
-      if (now - std::exchange(changed_at_, now) >= patience::kLostStripe) stripe_lost_at_ = kNever;
+      if (now - std::exchange(changed_at_, now) >= patience::kLostStripe) forget_stripe();
       length_ = {};
     } else if (now >= recovered_at + kRecoverySpread) {
       length_ += std::min(gap, std::max(2 * interval(), lease_ / kLeastLooks));
@@ -40,10 +40,12 @@ class Silence {
   // After observe(). A life that has lost a stripe would keep its domains there for as long as it beats. It
   // cannot tell its own link's fault from the server's, but an observer that the stripe `answers` can. Only
   // an unbroken run of new beats counts, since an old one says nothing of whether the life has found it
-  // again.
-  void observe_stripe(LostStripe lost, bool answers) {
-    blind_ = lost.number != 0 && answers;
-    stripe_lost_at_ = blind_ && lost.needed ? std::min(stripe_lost_at_, last_read_) : kNever;
+  // again. Nor can it tell whether its last claim there has landed, but an observer that it `obstructs` can.
+  void observe_stripe(LostStripe lost, bool answers, bool obstructs) {
+    if (lost.number == 0 || !answers) return forget_stripe();
+    blind_since_ = std::min(blind_since_, last_read_);
+    needed_since_ = lost.needed ? std::min(needed_since_, last_read_) : kNever;
+    obstructs_ |= obstructs;
   }
 
   // Until the next beat that it observes.
@@ -62,15 +64,22 @@ class Silence {
   // A pause may begin just before the next beat is due, so the lease runs from then.
   Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }
   // It has lost a stripe that the observer has not, and so could not tell that another life had.
-  bool blind() const { return blind_; }
+  bool blind() const { return blind_since_ != kNever; }
+  // It holds a domain there that the observer's callers want.
+  bool obstructs() const { return obstructs_; }
   bool cut_off() const {
-    return stripe_lost_at_ != kNever &&
-           changed_at_ - stripe_lost_at_ >= std::max<Duration>(lease_, patience::kRelease);
+    const Time since = obstructs_ ? blind_since_ : needed_since_;
+    return since != kNever && changed_at_ - since >= std::max<Duration>(lease_, patience::kRelease);
   }
   bool dead() const { return cut_off() || time_left() <= Duration::zero(); }
 
  private:
   static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
+
+  void forget_stripe() {
+    blind_since_ = needed_since_ = kNever;
+    obstructs_ = false;
+  }
 
   Life life_;
   Duration lease_;
@@ -81,8 +90,8 @@ class Silence {
   Duration length_{};
   bool heard_ = false;
   Time changed_at_{};
-  Time stripe_lost_at_ = kNever;  // The start of that run.
-  bool blind_ = false;
+  Time blind_since_ = kNever, needed_since_ = kNever;  // The starts of those runs.
+  bool obstructs_ = false;
 };
 
 }  // namespace fablock::detail

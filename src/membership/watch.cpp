@@ -37,7 +37,8 @@ std::vector<Seat> SilenceWatch::next_seats() const {
 // A seat before them may beat again, but its new life would have to count their silence from nothing.
 std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
   for (const auto& [seat, silence] : silences_) {
-    const bool silent = !silence.beating() && !member_.roster.known_revoked(seat, silence.life());
+    const bool silent =
+        (!silence.beating() || silence.obstructs()) && !member_.roster.known_revoked(seat, silence.life());
     if (silent && std::ranges::find(seats, seat) == seats.end()) seats.push_back(seat);
   }
   return seats;
@@ -65,20 +66,28 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
       seats.push_back(seat);
   }
   seats = with_the_silent(std::move(seats));
+  const std::size_t watched = seats.size();
+  std::map<Seat, Stripes> obstacles = member_.obstacles.take();
+  for (const auto& [seat, stripes] : obstacles) {
+    if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
+      seats.push_back(seat);
+  }
   const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
   const Time now = member_.platform.now();
 
   std::map<Seat, Silence> silences;
   for (std::size_t i = 0; i < seats.size(); ++i) {
     const Life life = member_.roster.state(seats[i]).life;
+    const LostStripe lost = beats[i].life == life ? beats[i].lost_stripe : LostStripe{};
+    const bool obstructs = (obstacles[seats[i]] & only_stripe(lost.number)) != 0;
+    if (i >= watched && !obstructs) continue;
     const auto known = silences_.find(seats[i]);
     Silence silence = known != silences_.end() && known->second.life() == life
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
     silence.observe(beats[i], now, member_.pool.recovered_at());
-    const LostStripe lost = beats[i].life == life ? beats[i].lost_stripe : LostStripe{};
-    silence.observe_stripe(lost,
-                           lost.number != 0 && member_.pool.answering_for(lost.number) > Duration::zero());
+    const bool answers = lost.number != 0 && member_.pool.answering_for(lost.number) > Duration::zero();
+    silence.observe_stripe(lost, answers, obstructs);
     silence.allow(grace);
     silences.emplace(seats[i], silence);
   }

@@ -4,6 +4,7 @@
 #include "catalogue/redo_space.hpp"
 #include "column/commit.hpp"
 #include "column/redo.hpp"
+#include "fabric/order.hpp"
 #include "raw/plain.hpp"
 #include "table/guard_call.hpp"
 
@@ -15,6 +16,7 @@ struct Party {
   explicit Party(Share& share) : share(&share), holding(&holding_of(*share.guard)) {}
 
   Owner owner() const { return Owner(*holding); }
+  void catch_up() const { holding->fabric().catch_up(entry().extent.address); }
   const DomainEntry& entry() const { return holding->entry(); }
 
   Share* share;
@@ -174,21 +176,29 @@ class Commit {
     decider().owner().drop_and_erase(decider().redo.bounds.head);
   }
 
-  void write() {
-    Fabric& fabric = decider().holding->fabric();
+  // All that comes before the commit.
+  void prepare() {
     for (std::size_t i = 0; i < columns_.size(); ++i)
       write_rows(*columns_[i], *columns_[(i + 1) % columns_.size()]);
     for (Party& party : parties_) {
       if (party.has_redo) write_redo(party);
     }
-    fabric.fence();  // (R1)
+    decider().holding->fabric().fence();  // (R1)
 
-    in_doubt_ = true;
     for (const Party& follower : followers()) {
       const bool is_far = stripe_of(*follower.share->guard) != stripe_of(*decider().share->guard);
-      if (follower.has_redo || is_far)
-        follower.owner().post_phase(follower.has_redo ? Phase::redo : Phase::writing);  // (R2)
+      if (!follower.has_redo && !is_far) continue;
+      follower.catch_up();
+      in_doubt_ = true;
+      follower.owner().post_phase(follower.has_redo ? Phase::redo : Phase::writing);  // (R2)
     }
+    decider().catch_up();
+  }
+
+  void write() {
+    Fabric& fabric = decider().holding->fabric();
+    unordered_if_it_fails(fabric, [&] { prepare(); });
+    in_doubt_ = true;
     note_first_row();
     receipt_.outcome = Outcome::unknown;
     decider().owner().post_phase(decider().has_redo ? Phase::redo : Phase::none, decider().redo.bounds.tail);
@@ -200,6 +210,7 @@ class Commit {
 
     if (!decider().has_redo) return;
     for (Party& party : parties_) {
+      party.catch_up();
       if (party.has_redo) party.erase = party.owner().apply(party.redo);
       party.owner().end_redo(party.redo.bounds.tail);
     }
@@ -209,6 +220,7 @@ class Commit {
   }
 
   static void write_rows(const Party& column, const Party& partner) {
+    column.catch_up();
     Owner owner = column.owner();
     const bool linked = &column != &partner;
     const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
@@ -220,6 +232,7 @@ class Commit {
   }
 
   static void write_redo(Party& party) {
+    party.catch_up();
     const Owner owner = party.owner();
     party.holding->blank().clear_through(end_of(party.redo.writes));
     // A redo that is in force and meets a full disk would keep every owner from the domain.

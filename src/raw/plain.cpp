@@ -96,6 +96,7 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
     const std::array writes{Write{offset, bytes}};
     const std::uint64_t end = admit_writes(holding, writes);
     if (end == 0) return;
+    holding.fabric().catch_up(holding.entry().extent.address);
     holding.begin_writing();
     const std::uint64_t cleared = holding.blank().clear_around(offset, end);
     post_writes(holding.fabric(), holding.entry().extent, writes);

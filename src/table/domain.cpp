@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "table/open_domain.hpp"
+#include "table/silent_stripes.hpp"
 
 namespace fablock {
 
@@ -66,6 +68,15 @@ std::vector<std::size_t> locking_order(std::span<const Domain> domains) {
   return order;
 }
 
+detail::Stripes stripes_of(std::span<const Domain> domains) {
+  detail::Stripes stripes = 0;
+  for (const Domain& domain : domains) {
+    const OpenDomain& open = *Access::open(domain);
+    stripes |= detail::only_stripe(open.peer().layout().stripe_of(open.entry().index));
+  }
+  return stripes;
+}
+
 }  // namespace
 
 Time detail::no_deadline() {
@@ -92,7 +103,11 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
   const auto order = detail::attempt([&] { return locking_order(domains); });
   if (!order) return order.error();
 
-  const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
+  const detail::Peer& peer = Access::open(domains.front())->peer();
+  const Time until = deadline.from(peer.platform().now());
+  const detail::Stripes stripes = stripes_of(domains);
+  if (!std::has_single_bit(stripes)) detail::outwait_silent_stripes(peer, stripes, until);
+  const Guard& first = guards[order->front()];
   for (const std::size_t i : *order) {
     Result<Guard> guard = domains[i].lock(until);
     if (!guard) {
@@ -102,11 +117,13 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
       return guard.error();
     }
     guards[i] = *std::move(guard);
+    Access::holding(first)->hold().kept_for(stripes);
     // Another thread may have been the one told of a revocation, and this one gone on in the next life.
-    if (&Access::holding(guards[i])->tenure() != &Access::holding(guards[order->front()])->tenure()) {
+    if (&Access::holding(guards[i])->tenure() != &Access::holding(first)->tenure()) {
       return Error(Errc::revoked, "this peer was revoked while it took the locks");
     }
   }
+  Access::holding(first)->hold().kept_for(0);
   return guards;
 }
 

@@ -49,14 +49,16 @@ Time LinkWatch::beats_lapse_at(Time now) {
 
 bool LinkWatch::look_at_stripes() {
   LostStripe lost;
+  Stake most = Stake::none;
   bool in_doubt = false;
   for (std::uint32_t stripe = 1; stripe < member_.layout.geometry().stripes; ++stripe) {
     if (!member_.pool.silent_for(stripe, patience::kLostStripe)) continue;
     const Stake stake = tenure_.locks.stake_in(stripe);
-    // A call may have left a claim there, but that is not worth the locks that this life holds elsewhere.
+    // A claim that a call may have left is worth this life's other locks only to a peer that meets it.
     const bool needed =
-        stake == Stake::hold || (stake == Stake::call && member_.holds_begun == member_.holds_ended);
-    if (!lost.needed) lost = {static_cast<std::uint8_t>(stripe), needed};
+        stake > Stake::call || (stake == Stake::call && member_.holds_begun == member_.holds_ended);
+    if (stake >= most) lost = {static_cast<std::uint8_t>(stripe), needed};
+    most = std::max(most, stake);
     in_doubt |= stake == Stake::hold && member_.pool.silent_for(stripe, patience_);
   }
   member_.lost_stripe = lost;

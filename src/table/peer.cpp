@@ -1,6 +1,7 @@
 #include "table/peer.hpp"
 
 #include "fabric/access.hpp"
+#include "fabric/order.hpp"
 #include "membership/join.hpp"
 #include "membership/patience.hpp"
 #include "migrate/migrate.hpp"
@@ -114,6 +115,18 @@ std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
     if (platform_.expired(deadline)) fail(Errc::timeout, "the deadline passed while this peer was joining");
     tenure_changed_.wait(ticket, deadline);
   }
+}
+
+// What a call leaves on its way is ahead of the releases of its own locks. So once the caller has no other,
+// nothing that it does next needs to wait for that.
+void Peer::end_order() const {
+  bool& loose_ends = has_loose_ends(platform_);
+  if (!loose_ends || forked() || LockTable::thread_holds_any(platform_) || earliest_guards(*this)) return;
+  loose_ends = false;
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Tenure> present = tenure_;
+  lock.unlock();
+  if (present) present->member->fabric.follow(0);
 }
 
 // Or each domain that is not used again would keep a whole life. It takes a caller's thread, since the last

@@ -51,7 +51,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   template <class Body>
   auto call(Body&& body) const {
-    return maker_.call(body);
+    auto result = maker_.call(body);
+    if (layout_.geometry().stripes > 1) end_order();
+    return result;
   }
 
   // The one OpenDomain of this peer for that domain.
@@ -69,6 +71,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
        Settled settled);
 
   Layout current_layout(Deadline timeout);
+  void end_order() const;
   void unbind_ended_lives(const Tenure& present);
 
   // The keeper thread.
@@ -100,7 +103,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Signal tenure_changed_{platform_};
   ForkGrace fork_grace_{platform_, wake_keeper_};
 
-  std::mutex mutex_;                // Guards the next six.
+  mutable std::mutex mutex_;        // Guards the next six.
   std::shared_ptr<Tenure> tenure_;  // Null between lives.
   Identity identity_{};
   std::optional<Identity> untold_;  // A life whose end no caller has heard of.

@@ -6,12 +6,15 @@
 #include "table/assemble.hpp"
 #include "table/doubt.hpp"
 #include "table/open_domain.hpp"
+#include "table/silent_stripes.hpp"
 
 namespace fablock {
 
 using namespace detail;
 
 namespace {
+
+constexpr std::chrono::milliseconds kBetweenTriesToCreate{20};
 
 // Runs `body(tenure, deadline)` for a name, as a public call.
 template <class Body>
@@ -38,7 +41,19 @@ void require_size(const DomainEntry& entry, std::uint64_t size) {
   }
 }
 
-std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::string> names,
+// A creation that finds one of its stripes silent gives the catalogue up, and waits without it.
+void create(Peer& peer, Tenure& tenure, std::span<Creation> creations, Time deadline) {
+  for (;;) {
+    const Result<> done = attempt([&] { tenure.catalogue.create(creations, deadline); });
+    if (!done.is(Errc::timeout)) return done.value();
+    if (std::ranges::any_of(creations, &Creation::begun)) throw in_doubt(done.error());
+    peer.platform().sleep_until(std::min(deadline, peer.platform().now() + kBetweenTriesToCreate));
+    outwait_silent_stripes(peer, kEveryStripe, deadline);
+    if (peer.platform().expired(std::min(deadline, kFarOff))) done.value();
+  }
+}
+
+std::vector<DomainEntry> find_or_create(Peer& peer, Tenure& tenure, std::span<const std::string> names,
                                         std::uint64_t size, Time deadline, bool dataset = false) {
   const Member& member = *tenure.member;
   std::vector<DomainEntry> entries(names.size());
@@ -54,10 +69,7 @@ std::vector<DomainEntry> find_or_create(Tenure& tenure, std::span<const std::str
       creations.push_back({{.name = names[i], .extent = {.size = size}, .dataset = dataset}});
     }
   }
-  const Result<> done = attempt([&] { tenure.catalogue.create(creations, deadline); });
-  if (done.is(Errc::timeout) && std::ranges::any_of(creations, &Creation::begun))
-    throw in_doubt(done.error());
-  done.value();
+  create(peer, tenure, creations, deadline);
   auto created = creations.begin();
   for (DomainEntry& entry : entries) {
     if (entry.index != 0) continue;
@@ -102,7 +114,9 @@ Result<Domain> detail::open_or_create(Peer& peer, std::string_view name, std::ui
                                       Deadline deadline) {
   return with_name(peer, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
     return until_found(
-        [&] { return find_or_create(*tenure, std::array{std::string(name)}, size, until, dataset).front(); },
+        [&] {
+          return find_or_create(peer, *tenure, std::array{std::string(name)}, size, until, dataset).front();
+        },
         [&](const DomainEntry& entry) { return handle(peer, tenure, entry, until); });
   });
 }
@@ -119,7 +133,7 @@ Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, s
           names.subspan(opened.size(), std::min(names.size() - opened.size(), CatalogueWriter::kMostAtOnce));
       std::vector<std::optional<Domain>> handles(batch.size());
       peer_->during(*tenure, [&] {
-        const std::vector<DomainEntry> entries = find_or_create(*tenure, batch, size, until);
+        const std::vector<DomainEntry> entries = find_or_create(*peer_, *tenure, batch, size, until);
         side_by_side(*tenure->member, batch.size(), [&](std::size_t i) {
           const Result<Domain> made = attempt([&] { return handle(*peer_, tenure, entries[i], until); });
           handles[i] = made.is(Errc::deleted) ? *domain(batch[i], size, until) : *made;

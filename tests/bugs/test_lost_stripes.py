@@ -5,14 +5,13 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from links import Link, serve_stripes
 from peers import STUCK, Peer
 from scene import within
 from servers import url_of
 
 
-@known_bug(steady=False)
 @pytest.mark.parametrize("call, theirs", [
     ("table.lock('mine')", f"table.domain('theirs', 4096, {STUCK + 2})"),
     ("fablock.append_all([near, far], [b'a', b'b'])", f"table.lock('near', {STUCK + 2})"),
@@ -32,7 +31,6 @@ def test_cut_off_call_keeps_healthy_lock(scene, call, theirs):
     promised(other.attempt(theirs) == "done", other.value)
 
 
-@known_bug(steady=False)
 def test_cut_off_unlock_keeps_domain(scene):
     """Its domain there is freed, also if it tries to unlock it."""
     first, second = serve_stripes(scene, dead_after_ms=1000)
@@ -46,7 +44,6 @@ def test_cut_off_unlock_keeps_domain(scene):
     promised(other.can_lock("far", 8), other.value)
 
 
-@known_bug(steady=False)
 def test_unlock_on_dead_stripe_stops_others(scene):
     """A thread that only gave up a lock on a silent stripe can still use the others."""
     servers = serve_stripes(scene)
@@ -60,7 +57,6 @@ def test_unlock_on_dead_stripe_stops_others(scene):
     promised(wrote == "done" and locked, f"write: {wrote}, lock: {locked}: {peer.value}")
 
 
-@known_bug(steady=False)
 def test_newcomer_keeps_stripes_refusal(scene):
     """It works once the stripe is served, even if the server's first start refused everyone."""
     first, second = serve_stripes(scene)

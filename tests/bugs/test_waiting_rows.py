@@ -168,7 +168,6 @@ def test_harmless_signal_fails_append(scene):
     assert appender.run("sum(row == b'mine' for row in events.read())") == 10
 
 
-@known_bug(steady=False)
 def test_timed_out_append_all_keeps_lock(scene):
     """After a timeout nothing is held on the stripe that still answers."""
     first, second = serve_stripes(scene)

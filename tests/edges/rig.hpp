@@ -82,6 +82,7 @@ class Rig : public detail::SystemPlatform {
     detail::Time deadline() const override { return inner_->deadline(); }
     detail::Stripes followed() override { return inner_->followed(); }
     void follow(detail::Stripes stripes) override { inner_->follow(stripes); }
+    void catch_up(Address address) override { inner_->catch_up(address); }
     bool heartbeat_unanswered() const override { return inner_->heartbeat_unanswered(); }
     void expedite() override { inner_->expedite(); }
 

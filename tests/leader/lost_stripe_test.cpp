@@ -1,5 +1,4 @@
 // A peer that is cut off from one stripe, while its beats go on, in the simulator.
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 
 #include "table/guard_call.hpp"
@@ -64,7 +63,6 @@ TEST_F(LostStripe, OneTryOnLostStripeCostsOtherLocks) {
   EXPECT_TRUE(keeps_its_life());
 }
 
-// A known issue. The waiter is spared for its other lock, and is granted a domain that it cannot reach.
 TEST_F(LostStripe, CutOffWaiterKeepsGrant) {
   const Guard leading = near.lock().value();
   Guard held = rival_locks(far).value();
@@ -73,7 +71,65 @@ TEST_F(LostStripe, CutOffWaiterKeepsGrant) {
   cut_off_for(100s);
   held.unlock().value();
   world.run_for(kLease);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rival_locks(far)), "rival_locks");
+  EXPECT_TRUE(rival_locks(far));
+}
+
+TEST_F(LostStripe, CostsAWaiterNoOtherLockWhileItIsInNobodysWay) {
+  const Guard leading = near.lock().value();
+  const Guard held = rival_locks(far).value();
+  const auto waiting = process.async([&] { return far.lock(100s); });
+  world.run_for(100ms);
+  cut_off_for(100s);
+  world.run_for(kLease);
+  EXPECT_TRUE(rival.find("far")->lock(kLease).is(Errc::timeout));
+  EXPECT_TRUE(keeps_its_life());
+}
+
+// To the peer this looks just like a try that never arrived.
+TEST_F(LostStripe, AClaimWhoseAnswerIsLostKeepsNoDomain) {
+  far.lock()->unlock().value();
+  const Guard leading = near.lock().value();
+  move_stripe_away(20ms);
+  auto trying = process.async([&] { return far.lock(200ms); });
+  world.run_for(15ms);
+  cut_off_for(100s);
+  ASSERT_FALSE(trying.get());
+  ASSERT_FALSE(rival_locks(far));
+  EXPECT_TRUE(rival.find("far")->lock(kLease));
+}
+
+TEST_F(LostStripe, CutOffUnlockKeepsDomain) {
+  const Guard leading = near.lock().value();
+  Guard held = far.lock().value();
+  cut_off_for(100s);
+  ASSERT_TRUE(held.unlock().is(Errc::unavailable));
+  world.run_for(kLease + 2s);
+  EXPECT_TRUE(rival.find("far")->try_lock());
+}
+
+TEST_F(LostStripe, CutOffCallKeepsHealthyLock) {
+  cut_off_for(100s);
+  const auto stuck = process.async([&] { return lock_all(std::array{near, farther}); });
+  world.run_for(kLease + 3s);
+  EXPECT_TRUE(rival.find("near")->try_lock());
+}
+
+TEST_F(LostStripe, ACallTakesNoLockWhileItKnowsThatItCannotHaveTheRest) {
+  server(1).pause_for(10s);
+  world.run_for(2s);
+  auto waiting = process.async([&] { return lock_all(std::array{near, farther}).value().size(); });
+  world.run_for(1s);
+  EXPECT_TRUE(rival.find("near")->try_lock());
+  EXPECT_EQ(waiting.get(10s), 2);
+}
+
+TEST_F(LostStripe, ACreationWaitsForItsStripeWithoutTheCatalogue) {
+  table.domain("healthy", kPage).value();
+  server(1).pause_for(10s);
+  auto creating = process.async([&] { return bool(table.domain("new", kPage)); });
+  world.run_for(100ms);
+  EXPECT_TRUE(rival.remove("healthy", 1s));
+  EXPECT_TRUE(creating.get(15s));
 }
 
 TEST_F(LostStripe, CostsNoLockIfEverybodyHasLostIt) {
@@ -137,6 +193,27 @@ TEST(LostStripes, CutOffNeighboursKeepLock) {
     world.servers().wires().cut(peers.at(seat).first->number(), world.servers().server(1).machine(), 100s);
   EXPECT_TRUE(peers.at(0).second.find("far")->lock(10s));
   EXPECT_EQ(world.revoked_through(1), 0);
+}
+
+// The waiter sits too far from it to be one of its watchers.
+TEST(LostStripes, AWaiterWatchesWhoeverIsInItsWay) {
+  constexpr std::uint32_t kPeers = 8;
+  sim::World world({.servers = {{}}});
+  world.format({.peers = kPeers, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 2});
+  std::map<detail::Seat, std::pair<sim::Process*, Table>> peers;
+  while (peers.size() < kPeers) {
+    sim::Process& process = world.start_process();
+    const Table table = process.open().value();
+    peers.emplace(table.identity().seat, std::pair(&process, table));
+  }
+  const auto& [process, table] = peers.at(kPeers / 2);
+  Guard held = peers.at(0).second.domain("far", kPage)->lock().value();
+  const Guard leading = table.domain("near", kPage)->lock().value();
+  const auto waiting = process->async([far = table.find("far").value()] { return far.lock(100s); });
+  world.run_for(100ms);
+  world.servers().wires().cut(process->number(), world.servers().server(1).machine(), 100s);
+  held.unlock().value();
+  EXPECT_TRUE(peers.at(0).second.find("far")->lock(10s));
 }
 
 TEST_F(TwoStripes, HandOverNeedsStripeZero) {

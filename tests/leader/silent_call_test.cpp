@@ -1,6 +1,4 @@
 // Calls whose link to one stripe stalls at each moment in turn, in the simulator.
-#include <gtest/gtest-spi.h>
-
 #include "catalogue/lines.hpp"
 #include "fablock/dataset.hpp"
 #include "sim/net/servers.hpp"
@@ -301,7 +299,7 @@ TEST(SilentCall, CutCommitStopsOtherStripes) {
   const detail::Address rows = detail::Access::open(trial.far.domain())->entry().extent.address;
   trial.process.before_write(rows + detail::kLineBytes, [&] { trial.stall(1); });
   ASSERT_FALSE(trial.process.async([&] { return append_all(trial.both, bytes("new"), kTimeout); }).get());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(healthy.lock(kTimeout)), "healthy.lock");
+  EXPECT_TRUE(healthy.lock(kTimeout));
 }
 
 void crash_in(Trial& trial, const Column& column) {

@@ -43,7 +43,7 @@ Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&
 
 std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
   const Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   const std::size_t place = stream_.add(access, joins);
   if (run != stream_.open_run()) run = stream_.open_run();
   backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
@@ -52,25 +52,25 @@ std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
 
 LateRead Link::add_late_read(Address line) {
   const Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   return stream_.add_late_read(line);
 }
 
 void Link::pin(const LateRead& read) {
   const Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   stream_.pin(read);
 }
 
 Ticket Link::open_run() {
   const Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   return stream_.open_run();
 }
 
 void Link::hold_back(const std::vector<Ticket>& requests) {
   const Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   stream_.hold_back(requests);
 }
 
@@ -81,7 +81,7 @@ void Link::bar(Ticket check) {
 
 Ticket Link::call(Bytes request, std::function<void(const Request&)> then) {
   Lock lock(mutex_);
-  require_open();
+  prepare_to_queue();
   Ticket ticket = stream_.add_call(std::move(request));
   ticket->then = std::move(then);
   backlog_bytes_ = stream_.backlog_bytes();
@@ -196,8 +196,9 @@ std::string Link::trouble() const {
   return trouble_.empty() ? who : text(who, ": ", trouble_);
 }
 
-void Link::require_open() const {
+void Link::prepare_to_queue() {
   if (ended_) throw Error(*ended_);
+  if (stream_.bar_is_spent()) stream_.bar(remote_.pending_check(attach_.stripe));
 }
 
 void Link::want(Time now) {

@@ -70,7 +70,7 @@ class Link {
   Duration watched() const;
 
   // The caller holds `mutex_`.
-  void require_open() const;
+  void prepare_to_queue();
   void want(Time now);
   Time next_departure();
   Time overdue_at() const;

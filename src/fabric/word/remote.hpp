@@ -39,9 +39,15 @@ class Remote {
   std::uint64_t expected_format() const;
   // Adds what the server needs to check that it is the right one, with a disk that is new enough.
   Attach introduce(Attach attach) const;
-  // For a stripe that was out when the region was opened. No link may use it until `check` has succeeded.
-  void put_off(std::uint32_t stripe, Ticket check) { stripes_[stripe].check = std::move(check); }
-  const Ticket& pending_check(std::uint32_t stripe) const { return stripes_[stripe].check; }
+  // For a stripe that was out when the region was opened. No link may use it until a verdict that `check`
+  // gives has succeeded.
+  void put_off(std::uint32_t stripe, std::function<Ticket()> check) {
+    stripes_[stripe].check = std::move(check);
+  }
+  // Null unless it was put off.
+  Ticket pending_check(std::uint32_t stripe) const {
+    return stripes_[stripe].check ? stripes_[stripe].check() : nullptr;
+  }
   void saw(std::uint32_t stripe, std::uint64_t position);
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
@@ -59,7 +65,7 @@ class Remote {
  private:
   struct Stripe {
     std::vector<std::string> mirrors;
-    Ticket check{};  // It is set before any other thread has the pool.
+    std::function<Ticket()> check{};  // It is set before any other thread has the pool.
     Route leader{};
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};

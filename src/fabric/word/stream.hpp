@@ -16,6 +16,7 @@ using Ticket = std::shared_ptr<Request>;
 // Any number of threads and tasks may wait for one.
 struct Request {
   bool finished() const { return done.load(std::memory_order_acquire) != 0; }
+  bool failed() const { return finished() && error; }
   // Only once it has finished. Throws what the request failed with.
   View answer() const {
     if (error) throw Error(*error);
@@ -62,6 +63,8 @@ class Stream {
   void hold_back(const std::vector<Ticket>& requests);
   // Holds back everything that is added from now on, until that request has succeeded.
   void bar(Ticket request) { bar_ = std::move(request); }
+  // Whether it has failed, and nothing waits behind it any more.
+  bool bar_is_spent() const { return bar_ && requests_.empty() && bar_->failed(); }
   void require_no_failed_bar() const;
   const Ticket& add_call(Bytes request);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fabric/lines.hpp"
+#include "fabric/order.hpp"
 #include "fabric/silence_limit.hpp"
 #include "platform/interruption.hpp"
 
@@ -21,8 +22,6 @@ constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 constexpr Duration kLongestLateBulk = 500ms;
 constexpr Duration kPollPause = 1ms;
 
-Stripes bit(std::uint32_t stripe) { return Stripes{1} << stripe; }
-
 template <class Visit>
 void for_each(Stripes stripes, Visit visit) {
   for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
@@ -36,11 +35,11 @@ std::size_t backlog_allowed(std::uint64_t size, Duration round_trip) {
 
 void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
   mine.last_stripe = stripe;
-  mine.unsent |= bit(stripe);
+  mine.unsent |= only_stripe(stripe);
   mine.owes_trip |= operation == Operation::read || operation == Operation::pinned_read;
   if (operation == Operation::read) return;
   if (Accesses::Runs& runs = mine.runs[stripe]; runs.write != runs.any) runs.write = runs.any;
-  mine.unfenced |= bit(stripe);
+  mine.unfenced |= only_stripe(stripe);
 }
 
 }  // namespace
@@ -122,7 +121,7 @@ void WordFabric::complete() {
   // Only an answer to a run that has yet to leave shows that the life has access now.
   const std::uint32_t last = mine.last_stripe;
   const Ticket probe = mine.runs[last].any = link_of(mine, last).open_run();
-  mine.unsent |= bit(last);
+  mine.unsent |= only_stripe(last);
   mine.owes_trip = true;
   start_trip(mine);
   if (!await(mine, last, *probe) || !await_fenced_writes(mine, last)) time_out(mine);
@@ -145,7 +144,7 @@ LateLine WordFabric::read_later(Address line) {
   return [this, line, run = read.run, offset = read.offset] {
     Line found;
     Accesses& later = accesses();
-    later.unsent |= run->finished() ? 0 : bit(stripe_of(line));
+    later.unsent |= run->finished() ? 0 : only_stripe(stripe_of(line));
     receive(later, line, {run.get(), offset, kLineBytes}, reinterpret_cast<std::byte*>(found.data()));
     return found;
   };
@@ -194,8 +193,8 @@ Stripes WordFabric::followed() {
   Stripes stripes = 0;
   for_each(mine.fenced | mine.unfenced, [&](std::uint32_t stripe) {
     const Accesses::Runs& runs = mine.runs[stripe];
-    const Ticket& last = (mine.unfenced & bit(stripe)) != 0 ? runs.write : runs.fenced_write;
-    if (!last->finished()) stripes |= bit(stripe);
+    const Ticket& last = (mine.unfenced & only_stripe(stripe)) != 0 ? runs.write : runs.fenced_write;
+    if (!last->finished()) stripes |= only_stripe(stripe);
   });
   return stripes;
 }
@@ -205,12 +204,17 @@ void WordFabric::follow(Stripes stripes) {
   Accesses& mine = accesses();
   mine.fenced &= stripes;
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    const Ticket newest = (stripes & bit(stripe)) != 0 ? link_of(mine, stripe).newest_write() : nullptr;
+    const Ticket newest =
+        (stripes & only_stripe(stripe)) != 0 ? link_of(mine, stripe).newest_write() : nullptr;
     if (!newest) continue;
     mine.runs[stripe].fenced_write = newest;
-    mine.fenced |= bit(stripe);
-    mine.unsent |= bit(stripe);
+    mine.fenced |= only_stripe(stripe);
+    mine.unsent |= only_stripe(stripe);
   }
+}
+
+void WordFabric::catch_up(Address address) {
+  if (Accesses& mine = accesses(); !await_fenced_writes(mine, stripe_of(address))) time_out(mine);
 }
 
 void WordFabric::expedite() {
@@ -297,7 +301,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
     }
     if (!await_fenced_writes(mine, stripe)) {
       std::vector<Ticket> earlier;
-      for_each(mine.fenced & ~bit(stripe),
+      for_each(mine.fenced & ~only_stripe(stripe),
                [&](std::uint32_t other) { earlier.push_back(mine.runs[other].fenced_write); });
       link.hold_back(earlier);
       platform_.mark("word.write_held_back", attach_.seat);
@@ -345,7 +349,7 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
 
 // Waits for those on stripes other than this one.
 bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
-  while (const Stripes others = mine.fenced & ~bit(stripe)) {
+  while (const Stripes others = mine.fenced & ~only_stripe(stripe)) {
     const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
     const Request& run = *mine.runs[other].fenced_write;
     if (!run.finished() && (mine.unsent & others) != 0) {
@@ -353,7 +357,7 @@ bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
       start_trip(mine);
     }
     if (!await(mine, other, run)) return false;
-    mine.fenced &= ~bit(other);
+    mine.fenced &= ~only_stripe(other);
   }
   return true;
 }
@@ -404,7 +408,10 @@ bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run)
   const bool answered = deadline == kNever
                             ? await_without_deadline(link, run)
                             : link.wait(run, deadline, SilenceLimit::past(platform_, deadline));
-  if (!answered) SilenceLimit::spend(platform_, deadline);
+  if (!answered) {
+    SilenceLimit::spend(platform_, deadline);
+    has_loose_ends(platform_) = true;
+  }
   if (answered && run.error) check(mine);
   return answered;
 }

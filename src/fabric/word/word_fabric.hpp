@@ -34,6 +34,7 @@ class WordFabric final : public Fabric {
   Time deadline() const override;
   Stripes followed() override;
   void follow(Stripes stripes) override;
+  void catch_up(Address address) override;
   // Nobody else reads this life's unsent stores, and a server refuses a revoked life's reads.
   void secure(Address /*line*/) override {}
   void expedite() override;

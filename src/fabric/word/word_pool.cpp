@@ -20,6 +20,13 @@ Attach attach_as(Role role) {
   return attach;
 }
 
+Attach control_of(std::uint32_t stripe) {
+  Attach attach = attach_as(Role::control);
+  attach.stripe = stripe;
+  attach.urgent = 1;
+  return attach;
+}
+
 // A request that changes nothing, and makes a link attach.
 Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
 
@@ -35,12 +42,8 @@ bool pending(const Ticket& ticket) { return ticket && !ticket->finished(); }
 WordPool::WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
                    bool restoring)
     : platform_(platform), remote_(platform, network, url, secret, restoring) {
-  for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe) {
-    Attach attach = attach_as(Role::control);
-    attach.stripe = stripe;
-    attach.urgent = 1;
-    links_.push_back(std::make_unique<Link>(remote_, attach));
-  }
+  for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe)
+    links_.push_back(std::make_unique<Link>(remote_, control_of(stripe)));
   ask(0, greeting());
   const Welcome welcome = links_[0]->welcome();
   spec_ = {Backend::shim,        static_cast<Profile>(welcome.profile),
@@ -71,30 +74,35 @@ FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) co
   return stage;
 }
 
+Ticket WordPool::start_check(std::uint32_t stripe, Link& link, const Bytes& request) {
+  Ticket verdict = std::make_shared<Request>();
+  link.call(request, [this, stripe, verdict](const Request& answered) {
+    const Result<> used = attempt([&] {
+      if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
+    });
+    if (!used) verdict->error = used.error();
+    verdict->done = 1;
+    platform_.wake(&verdict->done);
+  });
+  return verdict;
+}
+
 // Stripe 0 has been used. So each of the others can be judged alone, and one that is out once it is back.
 void WordPool::check_other_stripes(const Bytes& request) {
   std::vector<Ticket> verdicts(spec_.stripes);
-  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
-    const Ticket verdict = verdicts[stripe] = std::make_shared<Request>();
-    const auto judge = [this, stripe, verdict](const Request& answered) {
-      const Result<> used = attempt([&] {
-        if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
-      });
-      if (!used) verdict->error = used.error();
-      verdict->done = 1;
-      platform_.wake(&verdict->done);
-    };
-    links_[stripe]->call(request, judge);
-  }
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe)
+    verdicts[stripe] = start_check(stripe, *links_[stripe], request);
   ++this_caller(platform_).round_trips;
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     const Ticket& verdict = verdicts[stripe];
     if (links_[stripe]->wait(*verdict, platform_.now())) {
       verdict->answer();
-    } else {
-      remote_.put_off(stripe, verdict);
-      links_[stripe]->bar(verdict);
+      continue;
     }
+    const auto ask_again = [this, stripe, request](Link& link) { return start_check(stripe, link, request); };
+    StripeCheck& check = checks_.emplace_back(remote_, control_of(stripe), verdict, ask_again);
+    remote_.put_off(stripe, [&check] { return check.verdict(); });
+    links_[stripe]->bar(verdict);
   }
 }
 

@@ -6,9 +6,10 @@
 // finds.
 #pragma once
 
+#include <list>
 #include <map>
 
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_check.hpp"
 #include "platform/disk_use.hpp"
 
 namespace fablock::detail::word {
@@ -59,6 +60,7 @@ class WordPool : public Pool {
   };
 
   FirstUse stage_of(std::uint32_t stripe, const Request& revocations) const;
+  Ticket start_check(std::uint32_t stripe, Link& link, const Bytes& request);
   void check_other_stripes(const Bytes& request);
   void refuse_unused_stripe();
   void begin_first_use();
@@ -83,6 +85,7 @@ class WordPool : public Pool {
   std::map<Seat, Revoking> revoking_;
   std::map<Seat, Inquiry> inquiries_;
   std::map<std::uint32_t, Streak> streaks_;
+  std::list<StripeCheck> checks_;
   std::vector<std::unique_ptr<Link>> links_;
 };
 

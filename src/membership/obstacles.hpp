@@ -1,0 +1,30 @@
+// The seats that a life's callers have found holding their domains, since its last beat. Any thread may use
+// it.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "fabric/fabric.hpp"
+
+namespace fablock::detail {
+
+class Obstacles {
+ public:
+  void add(Seat seat, std::uint32_t stripe) {
+    if (stripe == 0) return;  // A life that loses that one stops beating.
+    const std::lock_guard lock(mutex_);
+    stripes_[seat] |= only_stripe(stripe);
+  }
+  std::map<Seat, Stripes> take() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(stripes_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<Seat, Stripes> stripes_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,143 @@
+// A stripe falls silent at each moment of a call in turn, in the simulator. The other must stay in use.
+#include "fablock/raw.hpp"
+#include "sim/net/servers.hpp"
+#include "table/open_domain.hpp"
+#include "tests/column/scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Duration;
+
+constexpr Duration kTimeout = 100ms;
+constexpr Duration kStall = 8s;
+
+struct Trial {
+  static sim::Process& formatted(sim::World& world) {
+    world.format({.peers = 4, .domains = 8, .size = 4 << 20, .dead_after = 60s, .stripes = 2});
+    return world.start_process();
+  }
+
+  Trial() { append_all(both, bytes("old")).value(); }
+
+  void stall(std::uint32_t stripe) {
+    world.servers().wires().cut(process.number(), world.servers().server(stripe).machine(), kStall);
+  }
+  bool rival_gets(const Domain& domain) const { return bool(rival.find(domain.name())->lock(1s)); }
+
+  sim::World world{{.servers = {{}}}};
+  sim::Process& process = formatted(world);
+  Table table = process.open().value();
+  Table rival = world.start_process().open().value();
+  // The domains are dealt in turn, from stripe 1.
+  Column far{table.domain("far", 16 * kPage).value()};
+  Column near{table.domain("near", 16 * kPage).value()};
+  Domain far_bystander = table.domain("far-bystander", kPage).value();
+  Domain near_bystander = table.domain("near-bystander", kPage).value();
+  std::array<Column, 2> both{far, near};
+  std::array<Domain, 2> domains{far.domain(), near.domain()};
+};
+
+// Unless the call's result is `undecided`, its column on the healthy stripe must be free too.
+void at_every_moment(const auto& call, const auto& undecided) {
+  for (const std::uint32_t stripe : {0, 1}) {
+    bool cut_short = true;
+    for (Duration before{}; cut_short && !testing::Test::HasFailure(); before += kSanitized ? 900us : 170us) {
+      SCOPED_TRACE(detail::text("stripe ", stripe, " after ", before.count(), " ns"));
+      Trial trial;
+      const Domain& bystander = stripe == 0 ? trial.far_bystander : trial.near_bystander;
+      std::optional<bool> in_doubt;
+      auto caller = trial.process.async([&] {
+        in_doubt = undecided(call(trial));
+        return bool(bystander.lock(kTimeout));
+      });
+      trial.world.run_for(before);
+      cut_short = !in_doubt;
+      trial.stall(stripe);
+      const detail::Time back = trial.world.now() + kStall;
+      EXPECT_TRUE(caller.get(kStall - 1s)) << "in the same thread";
+      EXPECT_TRUE(bystander.lock(kTimeout)) << "in another";
+      EXPECT_TRUE(*in_doubt || trial.rival_gets(trial.domains[stripe == 0 ? 0 : 1]));
+      trial.world.run_until(back);
+      EXPECT_TRUE(!trial.rival.find("far") || trial.rival_gets(trial.far.domain()));
+      EXPECT_TRUE(!trial.rival.find("near") || trial.rival_gets(trial.near.domain()));
+    }
+  }
+}
+
+constexpr auto kNo = [](const auto& /*result*/) { return false; };
+constexpr auto kYes = [](const auto& /*result*/) { return true; };
+
+// A receipt says "committed" as soon as that is certain, and its later steps may still be on their way.
+bool may_have_landed(const Receipt& receipt) { return receipt.outcome != Outcome::not_committed; }
+
+TEST(Bystanders, TimedOutAppendAllKeepsLock) {
+  at_every_moment([](Trial& trial) { return append_all(trial.both, bytes("new"), kTimeout); },
+                  may_have_landed);
+}
+
+TEST(Bystanders, OutlastAnAppend) {
+  at_every_moment([](Trial& trial) { return trial.far.append(bytes("new"), kTimeout); }, kNo);
+  at_every_moment([](Trial& trial) { return trial.near.append(bytes("new"), kTimeout); }, kNo);
+}
+
+TEST(Bystanders, OutlastALockedRead) {
+  at_every_moment([](Trial& trial) { return read_all(trial.both, kTimeout); }, kNo);
+}
+
+TEST(Bystanders, OutlastATransaction) {
+  const auto transact = [](Trial& trial) -> Receipt {
+    Result<std::vector<Guard>> guards = lock_all(trial.domains, kTimeout);
+    if (!guards) return {.error = guards.error()};
+    Transaction transaction;
+    for (Guard& guard : *guards) transaction.append(guard, bytes("new"));
+    return transaction.commit();
+  };
+  at_every_moment(transact, may_have_landed);
+}
+
+TEST(Bystanders, OutlastATruncation) {
+  at_every_moment([](Trial& trial) { return truncate_all(trial.both, {}, kTimeout); },
+                  [](const Result<>& dropped) { return dropped.is(Errc::unavailable); });
+}
+
+TEST(Bystanders, OutlastAChangeOfTheCatalogue) {
+  at_every_moment(
+      [](Trial& trial) {
+        return trial.table.domains(Texts{"one", "two"}, kPage, kTimeout);
+      },
+      kNo);
+  at_every_moment([](Trial& trial) { return trial.table.remove_all(Texts{"far", "near"}, kTimeout); }, kYes);
+  at_every_moment([](Trial& trial) { return trial.far.domain().grow(64 * kPage, kTimeout); }, kYes);
+}
+
+TEST(Bystanders, UnlockOnDeadStripeStopsOthers) {
+  Trial trial;
+  Guard leading = trial.near_bystander.lock().value();
+  Guard held = trial.far_bystander.lock().value();
+  trial.stall(1);
+  ASSERT_TRUE(held.unlock().is(Errc::unavailable));
+  EXPECT_TRUE(leading.write(0, bytes("text")));
+  EXPECT_TRUE(trial.near.append(bytes("row"), kTimeout));
+  EXPECT_TRUE(leading.unlock());
+}
+
+// Its next owner may rely on what this one wrote.
+TEST(Bystanders, AGuardIsKeptUntilItsThreadsWritesHaveLanded) {
+  Trial trial;
+  Guard leading = trial.near_bystander.lock().value();
+  Guard held = trial.far_bystander.lock().value();
+  held.write(0, bytes("old")).value();
+  trial.process.before_write(detail::Access::open(trial.far_bystander)->entry().extent.address,
+                             [&] { trial.stall(1); });
+  ASSERT_TRUE(held.write(0, bytes("new")).is(Errc::unavailable));
+  EXPECT_TRUE(leading.write(0, bytes("done")).is(Errc::unavailable));
+  EXPECT_TRUE(leading.unlock().is(Errc::unavailable));
+  EXPECT_TRUE(trial.process.async([&] { return trial.near.append(bytes("row"), kTimeout); }).get());
+  EXPECT_FALSE(trial.rival_gets(trial.near_bystander));
+  trial.world.run_for(kStall);
+  EXPECT_TRUE(trial.rival_gets(trial.near_bystander));
+}
+
+}  // namespace
+}  // namespace fablock::test
