@@ -1,6 +1,6 @@
 # refused-write-ends-served-life
 
-State: open.
+State: partly fixed.
 
 Found by a model that tested the core.
 
@@ -9,12 +9,17 @@ Found by a model that tested the core.
 **Cause.** Stores are not waited for, and those behind a refused one may rest on it, as a commit does on its row. So the server ends the stream, and
 the client the life.
 
-**Fix.** None yet. Skipping the refused write would commit rows that were never stored. It needs a new request that takes the pages first and may be
-refused harmlessly, and a way to tell clients when to use it, since it costs a round trip.
+**Fix.** A peer now asks first, when room is short. Twice a second each server gives it an *allowance* of pages: a sixteenth of what is free, less a margin of 1 MiB. Past that, a store asks on its own stream whether its pages fit,
+and fails with `no_space` before anything is queued. The callers survive that already, since a store to a mapped file can fail so. A transaction's `reserve()` asks for all of its writes before the commit.
 
-A second look, with no code written: `next_written` could be that request, and a client could learn from `disk_use` when to ask. But a disk can fill between two such looks, and the question reserves nothing. So it would narrow the bug, and would
-have `store` throw in the middle of commits that today only queue.
+| Also weighed | Why not |
+|---|---|
+| Skip the refused write | It would commit rows that were never stored |
+| Send the run again without it, on a new stream | A run mixes threads' writes. And a copy of the refused run may still be on its way to a mirror that has room |
+| A logged reservation before every new page | It is the only complete cure, and costs every append that crosses a page a write to disk and a round trip |
 
-**Test.** `FullServer.RefusedWriteEndsServedLife` is an expected failure.
+**What is left.** The question reserves nothing. If the room goes between two allowances, as when another program takes it all at once, a write can still be refused, and the life ends.
 
-**Cost.** The peer loses its other locks, as dirty. No data is lost.
+**Test.** `FullServer.RefusedWriteEndsServedLife` and the test after it. `FullServer.ADiskThatFillsAtOnceEndsAWritersLife` is an expected failure. Two older tests that need a real refusal now fill the disk at once too.
+
+**Cost.** A new request. With little room each write of data takes a round trip more, and the last MiB stays unused.

@@ -82,6 +82,9 @@ class SteppedFabric final : public Fabric {
   void discard(Address address, std::uint64_t size) override {
     if (step(Step::store, address, kLineBytes)) fabric_->discard(address, size);
   }
+  void reserve(Address address, std::size_t size) override {
+    if (process_.alive()) fabric_->reserve(address, size);
+  }
   void flush(Address address, std::size_t size) override { fabric_->flush(address, size); }
   void invalidate(Address address, std::size_t size) override {
     if (step(Step::read, address, size)) fabric_->invalidate(address, size);

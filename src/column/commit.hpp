@@ -2,6 +2,7 @@
 #pragma once
 
 #include "column/owner.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock::detail {
 
@@ -25,6 +26,11 @@ inline std::uint32_t stripe_of(const Guard& guard) {
 inline std::uint32_t stripes_after(const Guard& decider, const Guard& guard) {
   return stripe_of(guard) - stripe_of(decider) - 1;  // It wraps.
 }
+
+// Truncates all of these columns or none, at positions that have been checked, and writes no new page.
+// Several take the catalogue's lock.
+void drop_together(std::span<Holding* const> columns, std::span<const Position> heads, Time deadline,
+                   CallDoubt& doubt);
 
 // For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
 // out before theirs start.

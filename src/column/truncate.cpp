@@ -1,5 +1,6 @@
 // Dropping rows, from one column or from several at once.
 #include "catalogue/truncation.hpp"
+#include "column/commit.hpp"
 #include "column/erasure.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
@@ -72,6 +73,25 @@ Owner::Eraser Owner::drop(Position head) {
   };
 }
 
+void drop_together(std::span<Holding* const> columns, std::span<const Position> heads, Time deadline,
+                   CallDoubt& doubt) {
+  if (columns.size() > 1) {
+    std::vector<DomainEntry> entries;
+    for (const Holding* column : columns) entries.push_back(column->entry());
+    Tenure& tenure = columns.front()->tenure();
+    with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
+      make_catalogue_whole(*tenure.member, catalogue);
+      doubt.begin();
+      truncate_together(tenure.member->fabric, tenure.member->layout, entries, heads);
+    });
+  }
+  if (!columns.empty()) doubt.begin();
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    columns[i]->fabric().catch_up(columns[i]->entry().extent.address);
+    Owner(*columns[i]).drop_and_erase(heads[i]);
+  }
+}
+
 }  // namespace detail
 
 using namespace detail;
@@ -81,7 +101,6 @@ namespace {
 void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline,
                      CallDoubt& doubt) {
   std::vector<Holding*> affected;
-  std::vector<DomainEntry> columns;
   std::vector<Position> heads;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
@@ -89,19 +108,9 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
     const Position head = positions.empty() ? owner.tail() : positions[i];
     if (!owner.has_rows_before(head)) continue;
     affected.push_back(&holding_of(guards[i]));
-    columns.push_back(owner.ring.entry);
     heads.push_back(head);
   }
-  if (affected.size() > 1) {
-    Tenure& tenure = affected.front()->tenure();
-    with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
-      make_catalogue_whole(*tenure.member, catalogue);
-      doubt.begin();
-      truncate_together(tenure.member->fabric, tenure.member->layout, columns, heads);
-    });
-  }
-  if (!affected.empty()) doubt.begin();
-  for (std::size_t i = 0; i < affected.size(); ++i) Owner(*affected[i]).drop_and_erase(heads[i]);
+  drop_together(affected, heads, deadline, doubt);
 }
 
 // With no position it drops every row.

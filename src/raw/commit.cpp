@@ -35,7 +35,7 @@ class Commit {
       require_sound_guards();
       as_guard_call(*shares_.front().guard, [&](Holding& holding) {
         plan();
-        if (!parties_.empty()) only_truncates() ? truncate() : write();
+        if (!parties_.empty()) does_without_redos() ? truncate() : write();
         holding.fabric().complete();
       }).value();
     });
@@ -49,9 +49,20 @@ class Commit {
   Party& decider() { return parties_.back(); }
   std::span<Party> followers() { return std::span(parties_).first(parties_.size() - 1); }
 
-  // One write of the head decides that, so it needs no redo, for which a full disk would have no page.
   bool only_truncates() const {
-    return parties_.size() == 1 && parties_.front().share->head && parties_.front().share->rows.empty();
+    return std::ranges::all_of(
+        parties_, [](const Party& party) { return party.share->head && party.share->rows.empty(); });
+  }
+
+  // A full disk may have no page for a redo. One column's truncation needs none. Several can have the
+  // catalogue decide instead, which means waiting for its lock.
+  bool does_without_redos() const {
+    const auto has_no_room = [](const Party& party) {
+      const Owner owner = party.owner();
+      return attempt([&] { owner.ring.fabric.reserve(owner.memory.redo_area.address, party.redo.size()); })
+          .is(Errc::no_space);
+    };
+    return only_truncates() && (parties_.size() == 1 || std::ranges::any_of(parties_, has_no_room));
   }
 
   void require_sound_guards() const {
@@ -83,7 +94,7 @@ class Commit {
       receipt_.dirty |= party.holding->hold().grant().dirty;
       if (admit(party)) parties_.push_back(std::move(party));
     }
-    if (parties_.empty() || only_truncates()) return;
+    if (parties_.size() <= 1 && only_truncates()) return;
     choose_decider();
     for (Party& party : parties_) {
       if (!party.share->rows.empty()) columns_.push_back(&party);
@@ -170,10 +181,18 @@ class Commit {
   }
 
   void truncate() {
-    in_doubt_ = true;
+    std::vector<Holding*> columns;
+    std::vector<Position> heads;
+    for (const Party& party : parties_) {
+      columns.push_back(party.holding);
+      heads.push_back(party.redo.bounds.head);
+    }
     note_first_row();
-    receipt_.outcome = Outcome::unknown;
-    decider().owner().drop_and_erase(decider().redo.bounds.head);
+    CallDoubt doubt;
+    const Result<> dropped = attempt([&] { drop_together(columns, heads, kNever, doubt); });
+    in_doubt_ = doubt.begun();
+    if (in_doubt_) receipt_.outcome = Outcome::unknown;
+    dropped.value();
   }
 
   // All that comes before the commit.

@@ -17,6 +17,7 @@ inline Error in_doubt(const Error& cause) {
 class CallDoubt {
  public:
   void begin() { begun_ = true; }
+  bool begun() const { return begun_; }
   Result<> judge(Result<> done) const { return begun_ && !done ? in_doubt(done.error()) : done; }
   // Whether it had, and then gave up a wait.
   bool ran_out(const Result<>& done) const {

@@ -9,20 +9,25 @@ namespace {
 
 class FullServer : public TwoStripes {
  protected:
-  void nearly_fill(std::uint32_t stripe) {
-    world.run_for(5s);
+  // No peer has heard of it yet.
+  void fill_at_once(std::uint32_t stripe) {
     detail::server::MemoryDisk& disk = server(stripe).disk();
     disk.set_capacity(disk.stored_bytes() + (2 << 20));
+  }
+  void nearly_fill(std::uint32_t stripe) {
+    world.run_for(5s);
+    fill_at_once(stripe);
     world.run_for(5s);
   }
 
   // The change reaches the far stripe, and before its answer is back the other refuses a write of this life.
   Result<> beside_a_refusal(const std::function<Result<>()>& change, detail::Duration landed_after) {
     Guard refused = near.lock().value();
-    nearly_fill(0);
+    world.run_for(5s);
     move_stripe_away(200ms);
     auto call = process.async(change);
     world.run_for(landed_after);
+    fill_at_once(0);
     EXPECT_FALSE(refused.write(0, bytes("a new page")));
     return call.get();
   }
@@ -79,12 +84,43 @@ TEST_F(FullServer, FullDiskBlocksATransactionThatTruncatesSeveralColumns) {
   std::vector<Guard> guards = lock_all(std::array{far, farther}).value();
   Transaction both;
   for (Guard& guard : guards) both.truncate(guard, bounds(guard)->tail);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(both.commit()), "both.commit()");
+  EXPECT_TRUE(both.commit());
+  for (const char* name : {"far", "farther"})
+    EXPECT_THAT(rows_unlocked(Column(rival.find(name).value())), testing::IsEmpty());
 }
 
 TEST_F(FullServer, RefusedWriteEndsServedLife) {
   nearly_fill(0);
   ASSERT_TRUE(near.lock()->write(0, bytes("a new page")).is(Errc::no_space));
+  world.run_for(1s);
+  EXPECT_TRUE(keeps_its_life());
+}
+
+TEST_F(FullServer, RefusesRowsAndTransactionsWholeAndTakesWhatNeedsNoNewPage) {
+  const Column column(far);
+  column.append(bytes("old")).value();
+  Guard cursor = farther.lock().value();
+  cursor.write(0, bytes("old")).value();
+  nearly_fill(1);
+  const std::vector large(1 << 20, std::byte{1});
+  const Receipt refused = column.append(large);
+  EXPECT_TRUE(refused.is(Errc::no_space) && refused.outcome == Outcome::not_committed);
+  EXPECT_TRUE(cursor.write_all(std::array{Write{0, bytes("all")}}).is(Errc::no_space));
+  EXPECT_TRUE(column.append(bytes("new")));
+  EXPECT_TRUE(cursor.write(0, bytes("new")));
+  EXPECT_THAT(rows_unlocked(column), testing::ElementsAre("old", "new"));
+  server(1).disk().set_capacity(1 << 30);
+  world.run_for(10ms);
+  EXPECT_TRUE(column.append(large));
+  EXPECT_TRUE(keeps_its_life());
+}
+
+// A known issue.
+TEST_F(FullServer, ADiskThatFillsAtOnceEndsAWritersLife) {
+  world.run_for(5s);
+  Guard guard = near.lock().value();
+  fill_at_once(0);
+  ASSERT_TRUE(guard.write(0, bytes("a new page")).is(Errc::no_space));
   world.run_for(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_its_life()), "keeps_its_life()");
 }

@@ -30,6 +30,7 @@ struct Accesses {
   bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
   bool owes_trip = false;     // It has asked for something since its last wait.
   bool told_of_end = false;
+  std::vector<AddressRange> has_room{};  // By page number, as servers have said since its last complete().
   Fetched fetched{};
 };
 

@@ -21,9 +21,10 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
     : remote_(remote), attach_(attach), ready_(ready), start_(start) {
   const Route known = remote.leader(attach.stripe);
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
-  for (const std::string& address : remote.mirrors(attach.stripe)) {
-    target_at(address, leader_first ? start + kHeadStart + 4 * remote.round_trip() : start).listed = true;
-  }
+  const Time others_start = leader_first ? start + kHeadStart + 4 * remote.round_trip() : start;
+  for (const std::string& address : remote.mirrors(attach.stripe))
+    target_at(address, others_start).listed = true;
+  for (const std::string& address : remote.heard_mirrors(attach.stripe)) target_at(address, others_start);
   if (known.address.empty()) return;
   Target& leader = target_at(known.address, start);
   leader.choice = known.choice;
@@ -153,7 +154,7 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
     call.again = now + pause(now);
     end_head_start(now);
     // A mirror may have moved since the URL was written.
-    if (!redirect.leader.empty() && targets_.size() < 2 * kMaxMirrors) target_at(redirect.leader, now);
+    if (!redirect.leader.empty() && targets_.size() < 3 * kMaxMirrors) target_at(redirect.leader, now);
     return true;
   }
   const Error error = error_of(reply.status, reply.rest);

@@ -19,8 +19,7 @@ constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
-// A server that says it is working gets this much more than the usual patience. Then its disk has stalled.
-constexpr Duration kSlowDisk = 1s;
+constexpr Duration kSlowQueue = 1s;  // Beyond the usual patience, for a request that is behind others.
 constexpr Duration kLatePoll = 5ms;  // For a caller that is past its deadline.
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
@@ -118,7 +117,7 @@ bool Link::wait(const Request& request, Time deadline, Forbearance forbearance) 
   while (!request.finished()) {
     const bool interrupted = interruption != nullptr && interruption->poll(platform_.now());
     const bool far_back =
-        forbearance.late == 0ns && watched() - watched_before >= round_trips().patience() + kSlowDisk;
+        forbearance.late == 0ns && watched() - watched_before >= round_trips().patience() + kSlowQueue;
     if (far_back || silent(interrupted ? forbearance.interrupted : forbearance.late))
       return request.finished();
     std::optional<Interruption> held_off;
@@ -175,10 +174,10 @@ Duration Link::quiet() const {
 }
 
 bool Link::silent(Duration at_least) const {
-  const Duration patience = round_trips().patience();
+  const Duration patience = round_trips().patience(), for_disk = round_trips().patience_for_disk();
   const Lock lock(mutex_);
   return waiting_since_.load() != kNever && lull_.unanswered() >= at_least &&
-         (lull_.quiet() >= patience || lull_.unanswered() >= patience + kSlowDisk);
+         (lull_.quiet() >= patience || lull_.unanswered() >= for_disk);
 }
 
 Duration Link::watched() const {

@@ -9,6 +9,19 @@ Remote::Remote(Platform& platform, Network& network, std::string_view url, const
     stripes_.emplace_back().mirrors = std::move(mirrors);
 }
 
+std::vector<std::string> Remote::heard_mirrors(std::uint32_t stripe) const {
+  const std::lock_guard lock(mutex_);
+  return stripes_[stripe].heard_mirrors;
+}
+
+// If the URL has none of them, it reaches the mirrors by other names, and theirs may mean nothing here.
+void Remote::hear_mirrors(std::uint32_t stripe, std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  Stripe& known = stripes_[stripe];
+  if (!known.heard_mirrors.empty() || std::ranges::find_first_of(addresses, known.mirrors) != addresses.end())
+    known.heard_mirrors = std::move(addresses);
+}
+
 std::unique_ptr<Connection> Remote::connect(const Route& route, Signal& ready) const {
   return std::make_unique<Connection>(network_, route.address, route.choice, secret_, ready);
 }

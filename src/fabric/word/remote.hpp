@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <mutex>
 
 #include "fabric/word/connection.hpp"
@@ -31,6 +32,9 @@ class Remote {
   std::uint32_t stripes() const { return static_cast<std::uint32_t>(stripes_.size()); }
   // As the URL gives them.
   const std::vector<std::string>& mirrors(std::uint32_t stripe) const { return stripes_[stripe].mirrors; }
+  // Where the stripe's leader last said that they are. Any may have moved since the URL was written.
+  std::vector<std::string> heard_mirrors(std::uint32_t stripe) const;
+  void hear_mirrors(std::uint32_t stripe, std::vector<std::string> addresses);
   std::unique_ptr<Connection> connect(const Route& route, Signal& ready) const;
 
   // From now on a server must hold this region.
@@ -57,6 +61,13 @@ class Remote {
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
+  // The pages that may be written before a server must be asked whether it has room.
+  void allow_pages(std::uint32_t stripe, std::uint32_t pages) { stripes_[stripe].allowance = pages; }
+  // False if there are not so many.
+  bool use_allowance(std::uint32_t stripe, std::int64_t pages) {
+    return stripes_[stripe].allowance.fetch_sub(pages, std::memory_order_relaxed) >= pages;
+  }
+
   void measured(std::uint32_t stripe, Time sent, Time answered, bool wrote);
   // Of all stripes together.
   Duration round_trip() const { return round_trip_.value(); }
@@ -65,11 +76,13 @@ class Remote {
  private:
   struct Stripe {
     std::vector<std::string> mirrors;
+    std::vector<std::string> heard_mirrors{};
     std::function<Ticket()> check{};  // It is set before any other thread has the pool.
     Route leader{};
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};
     std::atomic<std::uint64_t> position{0};
+    std::atomic<std::int64_t> allowance{std::numeric_limits<std::int64_t>::max()};
     RoundTrips round_trips;
   };
 
@@ -78,7 +91,7 @@ class Remote {
   const Secret secret_;
   const bool restoring_;
   std::deque<Stripe> stripes_;
-  mutable std::mutex mutex_;  // For the region, the leaders and their terms' names.
+  mutable std::mutex mutex_;  // For the region, what has been heard of the servers, and the terms' names.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
   Average round_trip_;

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kTripsToConnect = 4;  // TCP, TLS and the attach, with one to spare.
+constexpr Duration kSlowSync = 230ms, kSlowestFirstSync = 1s;
 
 void lower_to(std::atomic<Duration>& least, Duration sample) {
   const Duration known = least.load(std::memory_order_relaxed);
@@ -38,6 +39,10 @@ void RoundTrips::add(Time sent, Time answered, bool wrote) {
 Duration RoundTrips::patience() const {
   const Duration lately = std::max(latest_[0].lesser.load(), latest_[1].lesser.load());
   return kSuspectAfter + std::max(std::min<Duration>(8 * usual_.value(), 150ms), kTripsToConnect * lately);
+}
+
+Duration RoundTrips::patience_for_disk() const {
+  return shortest_write() == 0ns ? patience() + kSlowestFirstSync : std::max(patience(), kSlowSync);
 }
 
 }  // namespace fablock::detail::word

@@ -29,6 +29,8 @@ class RoundTrips {
   Duration shortest_write() const { return shortest_write_.load(std::memory_order_relaxed); }
   // How long a server may say nothing before it counts as silent. It is enough to connect to it.
   Duration patience() const;
+  // The same for one that says it is working. Its disk may be of any speed until a write has been answered.
+  Duration patience_for_disk() const;
 
  private:
   // The lesser of the last two that did not overlap. So it follows a lasting change at once, and no stall.

@@ -23,6 +23,7 @@ inline constexpr std::size_t kWordBytes = 8;
 inline constexpr std::size_t kMaxRunBytes = 256 * 1024;
 inline constexpr std::size_t kMaxMessageBytes = kMaxRunBytes + 64;
 inline constexpr std::uint64_t kMaxDiscardBytes = 64 << 20;  // In one run.
+inline constexpr std::uint64_t kMaxRoomBytes = 4 << 20;      // In one question about room.
 inline constexpr std::size_t kMaxUnansweredRuns = 64;        // Of one stream.
 // While a server owes a connection a reply, it says Status::working about this often.
 inline constexpr std::chrono::milliseconds kWorkingEvery{30};
@@ -32,7 +33,7 @@ enum class Verb : std::uint8_t {
   attach = 1,        // Attach -> Welcome
   run,               // RunHead, accesses -> the bytes of the reads, end to end
   revoke,            // Seat, Ended ->
-  read_revocations,  // Seat first, Seat count -> an Ended for each
+  read_revocations,  // Seat first, Seat count -> an Ended for each, or for none the news: see StripeNews
   begin_restore,     // std::uint64_t restore ->
   end_restore,       // ->
   next_written,      // AddressRange -> AddressRange
@@ -42,6 +43,7 @@ enum class Verb : std::uint8_t {
   // These need an attach.
   disk_use,  // -> DiskUse
   note,      // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
+  room,      // AddressRange -> std::uint32_t allowance, std::uint8_t whether it may be written
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect

@@ -21,6 +21,7 @@ constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 // So a read with no time to wait still succeeds, unless it is very long.
 constexpr Duration kLongestLateBulk = 500ms;
 constexpr Duration kPollPause = 1ms;
+constexpr std::size_t kPageBytes = 4096;
 
 template <class Visit>
 void for_each(Stripes stripes, Visit visit) {
@@ -87,7 +88,19 @@ void WordFabric::load(Address address, std::span<std::byte> into) {
 }
 
 void WordFabric::store(Address address, std::span<const std::byte> bytes) {
+  reserve(address, bytes.size());
   write(Operation::write, address, bytes.size(), bytes.data());
+}
+
+void WordFabric::reserve(Address address, std::size_t size) {
+  if (attach_.role != Role::peer || spec_.is_table(address)) return;
+  Accesses& mine = accesses();
+  check(mine, address, size);
+  for (const Address end = address + size; address < end;) {
+    const std::uint64_t piece = piece_size(address, end - address, kMaxRoomBytes);
+    require_room(mine, address, piece);
+    address += piece;
+  }
 }
 
 void WordFabric::discard(Address address, std::uint64_t size) {
@@ -126,6 +139,7 @@ void WordFabric::complete() {
   start_trip(mine);
   if (!await(mine, last, *probe) || !await_fenced_writes(mine, last)) time_out(mine);
   mine.fenced = 0;
+  mine.has_room.clear();
   mine.owes_timeout = false;
 }
 
@@ -313,6 +327,27 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
            bytes != nullptr ? bytes + done : nullptr});
     done += piece;
   }
+}
+
+// A write that a server refuses ends the life, since those behind it may rest on it. A question costs nothing
+// if it is refused. With no answer, the write takes its chance.
+void WordFabric::require_room(Accesses& mine, Address address, std::uint64_t size) {
+  const std::uint32_t stripe = stripe_of(address);
+  const Address first = address / kPageBytes, end = (address + size - 1) / kPageBytes + 1;
+  if (remote_.use_allowance(stripe, static_cast<std::int64_t>(end - first))) return;
+  const auto covers = [&](const AddressRange& pages) { return pages.begin <= first && end <= pages.end; };
+  Link& link = link_of(mine, stripe);
+  if (std::ranges::any_of(mine.has_room, covers) || link.silent()) return;
+  mine.owes_trip = true;
+  start_trip(mine);
+  const Ticket asked = link.call(message(Verb::room, AddressRange{address, address + size}));
+  if (!await(mine, stripe, *asked)) return;
+  const auto [allowance, fits] = Reader(asked->answer()).take_last<std::uint32_t, std::uint8_t>();
+  remote_.allow_pages(stripe, allowance);
+  if (fits == 0)
+    fail(Errc::no_space, "the disk of stripe ", stripe,
+         "'s word server is full: no space is left for another page");
+  mine.has_room.push_back({first, end});
 }
 
 // Queues reads of the range's words, or of its start. False if it timed out.

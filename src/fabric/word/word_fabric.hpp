@@ -23,6 +23,7 @@ class WordFabric final : public Fabric {
   void load(Address address, std::span<std::byte> into) override;
   void store(Address address, std::span<const std::byte> bytes) override;
   void discard(Address address, std::uint64_t size) override;
+  void reserve(Address address, std::size_t size) override;
   void flush(Address /*address*/, std::size_t /*size*/) override {}
   void invalidate(Address address, std::size_t size) override;
   void fence() override;
@@ -54,6 +55,7 @@ class WordFabric final : public Fabric {
   void end(const Error& cause);
 
   void write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes);
+  void require_room(Accesses& mine, Address address, std::uint64_t size);
   bool request(Accesses& mine, Address address, std::size_t size);
   std::size_t queue(Accesses& mine, std::uint32_t stripe, const Access& access);
   bool await_fenced_writes(Accesses& mine, std::uint32_t stripe);

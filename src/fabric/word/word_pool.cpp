@@ -27,9 +27,6 @@ Attach control_of(std::uint32_t stripe) {
   return attach;
 }
 
-// A request that changes nothing, and makes a link attach.
-Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
-
 [[noreturn]] void fail_unused(std::uint32_t unused, std::uint32_t used) {
   fail(Errc::bad_region, "stripe ", unused, " is served from a file that was never used, and stripe ", used,
        " is not: serve the right file, or run `fablock restore`");
@@ -148,8 +145,10 @@ std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   Attach attach = attach_as(Role::peer);
   attach.seat = seat;
   attach.life = life;
-  return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat],
-                                      [this, seat] { take_up_revocation(seat); });
+  return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat], [this, seat] {
+    take_up_revocation(seat);
+    std::ignore = attempt([&] { stripe_news_.ask_if_due(links_); });
+  });
 }
 
 std::unique_ptr<Fabric> WordPool::observe() {

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "fabric/word/stripe_check.hpp"
+#include "fabric/word/stripe_news.hpp"
 #include "platform/disk_use.hpp"
 
 namespace fablock::detail::word {
@@ -77,6 +78,7 @@ class WordPool : public Pool {
 
   Platform& platform_;
   Remote remote_;
+  StripeNews stripe_news_{remote_};
   PoolSpec spec_;
   RegionId region_;
   std::atomic<bool> first_use_due_ = false;

@@ -53,6 +53,8 @@ class Consensus {
   virtual void confirm(Step confirmed) = 0;
   // A peer, or one that is about to join, reaches this server while it leads, and hears its replies.
   virtual void note_peer() {}
+  // Where the stripe's mirrors are now, if it has any.
+  virtual std::span<const std::string> mirrors() const { return {}; }
 
   // The whole reply for a client while it does not lead: a redirect, or a refusal.
   virtual Bytes turn_away() const = 0;

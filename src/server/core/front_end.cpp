@@ -351,8 +351,19 @@ void FrontEnd::make_reply(const Client& client) {
   answer(*client.attach, first.request, store,
          first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
          reply_);
-  if (first.request.verb == Verb::note && options_.note_keeper)
-    word::put_bytes(reply_, options_.note_keeper(first.request.note));
+  add_what_no_store_knows(first.request);
+}
+
+void FrontEnd::add_what_no_store_knows(const Request& request) {
+  if (request.verb == Verb::note && options_.note_keeper)
+    word::put_bytes(reply_, options_.note_keeper(request.note));
+  if (!proposer_) return;
+  if (request.verb == Verb::room) {
+    word::put(reply_, proposer_->allowance(), std::uint8_t{proposer_->may_write(request.range)});
+  } else if (request.verb == Verb::read_revocations && request.range.begin == request.range.end) {
+    word::put(reply_, proposer_->allowance());
+    for (const std::string& address : consensus_.mirrors()) word::put_text(reply_, address);
+  }
 }
 
 void FrontEnd::pace(Client& client) {

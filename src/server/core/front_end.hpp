@@ -94,6 +94,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   bool is_ready(const Client& client);
   void refuse_old_restore(const word::Attach& client, const Store& store) const;
   void make_reply(const Client& client);
+  void add_what_no_store_knows(const Request& request);
   void pace(Client& client);
   void keep_saying_working();
 

@@ -66,10 +66,34 @@ std::uint64_t Proposer::count_new_pages(View accesses) const {
   return count;
 }
 
-void Proposer::promise_space(View accesses) {
+Room Proposer::update_room() {
   const Room room = consensus_.room(store_.room());
   for (; !kept_.empty() && kept_.front().entry <= room.after; kept_.pop_front())
     kept_pages_ -= kept_.front().pages;
+  return room;
+}
+
+std::uint64_t Proposer::pages_on_offer() {
+  // For the writes that have been allowed, and have yet to arrive.
+  constexpr std::uint64_t kMargin = (1 << 20) / kPageBytes;
+  const std::uint64_t pages = std::min(update_room().pages, Room::kPlenty);
+  return pages - std::min(pages, kept_pages_ + promised_pages_ + Room::kFew + kMargin);
+}
+
+std::uint32_t Proposer::allowance() {
+  constexpr std::uint64_t kShares = 16;
+  return static_cast<std::uint32_t>(pages_on_offer() / kShares);
+}
+
+bool Proposer::may_write(AddressRange range) {
+  std::uint64_t pages = 0;
+  for (Address page = range.begin / kPageBytes * kPageBytes; page < range.end; page += kPageBytes)
+    pages += store_.machine().words().is_stored(page) ? 0 : 1;
+  return pages <= pages_on_offer();
+}
+
+void Proposer::promise_space(View accesses) {
+  const Room room = update_room();
   const std::uint64_t pages = room.pages < Room::kPlenty ? count_new_pages(accesses) : 0;
   if (pages == 0) return;
   if (kept_pages_ + promised_pages_ + std::max(pages, Room::kFew) > room.pages)

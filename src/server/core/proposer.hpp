@@ -37,6 +37,11 @@ class Proposer {
   // Empty if nothing has joined it.
   Bytes take_payload();
 
+  // A refusal ends a peer's life, so peers ask first, and are told no a little sooner. This is how many pages
+  // one may write without asking.
+  std::uint32_t allowance();
+  bool may_write(AddressRange range);
+
   void note_applied() { ++applied_; }
   void forget_applied();
   CommandCount applied() const { return applied_; }
@@ -60,6 +65,8 @@ class Proposer {
   bool is_new(const word::Attach& client, const Request& run) const;
   bool is_new(const Command& command) const;
   std::uint64_t count_new_pages(View accesses) const;
+  Room update_room();
+  std::uint64_t pages_on_offer();
   void promise_space(View accesses);
 
   Store& store_;

@@ -20,6 +20,8 @@ class Parser {
       fail(Errc::refused, "attach comes first, and only once");
     if (!client) {
       attach();
+    } else if (verb == Verb::room && client->role == Role::peer) {
+      take_range(word::kMaxRoomBytes);
     } else if ((client->role == Role::control) == (verb == Verb::run)) {
       fail(Errc::refused, "that request does not belong on this kind of connection");
     } else {
@@ -105,8 +107,7 @@ class Parser {
       require_seats(first, count);
       request_.range = {first, first + count};
     } else if (request_.verb == Verb::next_written) {
-      std::tie(request_.range) = reader_.take_last<AddressRange>();
-      require_inside(request_.range.begin, request_.range.end - request_.range.begin);
+      take_range(spec_.stripe_bytes);
     } else if (request_.verb == Verb::disk_use) {
       reader_.take_last();
     } else if (request_.verb == Verb::note) {
@@ -119,6 +120,13 @@ class Parser {
     } else {
       fail(Errc::refused, "there is no request ", static_cast<int>(request_.verb), " for this connection");
     }
+  }
+
+  void take_range(std::uint64_t longest) {
+    std::tie(request_.range) = reader_.take_last<AddressRange>();
+    const std::uint64_t size = request_.range.end - request_.range.begin;
+    require_inside(request_.range.begin, size);
+    if (size > longest) fail(Errc::refused, "that range may have at most ", longest, " bytes");
   }
 
   void require_seats(Seat first, std::uint64_t count) const {

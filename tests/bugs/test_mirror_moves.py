@@ -1,0 +1,26 @@
+"""Mirrors move while a peer runs."""
+import time
+
+from known import promised
+from mirrors import Mirrors
+from peers import STUCK, Peer
+from servers import reserve_port
+
+
+def test_two_moves_strand_running_peers(scene):
+    """In the end no address of its URL is left."""
+    mirrors = Mirrors(scene).init().start().settle()
+    peer = Peer(scene, mirrors.url, lease=60).holding("leader")
+    peer.run("events = table.column('events')")
+    for last in False, False, True:
+        roles = [mirror["role"] for mirror in mirrors.look()]
+        unmoved = [number for number in range(3) if mirrors.files[number].name.startswith("mirror")]
+        number = min(unmoved, key=lambda number: roles[number] == "leader")
+        mirrors.stop(number)
+        if not last:
+            mirrors.addresses[0][number] = f"127.0.0.1:{reserve_port(scene)}"
+            mirrors.files[number] = scene.folder / f"moved{number}"
+            mirrors.start(number).settle()
+            peer.run("events.append(b'moved')")
+            time.sleep(2)  # The peer asks twice a second, and nothing shows when it has.
+    promised(peer.attempt(f"events.append(b'after', timeout={STUCK}), guard.check()") == "done", peer.value)
