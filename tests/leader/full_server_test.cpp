@@ -117,8 +117,8 @@ TEST_F(FullServer, RefusesRowsAndTransactionsWholeAndTakesWhatNeedsNoNewPage) {
 
 // A known issue.
 TEST_F(FullServer, ADiskThatFillsAtOnceEndsAWritersLife) {
-  world.run_for(5s);
   Guard guard = near.lock().value();
+  world.run_for(5250ms);  // Between two allowances.
   fill_at_once(0);
   ASSERT_TRUE(guard.write(0, bytes("a new page")).is(Errc::no_space));
   world.run_for(1s);

@@ -89,11 +89,9 @@ TEST_F(LostStripe, CostsAWaiterNoOtherLockWhileItIsInNobodysWay) {
 TEST_F(LostStripe, AClaimWhoseAnswerIsLostKeepsNoDomain) {
   far.lock()->unlock().value();
   const Guard leading = near.lock().value();
-  move_stripe_away(20ms);
-  auto trying = process.async([&] { return far.lock(200ms); });
-  world.run_for(15ms);
+  world.servers().wires().cut(server(1).machine(), process.number(), 100s);
+  ASSERT_FALSE(far.lock(200ms));
   cut_off_for(100s);
-  ASSERT_FALSE(trying.get());
   ASSERT_FALSE(rival_locks(far));
   EXPECT_TRUE(rival.find("far")->lock(kLease));
 }

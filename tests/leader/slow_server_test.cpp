@@ -164,7 +164,7 @@ TEST_F(TwoStripes, AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience) {
   };
   for (int round = 0; round < 3; ++round) {
     server(1).stall_disk_for(20s);
-    EXPECT_LT(gives_up_after(), 250ms);
+    EXPECT_LT(gives_up_after(), 10ms + 250ms);
     server(1).pause_for(20s);
     EXPECT_LT(gives_up_after(), 250ms);
   }

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kTripsToConnect = 4;  // TCP, TLS and the attach, with one to spare.
-constexpr Duration kSlowSync = 230ms, kSlowestFirstSync = 1s;
+constexpr Duration kSlowSync = 220ms, kSlowestFirstSync = 1s;
 
 void lower_to(std::atomic<Duration>& least, Duration sample) {
   const Duration known = least.load(std::memory_order_relaxed);
