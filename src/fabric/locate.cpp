@@ -241,8 +241,8 @@ RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
     asker.open_companion(path, O_RDONLY);
     const Medium medium(path, Intent::read);
     // Its disk may have gone back, with the mark beside it.
-    const Result<Testimony> said = attempt([&] { return Marks(medium, 0).read(); });
-    return restored_to(medium).raised_to(said ? said->floors : RestoredTo{});
+    const Result<Label> label = attempt([&] { return read_label(medium); });
+    return restored_to(medium).raised_to(highest_marked_floors(medium, label ? label->spec.stripes : 0));
   });
   return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged};
 }

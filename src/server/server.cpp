@@ -85,7 +85,7 @@ class Server::Parts {
                                          : make_lone(store);
     front_end_.emplace(loop_, sockets_, *consensus_,
                        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections,
-                                               options_.note_keeper, options_.is_of_format_3});
+                                               note_keeper(), options_.is_of_format_3});
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.
@@ -110,6 +110,15 @@ class Server::Parts {
   const std::string& address() const { return address_; }
 
  private:
+  std::function<Bytes(View)> note_keeper() {
+    if (!options_.note_keeper) return nullptr;
+    return [this](View request) {
+      Bytes answer = options_.note_keeper(request);
+      mark_->note_floors();
+      return answer;
+    };
+  }
+
   std::unique_ptr<server::Consensus> make_lone(const server::StoreOptions& store) {
     const server::LoneOptions lone{.seed = system_platform().random(), .report = options_.report};
     return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);

@@ -50,7 +50,8 @@ def greet_as_an_old_restore(server):
     """Gives the reply's status."""
     greeting = b"fabword\n" + struct.pack("<II", 3, 0) + bytes(32)
     attach = struct.pack("<B32xQ4I3B5x", 1, 77, 0, 1, 0, 0, 4, 1, 1)
-    with socket.create_connection(("127.0.0.1", server.port), PATIENCE) as link, link.makefile("rb") as replies:
+    link = socket.create_connection(("127.0.0.1", server.port), PATIENCE)
+    with link, link.makefile("rb") as replies:
         link.sendall(greeting + struct.pack("<I", len(attach)) + attach)
         replies.read(len(greeting))
         while (status := replies.read(struct.unpack("<I", replies.read(4))[0])[0]) == WORKING:

@@ -280,7 +280,8 @@ def test_mirrors_on_one_path_outrank_each_other(scene):
             with open(f"{volume}.log", "w") as log:
                 mirrors.processes[number] = scene.start(
                     "unshare", "--mount", "sh", "-c", f'mount --bind {volume} {data} && exec "$@"', "sh",
-                    FABLOCK, "serve", data / "region", "--mirror", number, "--cluster", mirrors.url, stdout=log)
+                    FABLOCK, "serve", data / "region", "--mirror", number, "--cluster", mirrors.url,
+                    stdout=log)
 
         def accused():
             return [said for said in map(mirrors.said, range(3)) if "old disk" in said]

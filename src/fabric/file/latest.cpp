@@ -40,6 +40,17 @@ std::string name_in_use(const std::string& file) {
   return lstat(name.c_str(), &spare) == 0 && spare.st_uid == region.st_uid ? name : usual_name(file);
 }
 
+// Whatever cannot be read is left out.
+std::vector<Testimony> hear_all(const Medium& medium, std::uint32_t stripes) {
+  std::vector<Testimony> all;
+  const auto hear = [&](std::optional<std::uint32_t> stripe) {
+    std::ignore = attempt([&] { all.push_back(Marks(medium, 0, stripe).read()); });
+  };
+  hear(std::nullopt);
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) hear(stripe);
+  return all;
+}
+
 }  // namespace
 
 bool Claim::includes(const Mark& mark) const {
@@ -60,6 +71,10 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
   for (const auto& [mark, its_path] : of_this_pool) {
     if (!file.includes(mark)) return Doubt{parted, its_path};
   }
+  // A restore elsewhere gets a later number whether or not it knew of those that were made here.
+  if (beside && beside->rank.restore < file.rank.restore && file.floor != 0 &&
+      file.floor <= beside->floors.epoch)
+    return Doubt{repeating, path};
   if (this->damaged) return Doubt{Doubt::Kind::damaged, path};
   if (!beside && file.marked_at != 0 && file.marked_at == place) return Doubt{unmarked, path};
   return std::nullopt;
@@ -212,14 +227,15 @@ std::uint64_t next_restore_number(std::uint64_t highest) {
   return std::max(static_cast<std::uint64_t>(date), highest + kLeastStep);
 }
 
+RestoredTo highest_marked_floors(const Medium& medium, std::uint32_t stripes) {
+  RestoredTo highest;
+  for (const Testimony& said : hear_all(medium, stripes)) highest = highest.raised_to(said.floors);
+  return highest;
+}
+
 std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes) {
   std::uint64_t highest = 0;
-  const auto hear = [&](std::optional<std::uint32_t> stripe) {
-    if (const Result<Testimony> said = attempt([&] { return Marks(medium, 0, stripe).read(); }))
-      highest = std::max(highest, said->highest.restore);
-  };
-  hear(std::nullopt);
-  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) hear(stripe);
+  for (const Testimony& said : hear_all(medium, stripes)) highest = std::max(highest, said.highest.restore);
   return highest;
 }
 

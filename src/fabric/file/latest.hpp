@@ -50,6 +50,7 @@ struct Claim {
   std::uint64_t marked_at = 0;      // The Marks::place() where it last made its mark, or 0.
   std::uint64_t entry = 0;          // A server's last, which is what its marks counted in format 2.
   std::span<const Stint> stints{};  // Its latest, oldest first.
+  std::uint64_t floor = 0;          // The epoch to which it was last restored, if it knows.
 
   // Whether the file has all that the mark has counted. True if that is too long ago to tell.
   bool includes(const Mark& mark) const;
@@ -57,7 +58,7 @@ struct Claim {
 
 // Why a file is not taken for the latest.
 struct Doubt {
-  enum class Kind : std::uint8_t { outranked, parted, condemned, damaged, unmarked };
+  enum class Kind : std::uint8_t { outranked, parted, repeating, condemned, damaged, unmarked };
 
   Kind kind;
   std::string mark;
@@ -145,6 +146,7 @@ class Marks {
 // A restore number that is above `highest`: nanoseconds since 1970, unless the clock is behind.
 std::uint64_t next_restore_number(std::uint64_t highest);
 // The highest that any mark of the file's name has, those of servers too.
+RestoredTo highest_marked_floors(const Medium& medium, std::uint32_t stripes);
 std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes);
 
 }  // namespace fablock::detail

@@ -28,20 +28,14 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
   Testimony said = marks_.read(reach);
   const Rank rank{restore_number(medium_), true_count()};
+  const std::uint64_t floor = restored_to(medium_).epoch;
   const std::array stints{Stint{stamped_identity(medium_)}};
-  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints})) refuse(*doubt);
+  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floor})) refuse(*doubt);
   if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
   const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
   if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.twin_path});
-  const std::uint64_t floor = restored_to(medium_).epoch;
   // The restores of format 2 took no number.
   if (rank.restore == 0 && floor < said.floors.epoch) refuse({Doubt::Kind::outranked, said.floors_mark});
-  // A restore elsewhere gets a later number whether or not it knew of those that were made here.
-  if (said.beside && said.beside->rank.restore < rank.restore && floor != 0 &&
-      floor <= said.beside->floors.epoch) {
-    fail(Errc::bad_region, medium_.path(), " was restored to epochs that its place has had already, as ",
-         said.path, " remembers: run `fablock restore` on it here");
-  }
   return said;
 }
 
@@ -51,10 +45,12 @@ bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& pa
 }
 
 void Visits::require_never_served() const {
+  const Claim file{.rank = {restore_number(medium_)}, .floor = restored_to(medium_).epoch};
   for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
     const Result<Testimony> said = attempt([&] { return Marks(medium_, label_.id, stripe).read(); });
-    const std::optional<Doubt> doubt = said ? said->doubt({{restore_number(medium_)}}) : std::nullopt;
-    if (doubt && doubt->kind != Doubt::Kind::damaged) refuse({Doubt::Kind::outranked, doubt->mark});
+    const std::optional<Doubt> doubt = said ? said->doubt(file) : std::nullopt;
+    if (!doubt || doubt->kind == Doubt::Kind::damaged) continue;
+    refuse(doubt->kind == Doubt::Kind::repeating ? *doubt : Doubt{Doubt::Kind::outranked, doubt->mark});
   }
 }
 
@@ -68,6 +64,9 @@ void Visits::refuse(const Doubt& doubt) const {
     case Doubt::Kind::parted:
       fail(Errc::bad_region, file, " is another copy than the one that ", doubt.mark,
            " remembers, and lacks its writes: put the right file back, or run `fablock restore` on this one");
+    case Doubt::Kind::repeating:
+      fail(Errc::bad_region, file, " was restored to epochs that its place has had already, as ", doubt.mark,
+           " remembers: run `fablock restore` on it here");
     case Doubt::Kind::condemned:
       fail(Errc::bad_region, file, " has lost writes, or an older copy was written over it, as ", doubt.mark,
            " remembers: run `fablock restore` on it");

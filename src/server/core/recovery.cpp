@@ -68,7 +68,8 @@ std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions&
   const Claim claim{{ledger.restore, found.log_end()},
                     options.moved ? 0 : ledger.marked_at,
                     (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
-                    ledger.named_stints()};
+                    ledger.named_stints(),
+                    options.witness->restored_epoch()};
   const std::optional<Doubt> doubt = options.witness->testimony().doubt(claim);
   if (!doubt) return std::nullopt;
   switch (doubt->kind) {
@@ -76,6 +77,9 @@ std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions&
       return Fault{Kind::old_disk, text("the mark ", doubt->mark, " remembers later state")};
     case Doubt::Kind::parted:
       return Fault{Kind::old_disk, text("the mark ", doubt->mark, " remembers another copy's later state")};
+    case Doubt::Kind::repeating:
+      return Fault{Kind::old_disk,
+                   text("it was restored elsewhere, to epochs that the mark ", doubt->mark, " remembers")};
     case Doubt::Kind::condemned:
       return Fault{Kind::old_disk,
                    text("the mark ", doubt->mark, " says that a client has seen later state")};

@@ -6,13 +6,15 @@
 namespace fablock::detail::server {
 
 ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror)
-    : disk_(file.disk()),
+    : medium_(file.medium()),
+      disk_(file.disk()),
       marks_(file.medium(), file.label().id, stripe, mirror),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
-      mark_{.pool_id = file.label().id,
-            .floors = restored_to(file.medium()),
-            .stint = system_platform().random() | 1} {}
+      mark_{
+          .pool_id = file.label().id, .floors = testimony_.floors, .stint = system_platform().random() | 1} {}
+
+std::uint64_t ServerMark::restored_epoch() const { return restored_to(medium_).epoch; }
 
 std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
@@ -21,6 +23,16 @@ std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
 void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
   mark_.rank = std::max(mark_.rank, rank);
+  write();
+}
+
+void ServerMark::note_floors() {
+  const std::lock_guard lock(mutex_);
+  if (open_.beside && restored_epoch() > mark_.floors.epoch) write();
+}
+
+void ServerMark::write() {
+  mark_.floors = mark_.floors.raised_to(restored_to(medium_));
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
 }

@@ -15,12 +15,19 @@ class ServerMark final : public Witness {
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
+  std::uint64_t restored_epoch() const override;
   std::uint64_t stint() const override { return mark_.stint; }
   std::uint64_t next_restore(std::uint64_t highest) override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
 
+  // After a restore may have stamped the file with new floors. It blocks.
+  void note_floors();
+
  private:
+  void write();
+
+  const Medium& medium_;
   Disk& disk_;
   const Marks marks_;
   Testimony testimony_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "server/core/state_machine.hpp"
 #include "server/mirror/vetting.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -108,7 +109,9 @@ void Replica::on_durable(Position last) {
 bool Replica::apply_next(Index committed) {
   const Index next = applied() + 1;
   if (state_ != State::intact || store_.fault() || next > committed || !store_.may_apply(next)) return false;
+  const std::uint64_t restore = store_.machine().state().access.restore;
   store_.apply(tail_.at(next));
+  if (store_.machine().state().access.restore != restore) store_.take_restore_number();
   return !store_.fault();
 }
 
