@@ -66,6 +66,7 @@ class Salvager {
     view_.prefetch(lines);
     for (DomainIndex index = 1; index <= found_.highest; ++index) read_entry(index);
     choose_extents(pool_, fabric_, layout_, found_.domains, losses_);
+    find_leftovers();
     drop_conflicts();
     keep_sound_offers();
     spare_reused_pages();
@@ -79,6 +80,7 @@ class Salvager {
     });
     const OwnLines own(layout_, index, view_.line(layout_.domain(index).record()),
                        view_.line(delivery_line(layout_, index)), state ? state->generation : 0);
+    if (state) note_if_deleted(index, *state, own);
     if (!state && own.record) state = state_from_stamp(index, own.record->cargo);
     if (own.entry && (!state || own.entry->generation > state->generation)) {
       if (const auto old = state && state->live ? read_name(index, *state, true) : std::nullopt)
@@ -98,6 +100,26 @@ class Salvager {
     if (!state && index > recorded_ && recorded_ != 0) return vacate(index, {.generation = generation}, own);
     drop({.name = {}, .index = index, .generation = generation},
          text("catalogue entry ", index, " is past mending, and any domain that it had is lost"));
+  }
+
+  // Own lines that have not heard of their domain's deletion.
+  void note_if_deleted(DomainIndex index, const EntryState& state, const OwnLines& own) {
+    const DomainEntry now{.name = {}, .generation = state.generation};
+    if (!own.record ||
+        (state.live ? now.owns(own.record->cargo) : own.record->cargo.stamp == now.vacant_stamp()))
+      return;
+    const OwnLines old(layout_, index, view_.line(layout_.domain(index).record()),
+                       view_.line(delivery_line(layout_, index)), 0);
+    if (old.entry && old.entry->generation <= state.generation && old.entry->owns(own.record->cargo))
+      deleted_.push_back(old.entry->extent);
+  }
+
+  void find_leftovers() {
+    for (SalvagedDomain& domain : found_.domains) {
+      domain.over_leftovers = !domain.copied && std::ranges::any_of(deleted_, [&](const Extent& extent) {
+        return overlap(extent, domain.entry.extent);
+      });
+    }
   }
 
   std::optional<EntryState> state_from_stamp(DomainIndex index, const Cargo& cargo) {
@@ -236,6 +258,7 @@ class Salvager {
   Change view_;
   DomainIndex recorded_ = 0;
   Salvage found_;
+  std::vector<Extent> deleted_;
   std::map<Address, Address> starts_by_end_;
 };
 

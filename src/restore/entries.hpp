@@ -12,6 +12,7 @@ struct SalvagedDomain {
   Witness origin{};
   std::optional<Record> record{};  // Empty if it is past mending.
   std::optional<Extent> copied{};  // What its own stripe says.
+  bool over_leftovers = false;     // Its stripe still has a deleted domain in its extent.
 };
 
 struct Vacancy {

@@ -1,13 +1,11 @@
 #include "restore/extents.hpp"
 
 #include "catalogue/erase.hpp"
+#include "restore/blocks.hpp"
+#include "restore/mend.hpp"
 
 namespace fablock::detail {
 namespace {
-
-bool overlap(const Extent& one, const Extent& other) {
-  return one.address < other.address + other.size && other.address < one.address + one.size;
-}
 
 bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
   constexpr std::uint64_t kBytesPerRead = 1 << 18;
@@ -23,6 +21,15 @@ bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
     left.begin = written.begin + bytes.size();
   }
   return true;
+}
+
+// The frames and a dataset's blocks that lie where they should, if this is the extent.
+std::size_t count_contents(Pool& pool, const Ring& ring, Position tail) {
+  std::size_t count = find_rows(pool, ring, tail).size();
+  is_intact([&] {
+    if (ring.entry.dataset) count += find_blocks(pool, Store(ring, *StoredShape::read(ring))).sealed.size();
+  });
+  return count;
 }
 
 // By its own stripe's word.
@@ -41,8 +48,8 @@ struct Outgrown {
     before.extent = old;
     const Position tail =
         domain.record ? std::max(tail_of(domain.record->cargo), before.origin) : before.origin;
-    const std::size_t old_rows = find_rows(pool, {fabric, layout, before}, tail).size();
-    const std::size_t new_rows = find_rows(pool, {fabric, layout, domain.entry}, tail).size();
+    const std::size_t old_rows = count_contents(pool, {fabric, layout, before}, tail);
+    const std::size_t new_rows = count_contents(pool, {fabric, layout, domain.entry}, tail);
     const bool reused = is_anothers(old, domain, all);
     const bool has_rows = old_rows != 0 || new_rows != 0;
     seems_old = has_rows ? old_rows > new_rows
@@ -97,6 +104,10 @@ void evict(std::span<const Outgrown> outgrown, std::span<const SalvagedDomain> a
 }
 
 }  // namespace
+
+bool overlap(const Extent& one, const Extent& other) {
+  return one.address < other.address + other.size && other.address < one.address + one.size;
+}
 
 void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<SalvagedDomain> domains,
                     Losses& losses) {

@@ -5,6 +5,8 @@
 
 namespace fablock::detail {
 
+bool overlap(const Extent& one, const Extent& other);
+
 // Gives each domain the extent that has its contents. It writes nothing.
 void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<SalvagedDomain> domains,
                     Losses& losses);

@@ -72,7 +72,7 @@ void RestoredColumn::salvage(const Root& root) {
                          decode_if_intact(ring_, second, decode_deliveries);
   // Behind a record that cannot be read may lie this domain's own bytes, so those stay in sight.
   if (has_lines) salvage_blank_start(second);
-  if (!has_lines && foreign) blank_start_ = 0;
+  if (!has_lines && (foreign || domain_.over_leftovers)) blank_start_ = 0;
 
   Testimony said = hear_lines(root, first, second);
   if (said.plain && shows_rows(ring_, said)) {
@@ -87,7 +87,8 @@ void RestoredColumn::salvage(const Root& root) {
   if (domain_.record) return;
   if (!has_lines && !has_had_rows()) {
     losses_.name(entry().name,
-                 "its stripe is older than it, or its lines are past mending, so it starts empty");
+                 "its stripe is older than it, or its lines are past mending, so it starts empty",
+                 blank_start_ ? "" : ", but for any plain data that lies in its space");
     return;
   }
   losses_.name(entry().name, "its record was damaged, so it now ends after its last intact row, at position ",

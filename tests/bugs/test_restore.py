@@ -8,13 +8,14 @@ import subprocess
 import fablock
 import pytest
 
-from files import copy, find_all, flip
+from files import copy, find_all, flip, overwrite, peek
 from known import promised
 from mirrors import Mirrors
 from scene import PATIENCE, eventually
 from servers import Server, url_of
 
 OK, REFUSED, WORKING = 0, 2, 5
+REGION_AT = 2 << 20
 
 
 def test_a_second_restore_prints_the_losses_that_the_first_could_not(scene):
@@ -34,7 +35,7 @@ def test_a_second_restore_prints_the_losses_that_the_first_could_not(scene):
     assert json.loads(scene.fablock("restore", "--json", region))["losses"] == []
 
 
-@pytest.mark.parametrize("line", [0, 2 << 20], ids=["label", "header"])
+@pytest.mark.parametrize("line", [0, REGION_AT], ids=["label", "header"])
 def test_restore_refuses_flipped_header(scene, line):
     region = scene.region(size="16M")
     scene.fablock("append", region, "events", stdin="a row")
@@ -100,3 +101,21 @@ def test_restore_of_one_stripes_file_drops_rows(scene):
         promised(status != 0 and "URL" in said, said)
         server.start()
     assert [scene.fablock("cat", url, name) for name in "ab"] == ["row", "row"]
+
+
+def test_restore_regrows_wrapped_dataset(scene):
+    """Its log has the same size after a growth in place, so only its blocks tell the two extents apart."""
+    region, stripe = scene.region("--stripes", 2, "--profile", "free", size="96M"), 48 << 20
+    with fablock.Table(region) as table:
+        events = table.dataset("events", {"text": "string"}, size=16 << 20)
+        for number in range(1, 601):
+            events.append(("x" * 50_000,))
+            if number % 20 == 0:
+                events.drop_before(max(0, number - 150))
+        old = peek(region, REGION_AT + stripe, stripe)
+        events.drop_before(600)
+    del events, table  # They keep the file open.
+    scene.fablock("grow", region, "events", "24M")
+    overwrite(region, REGION_AT + stripe, old)
+    said = scene.fablock("restore", region)
+    promised(len(fablock.DatasetReader(region, "events").snapshot()) == 150, said)

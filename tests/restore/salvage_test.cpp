@@ -166,6 +166,38 @@ TEST(Salvage, RestoreEvictsGrownDomain) {
   }
 }
 
+TEST(Salvage, GrowthInPlaceEvictsNeighbour) {
+  Rig rig(Rig::shape(2));
+  rig.open().domains(Texts{"events", "b", "ledger", "d", "e"}, Rig::kPage).value();
+  write(rig, "ledger", "mine");
+  fill(rig, "events", {"row"});
+  const detail::Address before = rig.entry("events").extent.address;
+  const Rig::Copy old = rig.copy_stripe(1);
+  for (const char* name : {"ledger", "events"}) rig.open().find(name)->grow(2 * Rig::kPage).value();
+  ASSERT_EQ(rig.entry("events").extent.address, before);
+  rig.put_back(old);
+  rig.restore();
+  EXPECT_EQ(read(rig, "ledger"), "mine");
+  EXPECT_THAT(rig.rows("events"), ElementsAre("row"));
+}
+
+// One new domain takes the deleted one's index, and another its space.
+TEST(Salvage, RestoredEmptyDomainShowsDeletedBytes) {
+  Rig rig(Rig::shape(2));
+  rig.open().domains(Texts{"payroll", "b", "c"}, Rig::kPage).value();
+  write(rig, "payroll", "paid");
+  const detail::Address space = rig.entry("payroll").extent.address;
+  const Rig::Copy old = rig.copy_stripe(1);
+  rig.open().remove("payroll").value();
+  rig.open().domains(Texts{"large", "larger"}, 2 * Rig::kPage).value();
+  rig.open().domains(Texts{"x", "y"}, Rig::kPage).value();
+  const std::string heir = rig.entry("x").extent.address == space ? "x" : "y";
+  ASSERT_EQ(rig.entry(heir).extent.address, space);
+  rig.put_back(old);
+  EXPECT_TRUE(names(rig.restore(), heir));
+  EXPECT_EQ(read(rig, heir), std::string(4, '\0'));
+}
+
 // Its count of unwritten bytes reads as that of a column that format 1 made, and that has grown by a page.
 struct GrownColumnOfFormat1 : Rig {
   GrownColumnOfFormat1() {
