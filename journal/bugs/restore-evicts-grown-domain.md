@@ -15,4 +15,7 @@ grown extent that no third accounts for.
 
 **Test.** `Salvage.RestoreEvictsGrownDomain`, for each mix of columns and plain domains, with the whole stripe or only its table gone back.
 
+A script also made random histories: up to ten domains, a copy of stripe 1, up to ten growths, writes, removals and creations, and a restore on that copy. Before the fix, 39 of 414 left a domain with contents that it had had neither then nor at the end.
+After it none of 401 did. In 16 and 18 of them, a domain that was made after the copy lay in an extent that its older neighbour kept, and was dropped and named. The copy had nothing of it.
+
 **Cost.** A restore may read such a domain's grown extent once more.
