@@ -24,6 +24,7 @@
 #define DELIVERING_ONLY_TO_THE_PREPARED 14
 #define ENDING_UNDER_THE_CATALOGUE 15
 #define FIRST_LINE_BEFORE_RECORD 16
+#define READING_AN_INHERITED_REDO_AGAIN 17
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -105,7 +106,7 @@ inline finish(d) {
      if :: mine.promised && KEEP(DELIVERING) -> deliver(mine.promised) :: else fi;
      decide(mine);
      if :: committed -> apply(d, mine.value) :: else fi;
-     atomic { !mine.follows || !KEEP(ENDING_UNDER_THE_CATALOGUE) || catalogue == NOBODY -> end_redo(d); forget(mine) }
+     atomic { !mine.follows || !KEEP(ENDING_UNDER_THE_CATALOGUE) || catalogue == NOBODY -> post(d, none); forget(mine) }
   :: else
   fi;
   d_step { committed = 0; assert(bytes[d].word[0] == truth[d].word[0] && bytes[d].word[1] == truth[d].word[1]) }
@@ -222,11 +223,13 @@ active proctype reader() {
   Record seen;
   Area mine, other;
   Pair copy, expected;
-  byte first;
+  byte first, inherited;
   bit committed;
 
   atomic {
-    !record[d].owned || record[d].phase == none || holder[d] == DEAD || !KEEP(HEEDING_THE_PHASE) ->
+    !record[d].owned || record[d].phase == none || holder[d] == DEAD || !KEEP(HEEDING_THE_PHASE) ||
+        (record[d].phase == redo && area[d].epoch < record[d].epoch) ->
+    if :: record[d].owned && record[d].phase == redo && holder[d] != DEAD -> inherited = area[d].value :: else fi;
     seen.epoch = record[d].epoch; seen.owned = record[d].owned; seen.phase = record[d].phase;
     expected.word[0] = left[d].word[0]; expected.word[1] = left[d].word[1]
   }
@@ -239,7 +242,8 @@ active proctype reader() {
   copy.word[0] = (committed -> mine.value : bytes[d].word[0]);
   copy.word[1] = (committed -> mine.value : bytes[d].word[1]);
   atomic {
-    (seen.epoch == record[d].epoch && seen.owned == record[d].owned && seen.phase == record[d].phase) ||
+    (seen.epoch == record[d].epoch && seen.owned == record[d].owned && seen.phase == record[d].phase &&
+     (!inherited || inherited == area[d].value || !KEEP(READING_AN_INHERITED_REDO_AGAIN))) ||
         !KEEP(READING_THE_RECORD_AGAIN) ->
     assert(copy.word[0] == expected.word[0] && copy.word[1] == expected.word[1])
   }

@@ -21,11 +21,11 @@ Owner::Eraser Owner::apply(const Redo& redo) {
   return drop(redo.bounds.head);
 }
 
-// Plain data stays out of the readers' sight until the release.
-void Owner::end_redo(Position new_tail) {
+// Plain data that this hold has written stays out of the readers' sight until the release.
+void Owner::end_redo(const Redo& redo, Position new_tail) {
+  if (redo.epoch == grant().epoch) holding_.writing_in = grant().epoch;
   const bool has_rows = std::max(new_tail, tail()) != ring.entry.origin;
-  post_phase(has_rows ? Phase::none : Phase::writing, new_tail);
-  holding_.writing_in = grant().epoch;
+  post_phase(!has_rows && holding_.writing_in == grant().epoch ? Phase::writing : Phase::none, new_tail);
 }
 
 Redo Owner::own_redo() const {
@@ -41,7 +41,7 @@ void Owner::finish_redo(Time deadline) {
   holding_.peer().platform().mark(committed ? "redo.replayed" : "redo.dropped", ring.entry.index);
   const Eraser erase = committed ? apply(redo) : nullptr;
   const auto end = [&] {
-    end_redo(committed ? redo.bounds.tail : 0);
+    end_redo(redo, committed ? redo.bounds.tail : 0);
     ring.fabric.complete();
   };
   if (redo.decider == 0) end();

@@ -65,7 +65,7 @@ class Owner {
   // Makes a committed redo's writes and truncation. It can be cut short, and done again.
   Eraser apply(const Redo& redo);
   // Starts the write of the record that ends Phase::redo.
-  void end_redo(Position new_tail);
+  void end_redo(const Redo& redo, Position new_tail);
 
   // Fails unless the column could be truncated at that position.
   bool has_rows_before(Position position);

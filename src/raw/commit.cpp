@@ -231,7 +231,7 @@ class Commit {
     for (Party& party : parties_) {
       party.catch_up();
       if (party.has_redo) party.erase = party.owner().apply(party.redo);
-      party.owner().end_redo(party.redo.bounds.tail);
+      party.owner().end_redo(party.redo, party.redo.bounds.tail);
     }
     for (const Party& party : parties_) {
       if (party.erase) party.erase();

@@ -44,6 +44,15 @@ bool owner_is_revoked(const Ring& ring, const Record& record) {
   return !revoked.is(Errc::corrupt) && !revoked.is(Errc::unavailable) && revoked.value();
 }
 
+// 0 unless an earlier owner left the redo that is in force. Only a hold that was cut short leaves one.
+Epoch epoch_of_inherited_redo(const Ring& ring, const Record& record) {
+  const bool cut_short = record.dirty || (record.cargo.value & Cargo::kCutShort) != 0;
+  if (!cut_short || phase_of(record.cargo) != Phase::redo) return 0;
+  const std::optional<Redo> redo = standing_redo(ring);
+  if (!redo) require_current(ring);
+  return redo && redo->epoch < record.epoch ? redo->epoch : 0;
+}
+
 void lay_over(const Read& read, const Write& write) {
   const std::uint64_t from = std::max(read.offset, write.offset);
   const std::uint64_t to = std::min(read.offset + read.into.size(), write.offset + write.bytes.size());
@@ -89,7 +98,7 @@ bool Glance::read_more(const Ring& ring, std::span<const Read> reads) {
   const Copy record = copy_of(record_line(ring), last);
   const std::vector<Copy> bytes = copies_of(ring, reads, in_use_);
   ring.fabric.read_in_order(std::array<Copies, 2>{{bytes, {&record, 1}}});
-  return last == line_;
+  return last == line_ && (inherited_from_ == 0 || is_still_inherited(ring));
 }
 
 bool Glance::admit_record(const Ring& ring) {
@@ -100,8 +109,16 @@ bool Glance::admit_record(const Ring& ring) {
   const bool busy =
       phase_of(record_.cargo) != Phase::none || record_.cargo.stamp == ring.entry.growing_stamp();
   if (!record_.owned || !busy) return true;
-  abandoned_ = !cell.torn() && owner_is_revoked(ring, record_);
-  return abandoned_;
+  if (cell.torn()) return false;
+  abandoned_ = owner_is_revoked(ring, record_);
+  if (!abandoned_) inherited_from_ = epoch_of_inherited_redo(ring, record_);
+  return abandoned_ || inherited_from_ != 0;
+}
+
+// The heir may have deleted the domain, or made transactions whose records look the same.
+bool Glance::is_still_inherited(const Ring& ring) const {
+  const std::optional<Redo> redo = standing_redo(ring);
+  return redo && redo->epoch == inherited_from_;
 }
 
 // What it learns counts only if the record still stands afterwards.

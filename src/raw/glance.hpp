@@ -6,7 +6,8 @@
 //
 //   | The first record   | The bytes are                                                               |
 //   | in no phase        | as the last owner left them, for as long as the record stands               |
-//   | owned, in a phase  | changing, or may be, unless the owner is revoked: then as in the next row   |
+//   | owned, in a phase  | changing, or may be. But as in the next row if the owner is revoked, or has |
+//   |                    | yet to finish an earlier owner's redo, which comes before any other change  |
 //   | free, in a phase   | as a crash left them, but for a committed redo, which is laid over the copy |
 #pragma once
 
@@ -32,12 +33,14 @@ class Glance {
   bool read_more(const Ring& ring, std::span<const Read> reads);
   bool admit_record(const Ring& ring);
   bool admit_domain(const Ring& ring, const Line& deliveries);
+  bool is_still_inherited(const Ring& ring) const;
   void complete(std::span<const Read> reads) const;
 
   bool begun_ = false;
   Line line_{};  // The record's, at the start.
   Record record_;
   bool abandoned_ = false;    // Its owner is revoked, and nobody has reclaimed it yet.
+  Epoch inherited_from_ = 0;  // Of the hold whose redo its owner has yet to finish.
   std::uint64_t in_use_ = 0;  // Where the blank part starts.
   Redo redo_;                 // One that has been committed, and perhaps not applied.
 };

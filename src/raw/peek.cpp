@@ -3,6 +3,7 @@
 #include "column/owner.hpp"
 #include "column/unlocked.hpp"
 #include "fablock/raw.hpp"
+#include "raw/excerpt.hpp"
 #include "raw/glance.hpp"
 #include "raw/plain.hpp"
 
@@ -16,6 +17,8 @@ namespace {
 // A try that meets a writer costs one access, and a short hold lasts for about ten.
 constexpr int kTriesOnMemory = 32;
 constexpr int kTriesOverNetwork = 8;
+// Each lets the steps make one more read that depends on the last.
+constexpr int kMostExcerpts = 16;
 constexpr Duration kLongestPause = 1ms;
 
 // Runs the caller's steps. What they throw is their answer, unless a read has failed.
@@ -116,10 +119,13 @@ class Locked final : public Moment {
   // It has only read, so not even an exception of the steps makes the domain dirty.
   ~Locked() override { Access::release_unheard(guard_); }
 
+  Result<> copy_into(Excerpt& excerpt, Time deadline) {
+    const Result<> prepared = prepare(deadline);
+    return prepared ? excerpt.copy(guard_, seen()) : prepared;
+  }
+
   Result<Seen> run(const Steps& steps, Time deadline) {
-    const DomainEntry& entry = Access::holding(guard_)->entry();
-    if (tail_of(Access::holding(guard_)->hold().grant().cargo) != entry.origin) return no_peek_at_rows(entry);
-    if (const Result<> finished = finish_transaction(deadline); !finished) return finished.error();
+    if (const Result<> prepared = prepare(deadline); !prepared) return prepared.error();
     const Result<> ran = run_steps(steps, *this);
     if (!status_) return status_.error();
     if (!ran) return ran.error();
@@ -132,9 +138,11 @@ class Locked final : public Moment {
   }
 
  private:
-  // A read would do that with no deadline.
-  Result<> finish_transaction(Time deadline) {
+  // A read would finish a transaction with no deadline.
+  Result<> prepare(Time deadline) {
     Holding& holding = holding_of(guard_);
+    const DomainEntry& entry = holding.entry();
+    if (tail_of(holding.hold().grant().cargo) != entry.origin) return no_peek_at_rows(entry);
     if (phase_of(holding.hold().grant().cargo) != Phase::redo) return {};
     const SeenThrough seen_through = holding.see_through(deadline);
     return holding.call([&] { Owner(holding).repair(deadline); });
@@ -146,6 +154,25 @@ class Locked final : public Moment {
   Result<> status_;
 };
 
+// For writers that never rest.
+Result<Seen> peek_by_the_lock(const Steps& steps, Time deadline, const std::function<Result<Guard>()>& lock) {
+  Excerpt excerpt;
+  for (int copies = 0;; ++copies) {
+    Result<Guard> guard = lock();
+    if (!guard) return guard.error();
+    const Holding& holding = holding_of(*guard);
+    holding.peer().platform().mark("peek.took_lock", holding.entry().index);
+    if (copies == kMostExcerpts || excerpt.is_too_large())
+      return Locked(*std::move(guard)).run(steps, deadline);
+    if (const Result<> copied = Locked(*std::move(guard)).copy_into(excerpt, deadline); !copied)
+      return copied.error();
+    const Result<> ran = run_steps(steps, excerpt);
+    if (excerpt.status().is(Errc::busy)) continue;
+    if (!excerpt.status()) return excerpt.status().error();
+    return ran ? Result(excerpt.seen()) : ran.error();
+  }
+}
+
 Steps one_step(const std::span<const Read>& reads) {
   return [&reads](Moment& moment) { std::ignore = moment.read(reads); };
 }
@@ -155,18 +182,13 @@ Steps one_step(const std::span<const Read>& reads) {
 Result<Seen> detail::peek_seated(const Domain& domain, const Steps& steps, Time deadline,
                                  const std::function<Result<Guard>()>& lock) {
   OpenDomain& open = *Access::open(domain);
-  for (bool has_waited = false;; has_waited = true) {
-    if (auto answer = Seated(open, deadline).run(steps)) return *std::move(answer);
-    Result<Guard> guard = lock();
-    if (!guard) return guard.error();
-    if (has_waited) {
-      open.peer().platform().mark("peek.took_lock", open.entry().index);
-      return Locked(*std::move(guard)).run(steps, deadline);
-    }
-    // The writers that were in the way have gone. Steps that are slow or die under the lock would harm the
-    // next.
-    Access::give_back(*guard, deadline);
-  }
+  if (auto answer = Seated(open, deadline).run(steps)) return *std::move(answer);
+  // Once the writers that were in the way have gone, it may need no lock after all.
+  Result<Guard> guard = lock();
+  if (!guard) return guard.error();
+  Access::give_back(*guard, deadline);
+  if (auto answer = Seated(open, deadline).run(steps)) return *std::move(answer);
+  return peek_by_the_lock(steps, deadline, lock);
 }
 
 Result<Seen> Domain::peek(std::span<const Read> reads, Deadline deadline) const {

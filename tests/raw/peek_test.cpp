@@ -1,6 +1,7 @@
 // Reads with no lock: what they give, what they cost, and what they refuse.
 #include <gtest/gtest-spi.h>
 
+#include "catalogue/lines.hpp"
 #include "raw/glance.hpp"
 #include "tests/raw/plain.hpp"
 
@@ -96,12 +97,15 @@ TEST_F(Peek, ARevokedReaderIsToldOnceByWhicheverCallComesFirst) {
   EXPECT_FALSE(written.lock()->dirty());
 }
 
+constexpr std::size_t kTooMuchToCopy = 300 << 10;
+
 TEST_F(Peek, StepsThatAWriterInterruptsRunAgainAndAtLastUnderTheLock) {
+  written.grow(kTooMuchToCopy).value();
   write_text(written, 0, "0");
   int runs = 0;
   const Seen seen = domain
                         .peek([&](Moment& moment) {
-                          std::string first(1, '?'), second(1, '?');
+                          std::string first(kTooMuchToCopy, '?'), second(kTooMuchToCopy, '?');
                           moment.read(std::array{into(0, first)}).value();
                           if (Result<Guard> guard = written.try_lock())
                             guard->write(0, bytes(std::to_string(++runs % 10))).value();
@@ -115,8 +119,9 @@ TEST_F(Peek, StepsThatAWriterInterruptsRunAgainAndAtLastUnderTheLock) {
 
 TEST_F(Peek, WhatTheStepsThrowReachesTheCallerAndLeavesTheDomainClean) {
   EXPECT_TRUE(domain.peek([](Moment&) { throw Error(Errc::revoked, "of another table"); }).is(Errc::revoked));
+  written.grow(kTooMuchToCopy).value();
   const auto throw_once_locked = [&](Moment& moment) {
-    std::string text(1, '?');
+    std::string text(kTooMuchToCopy, '?');
     moment.read(std::array{into(0, text)}).value();
     Result<Guard> guard = written.try_lock();
     if (!guard) throw std::logic_error("mine");
@@ -141,36 +146,99 @@ TEST_F(Peek, RefusesBadRangesColumnsAndDeletedDomains) {
   EXPECT_TRUE(domain.peek(std::array{into(0, text)}).is(Errc::deleted));
 }
 
-TEST(BlockedPeek, CrashInATransactionBlocksPeeksUnderNextHolder) {
+// A writer has died in a transaction that was committed, and a standby has been handed its domain.
+struct BlockedPeek : testing::Test {
+  BlockedPeek() {
+    guard.write(0, bytes("old")).value();
+    auto waiting = standby.process.async([&] { return standby.table.find("x")->lock(); });
+    scene.world.run_for(1ms);
+    writer.process.before_write(scene.entry("x").extent.address,
+                                [&] { writer.process.kill(sim::Fate::lost); });
+    std::ignore = guard.write_all(std::array{Write{0, bytes("new")}});
+    heir = waiting.get().value();
+  }
+
+  Result<Seen> peek() { return domain.peek(std::array{into(0, text)}, 10ms); }
+
   Scene scene;
   Peer& writer = scene.join();
   Guard guard = writer.table.domain("x", kPage)->lock().value();
-  guard.write(0, bytes("old")).value();
   Peer& standby = scene.join();
-  auto waiting = standby.process.async([&] { return standby.table.find("x")->lock(); });
-  scene.world.run_for(1ms);
-  writer.process.before_write(scene.entry("x").extent.address, [&] { writer.process.kill(sim::Fate::lost); });
-  std::ignore = guard.write_all(std::array{Write{0, bytes("new")}});
-  const Guard heir = waiting.get().value();
-  const Domain domain = scene.join().table.find("x").value();
-  std::string text(3, '?');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(domain.peek(std::array{into(0, text)}, 10ms)), "domain.peek");
+  Peer& reader = scene.join();
+  const Domain domain = reader.table.find("x").value();
+  Guard heir;
+  std::string text = "???";
+};
+
+TEST_F(BlockedPeek, CrashInATransactionBlocksPeeksUnderNextHolder) {
+  const Seen seen = peek().value();
+  EXPECT_EQ(text, "new");
+  EXPECT_TRUE(seen.dirty);
+  EXPECT_EQ(seen.epoch + 1, heir.epoch());
 }
 
-TEST(BlockedPeek, RestlessWritersDriveAPeekToTheLock) {
-  Scene scene;
-  const Domain written = scene.join().table.domain("x", kPage).value();
-  write_text(written, 0, "a");
-  bool writer_kept_out = false;
-  const auto steps = [&](Moment& moment) {
-    std::string text(1, '?');
-    if (!moment.read(0, into(0, text).into)) return;
-    Result<Guard> guard = written.try_lock();
-    writer_kept_out = !guard || !guard->write(0, bytes("b")) || !guard->unlock();
-    std::ignore = moment.read(0, into(0, text).into);
+TEST_F(BlockedPeek, AnHeirThatHasOnlyReadIsPassedUntilItWrites) {
+  heir.read(0, into(0, text).into).value();
+  EXPECT_TRUE(peek());
+  EXPECT_EQ(text, "new");
+  heir.write(0, bytes("own")).value();
+  EXPECT_TRUE(peek().is(Errc::timeout));
+}
+
+TEST_F(BlockedPeek, AnHeirsOwnTransactionIsNotTakenForTheInheritedOne) {
+  standby.process.before_write(scene.entry("x").extent.address + kPage / 2,
+                               [&] { standby.process.pause_for(20ms); });
+  auto writing = standby.process.async([&] {
+    return heir.write_all(std::array{Write{kPage / 2, bytes("own")}});
+  });
+  scene.world.run_for(1ms);
+  EXPECT_TRUE(peek().is(Errc::timeout));
+  EXPECT_TRUE(writing.get());
+}
+
+TEST_F(BlockedPeek, AnHeirThatDeletesTheDomainIsNoticedBetweenTwoReads) {
+  detail::Glance glance;
+  const detail::SeatlessDomain seatless(reader.process.platform(), reader.process.pool(), "x");
+  const auto look = [&] {
+    return seatless.call([&](const detail::Ring& ring) { return glance.read(ring, seatless.costs(), {}); });
   };
-  EXPECT_TRUE(scene.join().table.find("x")->peek(steps));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(writer_kept_out), "writer_kept_out");
+  ASSERT_TRUE(look().value());
+  // As a deletion begins, with the record as it was.
+  const detail::DomainEntry entry = scene.entry("x");
+  const detail::Layout& layout = scene.world.layout();
+  const auto fabric = standby.process.pool()->administer();
+  detail::Line state = detail::read_line(*fabric, detail::state_line(layout, entry.index));
+  detail::put_state(layout, entry.index, {.erasing = true, .generation = entry.generation}, state);
+  detail::write_line(*fabric, detail::state_line(layout, entry.index), state);
+  EXPECT_FALSE(look().value());
+}
+
+// Its steps follow a chain of pointers, and a writer tries to come between each two reads.
+struct RestlessWriter : Peek {
+  // Gives how often the writer was kept out.
+  int peek_along(int links) {
+    written.grow(links * kPage).value();
+    write_text(written, 0, "a");
+    int kept_out = 0;
+    const auto steps = [&](Moment& moment) {
+      std::string first(1, '?'), last(1, '?');
+      moment.read(std::array{into(0, first)}).value();
+      Result<Guard> guard = written.try_lock();
+      kept_out += guard && guard->write(0, bytes(first == "a" ? "b" : "a")) && guard->unlock() ? 0 : 1;
+      for (int link = links - 1; link >= 0; --link) moment.read(std::array{into(link * kPage, last)}).value();
+      EXPECT_EQ(first, last);
+    };
+    EXPECT_TRUE(domain.peek(steps));
+    return kept_out;
+  }
+};
+
+TEST_F(RestlessWriter, RestlessWritersDriveAPeekToTheLock) { EXPECT_EQ(peek_along(10), 0); }
+
+// A known issue.
+TEST_F(RestlessWriter, LongChainOfReadsKeepsWritersOut) {
+  const int kept_out = peek_along(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept_out, 0), "kept_out");
 }
 
 }  // namespace
