@@ -33,7 +33,9 @@ void print_json(const Json& value) {
   print(value.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
 }
 
-void complain(std::string_view message) { std::fputs(fmt::format("fablock: {}\n", message).c_str(), stderr); }
+std::string complaint(std::string_view message) { return fmt::format("fablock: {}\n", message); }
+
+void complain(std::string_view message) { std::fputs(complaint(message).c_str(), stderr); }
 
 std::string printable(std::string_view text) {
   std::string shown;

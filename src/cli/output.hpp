@@ -22,6 +22,8 @@ void print(std::string_view bytes);
 void print_json(const Json& value);
 // A line on standard error. If it cannot be written, the exit status still has to tell.
 void complain(std::string_view message);
+// That line.
+std::string complaint(std::string_view message);
 
 // Text from the region, with every byte that could steer a terminal written as \xNN.
 std::string printable(std::string_view text);

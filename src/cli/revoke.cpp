@@ -19,6 +19,8 @@ namespace {
 using namespace inspect;
 
 constexpr std::chrono::milliseconds kPollPause{5};
+// For one job, before the other victims have their turn.
+constexpr std::chrono::milliseconds kJobPatience{100};
 
 struct RevokeArguments {
   RegionArguments region;
@@ -72,10 +74,17 @@ bool runs_a_command(const Who& victim) {
   return victim.occupant && JobName::is_shown_by(victim.occupant->lifeline);
 }
 
-void end_job_if_here(const Region& region, const Who& victim) {
-  if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return;
-  if (const std::optional<JobName> job = JobName::of_peer(victim.occupant->name_in(region.layout)))
-    job->end();
+// False if some of it is still there at the deadline.
+bool end_job_if_here(const Region& region, const Who& victim, Time deadline) {
+  if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return true;
+  const std::optional<JobName> job = JobName::of_peer(victim.occupant->name_in(region.layout));
+  return !job || job->end(deadline) != JobFate::lingers;
+}
+
+std::string why_not_revoked(Pool& pool, const Who& victim) {
+  const std::string obstacle = pool.revocation_obstacle(victim.seat);
+  return obstacle.empty() && runs_a_command(victim) ? "its command was killed, and has not ended yet"
+                                                    : obstacle;
 }
 
 void evict_keepers(const Region& region, std::span<const Who> victims) {
@@ -96,8 +105,8 @@ void revoke_all(const Region& region, std::span<const Who> victims, Duration gra
   for (;;) {
     const Time now = Time::clock::now();
     const auto done = [&](const Who& victim) {
-      if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim))) {
-        end_job_if_here(region, victim);
+      if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim)) &&
+          end_job_if_here(region, victim, now + kJobPatience)) {
         pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
       }
       return is_revoked(pool, victim);
@@ -152,7 +161,7 @@ int revoke(const RevokeArguments& arguments) {
   for (const Who& victim : victims) {
     const bool revoked = is_revoked(*region.pool, victim);
     const std::string obstacle =
-        revoked ? drain_offers(afterwards, victim, deadline) : region.pool->revocation_obstacle(victim.seat);
+        revoked ? drain_offers(afterwards, victim, deadline) : why_not_revoked(*region.pool, victim);
     const bool complete = revoked && obstacle.empty();
     if (!complete) status = EX_TEMPFAIL;
     report.push_back(to_json(victim));

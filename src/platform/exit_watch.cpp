@@ -85,7 +85,7 @@ class ProcessWatch : public Activity {
     while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
     if (process_ && events[0].revents == 0) return;
     // What this process cannot end is left to the job's front, and failing that to the lease.
-    if (job_ && !job_->end(stopping_)) return;
+    if (job_ && job_->end(kNever, stopping_) != JobFate::gone) return;
     if (!stopping_) on_exit();
   }
 

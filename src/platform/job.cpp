@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "platform/digest.hpp"
 #include "platform/fail.hpp"
@@ -27,7 +28,7 @@ class JobEnding : public Activity {
  public:
   JobEnding(Platform& platform, JobName job, std::function<void()> on_ended)
       : thread_(platform.start_thread("fablock-job", [this, job, on_ended = std::move(on_ended)] {
-          job.end(stopping_);
+          job.end(kNever, stopping_);
           if (!stopping_) on_ended();
         })) {}
   ~JobEnding() override { stopping_ = true; }
@@ -99,13 +100,14 @@ bool JobName::includes_this_process() const {
 // Several of the job's own processes may be ending it. Two that stopped each other would stay so, and two
 // that killed each other would leave the rest. So each changes its mark first, and those are never stopped,
 // and killed last.
-bool JobName::end(const std::atomic<bool>& stop) const {
-  if (!has_own_proc()) return false;
+JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
+  if (!has_own_proc()) return JobFate::unknown;
   if (soft_limit_of_locks(getpid()) == mark_) set_mark(getpid(), enders_mark());
   bool inside = false;
   bool out_of_reach = false;
   auto pause = kFirstPause;
-  for (int empty_scans = 0; empty_scans < 2 && !stop;) {
+  int empty_scans = 0;
+  for (bool overdue = false; empty_scans < 2 && !stop;) {
     const Scan found = scan();
     empty_scans = found.whole ? empty_scans + 1 : 0;
     out_of_reach = false;
@@ -124,11 +126,14 @@ bool JobName::end(const std::atomic<bool>& stop) const {
       }
     }
     if (empty_scans != 0) continue;
+    // One scan may take longer than the caller has, so the next has the last word.
+    if (std::exchange(overdue, Time::clock::now() >= deadline)) break;
     std::this_thread::sleep_for(pause);
     pause = std::min(2 * pause, kLongestPause);
   }
   if (inside) raise(SIGKILL);
-  return !stop && !out_of_reach && sees_every_process();
+  if (empty_scans < 2) return JobFate::lingers;
+  return !out_of_reach && sees_every_process() ? JobFate::gone : JobFate::unknown;
 }
 
 // A script that starts itself again and exits has a new number every millisecond, and so would be in no

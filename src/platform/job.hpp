@@ -15,6 +15,12 @@
 
 namespace fablock::detail {
 
+enum class JobFate : std::uint8_t {
+  gone,
+  unknown,  // This user may not be allowed to signal all of it, or to see it.
+  lingers,  // SIGKILL has not ended some of it yet, as in a frozen cgroup or a write to a stalled disk.
+};
+
 class JobName {
  public:
   // What a seat shows in place of a lifeline's number. `keeper` is the process that holds the lock.
@@ -29,10 +35,9 @@ class JobName {
   // Makes that process, and all that it starts, part of the job.
   void enlist(pid_t process) const;
   bool includes_this_process() const;
-  // Kills what it can of the job, and returns once that has gone or `stop` is set. False unless the whole job
-  // is known to have gone: this user may not be allowed to signal it, or to see it. If this process is part
-  // of the job, it dies last.
-  bool end(const std::atomic<bool>& stop = false) const;
+  // Kills what it can of the job, and returns once that has gone, has outlasted the deadline, or `stop` is
+  // set. If this process is part of the job, it dies last.
+  JobFate end(Time deadline = kNever, const std::atomic<bool>& stop = false) const;
 
  private:
   struct Scan {

@@ -53,6 +53,7 @@ std::optional<ProcessStat> parse_stat(const std::string& line) {
     if (field == 9) std::from_chars(value, end, flags);
     if (field == 20) std::from_chars(value, end, stat.threads);
     if (field == 22) std::from_chars(value, end, stat.started);
+    if (field == 33) std::from_chars(value, end, stat.ignored);
     if (field == 39) std::from_chars(value, end, stat.processor);
   }
   stat.exiting = (flags & kExiting) != 0;

@@ -30,7 +30,8 @@ struct ProcessStat {
   std::uint64_t started = 0;  // Clock ticks after the boot, as the reader's time namespace counts them.
   unsigned processor = 0;     // Where it last ran.
   unsigned threads = 0;
-  bool exiting = false;  // The thread will never leave the kernel again.
+  std::uint64_t ignored = 0;  // A bit for each of the signals 1 to 31.
+  bool exiting = false;       // The thread will never leave the kernel again.
 
   // Its first thread can be a zombie while others run on.
   bool has_exited() const { return (state == 'Z' && threads <= 1) || state == 'X'; }

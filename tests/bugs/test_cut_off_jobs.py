@@ -1,7 +1,10 @@
 """A `fablock run` whose region is away neither kills a healthy command nor lets a doubtful one run."""
 import os
 import pathlib
+import select
 import signal
+import subprocess
+import tempfile
 
 import pytest
 
@@ -9,6 +12,8 @@ from known import promised
 from mirrors import Mirrors
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
+
+FREEZERS = "/sys/fs/cgroup/freezer"
 
 
 def relayed(scene, name):
@@ -93,3 +98,58 @@ def test_needed_restore_leaves_command_running(scene, cure):
     assert state_of(command) not in "XZ"
     scene.fablock(*cure, "--above", 100, mirrors.url)
     promised(state_of(command) in "XZ", "the command runs on beside the next owner")
+
+
+@pytest.mark.parametrize("where", ["run", "command"])
+def test_hangup_kills_frozen_nohup_job(scene, where):
+    """One network fault takes both the server and the terminal."""
+    relay = relayed(scene, "region")
+    outside, inside = (["nohup"], []) if where == "run" else ([], ["nohup"])
+    job = scene.start(*outside, FABLOCK, "run", "--lease", 4, relay.url, "job", "--",
+                      *inside, "sh", "-c", "echo $$; read line")
+    while not (command := job.hear()).isdigit():
+        pass
+    freeze(job, relay, "job")
+    os.killpg(job.pid, signal.SIGHUP)
+    killed = within(2, lambda: state_of(command) in "XZ")
+    relay.mend()
+    promised(not killed and (ending := job.finish(stdin=b"\n"))[0] == 0, killed or ending)
+
+
+def test_full_stderr_keeps_killed_jobs_lock(scene):
+    """The keeper has to say that the command is frozen, and nobody reads what it says."""
+    relay = relayed(scene, "region")
+    reader, writer = os.pipe()
+    scene.callback(os.close, reader)
+    scene.callback(os.close, writer)
+    job = scene.spawn("run", "--lease", 4, relay.url, "job", "--", "sh", "-c", "echo $$; exec yes >&2",
+                      stderr=writer)
+    command = int(job.hear())
+    eventually(lambda: not select.select([], [writer], [], 0)[1] and state_of(command) == "S")
+    relay.cut()
+    eventually(lambda: state_of(command) == "T")
+    relay.mend()
+    job.end()
+    promised(within(PATIENCE, lambda: state_of(command) in "XZ"), "the command is still there")
+    scene.grant(relay.url, "job")
+
+
+@pytest.mark.skipif(not os.access(FREEZERS, os.W_OK), reason="needs the freezer of cgroup version 1")
+def test_try_hangs_behind_frozen_job(scene):
+    """A batch scheduler suspends a job for longer than its lease. SIGKILL takes effect only at the thaw."""
+    region = scene.region()
+    group = pathlib.Path(tempfile.mkdtemp(prefix="fablock-bug-", dir=FREEZERS))
+    scene.callback(eventually, lambda: subprocess.run(["rmdir", group], capture_output=True).returncode == 0)
+    job = scene.start("sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs",
+                      FABLOCK, "run", "--lease", 1, region, "job", "--", "sh", "-c", "echo held; read line")
+    while job.hear() != "held":
+        pass
+    scene.callback((group / "freezer.state").write_text, "THAWED")
+    (group / "freezer.state").write_text("FROZEN")
+    eventually(lambda: (group / "freezer.state").read_text() == "FROZEN\n")
+    for patience in ["-w", 2], ["-n"], ["-n"]:
+        promised((ending := scene.attempt("run", *patience, region, "job", "--", "true"))[0] == 1, ending)
+    ending = scene.attempt("revoke", "-w", 1, "--pid", job.pid, region)
+    promised(ending[0] == 75 and "has not ended yet" in ending[1], ending)
+    (group / "freezer.state").write_text("THAWED")
+    assert scene.grant(region, "job")[1]

@@ -13,7 +13,7 @@ namespace {
 
 using namespace detail;
 
-// For each batch of reads, and for a revocation.
+// For each batch of reads, for a killed job to go, and for a revocation.
 constexpr std::chrono::seconds kPatience{1};
 // The region itself may have been away between two tries. So a peer gets this long to show that it is back.
 constexpr std::chrono::seconds kLastChance{1};
@@ -26,12 +26,18 @@ struct Suspect {
   Cause cause = Cause::none;  // Of its death.
   Sighting seen{};
 
+  // Empty unless it runs a job on this host.
+  std::optional<JobFate> end_job() const {
+    const std::optional<JobName> name = job();
+    return name ? std::optional(name->end(Time::clock::now() + kPatience)) : std::nullopt;
+  }
   std::optional<JobName> job() const { return neighbour ? JobName::of_peer(*neighbour) : std::nullopt; }
 };
 
 // A job has exited only once all of it is known to have ended.
 bool finish_if_exited(const Suspect& suspect) {
-  if (const std::optional<JobName> job = suspect.job()) return has_exited(job->keeper()) && job->end();
+  if (const std::optional<JobName> job = suspect.job())
+    return has_exited(job->keeper()) && suspect.end_job() == JobFate::gone;
   return suspect.neighbour && has_exited(static_cast<pid_t>(suspect.neighbour->process.number));
 }
 
@@ -58,7 +64,7 @@ class LastLook {
     std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cause == Cause::none; });
     std::erase_if(suspects, [&](const Suspect& suspect) { return is_held_up(suspect); });
     watch(suspects, [](const Suspect& suspect) { return suspect.cause == Cause::silent; });
-    return revoke(suspects);
+    return revoke(std::move(suspects));
   }
 
  private:
@@ -146,11 +152,11 @@ class LastLook {
     return looked;
   }
 
-  bool revoke(const std::vector<Suspect>& dead) const {
+  bool revoke(std::vector<Suspect> dead) const {
+    std::erase_if(dead, [](const Suspect& suspect) {
+      return suspect.cause == Cause::silent && suspect.end_job() == JobFate::lingers;
+    });
     if (dead.empty()) return false;
-    for (const Suspect& suspect : dead) {
-      if (const std::optional<JobName> job = suspect.job(); job && suspect.cause == Cause::silent) job->end();
-    }
     const auto revoked = [&](const Suspect& suspect) { return ask_to_revoke(suspect); };
     try_for(kPatience, [&] { return std::ranges::count_if(dead, revoked) == std::ssize(dead); });
     const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);

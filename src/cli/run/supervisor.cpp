@@ -8,6 +8,7 @@
 
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
+#include "platform/proc.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -30,8 +31,29 @@ detail::Descriptor open_timer() {
   return timer;
 }
 
-bool asks_to_end(int signal) {
-  return signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+// Not if that process ignores it, as under nohup(1).
+bool asks_to_end(pid_t process, int signal) {
+  if (signal != SIGTERM && signal != SIGINT && signal != SIGHUP && signal != SIGQUIT) return false;
+  return (detail::read_stat(process).value_or(detail::ProcessStat{}).ignored >> (signal - 1) & 1) == 0;
+}
+
+// Standard error may be a pipe that is full, or a terminal that is held. While it is, further lines are
+// dropped.
+void complain_aside(std::string_view message) {
+  static constinit std::atomic<bool> writing{false};
+  if (writing.exchange(true)) return;
+  const auto say = [line = complaint(message)] {
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    writing = false;
+  };
+  try {
+    std::thread thread(say);
+    pthread_setname_np(thread.native_handle(),
+                       "fablock-say");  // Its maker's name says that a tree is frozen.
+    thread.detach();
+  } catch (const std::system_error&) {
+    writing = false;
+  }
 }
 
 }  // namespace
@@ -127,7 +149,7 @@ void Supervisor::heed_enclosing_freeze() {
 bool Supervisor::is_told_to_end() const {
   for (Notice notice;;) {
     const ssize_t size = read(front_.notices.get(), &notice, sizeof notice);
-    if (size <= 0 || asks_to_end(notice.signal)) return size >= 0;
+    if (size <= 0 || asks_to_end(getpid(), notice.signal)) return size >= 0;
   }
 }
 
@@ -164,7 +186,7 @@ void Supervisor::read_notices() {
     if (size == 0) abandon(Cause::exited, EX_TEMPFAIL, {});
     if (is_job_control_stop(notice.signal)) suspended_ = true;
     if (notice.signal == SIGCONT) suspended_ = false;
-    if (tree_.frozen() && asks_to_end(notice.signal))
+    if (tree_.frozen() && asks_to_end(child_.id(), notice.signal))
       abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
     if (tree_.frozen() && notice.signal == SIGCONT) continue;
     // Before the start, the signal may be older than the command's process.
@@ -198,8 +220,8 @@ void Supervisor::check_lease(Time now) {
   const bool told = tree_.frozen();
   tree_.freeze();
   if (!told && tree_.frozen())
-    complain(fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed",
-                         job_.domain));
+    complain_aside(fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed",
+                               job_.domain));
 }
 
 // Revoking the life would be quicker, but a grant that crossed the revocation would leave the domain dirty.

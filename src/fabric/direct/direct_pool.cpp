@@ -151,7 +151,7 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
   const Revocation standing = earlier.life == revocation.life ? earlier : revocation;
   board_.post(Stage::requested, seat, standing);
   // A device goes on granting until the format has revoked every peer.
-  if (own_seat && revocation.cause == Cause::reformatted) end_job_in(seat, revocation);
+  if (own_seat && revocation.cause == Cause::reformatted) end_job_in(seat, revocation, kNever);
   // A joiner that has not seen the request would write its seat over the next pool's control plane.
   const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
   const Attachment occupant = board_.occupant(seat);
@@ -360,16 +360,17 @@ void DirectPool::start_fencer() {
   });
 }
 
-// The host that asks cannot end what a `fablock run` has started here.
-void DirectPool::end_job_in(Seat seat, const Revocation& request) const {
+// The host that asks cannot end what a `fablock run` has started here. False if some of it lingers.
+bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline) const {
   const Attachment occupant = board_.occupant(seat);
   const ProcessName& keeper = occupant.process;
   if (request.cause == Cause::left || vacated(seat, occupant, request.life) || taken_in_original(seat))
-    return;
-  if (keeper.kernel != this_process().kernel) return;
+    return true;
+  if (keeper.kernel != this_process().kernel) return true;
   DirectFabric unchecked(file_);  // A format has replaced the file by the time that it asks.
   const std::uint64_t table = read_word(unchecked, kTableIdAddress);
-  JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started).end();
+  const JobName job = JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started);
+  return job.end(deadline) != JobFate::lingers;
 }
 
 Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
@@ -390,8 +391,7 @@ void DirectPool::serve_requests() {
   for (Seat seat = first; seat < end; ++seat) {
     if (requested[seat - first].life <= completed[seat - first].life) continue;
     const Revocation request = escalated(seat, requested[seat - first]);
-    end_job_in(seat, request);
-    revoke(seat, request);
+    if (end_job_in(seat, request, system_platform().now() + kFencerPeriod)) revoke(seat, request);
   }
 }
 

@@ -42,7 +42,7 @@ class DirectPool final : public FilePool {
   bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
   void end_former_lives();
   void start_fencer();
-  void end_job_in(Seat seat, const Revocation& request) const;
+  bool end_job_in(Seat seat, const Revocation& request, Time deadline) const;
   Revocation escalated(Seat seat, const Revocation& request);
   void serve_requests();
 
