@@ -35,7 +35,7 @@ It is installed with the first mapping of a file, and removed if the library is 
 
 ## What remains
 
-- A mapping is lost for good, so a btrfs that was full for a moment ends the table. Mapping the file again is not safe while any thread may still act on what it saw in the zeros,
-  such as a latch that it believes it has won.
+- A mapping is lost for good. Putting the file back in its place is not safe while any thread may still act on what it saw in the zeros,
+  such as a latch that it believes it has won. So a table [maps it elsewhere](bugs/full-btrfs-ends-table.md).
 - A handler that the program installs later comes first. Python's `faulthandler` then reports the fault and ends the process, as before.
 - No speed was measured. A read costs a `sigsetjmp` more, and the shim now looks up a page's memo for each line.

@@ -1,6 +1,6 @@
 # direct-kills-closed-program-after-full-btrfs
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the fixes of hosts and jobs.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** Its farewell went to the zeros that had replaced its mapping, and the guard keeps its presence alive.
 
-**Not tried.** Withdrawing the presence when the mapping is lost should spare it.
+**Fix.** Once the mapping is lost no store begins, and when those under way have ended the presence is withdrawn. The pool's own thread does that, since it lasts as long as any guard. A table that is still open needs it too,
+or it would be killed before it could [join again](full-btrfs-ends-table.md).
 
-**Test.** `test_direct_kills_closed_program_after_full_btrfs`, an expected failure.
+**Test.** `test_direct_kills_closed_program_after_full_btrfs`.
+
+**Cost.** One more load for each store.

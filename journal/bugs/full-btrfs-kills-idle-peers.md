@@ -12,4 +12,4 @@ Found by a model that tried the limits which the manual admits.
 
 **Test.** `test_full_btrfs_kills_idle_peers`.
 
-**Cost.** The table does not come back when there is room: the program must open it again. `test_full_btrfs_ends_table` shows that.
+**Cost.** The peer loses its locks, and [joins again](full-btrfs-ends-table.md) when there is room.

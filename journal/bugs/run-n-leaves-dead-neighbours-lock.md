@@ -13,4 +13,6 @@ Found by a model that tried the product as a new user would.
 
 **Test.** `test_run_n_leaves_dead_neighbours_lock`.
 
+The finder's script was once inconclusive under load: a process vanished while it walked the job's tree. That was the command's own `touch`, by all signs, since the walk starts as soon as that has made its file. It then passed 51 times of 51 at a load of about 100.
+
 **Cost.** A try that has revoked somebody waits up to a second more.

@@ -86,7 +86,7 @@ bool is_quick(const Guard& guard, std::size_t bytes) {
   detail::Holding* const holding = detail::Access::holding(guard);
   // To finish a dead owner's commit, a call may have to wait for the catalogue.
   return bytes <= kQuickBytes && holding != nullptr && !holding->peer().pool().costs().network &&
-         detail::phase_of(holding->hold().grant().cargo) < detail::Phase::promising;
+         detail::phase_of(holding->hold().grant().cargo) < detail::Phase::promising && !holding->is_hushed();
 }
 
 Buffer::Buffer(py::handle object, std::string_view column)

@@ -23,6 +23,8 @@ using Entries = std::vector<const DomainEntry*>;
 constexpr int kLeasesOfLongHold = 20;
 constexpr Duration kLongestHold = 1s;
 constexpr int kMostRounds = 12;
+constexpr Duration kFirstHushPause = 25ms;
+constexpr Duration kLastHushPause = 400ms;
 
 // Why a round found no moment, or empty.
 using Obstacle = std::string;
@@ -75,7 +77,7 @@ class Backup {
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
         make_catalogue_whole(*tenure->member, catalogue);
         tenure->member->fabric.complete();
-        obstacle = copy_at_the_moment(locks);
+        obstacle = copy_at_the_moment(locks, *tenure->member);
       });
       if (obstacle.empty()) copy_and_unlock(locks);
       return obstacle;
@@ -202,14 +204,27 @@ class Backup {
     return grants;
   }
 
-  Obstacle copy_at_the_moment(LockedDomains& locks) {
+  Obstacle copy_at_the_moment(LockedDomains& locks, Member& member) {
     list();
     const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && needs_lock(one); };
     // They are out of order, so their holders may be waiting for this peer.
     if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64)) return held_by_another(*busy);
     platform_.mark("backup.moment", entries_.size());
     if (!copier_.copy_catalogue()) return kChangingCatalogue;
-    return copy_if_still(those([&](const DomainEntry& entry) { return !locks.has(entry); }));
+    const Entries unlocked = those([&](const DomainEntry& entry) { return !locks.has(entry); });
+    const Obstacle obstacle = copy_if_still(unlocked);
+    return obstacle.empty() ? obstacle : copy_in_a_hush(unlocked, member);
+  }
+
+  // Nobody answers. A holder hears of it within two of its beats.
+  Obstacle copy_in_a_hush(const Entries& entries, Member& member) {
+    HushRequest hush(member);
+    for (Duration pause = kFirstHushPause;; pause *= 2) {
+      hush.ask();
+      platform_.sleep_until(std::min(deadline_, platform_.now() + pause));
+      Obstacle obstacle = copy_if_still(entries);
+      if (obstacle.empty() || pause >= kLastHushPause) return obstacle;
+    }
   }
 
   // All are copied before any is compared. Those that have changed are copied again at one instant, which is

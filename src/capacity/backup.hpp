@@ -5,7 +5,8 @@
 //   3. Copy what has changed in each domain, and unlock it.
 //
 // A lock that stays with one holder, such as a leader, is not waited for. Its domain is copied during step 2
-// and then compared with the copy, which must show that it stood still.
+// and then compared with the copy, which must show that it stood still. If it did not, its holder is asked to
+// rest: see membership/hush.hpp.
 #pragma once
 
 #include "capacity/copier.hpp"

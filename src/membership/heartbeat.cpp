@@ -48,11 +48,13 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
 
   member_.request_roster_bell();
   member_.lookout.request(fabric);
+  member_.hush.request();
   silence_watch_.look(strain_grace_, restful(), exit_watch_.seats());
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   if (!lost.needed) member_.last_sound_beat_began_ = began;
   if (member_.lookout.show(fabric)) member_.roster.changed.raise();
+  member_.hush.show();
   answer(bell, began);
 
   member_.repair_lives.revoke_given_up();
@@ -100,6 +102,7 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     if (asked_at < not_before) return;
     secure_roster_bell(member_.fabric);
     member_.read_roster();
+    member_.hush.expect();
     member_.bell_heard_ = bell_answered_ = bell;
     member_.revoked_when_heard_ = member_.roster.lives_revoked();
     const Duration pause = member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "membership/hush.hpp"
 #include "membership/lookout.hpp"
 #include "membership/lost_stripe.hpp"
 #include "membership/met_flags.hpp"
@@ -78,6 +79,7 @@ class Member {
   Obstacles obstacles;
   Roster roster;
   RepairLives repair_lives{*this};
+  Hush hush{*this};
   YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<std::uint32_t> holds_begun{0}, holds_ended{0};

@@ -24,6 +24,9 @@ inline constexpr std::chrono::milliseconds kSilentRepairer{50};
 inline constexpr std::chrono::milliseconds kSlowRepairer{100};
 // How long a peer with no repair life left gives those that have one to clear up after a death.
 inline constexpr std::chrono::seconds kLeftToTheFit{1};
+// How long a holder rests for one request of a backup, and for how long after it has last seen that request.
+inline constexpr std::chrono::seconds kLongestHush{5};
+inline constexpr std::chrono::milliseconds kUnconfirmedHush{500};
 // How long a flag stands in a caller's way before it is watched, and then how often it is read.
 inline constexpr std::chrono::milliseconds kLastingFlag{5};
 

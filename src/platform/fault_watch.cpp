@@ -41,19 +41,36 @@ Range* range_of(const std::byte* address) {
   return nullptr;
 }
 
-// The zeros are made aside, since after mlockall(MCL_FUTURE) they would be filled at once. Private ones
-// would count against RLIMIT_DATA.
-bool give_up(Range& range) {
-  const int error = errno;
-  const std::size_t size = range.size;
-  range.lost = true;
-  void* const zeros = mmap(nullptr, size, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+// Private ones would count against RLIMIT_DATA.
+constexpr int kZeros = MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE;
+
+// As after mlockall(MCL_FUTURE). True if that is unknown.
+bool fills_new_mappings() {
+  void* const page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) return true;
+  const bool locked = msync(page, 1, MS_INVALIDATE) != 0;
+  munmap(page, 1);
+  return locked;
+}
+
+// It takes as much address space again.
+bool move_zeros_over(std::byte* begin, std::size_t size) {
+  void* const zeros = mmap(nullptr, size, PROT_NONE, kZeros, -1, 0);
   if (zeros == MAP_FAILED) return false;
   munlock(zeros, size);
-  madvise(zeros, size, MADV_DONTDUMP);
-  const bool done =
-      mprotect(zeros, size, PROT_READ | PROT_WRITE) == 0 &&
-      mremap(zeros, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, range.begin.load()) != MAP_FAILED;
+  return mprotect(zeros, size, PROT_READ | PROT_WRITE) == 0 &&
+         mremap(zeros, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, begin) != MAP_FAILED;
+}
+
+bool give_up(Range& range) {
+  const int error = errno;
+  std::byte* const begin = range.begin;
+  const std::size_t size = range.size;
+  range.lost = true;
+  const bool done = fills_new_mappings()
+                        ? move_zeros_over(begin, size)
+                        : mmap(begin, size, PROT_READ | PROT_WRITE, kZeros | MAP_FIXED, -1, 0) != MAP_FAILED;
+  madvise(begin, size, MADV_DONTDUMP);
   errno = error;
   return done;
 }

@@ -30,7 +30,7 @@ class FaultWatch {
   FaultWatch(const FaultWatch&) = delete;
   ~FaultWatch();
 
-  bool lost() const { return range_.lost.load(std::memory_order_acquire); }
+  bool lost() const { return range_.lost.load(); }
 
   // False if it was called off. So `read` must be fit to repeat, and have nothing to destroy.
   template <class Read>

@@ -90,7 +90,8 @@ class Layout {
     return {stripe_of(index) * stripe_bytes_ + domains_at_ + index / geometry_.stripes * domain_bytes_,
             seats()};
   }
-  // The catalogue's lock has no column, so this line of it is spare.
+  // The catalogue's lock has no column, so these lines of it are spare.
+  Address hush() const { return domain(kCatalogueIndex).column(0); }
   Address baton() const { return domain(kCatalogueIndex).column(1); }
   // The page-aligned part of a stripe that domains' extents come from.
   Extent data(std::uint32_t stripe) const {

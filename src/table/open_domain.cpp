@@ -67,6 +67,7 @@ bool Holding::keep(Hold hold, Time deadline) {
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
   if (phase_of(grant.cargo) == Phase::writing && !may_await_a_row(grant.cargo))
     hold.post_commit(with_phase(grant.cargo, Phase::none));
+  hushes_at_grant_.store(tenure_->member->hush.heard(), std::memory_order_relaxed);
   hold_.emplace(std::move(hold));
   return true;
 }

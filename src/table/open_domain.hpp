@@ -55,11 +55,16 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Ends both, before that guard's release.
   void end_guard();
 
-  // Runs `body` as a public call: it refuses a forked child, and turns an Error into a Result.
+  // Runs `body` as a public call: it refuses a forked child, and turns an Error into a Result. It may first
+  // wait for a backup.
   template <class Body>
   auto call(Body&& body) {
-    return peer_->call([&] { return peer_->during(*tenure_, body); });
+    return peer_->call([&] {
+      tenure_->member->hush.wait(hushes_at_grant_);
+      return peer_->during(*tenure_, body);
+    });
   }
+  bool is_hushed() const { return tenure_->member->hush.holds_back(hushes_at_grant_); }
 
   // Long work that needs the lock but can be done in steps, each of which says whether there is more. What is
   // left at the release is done in further grants, between those of the waiters. If one of them keeps the
@@ -97,6 +102,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::shared_ptr<Tie> tie_;
   std::shared_ptr<Notice> loss_notice_;
   Epoch existed_at_ = 0;
+  std::atomic<std::uint32_t> hushes_at_grant_ = 0;
   bool shared_ = false;  // Others have had the domain between this grant and the last.
   Blank blank_{*tenure_->member, entry_};
 };

@@ -2,6 +2,7 @@
 
 #include "fabric/access.hpp"
 #include "fabric/order.hpp"
+#include "fabric/remap.hpp"
 #include "membership/join.hpp"
 #include "membership/patience.hpp"
 #include "migrate/migrate.hpp"
@@ -41,7 +42,9 @@ Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& proto
     : chores(platform),
       platform_(platform),
       maker_(platform),
-      pool_(std::move(pool)),
+      present_pool_(std::move(pool)),
+      pool_(present_pool_),
+      options_(options),
       protocol_(protocol),
       settled_(std::move(settled)),
       lease_(checked_lease(options.lease)),
@@ -188,7 +191,14 @@ void Peer::keep() {
 }
 
 // Pauses before another try. False if no try can succeed.
-bool Peer::wait_out(const Error& error) {
+bool Peer::wait_out(Error error) {
+  const auto fresh = attempt([&] { return rejoin_ ? remap_if_lost(*present_pool_, options_) : nullptr; });
+  if (fresh && *fresh) {
+    present_pool_ = *fresh;
+    pause(kRetryAfter);
+    return true;
+  }
+  if (!fresh) error = fresh.error();
   // Calls fail while a word server or the kernel refuses, but the right disk, a descriptor or room may come.
   const Errc code = error.code();
   const bool refused = (code == Errc::refused || code == Errc::system || code == Errc::no_space) && rejoin_;
@@ -203,7 +213,9 @@ void Peer::live_one_life() {
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
   const auto tenure = std::make_shared<Tenure>(
-      take_seat({platform_, *pool_, layout_, me, lease_}, first, [&] { return !leaving_; }), protocol_);
+      present_pool_,
+      take_seat({platform_, *present_pool_, layout_, me, lease_}, first, [&] { return !leaving_; }),
+      protocol_);
   const Result<> served = attempt([&] { serve(tenure, me); });
   if (!served) platform_.mark("peer.life_ended", tenure->member->seat);
   {
@@ -213,7 +225,7 @@ void Peer::live_one_life() {
   tenure->locks.shut();
   tenure->losses.give({Errc::revoked, "this peer was revoked and has lost its locks", false});
   retire(*tenure->member, served && leaving_ ? Cause::left : Cause::link_lost);
-  served.value();
+  if (present_pool_ == tenure->pool) served.value();  // A lost mapping's failure says nothing of the next.
 }
 
 // Returns when the peer leaves, and throws when the life ends any other way.
@@ -293,8 +305,8 @@ void Peer::offer_to_callers(const std::shared_ptr<Tenure>& tenure) {
 // Others would revoke a silent life anyway, so a peer that is leaving does not insist.
 void Peer::retire(const Member& member, Cause cause) {
   const auto revoked = [&] {
-    pool_->revoke(member.seat, {member.life, member.seat, cause});
-    return leaving_ || pool_->revoked_through(member.seat) >= member.life;
+    present_pool_->revoke(member.seat, {member.life, member.seat, cause});
+    return leaving_ || present_pool_->revoked_through(member.seat) >= member.life;
   };
   for (;;) {
     const Result<bool> done = attempt(revoked);

@@ -28,6 +28,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   const Layout& layout() const { return layout_; }
   Platform& platform() const { return platform_; }
+  // Only for what it declares: a life may use a later one.
   const Pool& pool() const { return *pool_; }
   Identity identity();
   bool forked() const { return maker_.forked(); }
@@ -83,13 +84,16 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);
-  bool wait_out(const Error& error);
+  bool wait_out(Error error);
   void tell_callers(std::optional<Error> failure);
   void pause(Duration length);
 
   Platform& platform_;
   const Maker maker_;
+  // The keeper's own. It is pool_ until a mapping is lost, and the last to go, which closes the file.
+  std::shared_ptr<Pool> present_pool_;
   const std::shared_ptr<Pool> pool_;
+  const OpenOptions options_;
   const Protocol& protocol_;
   const Settled settled_;
   const std::chrono::milliseconds lease_;

@@ -17,12 +17,13 @@ struct KnownDeciders {
 };
 
 struct Tenure {
-  Tenure(std::unique_ptr<Member> joined, const Protocol& protocol)
-      : member(std::move(joined)), locks(*member, protocol) {}
+  Tenure(std::shared_ptr<Pool> pool, std::unique_ptr<Member> joined, const Protocol& protocol)
+      : pool(std::move(pool)), member(std::move(joined)), locks(*member, protocol) {}
 
   static inline constinit std::atomic<std::uint64_t> made{0};
 
   const std::uint64_t serial = ++made;  // It orders the lives of this process, whatever their seats.
+  const std::shared_ptr<Pool> pool;     // The peer may go on to another.
   const std::unique_ptr<Member> member;
   LockTable locks;
   CatalogueWriter catalogue{locks};

@@ -4,7 +4,7 @@ import os
 import pytest
 
 from files import flip
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from links import serve_stripes
 from peers import Peer
 from records import LINE, record_of
@@ -42,12 +42,37 @@ def test_leader_blocks_every_backup(scene):
     backs_up(scene, server.url)
 
 
-@known_bug(steady=False)
 def test_leaders_on_two_stripes_block_every_backup(scene):
     url = url_of(*serve_stripes(scene))
     for number in range(2):
         Peer(scene, url).holding(f"leader{number}").begin("while True: guard.write_all([(0, os.urandom(8))])")
-    backs_up(scene, url, "-w", 5)
+    backs_up(scene, url)
+
+
+@pytest.mark.parametrize("served", [False, True], ids=["path", "served"])
+def test_restless_leaders_are_backed_up_at_one_moment(scene, served):
+    """One leader counts in a large domain and in two columns, always in the same order."""
+    region = url_of(*serve_stripes(scene)) if served else scene.region("--stripes", 2)
+    leader = Peer(scene, region, lease=600)
+    leader.run("""
+        plain, first, second = (table.lock(name) for name in ("plain", "first", "second"))
+        plain.write(0, bytes(256 << 10))
+    """)
+    leader.begin("""
+        for count in range(1, 1 << 62):
+            first.append(b"row")
+            plain.write(0, count.to_bytes(8, "little"))
+            second.append(b"row")
+            if count == 1:
+                print("counting", flush=True)
+            time.sleep(0.001)
+    """)
+    leader.process.expect("counting")
+    backup = backs_up(scene, region)
+    scene.fablock("restore", "--above", 1 << 20, backup)
+    first, second = (scene.fablock("cat", backup, name).count("row") for name in ("first", "second"))
+    count = Peer(scene, backup).run("int.from_bytes(table.lock('plain').read(0, 8), 'little')")
+    assert second <= count <= first <= second + 1
 
 
 def test_backup_blocks_its_own_obstacle(scene):

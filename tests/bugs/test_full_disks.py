@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from known import known_bug, needs_namespaces, needs_program, promised
+from known import needs_namespaces, needs_program, promised
 from peers import STUCK, Peer, outcomes
 from scene import PATIENCE, within
 from volumes import fill, needs_volumes, run, small_disk
@@ -129,18 +129,18 @@ def test_full_btrfs_kills_idle_peers(scene):
     promised(idle.process.poll() is None, f"it ended with {idle.process.returncode}")
 
 
-@known_bug(steady=False)
 @needs_volumes
 @needs_program("mkfs.btrfs")
-def test_full_btrfs_ends_table(scene):
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+def test_full_btrfs_ends_table(scene, fabric):
     """Its table works again once there is room."""
-    idle, ballast = peer_on_full_btrfs(scene)
+    idle, ballast = peer_on_full_btrfs(scene, "--fabric", fabric, first="guard = table.lock('job')")
     ballast.unlink()
     run("sync", "--file-system", ballast.parent)
-    promised(within(STUCK, lambda: idle.can_lock("job")), idle.value)
+    idle.attempt("guard.unlock()")
+    promised(within(PATIENCE, lambda: idle.can_lock("job")), idle.value)
 
 
-@known_bug(steady=False)
 @needs_volumes
 @needs_program("mkfs.btrfs")
 def test_direct_kills_closed_program_after_full_btrfs(scene):

@@ -180,13 +180,13 @@ def test_cut_file_crashes_peers(scene, fabric, cut):
     promised(ending == (0, "told\n"), ending)
 
 
-def cut_under_a_limit(scene, limit):
+def cut_under_a_limit(scene, limit, gigabytes):
     region = scene.region(size="64G")
     program = scene.python(f"""
         import resource
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         events = fablock.Table(sys.argv[1]).column("events")
-        resource.setrlimit(resource.{limit}, (32 << 30, 32 << 30))
+        resource.setrlimit(resource.{limit}, ({gigabytes} << 30, {gigabytes} << 30))
         os.truncate(sys.argv[1], 0)
         try:
             events.append(b"row", 2)
@@ -198,12 +198,12 @@ def cut_under_a_limit(scene, limit):
 
 
 def test_cut_file_crashes_limited_program(scene):
-    cut_under_a_limit(scene, "RLIMIT_DATA")
+    cut_under_a_limit(scene, "RLIMIT_DATA", 32)
 
 
-@known_bug(steady=False)
 def test_cut_file_crashes_program_with_little_address_space(scene):
-    cut_under_a_limit(scene, "RLIMIT_AS")
+    """It has room for the region, but not for two."""
+    cut_under_a_limit(scene, "RLIMIT_AS", 96)
 
 
 @pytest.mark.parametrize("handled", [False, True], ids=["default", "handled"])

@@ -382,6 +382,7 @@ Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
 }
 
 void DirectPool::serve_requests() {
+  if (file_.mapping().lost()) return SeatedFabric::withdraw_from(file_);
   board_.beat_pulse();
   const auto [first, end] = board_.seats_of(board_.require_here());
   std::vector<Revocation> requested(end - first);

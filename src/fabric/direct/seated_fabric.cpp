@@ -144,6 +144,18 @@ bool SeatedFabric::quiet(const PoolFile& file, Seat seat, Life through) {
   });
 }
 
+// A store that begins now finds its fabric closed. A repair life's counts against its peer's presence.
+void SeatedFabric::withdraw_from(const PoolFile& file) {
+  const std::scoped_lock lock(seated().mutex);
+  std::vector<const SeatedFabric*> lost;
+  std::ranges::copy_if(seated().fabrics, std::back_inserter(lost),
+                       [&](const SeatedFabric* one) { return &one->file_ == &file; });
+  if (std::ranges::any_of(lost, [](const SeatedFabric* one) { return one->stores_under_way_ != 0; })) return;
+  for (const SeatedFabric* const one : lost) {
+    if (one->presence_) one->presence_->withdraw();
+  }
+}
+
 bool SeatedFabric::is_here(const PoolFile& file, Seat seat, Life life) {
   const std::scoped_lock lock(seated().mutex);
   return std::ranges::any_of(seated().fabrics, [&](const SeatedFabric* one) {
@@ -159,7 +171,7 @@ void SeatedFabric::check_access() {
 }
 
 bool SeatedFabric::closed() {
-  if (board_.closed_here(seat_, life_)) closed_ = true;
+  if (board_.closed_here(seat_, life_) || file_.mapping().lost()) closed_ = true;
   return closed_;
 }
 

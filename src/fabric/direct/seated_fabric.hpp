@@ -26,6 +26,8 @@ class SeatedFabric final : public DirectFabric {
   // Whether this process has no store under way for that seat's lives up to `through`. Ask it after posting
   // the request to revoke.
   static bool quiet(const PoolFile& file, Seat seat, Life through);
+  // Once the file's mapping is lost: shows that its lives can store no more, so that nobody kills for them.
+  static void withdraw_from(const PoolFile& file);
   // Whether this process has attached that life, and still has it.
   static bool is_here(const PoolFile& file, Seat seat, Life life);
 

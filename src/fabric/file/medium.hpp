@@ -36,6 +36,7 @@ class Medium {
   Medium(std::string path, Intent intent, int flags = 0);
 
   const std::string& path() const { return path_; }
+  const std::string& absolute_path() const { return absolute_path_; }
   int descriptor() const { return descriptor_.get(); }
   bool is_device() const { return dax_.size != 0; }
   Intent intent() const { return intent_; }

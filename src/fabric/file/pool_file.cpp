@@ -144,7 +144,7 @@ void PoolFile::require_no_server() const {
 void PoolFile::count_write(Seat seat) const {
   if (!visits_) return;
   const bool counted = visits_->count_write(seat);
-  if (mapping_.lost() || visits_->lost_a_mark()) fate_ = Fate::lost;
+  if (is_lost()) fate_ = Fate::lost;
   if (Fate present = Fate::present; counted || !fate_.compare_exchange_strong(present, Fate::replaced))
     return;
   // Or the writes that are under way could bring the counts of what is there now up to the mark's.
@@ -168,6 +168,11 @@ void PoolFile::require_present(Errc code) const {
   if (fate_ == Fate::unsaved) fail_unsaved(medium_, code);
   next_look_ = now + kLookPeriod;
   if (joined_) keep_visits_rising(now);
+}
+
+bool PoolFile::continues(const PoolFile& lost) const {
+  return visits_ && medium_.identity() == lost.medium_.identity() && label_.id == lost.label_.id &&
+         lost.fate_ != Fate::replaced && visits_->count() >= lost.visits_seen_;
 }
 
 bool PoolFile::save() const {

@@ -95,6 +95,10 @@ class PoolFile {
   // Fails with `code` once the file has been deleted, moved, overwritten or cut short, or its disk has
   // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
+  // Whether the mapping, or that of a mark, has been given up.
+  bool is_lost() const { return mapping_.lost() || (visits_ && visits_->lost_a_mark()); }
+  // Whether this is the same file and pool as that one, and no older than it was last seen to be.
+  bool continues(const PoolFile& lost) const;
   // For the format that replaces the file, and has yet to read who was in it.
   void stop_looking() const { next_look_ = Duration::max(); }
   // Syncs the file. False if its disk has refused a write, now or earlier, after which it needs a restore.

@@ -23,6 +23,8 @@ class Presence {
   // False if the process was short of something, or the file system is not known to
   // keep such a lock. A lock that was never taken looks like one that has gone, so the others must be told.
   bool shown() const { return mapping_ != nullptr || kept_; }
+  // Only once the seat's life can store no more.
+  void withdraw();
 
   // Each node of a device has its own locks, and so has each mount of an overlay.
   static std::uint64_t node(const Medium& medium);
@@ -33,8 +35,6 @@ class Presence {
   static bool while_absent(const Medium& medium, Seat seat, At at, const std::function<void()>& body);
 
  private:
-  void withdraw();
-
   const ForkCheck fork_check_;
   const std::int64_t byte_;
   const std::size_t size_;
