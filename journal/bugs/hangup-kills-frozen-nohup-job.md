@@ -8,7 +8,8 @@ Found by a model that tested `run` and the clients. The release has it too.
 
 **Cause.** A frozen command cannot act on a signal, so the keeper ends the job in its place for the four that usually ask for that. It never asked whether the signal was ignored.
 
-**Fix.** It reads that from `/proc`: of the command while it is frozen, which also covers `run -- nohup ...`, and of itself while it waits for the release.
+**Fix.** A signal that `run` was started ignoring ends nothing, and nor does a hangup that the command ignores, as with `run -- nohup ...`. At first the command's word counted for all four. A test objected, rightly: SIGTERM is how an operator
+gets rid of a frozen job.
 
 **Test.** `test_hangup_kills_frozen_nohup_job`.
 

@@ -9,6 +9,7 @@
 #include "column/owner.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
+#include "restore/entries.hpp"
 #include "table/assemble.hpp"
 #include "table/holder.hpp"
 
@@ -29,6 +30,11 @@ constexpr Duration kLastHushPause = 400ms;
 // Why a round found no moment, or empty.
 using Obstacle = std::string;
 constexpr const char* kChangingCatalogue = "the catalogue keeps changing";
+
+// One that serves offers gives way to a waiter, unless it has stopped.
+bool is_same_hold(const Record& earlier, const Record& now) {
+  return earlier.holder_epoch() == now.holder_epoch() && (!now.serving() || earlier.cargo == now.cargo);
+}
 
 class Backup {
  public:
@@ -122,7 +128,8 @@ class Backup {
   }
 
   bool needs_lock(const DomainEntry& entry) const {
-    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0;
+    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0 &&
+           !copier_.is_salvaged(entry.index);
   }
 
   // The holder that was in the way may have been waiting for a lock that came earlier, so its own goes first.
@@ -156,8 +163,24 @@ class Backup {
   }
 
   void list() {
-    entries_ = list_domains(*source_, layout_);
-    copier_.track(entries_);
+    std::vector<std::string> faults;
+    entries_ = list_domains(*source_, layout_, &faults);
+    const std::vector<DomainEntry> salvaged =
+        faults.empty() ? std::vector<DomainEntry>() : salvage_the_rest();
+    copier_.track(entries_, salvaged);
+    entries_.insert(entries_.end(), salvaged.begin(), salvaged.end());
+  }
+
+  // The domains whose entries are damaged, as the restore will find them.
+  std::vector<DomainEntry> salvage_the_rest() {
+    const RestoreOptions options;
+    Losses unheard(options, layout_.salt());
+    std::vector<DomainEntry> rest;
+    for (const SalvagedDomain& domain : salvage_entries(pool_, *source_, layout_, unheard).domains) {
+      if (!std::ranges::binary_search(entries_, domain.entry.index, {}, &DomainEntry::index))
+        rest.push_back(domain.entry);
+    }
+    return rest;
   }
 
   // `grants` has this peer's last in each domain, by index, if it has had one.
@@ -170,11 +193,12 @@ class Backup {
   // Tries every lock, holding no other, until only those that stay with one holder are left.
   std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, Member& member) {
     std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
-    std::vector<std::optional<Epoch>> holders(grants.size());
+    std::vector<std::optional<Record>> holders(grants.size());
     Duration patience{};
     unlockable_.assign(grants.size(), 0);
     const auto try_lock = [&](const DomainEntry& entry) {
-      std::optional<Epoch>& holder = holders[entry.index];
+      if (copier_.is_salvaged(entry.index)) return;
+      std::optional<Record>& holder = holders[entry.index];
       const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
       if (holding.is(Errc::corrupt)) unlockable_[entry.index] = 1;
       if (holding.is(Errc::deleted) || holding.is(Errc::corrupt)) return holder.reset();
@@ -187,8 +211,7 @@ class Backup {
         return holder.reset();
       }
       const Record record = read_record(member.fabric, layout_, entry.index);
-      const bool stays = !record.serving() && holder.value_or(record.holder_epoch()) == record.holder_epoch();
-      holder = stays ? std::optional(record.holder_epoch()) : std::nullopt;
+      holder = is_same_hold(holder.value_or(record), record) ? std::optional(record) : std::nullopt;
     };
     for_each(all(), try_lock);
     patience = long_hold_ / 32;  // A free lock may need a repair first, for which a mere try has no time.

@@ -46,10 +46,17 @@ bool set_mark(pid_t process, std::uint64_t mark) {
 }
 
 constexpr auto kLocksVariable = "FABLOCK_HELD";
+constexpr auto kMarksVariable = "FABLOCK_JOBS";
 
-std::string listed_locks() {
-  const char* list = secure_getenv(kLocksVariable);
+std::string listed_in(const char* variable) {
+  const char* list = secure_getenv(variable);
   return list == nullptr ? "" : list;
+}
+
+void add_to_list(const char* variable, std::initializer_list<std::uint64_t> numbers) {
+  std::string list = listed_in(variable);
+  for (const std::uint64_t number : numbers) list.append(" ").append(std::to_string(number));
+  setenv(variable, list.c_str(), 1);
 }
 
 }  // namespace
@@ -83,6 +90,13 @@ bool JobName::is_mark(std::optional<std::uint64_t> limit) const {
   return limit == mark_ || limit == enders_mark() || of_format_2;
 }
 
+// As it was when the program began.
+bool JobName::is_in_environment_of(pid_t process) const {
+  return file_contents(text("/proc/", process, "/environ")).find(std::to_string(mark_)) != std::string::npos;
+}
+
+void JobName::hand_down() const { add_to_list(kMarksVariable, {mark_}); }
+
 void JobName::enlist(pid_t process) const {
   if (!set_mark(process, mark_) && errno != ESRCH)
     fail_errno("cannot mark the command's processes, for which `ulimit -Hx` must be unlimited");
@@ -90,7 +104,7 @@ void JobName::enlist(pid_t process) const {
 
 bool JobName::includes_this_process() const {
   pid_t process = getpid();
-  while (process > 0 && !is_mark(soft_limit_of_locks(process)))
+  while (process > 0 && !is_mark(soft_limit_of_locks(process)) && !is_in_environment_of(process))
     process = read_stat(process).value_or(ProcessStat{}).parent;
   return process > 0;
 }
@@ -102,7 +116,8 @@ bool JobName::includes_this_process() const {
 // and killed last.
 JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
   if (!has_own_proc()) return JobFate::unknown;
-  if (soft_limit_of_locks(getpid()) == mark_) set_mark(getpid(), enders_mark());
+  if (soft_limit_of_locks(getpid()) == mark_ || is_in_environment_of(getpid()))
+    set_mark(getpid(), enders_mark());
   bool inside = false;
   bool out_of_reach = false;
   auto pause = kFirstPause;
@@ -111,7 +126,7 @@ JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
     const Scan found = scan();
     empty_scans = found.whole ? empty_scans + 1 : 0;
     out_of_reach = false;
-    // Descendants count too, since a job inside this one has a mark of its own.
+    // Descendants count too, since they may have lost both marks.
     std::vector<Process> family = family_of(found.marked);
     std::stable_partition(family.begin(), family.end(), [&](const Process& process) {
       return std::ranges::count(found.enders, process.id) == 0;
@@ -143,7 +158,7 @@ JobName::Scan JobName::scan() const {
   Scan found;
   const auto look_at = [&](pid_t process) {
     const std::optional<std::uint64_t> limit = soft_limit_of_locks(process);
-    if (!is_mark(limit)) return;
+    if (!is_mark(limit) && !is_in_environment_of(process)) return;
     found.marked.push_back(process);
     if (limit == enders_mark()) return found.enders.push_back(process);
     if (tgkill(getpid(), process, 0) == 0) return;
@@ -170,7 +185,7 @@ std::unique_ptr<Activity> start_ending_job(Platform& platform, const PeerName& p
 }
 
 std::vector<JobLock> inherited_job_locks() {
-  std::istringstream list(listed_locks());
+  std::istringstream list(listed_in(kLocksVariable));
   list.imbue(std::locale::classic());
   std::vector<JobLock> locks;
   for (JobLock lock; list >> lock.table >> lock.domain >> lock.epoch;) locks.push_back(lock);
@@ -178,10 +193,7 @@ std::vector<JobLock> inherited_job_locks() {
 }
 
 void hand_down_job_lock(const JobLock& lock) {
-  std::string list = listed_locks();
-  for (const std::uint64_t number : {lock.table, lock.domain, lock.epoch})
-    list.append(" ").append(std::to_string(number));
-  setenv(kLocksVariable, list.c_str(), 1);
+  add_to_list(kLocksVariable, {lock.table, lock.domain, lock.epoch});
 }
 
 }  // namespace fablock::detail

@@ -4,6 +4,9 @@
 // Its processes are marked by their soft RLIMIT_LOCKS. Linux has ignored that limit since 2.4, it passes
 // through fork and exec, and unlike the environment no ordinary program clears it. The mark is a digest
 // of the table's id and the keeper, so a seat of one table cannot name a job of another.
+//
+// But su(1) resets every limit, and a job inside this one needs that limit for itself. So the mark is in
+// their environment too, and either will do.
 #pragma once
 
 #include <sys/types.h>
@@ -30,10 +33,14 @@ class JobName {
   static std::optional<JobName> of_peer(const PeerName& peer);
   static JobName of_keeper(std::uint64_t table, ProcessId keeper, std::uint64_t keeper_started);
 
+  JobName() = default;
+
   pid_t keeper() const;
 
   // Makes that process, and all that it starts, part of the job.
   void enlist(pid_t process) const;
+  // For that process, before it executes the command.
+  void hand_down() const;
   bool includes_this_process() const;
   // Kills what it can of the job, and returns once that has gone, has outlasted the deadline, or `stop` is
   // set. If this process is part of the job, it dies last.
@@ -51,10 +58,11 @@ class JobName {
   // That of a process of the job which is ending it.
   std::uint64_t enders_mark() const { return mark_ + 1; }
   bool is_mark(std::optional<std::uint64_t> limit) const;
+  bool is_in_environment_of(pid_t process) const;
   Scan scan() const;
 
-  std::uint64_t mark_;
-  std::uint32_t lifeline_;
+  std::uint64_t mark_ = 0;
+  std::uint32_t lifeline_ = 0;
 };
 
 // Platform::end_job() on Linux.

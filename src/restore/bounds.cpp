@@ -8,7 +8,7 @@ namespace {
 
 using Frames = std::vector<FoundFrame>;
 
-bool has_first_row(const Ring& ring, Position origin, const Testimony& said) {
+bool has_first_row(const Ring& ring, Position origin, const StoredBounds& said) {
   if (!said.head.mended || said.head.mended < origin || ring.capacity() == 0) return false;
   DomainEntry entry = ring.entry;
   entry.origin = origin;
@@ -19,7 +19,7 @@ bool has_first_row(const Ring& ring, Position origin, const Testimony& said) {
 }
 
 // The highest origin that puts the first row or the last where it lies.
-std::optional<Position> origin_by_rows(Pool& pool, const Ring& ring, const Testimony& said) {
+std::optional<Position> origin_by_rows(Pool& pool, const Ring& ring, const StoredBounds& said) {
   if (ring.capacity() == 0) return {};
   const Position head = said.head.mended.value_or(said.origin.mended.value_or(0));
   const Position tail = said.tail.value_or(said.floor + kGapGrid);
@@ -73,7 +73,7 @@ Position first_row(const Ring& ring, const Frames& rows, Position lowest, Positi
 }
 
 // For a head that is not intact. `rows` has those from `lowest` on.
-Position find_head(Pool& pool, const Ring& ring, const Testimony& said, const Frames& rows,
+Position find_head(Pool& pool, const Ring& ring, const StoredBounds& said, const Frames& rows,
                    const Bounds& widest, Losses& losses) {
   const Position first = first_row(ring, rows, widest.head, widest.tail);
   const Position mended = std::max(said.head.mended.value_or(kMaxPosition), widest.head);
@@ -96,7 +96,7 @@ Position find_head(Pool& pool, const Ring& ring, const Testimony& said, const Fr
 }  // namespace
 
 // Only rows move a position off its origin, but for format 2's restores, which moved both to the grid.
-bool shows_rows(const Ring& ring, const Testimony& said) {
+bool shows_rows(const Ring& ring, const StoredBounds& said) {
   const std::optional<Position> origin = said.origin.mended;
   if (!origin || origin == said.tail) return false;
   const std::optional<Position> end = said.tail ? said.tail : said.head.intact;
@@ -104,7 +104,7 @@ bool shows_rows(const Ring& ring, const Testimony& said) {
 }
 
 // An intact origin may be wrong too: format 2's restores moved it, and it lies on another stripe.
-Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said) {
+Position salvage_origin(Pool& pool, const Ring& ring, const StoredBounds& said) {
   const std::optional<Position> origin = said.origin.mended;
   if (origin && (origin == said.tail || has_first_row(ring, *origin, said))) return *origin;
   const std::optional<Position> end = said.tail ? said.tail : said.head.intact;
@@ -119,7 +119,7 @@ Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said) {
   return by_rows.value_or(end ? highest : 0);
 }
 
-Bounds salvage_bounds(Pool& pool, const Ring& ring, const Testimony& said, Losses& losses) {
+Bounds salvage_bounds(Pool& pool, const Ring& ring, const StoredBounds& said, Losses& losses) {
   const Position origin = ring.entry.origin;
   if (said.plain && said.tail.value_or(origin) == origin) return {origin, origin};
 

@@ -12,7 +12,7 @@ struct Witness {
   std::optional<Position> mended{};  // The same, or else what one flipped bit would have made this word from.
 };
 
-struct Testimony {
+struct StoredBounds {
   Witness origin{};
   Witness head{};
   std::optional<Position> tail{};
@@ -24,10 +24,10 @@ struct Testimony {
 
 // Whether it has had rows, whatever `plain` says. Format 1 counted unwritten bytes back from the extent's
 // end, so a column of that age seems to have plain data once it has grown.
-bool shows_rows(const Ring& ring, const Testimony& said);
+bool shows_rows(const Ring& ring, const StoredBounds& said);
 
 // These write nothing. The first ignores the origin of the ring's entry, and the second needs it to be right.
-Position salvage_origin(Pool& pool, const Ring& ring, const Testimony& said);
-Bounds salvage_bounds(Pool& pool, const Ring& ring, const Testimony& said, Losses& losses);
+Position salvage_origin(Pool& pool, const Ring& ring, const StoredBounds& said);
+Bounds salvage_bounds(Pool& pool, const Ring& ring, const StoredBounds& said, Losses& losses);
 
 }  // namespace fablock::detail

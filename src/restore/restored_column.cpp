@@ -74,7 +74,7 @@ void RestoredColumn::salvage(const Root& root) {
   if (has_lines) salvage_blank_start(second);
   if (!has_lines && (foreign || domain_.over_leftovers)) blank_start_ = 0;
 
-  Testimony said = hear_lines(root, first, second);
+  StoredBounds said = hear_lines(root, first, second);
   if (said.plain && shows_rows(ring_, said)) {
     said.plain = false;
     blank_start_ = 0;
@@ -105,7 +105,7 @@ void RestoredColumn::salvage_blank_start(const Line& line) {
   }
 }
 
-Testimony RestoredColumn::hear_lines(const Root& root, const Line& first, const Line& second) {
+StoredBounds RestoredColumn::hear_lines(const Root& root, const Line& first, const Line& second) {
   const std::optional<Deliveries> deliveries = decode_if_intact(ring_, second, decode_deliveries);
   if (!deliveries && domain_.record && phase_of(domain_.record->cargo) == Phase::redo)
     losses_.name(entry().name, kHalfDone, "its line of deliveries was damaged");
@@ -116,12 +116,12 @@ Testimony RestoredColumn::hear_lines(const Root& root, const Line& first, const 
   const std::optional<HeadLine> intact = decode_if_intact(ring_, first, decode_head_line);
   const std::optional<HeadLine> mended = decode_one_bit_off(ring_, first, decode_head_line);
   line_ = intact.value_or(HeadLine{.horizon = low_bits(kEpochBits)});
-  Testimony said{.origin = domain_.origin,
-                 .head = {.intact = decode_if_intact(ring_, first, decode_head)},
-                 .deliveries = deliveries_,
-                 .plain = blank_start_.value_or(0) != 0,
-                 .erasing = mended && mended->erasing,
-                 .floor = root.position_floor};
+  StoredBounds said{.origin = domain_.origin,
+                    .head = {.intact = decode_if_intact(ring_, first, decode_head)},
+                    .deliveries = deliveries_,
+                    .plain = blank_start_.value_or(0) != 0,
+                    .erasing = mended && mended->erasing,
+                    .floor = root.position_floor};
   if (domain_.record) said.tail = tail_of(domain_.record->cargo);
   // A position has a short check, so garbage sometimes passes. It is seldom in range too.
   if (!mended && said.head.intact > said.tail.value_or(root.position_floor + kGapGrid))

@@ -46,7 +46,7 @@ class RestoredColumn {
 
   bool has_had_rows() const { return bounds().tail != entry().origin; }
   std::uint64_t free_lines() const;
-  Testimony hear_lines(const Root& root, const Line& first, const Line& second);
+  StoredBounds hear_lines(const Root& root, const Line& first, const Line& second);
   void salvage_blank_start(const Line& line);
   Bounds replay_redo();
   void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;

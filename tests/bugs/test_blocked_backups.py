@@ -1,14 +1,15 @@
 """A live region can be backed up, and the backup put into service."""
 import os
+import time
 
 import pytest
 
-from files import flip
+from files import find_all, flip
 from known import needs_namespaces, promised
 from links import serve_stripes
 from peers import Peer
 from records import LINE, record_of
-from scene import FABLOCK
+from scene import FABLOCK, eventually
 from servers import Server, url_of
 
 
@@ -107,6 +108,45 @@ def test_damaged_domain_blocks_backup(scene, line, options):
     backup = backs_up(scene, region, *options)
     assert scene.attempt("restore", backup)[0] == scene.attempt("restore", region)[0]
     assert [scene.fablock("cat", backup, name) for name in ("orders", "scratch")] == ["a row", kept]
+
+
+@pytest.mark.parametrize("options", [[], ["--no-locks"]])
+@pytest.mark.parametrize("part", ["name", "state", "vacant state"])
+def test_damaged_name_blocks_every_backup(scene, part, options):
+    """A restore makes of the backup what it makes of the original."""
+    region = scene.region("--fabric", "direct", peers=2, domains=8)
+    for name in "healthy", "unlucky-name":
+        scene.fablock("append", region, name, stdin=f"of {name[:4]}")
+    [at] = find_all(region, b"unlucky-name")
+    if part == "vacant state":
+        scene.fablock("rm", region, "unlucky-name")
+    flip(region, at + 2 if part == "name" else at - LINE + 9, 0)
+    assert scene.attempt("check", region)[0] == 1
+    backup = backs_up(scene, region, *options)
+    assert scene.attempt("restore", backup)[0] == scene.attempt("restore", region)[0]
+    assert scene.fablock("ls", backup).split() == scene.fablock("ls", region).split()
+    assert scene.fablock("cat", backup, "healthy") == "of heal"
+    assert part == "vacant state" or scene.fablock("cat", backup, "unlucky-name") == "of unlu"
+
+
+def test_paused_appender_blocks_backup(scene):
+    """It is paused as it serves the others' offers, and its lease is long."""
+    url = Server(scene, scene.region(), "--memory").start().url
+    writers = [Peer(scene, url) for _ in range(3)]
+    for writer in writers:
+        writer.run("events = table.column('events')")
+        writer.begin("while True: events.submit(b'row').wait()")
+
+    def pause_while_one_serves():
+        for writer in writers:
+            writer.process.resume()
+        time.sleep(0.3)
+        for writer in writers:
+            writer.process.pause()
+        return scene.domain(url, "events")["state"] == "held"
+
+    eventually(pause_while_one_serves)
+    backs_up(scene, url)
 
 
 @needs_namespaces

@@ -12,7 +12,6 @@
 #include "cli/output.hpp"
 #include "cli/run/process_tree.hpp"
 #include "platform/fail.hpp"
-#include "platform/job.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -27,6 +26,7 @@ namespace {
   setenv("FABLOCK_EPOCH", std::to_string(start.lock.epoch).c_str(), 1);
   setenv("FABLOCK_DIRTY", std::to_string(start.dirty).c_str(), 1);
   detail::hand_down_job_lock(start.lock);
+  start.job.hand_down();
   execvp(words[0], words.data());
 
   const int reason = errno;

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "platform/descriptor.hpp"
+#include "platform/job.hpp"
 #include "platform/platform.hpp"
 
 namespace fablock::cli {
@@ -18,6 +19,7 @@ class Child {
   struct Start {
     detail::JobLock lock;
     std::uint64_t dirty;
+    detail::JobName job;
   };
 
   // `words` ends before a null pointer, as argv does. The command runs with the signals of `mask` blocked.

@@ -98,9 +98,10 @@ class Keeper {
 
   void start(Guard& guard) {
     const detail::Holding& holding = *detail::Access::holding(guard);
-    const Child::Start start{{holding.tenure().member->layout.salt(), holding.entry().index, guard.epoch()},
-                             guard.dirty() ? 1U : 0U};
-    platform_.job_in(start.lock.table).enlist(child_.id());
+    const std::uint64_t table = holding.tenure().member->layout.salt();
+    const Child::Start start{
+        {table, holding.entry().index, guard.epoch()}, guard.dirty() ? 1U : 0U, platform_.job_in(table)};
+    start.job.enlist(child_.id());
     for (confirm(guard).value(); !supervisor_.start(start) && !Supervisor::wait_is_called_off();) {
       std::this_thread::sleep_for(kRetryPause);
       confirm(guard).value();

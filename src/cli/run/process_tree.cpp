@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "platform/fail.hpp"
-#include "platform/proc.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -22,9 +21,17 @@ using detail::Process;
 constexpr auto kFreezing = "fablock-freeze";
 constexpr auto kNotFreezing = "fablock-watch";
 
+constexpr std::chrono::seconds kImitation{5};
+
 bool has_children() {
   siginfo_t ignored;
   return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+// In waitpid(), or on its way out of it. A parent that vfork() holds is not.
+bool may_be_waiting(pid_t process) {
+  const char state = detail::read_stat(process).value_or(detail::ProcessStat{}).state;
+  return state == 'R' || state == 'S';
 }
 
 // A soft RLIMIT_RSS, which Linux ignores and children inherit. RLIMIT_LOCKS may have an enclosing job's mark.
@@ -100,20 +107,46 @@ bool ProcessTree::empty() const {
   return !has_children() || (children(spared_).empty() && !with_helpers(spared_).empty());
 }
 
-// Parents stop first and continue last, so that a shell in the tree never sees its jobs stopped. A process
-// that keeps replacing itself leaves new zombies, which count as stopped, so there are more rounds until it
-// is caught.
-void ProcessTree::freeze() {
+// A process that keeps replacing itself leaves new zombies, which count as stopped, so there are more rounds
+// until it is caught.
+void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   constexpr int kMostRounds = 100;
   pthread_setname_np(pthread_self(), kFreezing);
-  const auto stop = [&](pid_t process) {
-    if (!is_stopped(process) && ::kill(process, SIGSTOP) == 0) frozen_.insert(process);
-  };
+  // One that has stopped itself since the last thaw would pass for somebody else's.
+  for (const Process& parent : std::exchange(thawed_parents_, {})) {
+    if (is_stopped(parent.id)) frozen_.insert(parent.id);
+  }
+  const Clock::time_point deadline = Clock::now() + patience;
   for (int round = 0; round < kMostRounds; ++round) {
     const std::size_t before = frozen_.size();
-    std::ranges::for_each(children(spared_), stop);
-    std::ranges::for_each(descendants(spared_), stop, &Process::id);
+    for (const pid_t child : children(spared_)) stop(child);
+    stop_after_their_parents(descendants(spared_), deadline);
     if (frozen_.size() == before) return;
+  }
+}
+
+void ProcessTree::stop(pid_t process) {
+  if (!is_stopped(process) && ::kill(process, SIGSTOP) == 0) frozen_.insert(process);
+}
+
+// A parent that has its signal, and has yet to act on it, can still see its child stop. A shell would take
+// that job for stopped, and su(1) would stop itself after the thaw. For the same reason parents continue
+// last.
+void ProcessTree::stop_after_their_parents(std::vector<Process> waiting, Clock::time_point deadline) {
+  constexpr std::chrono::microseconds kPause{200};
+  while (!waiting.empty()) {
+    const bool late = Clock::now() >= deadline;
+    std::set<pid_t> passed_over;
+    std::erase_if(waiting, [&](const Process& process) {
+      const pid_t parent = process.stat.parent;
+      if (!late && (passed_over.contains(parent) || (frozen_.contains(parent) && may_be_waiting(parent)))) {
+        passed_over.insert(process.id);
+        return false;
+      }
+      stop(process.id);
+      return true;
+    });
+    if (!waiting.empty()) std::this_thread::sleep_for(kPause);
   }
 }
 
@@ -125,9 +158,24 @@ void ProcessTree::thaw() {
   };
   std::vector<Process> processes = descendants(spared_);
   std::ranges::reverse(processes);
+  std::set<pid_t> parents;
+  for (const Process& process : processes) {
+    if (!frozen_.contains(process.id)) continue;
+    if (parents.contains(process.id)) thawed_parents_.push_back(process);
+    parents.insert(process.stat.parent);
+  }
+  thawed_at_ = Clock::now();
   std::ranges::for_each(processes, resume, &Process::id);
   std::ranges::for_each(children(spared_), resume);
   frozen_.clear();
+}
+
+void ProcessTree::continue_imitators() {
+  for (const auto& [id, thawed] : thawed_parents_) {
+    const std::optional<detail::ProcessStat> stat = detail::read_stat(id);
+    if (stat && stat->state == 'T' && stat->started == thawed.started) ::kill(id, SIGCONT);
+  }
+  if (Clock::now() - thawed_at_ > kImitation) thawed_parents_.clear();
 }
 
 // A process that keeps replacing itself is in no scan, and nor is a hidden one. But each becomes this

@@ -7,7 +7,10 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <set>
+
+#include "platform/proc.hpp"
 
 namespace fablock::cli {
 
@@ -28,17 +31,28 @@ class ProcessTree {
 
   // A child that has exited counts until it is collected.
   bool empty() const;
-  // Stops every process that is running.
-  void freeze();
+  // Stops every process that is running. For up to `patience` it lets parents stop before their children.
+  void freeze(std::chrono::nanoseconds patience);
   // Continues those that freeze() stopped, and not those that somebody else did.
   void thaw();
+  // script(1) learns after a thaw that its child was stopped, and then stops itself. So for a few seconds a
+  // parent that thaw() has continued is continued again.
+  bool thawed_lately() const { return !thawed_parents_.empty(); }
+  void continue_imitators();
   bool frozen() const { return !frozen_.empty(); }
   // Returns only when every process has exited, even one that this process may not signal.
   void kill();
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  void stop(pid_t process);
+  void stop_after_their_parents(std::vector<detail::Process> waiting, Clock::time_point deadline);
+
   std::set<pid_t> spared_;
   std::set<pid_t> frozen_;
+  std::vector<detail::Process> thawed_parents_;  // The lowest first.
+  Clock::time_point thawed_at_;
 };
 
 }  // namespace fablock::cli

@@ -21,6 +21,9 @@ constexpr std::chrono::seconds kStragglersGrace{1};
 // How long the other thread has to withdraw its request and leave, once its wait is called off.
 constexpr std::chrono::seconds kLongestWithdrawal{2};
 constexpr std::chrono::seconds kLongestUnconfirmed{1};
+// A frozen command may be a peer itself, whose far shorter lease runs from the region's return.
+constexpr std::chrono::milliseconds kLookWhileFrozen{5};
+constexpr std::chrono::milliseconds kLookAfterThaw{100};
 constexpr int kLooksInALease = 8;
 
 std::stop_source called_off;
@@ -31,10 +34,14 @@ detail::Descriptor open_timer() {
   return timer;
 }
 
-// Not if that process ignores it, as under nohup(1).
-bool asks_to_end(pid_t process, int signal) {
-  if (signal != SIGTERM && signal != SIGINT && signal != SIGHUP && signal != SIGQUIT) return false;
-  return (detail::read_stat(process).value_or(detail::ProcessStat{}).ignored >> (signal - 1) & 1) == 0;
+bool ignores(pid_t process, int signal) {
+  return (detail::read_stat(process).value_or(detail::ProcessStat{}).ignored >> (signal - 1) & 1) != 0;
+}
+
+// Not if it came ignored, as under nohup(1).
+bool asks_to_end(int signal) {
+  return (signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT) &&
+         !ignores(getpid(), signal);
 }
 
 // Standard error may be a pipe that is full, or a terminal that is held. While it is, further lines are
@@ -83,7 +90,7 @@ std::stop_token Supervisor::calling_off() { return called_off.get_token(); }
 void Supervisor::confirm(Time beat) {
   const std::scoped_lock lock(mutex_);
   freeze_at_ = beat + job_.lease() / 2;
-  if (tree_.frozen()) wake();
+  if (tree_.frozen() && BootClock::now() < freeze_at_) wake();
 }
 
 bool Supervisor::start(const Child::Start& start) {
@@ -98,10 +105,12 @@ bool Supervisor::start(const Child::Start& start) {
 }
 
 std::optional<Ending> Supervisor::wait_for_ending() {
-  const Duration period = std::min<Duration>(job_.lease() / kLooksInALease, kLongestUnconfirmed);
-  news_.wait(news_seen_, Deadline::Clock::now() + period);
+  std::unique_lock lock(mutex_);
+  const Duration longest = tree_.frozen() ? kLookWhileFrozen : Duration(kLongestUnconfirmed);
+  lock.unlock();
+  news_.wait(news_seen_, Deadline::Clock::now() + std::min(job_.lease() / kLooksInALease, longest));
   news_seen_ = news_.ticket();
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   return ending_;
 }
 
@@ -149,7 +158,7 @@ void Supervisor::heed_enclosing_freeze() {
 bool Supervisor::is_told_to_end() const {
   for (Notice notice;;) {
     const ssize_t size = read(front_.notices.get(), &notice, sizeof notice);
-    if (size <= 0 || asks_to_end(getpid(), notice.signal)) return size >= 0;
+    if (size <= 0 || asks_to_end(notice.signal)) return size >= 0;
   }
 }
 
@@ -161,6 +170,7 @@ void Supervisor::postpone_revival() const { reviver_.postpone(2 * job_.lease() /
 Supervisor::Time Supervisor::next_look(Time now) const {
   Time next = now + job_.lease() / kLooksInALease;
   if (freeze_at_ > now) next = std::min(next, freeze_at_);
+  if (tree_.thawed_lately() && !suspended_) next = std::min(next, now + kLookAfterThaw);
   if (command_ended_) next = std::min(next, *command_ended_ + kStragglersGrace);
   return next;
 }
@@ -186,7 +196,8 @@ void Supervisor::read_notices() {
     if (size == 0) abandon(Cause::exited, EX_TEMPFAIL, {});
     if (is_job_control_stop(notice.signal)) suspended_ = true;
     if (notice.signal == SIGCONT) suspended_ = false;
-    if (tree_.frozen() && asks_to_end(child_.id(), notice.signal))
+    const bool outlasts_hangup = notice.signal == SIGHUP && ignores(child_.id(), SIGHUP);
+    if (tree_.frozen() && asks_to_end(notice.signal) && !outlasts_hangup)
       abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
     if (tree_.frozen() && notice.signal == SIGCONT) continue;
     // Before the start, the signal may be older than the command's process.
@@ -216,12 +227,19 @@ void Supervisor::check_front(Time now) {
 // Cut off from the fabric, this peer will be revoked when its lease ends and cannot be told. The command must
 // have stopped by then. But a slow fabric looks the same and takes nobody's lock, so stopping is not killing.
 void Supervisor::check_lease(Time now) {
-  if (now < freeze_at_) return tree_.thaw();
+  if (now < freeze_at_) {
+    tree_.thaw();
+    // Otherwise somebody wants the job stopped.
+    if (tree_.thawed_lately() && !suspended_ && !is_stopped(static_cast<pid_t>(front_.process.number)))
+      tree_.continue_imitators();
+    return;
+  }
   const bool told = tree_.frozen();
-  tree_.freeze();
-  if (!told && tree_.frozen())
-    complain_aside(fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed",
-                               job_.domain));
+  tree_.freeze(job_.lease() / kLooksInALease);
+  if (told || !tree_.frozen()) return;
+  complain_aside(
+      fmt::format("the lock on {} is in doubt, so the command is frozen until it is confirmed", job_.domain));
+  ask_for_confirmation();
 }
 
 // Revoking the life would be quicker, but a grant that crossed the revocation would leave the domain dirty.

@@ -1,0 +1,24 @@
+# su-hides-job-from-revoker
+
+State: partly fixed.
+
+Found by a model that tested `run` and the clients. The release has it too.
+
+**How it showed.** Both processes of `fablock run pool x -- runuser -u nobody -- job` were killed. The next `run` started beside the old job after 0.1 s.
+
+**Cause.** A job's only mark was a resource limit, which `pam_limits` resets, and which a nested `run` replaces with its own. "Nobody has the mark" was taken for "the job has gone".
+
+**Fix.** The mark is in the command's environment too, in a list that a nested `run` adds to. Whoever may signal a process can nearly always read that.
+
+| Other option | Why not |
+|---|---|
+| A marked process between keeper and command, which adopts orphans | The keeper would no longer be the command's parent, as the manual says it is. `killall fablock` would take it too |
+| The keeper marks descendants again at each look | It needs the right to, and leaves a second after each `su` |
+| An inherited descriptor | `sudo` and most libraries close it |
+| A cgroup | The one complete way, but an ordinary user may seldom make one |
+
+**What is left.** `su -` and `sudo` clear the environment as well. Their work is found only while a marked ancestor lives.
+
+**Test.** `test_su_hides_job_from_revoker`, and the expected failure `test_login_shell_hides_job_from_revoker`.
+
+**Cost.** A scan for a dead keeper's job reads each process's environment.

@@ -1,0 +1,110 @@
+"""A command of `fablock run` that starts its work through another program, or is a peer itself."""
+import contextlib
+import os
+import pathlib
+import re
+import signal
+
+import pytest
+
+from known import known_bug, needs_program, promised, works
+from scene import FABLOCK, PATIENCE, eventually, within
+from servers import Relay, Server
+
+WORK = "sh", "-c", "sleep 600 & echo $!; wait"
+RESETS_LIMITS = "prlimit", "--locks=unlimited"  # As su(1) does.
+
+
+def state_of(pid):
+    try:
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "X"
+
+
+def family(pid):
+    yield pid
+    with contextlib.suppress(FileNotFoundError):
+        for child in pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            yield from family(int(child))
+
+
+def outlives_its_lock(scene, *wrapper):
+    """Every `fablock` process of the job is killed at one moment, and then another job takes the lock."""
+    region = scene.region()
+    job = scene.spawn("run", region, "job", "--", *wrapper, *WORK)
+    worker = int(job.hear())
+    own = [one for one in family(job.pid) if pathlib.Path(f"/proc/{one}/comm").read_text() == "fablock\n"]
+    for process in own:
+        os.kill(process, signal.SIGSTOP)
+    for process in reversed(own):
+        os.kill(process, signal.SIGKILL)
+    scene.grant(region, "job")
+    return state_of(worker) not in "XZ"
+
+
+def test_su_hides_job_from_revoker(scene):
+    promised(not outlives_its_lock(scene, *RESETS_LIMITS), "the worker runs on")
+
+
+def test_killed_nested_runs_leave_job_running(scene):
+    inner = FABLOCK, "run", scene.region(name="inner"), "index", "--"
+    promised(not outlives_its_lock(scene, *inner), "the worker runs on")
+
+
+@known_bug
+def test_login_shell_hides_job_from_revoker(scene):
+    """`su -` and `sudo` clear the environment too."""
+    promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-u", "FABLOCK_JOBS"), "the worker runs on")
+
+
+def freeze_and_thaw(relay, commands):
+    relay.cut()
+    eventually(lambda: all(state_of(command) == "T" for command in commands))
+    relay.mend()
+    eventually(lambda: all(state_of(command) != "T" for command in commands))
+
+
+@pytest.mark.skipif(not works("runuser", "-u", "nobody", "--", "true"), reason="needs runuser, as root")
+def test_thaw_leaves_su_stopped(scene):
+    """runuser(1) stops itself if it sees its child stop."""
+    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
+    script = "for n in $(seq 16); do runuser -u nobody -- sh -c 'echo $$; exec sleep 600' & done; wait"
+    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--", "sh", "-c", script, cwd="/")
+    workers = [int(line) for line in (job.hear() for _ in range(16)) if line.isdigit()]
+    for _ in range(2):
+        freeze_and_thaw(relay, workers)
+    for worker in workers:
+        os.kill(worker, signal.SIGKILL)
+    promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
+
+
+def test_late_thaw_revokes_commands_peer(scene):
+    """A frozen command may be a peer with a short lease. So the keeper must keep looking for the region's
+    return, and not once a second. This counts its looks, since a test can judge no time."""
+    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
+    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--", "sh", "-c", "echo $PPID $$; read line")
+    keeper, command = job.hear().split()
+
+    def looks():
+        status = pathlib.Path(f"/proc/{keeper}/status").read_text()
+        return int(re.search(r"^voluntary_ctxt_switches:\s+(\d+)", status, re.MULTILINE)[1])
+
+    relay.cut()
+    eventually(lambda: state_of(command) == "T")
+    before = looks()
+    promised(within(PATIENCE / 2, lambda: looks() > before + 200), "it hardly looks")
+    relay.mend()
+    assert job.finish(stdin=b"\n")[0] == 0
+
+
+@needs_program("script")
+def test_thaw_leaves_script_stopped(scene):
+    """script(1) finds the SIGCHLD of its child's stop after the thaw, whatever the order of the stops."""
+    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
+    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--",
+                      "script", "-qc", "echo $$; exec sleep 600", "/dev/null")
+    worker = int(job.hear())
+    freeze_and_thaw(relay, [worker])
+    os.kill(worker, signal.SIGKILL)
+    promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
