@@ -19,3 +19,7 @@ one 3 s to go before it refuses. That made a test of 60 living twins take three 
 
 **Still open.** A new mount of the overlay, a new node of a device, and NFS. Locks belong to a mount's or a node's own inode, so the old one's cannot be seen, and a paused container there looks just like a dead one. They need a fence from another host's
 name. A robust futex in the region would cross all three, but the kernel marks it when one thread has died, while the others may still be running. `test_direct_container_restart_on_a_new_mount_locked_out` shows it.
+
+We then tried that futex in a small program of its own, with three threads that never stop storing. `membarrier(GLOBAL)` after the mark should close the gap, since every thread has SIGKILL pending by then. In 300 kills on a crowded machine no store came after the
+barrier, but none came after the mark either, so that shows little. It was left out for three reasons that the program does not meet. A hole that a dying thread is punching lands later still. The kernel marks the word if it holds the dying
+thread's number, which a later occupant in another namespace can have too. And a filter of system calls can end that one thread alone. Each would give two owners, to spare a refusal. A bind mount of the file or device keeps its inode, and needs none of this.

@@ -16,3 +16,6 @@ In the finder's scene, as root and with a lease of 0.2 s, the slowest of 12 take
 **Cost.** Starting a thread for each such visit. Closing a table waits for a visit that is under way.
 
 **Still open.** Without that right the takeover waits until the kernel lets an ordinary thread in, though nobody else suffers. `test_real_time_thread_delays_unprivileged_takeover` shows it.
+
+We looked again for a proof that needs no visit, and built none. A thread that was pushed off reads as running, and its counts of switches change no more. That its processor time stands still is an argument from a clock, which a hypervisor
+can break. That another thread gains time on that processor would do, but only if that one is pinned there, and it takes a scan of every thread on the machine.
