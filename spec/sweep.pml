@@ -1,8 +1,9 @@
-/* The sweep of src/reclaim/sweep.cpp, with several deaths at once. It checks that a life is marked as swept only when
+/* The sweep of src/reclaim/clearance.cpp, with several deaths at once. It checks that a life is marked as swept only when
  * nothing that it left in the domain needs a repair (I4), so that the next owner is told of a death.
  *
  * Any sweeper may take any death at any time, and keeps it. That covers the duty, the baton, and rosters that disagree
- * about either. It may also put off any repair. lock.pml justifies taking a dash, a release and a repair in one step.
+ * about either. A peer's threads count as sweepers of their own. It may also put off any repair.
+ * lock.pml justifies taking a dash, a release and a repair in one step.
  *
  *   SWEEPERS
  *   CALLS      calls of lock(), by both seats together
@@ -14,6 +15,7 @@
 #define READING_THE_SLOTS_OF_OLD_DUTIES 3
 #define KEEPING_LEFTOVERS 4
 #define KEEPING_GRANTS_TO_THE_DEAD 5
+#define GRANTING_WITHOUT_SERVING 6
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -24,7 +26,7 @@
 #define EACH(s) for (s : 0 .. SEATS - 1)
 
 /* `epoch` is the holder's. A life stands for its request, and a free record has none. */
-typedef Record { byte epoch, seat, life }
+typedef Record { byte epoch, seat, life; bit serving }
 typedef Slot { byte life, inherited; bit dashing, waiting }
 
 Record record;
@@ -48,6 +50,7 @@ inline move_on(heir, granted) {
   record.epoch++;
   record.seat = (granted -> heir : 0);
   record.life = (granted -> slot[heir].life : 0);
+  record.serving = record.serving && (granted) && !KEEP(GRANTING_WITHOUT_SERVING);
   door_shut = door_shut && (granted);
   orphan_seat = 0; orphan_life = 0; granter_seat = 0; granter_life = 0
 }
@@ -69,6 +72,9 @@ end:
        door_shut = 1
      }
   :: d_step { state == Waiting && MAY_HOLD(me, record) -> assert(!damaged || dirty); state = Inside }
+  :: d_step {  /* post_commit() */
+       state == Inside && record.life > 0 && !record.serving -> record.serving = 1; granter_seat = 0; granter_life = 0
+     }
   :: atomic {  /* It need not have heard of its heir's death. */
        state == Inside ->
        if
@@ -103,7 +109,7 @@ active [SWEEPERS] proctype sweeper() {
 #define READS(s) \
   (seen.life > 0 -> seen.seat == s : !seen_idle && duty[s] > 0 && (KEEP(READING_THE_SLOTS_OF_OLD_DUTIES) || !passed[s]))
 #define STILL_HELD(s) \
-  (suspect && (holds[s] || !holds[1 - s] || seen.life > 0 && any_dead && KEEP(KEEPING_GRANTS_TO_THE_DEAD)))
+  (suspect && (holds[s] || !holds[1 - s] || seen.life > 0 && !seen.serving && any_dead && KEEP(KEEPING_GRANTS_TO_THE_DEAD)))
 
 end:
   do
@@ -118,7 +124,7 @@ end:
      }
   :: d_step {  /* pass_over_all(), or retry() */
        duty[0] > 0 || duty[1] > 0 ->
-       seen.epoch = record.epoch; seen.seat = record.seat; seen.life = record.life;
+       seen.epoch = record.epoch; seen.seat = record.seat; seen.life = record.life; seen.serving = record.serving;
        seen_idle = record.life == 0 && !door_shut
      }
      d_step {
@@ -143,7 +149,7 @@ end:
            leftover[s] = (duty[s] > 0 && (!passed[s] || leftover[s] == seen.epoch) && STILL_HELD(s) -> seen.epoch : 0);
            passed[s] = duty[s] > 0
          }
-         seen.epoch = 0; seen.seat = 0; seen.life = 0;
+         seen.epoch = 0; seen.seat = 0; seen.life = 0; seen.serving = 0;
          seen_idle = 0; suspect = 0; holds[0] = 0; holds[1] = 0; any_dead = 0; s = 0
        }
      }

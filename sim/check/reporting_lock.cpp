@@ -112,10 +112,14 @@ class ReportingProtocol final : public detail::Protocol {
     return lock_.find_abandoned(member, domains, seats, look);
   }
 
+  void request_second_look(Member& member, std::span<const detail::Suspect> suspects) const override {
+    lock_.request_second_look(member, suspects);
+  }
+
   std::size_t reclaim(std::span<const detail::Abandoned> domains) const override {
     std::vector<detail::Abandoned> inner;
-    for (const auto& [lock, record, sign, just_opened] : domains)
-      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record, sign, just_opened});
+    for (const auto& [lock, record, sign] : domains)
+      inner.push_back({static_cast<ReportingLock*>(lock)->inner(), record, sign});
     return lock_.reclaim(inner);
   }
 

@@ -78,6 +78,7 @@ bool HandoverLock::lock(const Call& call) {
   if (first_try()) return true;
   attempt_.visit.contended = true;
   attempt_.behind_since = attempt_.visit.since = view_.now();
+  if (view_.tuning().network()) note_stillness();  // Or its patience would start two round trips later.
   const bool queues = call.manner != Manner::look;
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
@@ -150,7 +151,7 @@ bool HandoverLock::last_try(bool had_no_time) {
     // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
     // [brief-repair]
     Pace brief(member_, view_.now() + a_repair);
-    if (view_.read_record() == record_) repair(brief);
+    if (view_.load_record() == record_) repair(brief);
   }
   view_.mark("lock.gave_up");
   return false;
@@ -282,13 +283,17 @@ bool HandoverLock::served_by_the_living() {
   return slot.life == state.life && slot.may_hold(record->seat, *record);
 }
 
+// False if the record has just moved.
+bool HandoverLock::note_stillness() {
+  if (record_ == still_.record) return true;
+  still_ = {record_, view_.now(), splitter_.claimed(record_) ? Tuning::kClaimersQuestions : 0};
+  return false;
+}
+
 // A submitter leaves a dead holder to the sweep, or every one of them would repair at once.
 bool HandoverLock::out_of_patience(Manner manner) {
+  if (!note_stillness()) return false;
   const Time now = view_.now();
-  if (record_ != still_.record) {
-    still_ = {record_, now, splitter_.claimed(record_) ? Tuning::kClaimersQuestions : 0};
-    return false;
-  }
   const bool early = still_.early_questions > 0;
   const bool hasty = manner == Manner::wait || urged_ == record_.holder_epoch();
   const Duration patience = hasty ? view_.patience(record_) : view_.tuning().patience();
@@ -299,7 +304,7 @@ bool HandoverLock::out_of_patience(Manner manner) {
   return view_.read_claim().seat() == view_.me();
 }
 
-bool HandoverLock::stuck() { return !find_rival() && view_.read_record() == record_; }
+bool HandoverLock::stuck() { return !find_rival() && view_.load_record() == record_; }
 
 // It may be cut off from this stripe, and not know that it holds the domain.
 std::optional<Slot> HandoverLock::find_rival() {

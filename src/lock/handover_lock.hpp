@@ -77,6 +77,7 @@ class HandoverLock final : public DomainLock {
   void step_outside();
   bool stays_outside() const;
   bool served_by_the_living();
+  bool note_stillness();
   bool out_of_patience(Manner manner);
   bool stuck();
   std::optional<Slot> find_rival();

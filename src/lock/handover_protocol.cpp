@@ -37,6 +37,17 @@ class HandoverProtocol final : public Protocol {
     return find_suspects(member, domains, dead, look);
   }
 
+  // Over a network the look is several round trips old. Two repairers that meet may both give way, and the
+  // later can shut a door that the earlier has opened, which takes a third repair. So there it reads the sign.
+  void request_second_look(Member& member, std::span<const Suspect> suspects) const override {
+    if (!member.pool.costs().network) return;
+    for (const Suspect& suspect : suspects) {
+      const DomainLines lines = member.layout.domain(suspect.index);
+      request_line(member.fabric, suspect.record.owned ? lines.claim() : lines.door());
+      request_line(member.fabric, lines.record());
+    }
+  }
+
   std::size_t reclaim(std::span<const Abandoned> domains) const override {
     if (domains.empty()) return 0;
     const std::size_t moved = repair_together(domains);
@@ -49,23 +60,15 @@ class HandoverProtocol final : public Protocol {
     return static_cast<HandoverLock*>(domain.lock)->view();
   }
 
-  static void request_sign(const Abandoned& domain) {
-    domain.record.owned ? view_of(domain).request_claim() : view_of(domain).request_door();
-  }
-
   static bool another_began_repairing(const Abandoned& domain) {
     const Sign sign = domain.record.owned ? view_of(domain).load_claim() : view_of(domain).load_door();
     return sign != domain.sign && sign == Sign::repair(domain.record.holder_epoch(), sign.seat());
   }
 
   static std::size_t repair_together(std::span<const Abandoned> domains) {
-    // There the look is several round trips old. Two repairers that meet may both give way, and the later can
-    // shut a door that the earlier has opened, which takes a third repair.
-    const bool look_again = view_of(domains.front()).tuning().network();
+    const bool network = view_of(domains.front()).tuning().network();
     for (const Abandoned& domain : domains) {
-      if (look_again && domain.just_opened && !domain.record.owned) continue;  // open() has read both.
-      if (look_again) request_sign(domain);
-      view_of(domain).request_record();
+      if (!network) view_of(domain).request_record();
     }
     view_of(domains.front()).fence();
     std::vector<Abandoned> stuck;
@@ -76,7 +79,7 @@ class HandoverProtocol final : public Protocol {
         view.secure_record();
         view.mark("sweep.record_moved");
         ++moved;
-      } else if (!look_again || !another_began_repairing(domain)) {
+      } else if (!network || !another_began_repairing(domain)) {
         stuck.push_back(domain);
       }
     }

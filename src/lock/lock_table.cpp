@@ -112,11 +112,6 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   return result;
 }
 
-bool LockTable::is_open(DomainIndex index) {
-  const std::lock_guard lock(mutex_);
-  return locks_.contains(index);
-}
-
 namespace {
 
 bool queue_at(LocalLock& local, Member& member, const Call& call) {

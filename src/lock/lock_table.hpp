@@ -94,7 +94,6 @@ class LockTable {
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
   std::vector<LocalLock*> open(std::span<const DomainIndex> domains);
-  bool is_open(DomainIndex index);
 
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);

@@ -115,7 +115,6 @@ struct Abandoned {
   DomainLock* lock;
   Record record;              // The one that made it a suspect.
   Sign sign = Sign::blank();  // As it was then.
-  bool just_opened = false;   // By this thread, and since then.
 };
 
 enum class Look {
@@ -135,9 +134,11 @@ class Protocol {
   virtual std::vector<std::unique_ptr<DomainLock>> open(Member& member,
                                                         std::span<const DomainIndex> domains) const = 0;
 
-  // It finds all that the revoked lives of the `dead` seats may hold, and may find more.
+  // It finds all that the revoked lives of the `dead` seats may hold, and may find more, in less detail.
   virtual std::vector<Suspect> find_abandoned(Member& member, std::span<const DomainIndex> domains,
                                               std::span<const Seat> dead, Look look) const = 0;
+  // Over a network it starts the reads that reclaim() begins with, so that they travel with those of open().
+  virtual void request_second_look(Member& /*member*/, std::span<const Suspect> /*suspects*/) const {}
   // Tries once to free each, without waiting for anybody. Says how many have now moved on from their record.
   virtual std::size_t reclaim(std::span<const Abandoned> domains) const = 0;
 };

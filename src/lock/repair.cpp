@@ -14,11 +14,19 @@ bool holds_or_repairs(Member& member, Seat seat, const Slot& slot, const Record&
 }
 
 // Over a network all the slots cost one round trip, and following the hints to the right one costs four.
-// A dash leaves poor hints, too, so a long hold would be met by needless repairs.
+// A dash leaves poor hints, too, so a long hold would be met by needless repairs. A live owner is found at
+// the first hint.
+bool asks_every_slot(const DomainView& view, const Record& record) {
+  return view.tuning().network() && (!record.owned || view.may_be_dead(record));
+}
+
+// The record travels with the slots, and after them.
 std::optional<Slot> any_slot_accounts_for(DomainView& view, const Record& record, Seat& likely) {
   std::vector<Seat> seats = view.member().roster.present_seats();
   std::erase(seats, view.me());
   view.request_slots(seats);
+  view.fence();
+  view.request_record();
   view.fence();
   for (const Seat seat : seats) {
     const Result<Slot> slot = attempt([&] { return view.load_slot(seat); });
@@ -30,10 +38,7 @@ std::optional<Slot> any_slot_accounts_for(DomainView& view, const Record& record
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely) {
-  if (!record.owned && view.tuning().network()) return any_slot_accounts_for(view, record, likely);
+std::optional<Slot> a_hint_accounts_for(DomainView& view, const Record& record, Seat& likely) {
   Seat asked = kNoSeat;
   Slot slot;
   const auto accounts = [&](Seat seat) {
@@ -50,6 +55,16 @@ std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& 
   return std::nullopt;
 }
 
+}  // namespace
+
+std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely) {
+  if (asks_every_slot(view, record)) return any_slot_accounts_for(view, record, likely);
+  if (std::optional<Slot> slot = a_hint_accounts_for(view, record, likely)) return slot;
+  view.request_record();
+  view.fence();
+  return std::nullopt;
+}
+
 Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company)
     : view_(view),
       roster_(view.member().roster),
@@ -62,7 +77,10 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
   Member& member = view_.member();
   const bool every_slot = view_.tuning().reads_every_slot(member.layout.seats(), roster_.live_count());
   if (!every_slot) member.keep_roster_recent();  // Or a joiner would make this start over.
-  if (company_ == kAlone) member.repair_lives.require_one();
+  if (company_ == kAlone) {
+    member.repair_lives.require_one();
+    member.repair_lives.prepare(member.layout.domain(view_.index()).record());
+  }
   life_ = member.repair_lives.present();
   if (!life_) return;
   view_.mark("repair.began");

@@ -20,7 +20,8 @@
 namespace fablock::detail {
 
 // The slot of a live peer that holds the domain or is repairing it, among a few likely ones. It may miss one.
-// `likely` is the seat to ask first, and is left at the one that answered.
+// `likely` is the seat to ask first, and is left at the one that answered. If none does, it leaves the
+// record requested, so that the caller can see whether that has moved meanwhile.
 std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely);
 
 // It goes in three steps, each of which requests what the next one loads, so that a sweep can take many

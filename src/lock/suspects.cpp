@@ -41,6 +41,13 @@ bool attended(const Roster& roster, const Census& census) {
   return !repairers(roster, census).empty() || std::ranges::any_of(census.holders, holds);
 }
 
+// It is owned in the name of a seat that awaits another's sweep.
+bool left_to_another(const Roster& roster, const Census& census, std::span<const Seat> dead) {
+  const Seat owner = census.record.seat;
+  return whole(census) && census.record.owned && !dead_holders(roster, census).empty() &&
+         std::ranges::count(dead, owner) == 0 && roster.state(owner).needs_sweep();
+}
+
 // The last peer to claim or repair the domain as it stands. It is a hint, and may be garbage.
 Seats with_signer(Seats seats, const Census& census, const Layout& layout) {
   const Sign sign = census.sign;
@@ -79,7 +86,8 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
   survey.count([&](const Census& census) {
     // [every-dead]
     if (!abandoned(roster, census)) return census.record.owned ? Seats() : census.worth_reading(dead);
-    const bool in_doubt = look == Look::thorough && !attended(roster, census);
+    const bool in_doubt = 
+        look == Look::thorough && !attended(roster, census) && !left_to_another(roster, census, dead);
     return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();
   });
 

@@ -17,4 +17,31 @@ Seat sweeper_of(const Member& member, Seat dead) {
   return kNoSeat;
 }
 
+std::vector<Seat> dead_seats(const Roster& roster) {
+  std::vector<Seat> seats = roster.present_seats();
+  std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
+  return seats;
+}
+
+std::vector<SeatedLife> Duties::take(std::vector<SeatedLife> deaths) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(deaths, [&](SeatedLife death) { return taken(death); });
+  for (const auto [seat, life] : deaths) seats_[seat].taken = std::max<Life>(seats_[seat].taken, life);
+  return deaths;
+}
+
+std::vector<SeatedLife> Duties::take_own() {
+  std::vector<SeatedLife> deaths;
+  for (const Seat seat : dead_seats(member_.roster)) {
+    if (sweeper_of(member_, seat) == member_.seat)
+      deaths.push_back({seat, member_.roster.state(seat).revoked});
+  }
+  return take(std::move(deaths));
+}
+
+void Duties::note_cleared(SeatedLife death) {
+  const std::lock_guard lock(mutex_);
+  seats_[death.seat].cleared = std::max(cleared(death.seat), death.life);
+}
+
 }  // namespace fablock::detail

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "membership/member.hpp"
+#include "reclaim/part.hpp"
 
 namespace fablock::detail {
 
@@ -12,5 +13,34 @@ namespace fablock::detail {
 // the seat before the dead. A seat that is empty, absent or out of repair lives leaves it to the one before,
 // which is its watcher.
 Seat sweeper_of(const Member& member, Seat dead);
+
+std::vector<Seat> dead_seats(const Roster& roster);
+
+// The deaths that one peer's threads have taken on in one part of the table. Any thread may use it.
+class Duties {
+ public:
+  Duties(const Member& member, Part part) : part(part), member_(member), seats_(member.layout.seats()) {}
+
+  // Gives those of the deaths that nobody has taken, which are the caller's from now on.
+  std::vector<SeatedLife> take(std::vector<SeatedLife> deaths);
+  // The same for all that fall to this peer.
+  std::vector<SeatedLife> take_own();
+  bool taken(SeatedLife death) const { return seats_[death.seat].taken >= death.life; }
+
+  void note_cleared(SeatedLife death);
+  // The seat's lives up to this one hold nothing in this part.
+  Life cleared(Seat seat) const { return seats_[seat].cleared; }
+
+  const Part part;
+
+ private:
+  struct Progress {
+    std::atomic<Life> taken, cleared;
+  };
+
+  const Member& member_;
+  std::mutex mutex_;  // For changes.
+  std::vector<Progress> seats_;
+};
 
 }  // namespace fablock::detail

@@ -11,6 +11,8 @@ struct Part {
   std::uint32_t count = 1;
 
   bool has(DomainIndex index) const { return index % count == number; }
+  // One of so many equal slices of this one.
+  Part share(std::uint32_t rank, std::uint32_t shares) const { return {rank * count + number, shares * count}; }
 };
 
 }  // namespace fablock::detail

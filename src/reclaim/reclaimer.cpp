@@ -39,6 +39,17 @@ class SweepersPassage {
 
 }  // namespace
 
+Domains domains_of(Member& member, Part part) {
+  const ScopedDeadline bounded(member.fabric, member.platform.now() + patience::kSweep);
+  // If the count is damaged, every domain is tried; those never made then read as damaged, and are skipped.
+  const auto catalogue = attempt([&] { return read_record(member.fabric, member.layout, kCatalogueIndex); });
+  const std::uint64_t last =
+      catalogue.is(Errc::corrupt) ? member.layout.geometry().domains : catalogue->cargo.value;
+  Domains domains;
+  for (DomainIndex index = part.number; index <= last; index += part.count) domains.push_back(index);
+  return domains;
+}
+
 Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
                             const Chosen& chosen) {
   const std::size_t size = look_size(member_, look);
@@ -88,11 +99,8 @@ Suspects Reclaimer::find(std::span<const DomainIndex> domains, std::span<const S
 bool Reclaimer::repair(std::span<const Suspect> suspects) {
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   Domains domains;
-  std::vector<bool> known;
-  for (const Suspect& suspect : suspects) {
-    domains.push_back(suspect.index);
-    known.push_back(locks_.is_open(suspect.index));
-  }
+  for (const Suspect& suspect : suspects) domains.push_back(suspect.index);
+  locks_.protocol().request_second_look(member_, suspects);
   const std::vector<LocalLock*> opened = locks_.open(domains);
 
   std::deque<SweepersPassage> passages;
@@ -100,7 +108,7 @@ bool Reclaimer::repair(std::span<const Suspect> suspects) {
   for (std::size_t i = 0; i < opened.size(); ++i) {
     if (opened[i]->gate.try_enter()) {
       passages.emplace_back(*opened[i], member_.platform);
-      idle.push_back({opened[i]->lock.get(), suspects[i].record, suspects[i].sign, !known[i]});
+      idle.push_back({opened[i]->lock.get(), suspects[i].record, suspects[i].sign});
     } else {  // One of this peer's own threads is there, and does the repair.
       opened[i]->lock->urge(suspects[i].record.holder_epoch());
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lock/lock_table.hpp"
+#include "reclaim/part.hpp"
 
 namespace fablock::detail {
 
@@ -9,6 +10,9 @@ using Domains = std::vector<DomainIndex>;
 using Suspects = std::vector<Suspect>;
 // Which of them to repair.
 using Chosen = std::function<bool(const Suspect&)>;
+
+// The domains of the part that have been made.
+Domains domains_of(Member& member, Part part);
 
 class Reclaimer {
  public:

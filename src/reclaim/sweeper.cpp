@@ -12,6 +12,7 @@ namespace {
 
 // One thread reclaims this many within the promised time.
 constexpr std::uint32_t kDomainsInAPart = 16384;
+constexpr int kMostThreadsInAPart = 4;
 
 // Domains are dealt to parts as they are to stripes, so no part spans two stripes.
 std::uint32_t part_count(const Geometry& geometry) {
@@ -23,13 +24,12 @@ std::uint32_t part_count(const Geometry& geometry) {
 Sweeper::Sweeper(LockTable& locks, Settled settled)
     : locks_(locks), member_(locks.member()), settled_(std::move(settled)) {
   const std::uint32_t count = part_count(member_.layout.geometry());
-  for (std::uint32_t number = 0; number < count; ++number)
-    sweeps_.emplace_back(locks_, Part{number, count}, stopping_);
+  for (std::uint32_t number = 0; number < count; ++number) parts_.emplace_back(member_, Part{number, count});
   try {
     threads_.reserve(count + 1);
     threads_.push_back(member_.platform.start_thread("fablock-mark", [this] { run_marker(); }));
-    for (Sweep& sweep : sweeps_)
-      threads_.push_back(member_.platform.start_thread("fablock-sweep", [this, &sweep] { run(sweep); }));
+    for (Duties& part : parts_)
+      threads_.push_back(member_.platform.start_thread("fablock-sweep", [this, &part] { run_sweep(part); }));
   } catch (...) {
     stop();
     throw;
@@ -44,23 +44,45 @@ void Sweeper::stop() {
   advanced_.raise();
 }
 
-void Sweeper::run(Sweep& sweep) {
+void Sweeper::run_sweep(Duties& duties) {
+  std::unique_ptr<Activity> relief;
+  Sweep sweep(locks_, duties, stopping_, [&] { start_relief(relief, duties, 1); });
+  const bool releases = &duties == &parts_.front();
+  repeat([&] {
+    if (releases) locks_.release_owed();
+    const Time due = member_.or_end([&] { return sweep.advance(); }, {Errc::timeout, Errc::corrupt});
+    if (!releases || !locks_.owes_releases()) return due;
+    return std::min(due, member_.platform.now() + Clearance::kLongestRetry);
+  });
+}
+
+void Sweeper::run_relief(Duties& duties, int rank) {
+  std::unique_ptr<Activity> relief;
+  Clearance clearance(locks_, duties, stopping_, [&] { start_relief(relief, duties, rank + 1); });
+  const auto advance = [&] {
+    clearance.add(duties.take_own());
+    return clearance.advance();
+  };
+  repeat([&] { return member_.or_end(advance, {Errc::timeout, Errc::corrupt}); });
+}
+
+// If no thread can be had, later deaths only wait their turn.
+void Sweeper::start_relief(std::unique_ptr<Activity>& relief, Duties& duties, int rank) {
+  if (relief || rank == kMostThreadsInAPart || !member_.pool.costs().network) return;
+  std::ignore = attempt([&] {
+    relief = member_.platform.start_thread("fablock-sweep", [=, this, &duties] { run_relief(duties, rank); });
+  });
+}
+
+void Sweeper::repeat(const std::function<Time()>& work) {
   for (;;) {
     const std::uint32_t ticket = member_.roster.changed.ticket();
     if (stopping_ != 0) return;
-    const Result<Time> next = attempt([&] { return work(sweep); });
+    const Result<Time> next = attempt(work);
     if (member_.over) return;
     if (any_to_mark()) advanced_.raise();
-    member_.roster.changed.wait(ticket, next ? *next : member_.platform.now() + Sweep::kLongestRetry);
+    member_.roster.changed.wait(ticket, next ? *next : member_.platform.now() + Clearance::kLongestRetry);
   }
-}
-
-Time Sweeper::work(Sweep& sweep) {
-  const bool releases = &sweep == &sweeps_.front();
-  if (releases) locks_.release_owed();
-  const Time due = member_.or_end([&] { return sweep.advance(); }, {Errc::timeout, Errc::corrupt});
-  if (!releases || !locks_.owes_releases()) return due;
-  return std::min(due, member_.platform.now() + Sweep::kLongestRetry);
 }
 
 void Sweeper::run_marker() {
@@ -83,8 +105,8 @@ bool Sweeper::any_to_mark() const {
 }
 
 Life Sweeper::cleared_everywhere(Seat seat) const {
-  Life cleared = sweeps_.front().cleared(seat);
-  for (const Sweep& sweep : sweeps_) cleared = std::min(cleared, sweep.cleared(seat));
+  Life cleared = parts_.front().cleared(seat);
+  for (const Duties& part : parts_) cleared = std::min(cleared, part.cleared(seat));
   return cleared;
 }
 

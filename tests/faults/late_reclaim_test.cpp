@@ -37,6 +37,59 @@ TEST(PromptReclaim, TakesSevenRoundTrips) {
   EXPECT_LT(crowd.world.now() - began.value(), 7.5 * kRoundTrip);
 }
 
+// From the call, which comes once its peer has heard of the death. No sweeper helps.
+TEST(PromptReclaim, TakesACallerTenRoundTrips) {
+  constexpr Duration kRoundTrip = 10ms;
+  for (const bool committed : {false, true}) {
+    Trio trio({.seats = 3, .dead_after = 10s, .world = served(kRoundTrip)});
+    trio.stall_sweepers();
+    Guard dead = trio.eve.lock();
+    if (committed) append(dead, {}).value();
+    trio.crash(trio.eve);
+    trio.world.run_for(200ms);
+    const detail::Time began = trio.world.now();
+    const Guard next = trio.ann.lock();
+    EXPECT_LT((trio.world.now() - began) / 1ms, 11 * kRoundTrip / 1ms);
+    EXPECT_TRUE(next.dirty());
+  }
+}
+
+// The second falls to the same sweeper, just as that has begun its pass for the first.
+TEST(PromptReclaim, DeathDuringAPassReclaimsLate) {
+  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(18ms)});
+  const Peer &first = *crowd.peers[0], &second = *crowd.peers[1];
+  const Guard dead = second.lock();
+  bool passing = false;
+  crowd.peers.back()->process.at_step(
+      0, [&] { passing = true; }, "fablock-sweep");
+  second.process.kill();
+  first.process.kill();
+  first.process.revoke();
+  crowd.await([&] { return passing; });
+  std::optional<detail::Time> revoked_at;
+  crowd.world.on_revoked([&](Seat, const detail::Revocation&) { revoked_at = crowd.world.now(); });
+  crowd.revoke(second);
+  crowd.await([&] { return crowd.record().dirty; });
+  EXPECT_LT((crowd.world.now() - revoked_at.value()) / 1ms, kLimit / 1ms);
+}
+
+// Each of two sweepers meets the domains of the other's death, and one of them is stalled.
+TEST(PromptReclaim, ReadsFewSlotsOfAnotherSweepersDomains) {
+  Crowd crowd({.seats = 8, .domains = 2, .dead_after = 10s, .world = served(10ms)});
+  const Peer &owner = *crowd.peers[2], &bystander = *crowd.peers[3], &sweeper = *crowd.peers[7];
+  Guard dead = owner.lock();
+  append(dead, {}).value();
+  crowd.stall_sweeper(*crowd.peers[1]);
+  const Meter meter(crowd, sweeper);
+  owner.process.kill();
+  owner.process.revoke();
+  crowd.crash(*crowd.peers[0]);
+  crowd.world.run_for(150ms);
+  ASSERT_GE(meter.reads(crowd.lines().slot(owner.seat())), 2) << kSceneNotSet;
+  ASSERT_FALSE(crowd.record().dirty) << kSceneNotSet;
+  EXPECT_EQ(meter.reads(crowd.lines().slot(bystander.seat())), 0);
+}
+
 TEST(LateReclaim, SlowLinkReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(40ms)});
   expect_late(time_a_reclaim(crowd));
@@ -236,6 +289,16 @@ TEST(PromptReclaim, LoneSurvivorReclaimsLate) {
   cluster.await_mark("sweep.finished");
   ASSERT_EQ(repairs.size(), kHeld);
   EXPECT_LT((repairs.back() - repairs.front()) * (kDomains / kHeld), kLimit);
+}
+
+// The simulator gives each thread a core. So this adds up their accesses, for a sample of 32,768 domains.
+TEST(LateReclaim, LoneSurvivorWithOneCoreReclaimsLate) {
+  constexpr std::uint32_t kDomains = 1 << 15, kHeld = 512;
+  Crowd crowd({.seats = 2, .domains = kHeld + 1});
+  const sim::Process& survivor = crowd.peers.back()->process;
+  const Duration before = survivor.background_time();
+  time_a_reclaim(crowd);
+  expect_late((survivor.background_time() - before) * (kDomains / kHeld));
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ DECISION_FILES = (
     "src/lock/handover_lock.cpp",
     "src/lock/repair.cpp",
     "src/reclaim/baton.cpp",
+    "src/reclaim/clearance.cpp",
     "src/reclaim/sweep.cpp",
 )
 
