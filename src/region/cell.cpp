@@ -70,19 +70,25 @@ struct Tags {
 
 bool is_odd(Tag tag) { return (tag & 2U) != 0; }
 
-// For a record whose tags are mixed: the first from `next` on that is not in the line, nor one bit from any
-// that is. Tags at an even distance from each other never crowd out the rest. Past the greatest spread it
-// goes back to those that have been overwritten, so any number of writes in a row can be cut short.
-Tag distant_tag(const Line& line, const Tags& tags, Tag next) {
+// The first tag from `next` on that `fits` and is not in the line. Past the greatest spread it goes back to
+// those that have been overwritten, so any number of writes in a row can be cut short.
+Tag unused_tag(const Line& line, const Tags& tags, Tag next, auto&& fits) {
   int spread = 0;
   for (const std::uint64_t word : line)
     spread = std::max(spread, tags.agree ? 0 : lead(tags.newest, tag_of(word)));
   for (int step = 0; step < kMaxSpread - 1; ++step) {
     const auto tag = static_cast<Tag>(next + 2 * ((spread + step) % (kMaxSpread - 1) - spread));
-    const bool even = tags.agree || distance(tag, tags.newest) % 2 == 0;
-    if (even && words_with(line, tag) == 0 && !has_a_neighbour(line, tag)) return tag;
+    if (fits(tag) && words_with(line, tag) == 0) return tag;
   }
   return next;
+}
+
+// For a record whose tags are mixed: one that is not one bit from any in the line. Tags at an even distance
+// from each other never crowd out the rest.
+Tag distant_tag(const Line& line, const Tags& tags, Tag next) {
+  return unused_tag(line, tags, next, [&](Tag tag) {
+    return (tags.agree || distance(tag, tags.newest) % 2 == 0) && !has_a_neighbour(line, tag);
+  });
 }
 
 // Whether the words that lack the newest tag are all of a finished write, at most `steps` numbers before it.
@@ -166,8 +172,12 @@ void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
   const unsigned kept = tags.current_half();
   const unsigned filled = kept ^ 1U;
   auto tag = static_cast<Tag>((tags.newest & ~1U) + 2 + filled);
-  if (parity != Parity::any && is_odd(tag) != (parity == Parity::odd)) tag += 2;
-  if (kind_ == Kind::record && (!tags.agree || tags.flipped)) tag = distant_tag(image_, tags, tag);
+  const auto has_parity = [&](Tag one) { return parity == Parity::any || is_odd(one) == (parity == Parity::odd); };
+  if (tags.agree && !tags.flipped) {
+    if (!has_parity(tag)) tag += 2;
+  } else {
+    tag = kind_ == Kind::record ? distant_tag(image_, tags, tag) : unused_tag(image_, tags, tag, has_parity);
+  }
   const Half old_half = bodies(image_, kept);
   const Half new_half = encode(payload, salt_ + address_, old_half, tag);
   for (std::size_t i = 0; i < new_half.size(); ++i) {

@@ -78,6 +78,26 @@ TEST_F(CellTest, OutlastsThirtyWritesInARowThatAreCutShortWhereverItsSequenceNum
   }
 }
 
+// Each lands in all but the last word, or in some of those.
+TEST_F(CellTest, CutShortWritesCorruptSlot) {
+  sim::Chance chance(1);
+  const auto write_slot = [&](std::uint64_t number, Cell::Parity parity, unsigned landed_words) {
+    const Line before = line();
+    Cell cell(kAddress, kSalt, Cell::Kind::slot);
+    cell.read(memory());
+    cell.post(memory(), payload(number), parity);
+    set_line(mix(before, line(), landed_words));
+  };
+  for (std::uint64_t number = 1; number < 100; ++number) {
+    write_slot(number, Cell::Parity::even, 0xFF);
+    for (int crash = 0; crash < 100; ++crash) {
+      const auto parity = chance.below(4) == 0 ? Cell::Parity::odd : Cell::Parity::even;
+      write_slot(0, parity, number % 2 == 0 ? 0x7F : chance.below(0x80));
+      ASSERT_EQ(Cell(kAddress, kSalt, Cell::Kind::slot).read(memory()), payload(number));
+    }
+  }
+}
+
 TEST_F(CellTest, SaysThatItIsTornAndBelievesThatOnlyAtTheSecondLook) {
   write(1, 0x0F);
   Cell cell(kAddress, kSalt);
