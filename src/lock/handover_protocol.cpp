@@ -38,7 +38,8 @@ class HandoverProtocol final : public Protocol {
   }
 
   // Over a network the look is several round trips old. Two repairers that meet may both give way, and the
-  // later can shut a door that the earlier has opened, which takes a third repair. So there it reads the sign.
+  // later can shut a door that the earlier has opened, which takes a third repair. So there it reads the
+  // sign.
   void request_second_look(Member& member, std::span<const Suspect> suspects) const override {
     if (!member.pool.costs().network) return;
     for (const Suspect& suspect : suspects) {

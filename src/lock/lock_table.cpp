@@ -154,6 +154,7 @@ Visit LockTable::visit(LocalLock& local, const Call& call) {
   }
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
+  local.kept_out_by.store(visit.record ? visit.record->holder_epoch() : 0, std::memory_order_relaxed);
   if (!visit.grant) {
     member_.fabric.follow(followed);  // Its withdrawal may wait for a silent stripe, and the others need not.
     return visit;
@@ -194,6 +195,15 @@ std::vector<UnrecordedHold> LockTable::unrecorded_holds() {
   lock.unlock();
   std::ranges::sort(holds, {}, &UnrecordedHold::index);
   return holds;
+}
+
+std::map<DomainIndex, Epoch> LockTable::refusals() {
+  std::map<DomainIndex, Epoch> refusals;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, local] : locks_) {
+    if (const Epoch epoch = local.kept_out_by) refusals.emplace(index, epoch);
+  }
+  return refusals;
 }
 
 // An unanswered write may be a release, or the withdrawal of a call that has given up.

@@ -1,6 +1,7 @@
 // One life's locks: a queue of its own threads in front of each domain's lock.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <unordered_map>
 #include <utility>
@@ -24,6 +25,7 @@ struct LocalLock {
   std::atomic<bool> being_swept{false};  // The sweeper has passed the gate.
   std::atomic<bool> held{false};
   std::atomic<Stripes> needs{0};  // While one of these is silent, the lock is kept though no guard wants it.
+  std::atomic<Epoch> kept_out_by{0};  // The holder's epoch, if the last visit ended with no grant.
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
@@ -106,6 +108,9 @@ class LockTable {
 
   // See DomainLock::unrecorded_hold(). In order of domain.
   std::vector<UnrecordedHold> unrecorded_holds();
+
+  // For each domain where the last visit ended with no grant, the holder's epoch then.
+  std::map<DomainIndex, Epoch> refusals();
 
   Stake stake_in(std::uint32_t stripe);
 

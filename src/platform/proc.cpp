@@ -13,6 +13,8 @@
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "platform/hash.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -100,6 +102,12 @@ std::uint32_t time_namespace() {
   struct stat space {};
   stat("/proc/thread-self/ns/time", &space);
   return static_cast<std::uint32_t>(space.st_ino);
+}
+
+// A namespace's number goes to the next one as soon as it has ended, whatever that one's offset.
+std::uint64_t steady_clock_name() {
+  const std::string offsets = file_contents("/proc/self/timens_offsets");
+  return hash(std::span(offsets), this_boot() ^ time_namespace());
 }
 
 std::optional<ProcessStat> read_stat(pid_t id) {

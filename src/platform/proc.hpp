@@ -20,6 +20,8 @@ void require_own_proc(std::string_view who);
 
 // The calling thread's. Each one shows other start times, and another steady clock.
 std::uint32_t time_namespace();
+// Processes for which it is the same can compare their steady clocks.
+std::uint64_t steady_clock_name();
 
 // Empty if it cannot be read.
 std::string file_contents(const std::string& path);

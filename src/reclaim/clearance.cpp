@@ -103,8 +103,9 @@ bool Clearance::retry(const Domains& handed) {
   const auto chosen = [&](const Suspect& suspect) {
     return std::ranges::count(handed, suspect.index) > 0 || is_mine(suspect);
   };
-  const Suspects found = reclaimer_.reclaim(
-      each_once(std::move(domains)), handed.empty() ? seats() : dead_seats(member_.roster), Look::thorough, chosen);
+  const Suspects found =
+      reclaimer_.reclaim(each_once(std::move(domains)), handed.empty() ? seats() : dead_seats(member_.roster),
+                         Look::thorough, chosen);
   keep_only(found);
   fencer_.look(found);
   return found.empty();

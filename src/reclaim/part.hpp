@@ -12,7 +12,9 @@ struct Part {
 
   bool has(DomainIndex index) const { return index % count == number; }
   // One of so many equal slices of this one.
-  Part share(std::uint32_t rank, std::uint32_t shares) const { return {rank * count + number, shares * count}; }
+  Part share(std::uint32_t rank, std::uint32_t shares) const {
+    return {rank * count + number, shares * count};
+  }
 };
 
 }  // namespace fablock::detail

@@ -40,7 +40,8 @@ Time Sweep::see_to_deaths() {
 // True if there are new ones.
 bool Sweep::note_deaths() {
   const Roster& roster = member_.roster;
-  std::erase_if(deaths_, [&](const Death& death) { return roster.known_swept(death.who.seat, death.who.life); });
+  std::erase_if(deaths_,
+                [&](const Death& death) { return roster.known_swept(death.who.seat, death.who.life); });
   const std::size_t known = deaths_.size();
   if (known == 0) first_death_at_ = member_.platform.now();
   const Time overdue_at = member_.platform.now() + Tuning(member_.pool.costs()).sweepers_turn();

@@ -172,7 +172,9 @@ void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
   const unsigned kept = tags.current_half();
   const unsigned filled = kept ^ 1U;
   auto tag = static_cast<Tag>((tags.newest & ~1U) + 2 + filled);
-  const auto has_parity = [&](Tag one) { return parity == Parity::any || is_odd(one) == (parity == Parity::odd); };
+  const auto has_parity = [&](Tag one) {
+    return parity == Parity::any || is_odd(one) == (parity == Parity::odd);
+  };
   if (tags.agree && !tags.flipped) {
     if (!has_parity(tag)) tag += 2;
   } else {

@@ -8,6 +8,7 @@
 #include "migrate/migrate.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
+#include "table/in_the_way.hpp"
 #include "table/link_watch.hpp"
 #include "table/open_domain.hpp"
 #include "table/scribe.hpp"
@@ -64,6 +65,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
     if (!peer->forked() && peer->on_close) peer->on_close();
     if (!peer->forked()) peer->chores.close();
+    if (!peer->forked()) peer->take_last_look();
     peer.reset();
   });
   peer->handle_ = handle;
@@ -88,6 +90,14 @@ Peer::~Peer() {
   leaving_ = true;
   wake_keeper_.raise();
   keeper_.reset();
+}
+
+// On the closing thread, since this life must go on beating meanwhile.
+void Peer::take_last_look() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Tenure> tenure = tenure_;
+  lock.unlock();
+  if (tenure) look_at_peers_in_the_way(tenure->locks);
 }
 
 Identity Peer::identity() {

@@ -74,6 +74,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Layout current_layout(Deadline timeout);
   void end_order() const;
   void unbind_ended_lives(const Tenure& present);
+  void take_last_look();
 
   // The keeper thread.
   void keep();

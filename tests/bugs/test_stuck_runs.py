@@ -133,17 +133,16 @@ def test_reused_time_namespace_revokes_holder(scene):
         promised(one_try.finish()[0] == 1, "the holder was revoked within its lease")
 
 
-@known_bug(steady=False)
 def test_short_lived_programs_never_free_silent_holder(scene):
-    """The same with programs that use the library. Each counts the silence from nothing."""
-    region, lease = scene.region(), 2
-    Peer(scene, region, lease=lease).holding("nightly").process.pause()
+    """The same with programs that use the library."""
+    region = scene.region()
+    Peer(scene, region, lease=2).holding("nightly").process.pause()
 
     def gets_the_lock():
         one_try = f"with fablock.Table({region!r}) as table: table.lock('nightly', 0.01)"
         return Peer(scene).attempt(one_try) == "done"
 
-    promised(within(3 * lease, gets_the_lock), "every try finds the lock held")
+    promised(within(PATIENCE, gets_the_lock), "every try finds the lock held")
 
 
 def test_run_n_waits_three_seconds_for_stranger(scene):

@@ -1,6 +1,5 @@
 // A `fablock run` that does not wait is a peer for too short a time to see a lease run out, or even to end a
-// dead neighbour's job. Where only such tries use a region, nobody else would. So each takes a last look at
-// the other peers before it gives up, and leaves what it saw for the next: see sightings.hpp.
+// dead neighbour's job. So it takes a last look at all the other peers before it gives up.
 #pragma once
 
 #include "table/peer.hpp"
