@@ -1,6 +1,6 @@
 # cron-job-never-frees-dead-holder
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tried the product as a new user would.
 

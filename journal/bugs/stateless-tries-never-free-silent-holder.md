@@ -1,6 +1,6 @@
 # stateless-tries-never-free-silent-holder
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that fixed the bugs of hosts and processes.
 
@@ -21,5 +21,4 @@ spans, so it watches for a second more and passes on the sum. It stops at the fi
 
 **Cost.** Two reads and a write for each other peer, in a try that gives up. That write can put an older mark back, which costs a sweep.
 
-**Still open.** Programs that use the library, and each live for less than the lease. The same look would have to go into closing a table, where it may take a second, and into the simulator. That was not built.
-`test_short_lived_programs_never_free_silent_holder` shows it.
+Programs that use the library [now do the same](short-lived-programs-never-free-silent-holder.md).
