@@ -8,6 +8,7 @@ from pathlib import Path
 
 SEARCHER = "fablock-search"
 MEMORY_BYTES = 2 << 30
+TIMED_OUT = 124
 # A script that fails like this has lost the step that it aims its fault at, which shows no harm.
 MISSED_AIM = re.compile("the fault never struck|the scene was not set")
 
@@ -37,8 +38,10 @@ class Judge:
         status, output = self.run_capped(binary, *self.arguments.split(), "--jobs", "1", "--timeline", "0")
         if status == 0:
             return None
-        if status == -signal.SIGXCPU:
+        if status in (-signal.SIGXCPU, TIMED_OUT):
             return Catch(self, "it hung")
+        if status < 0:
+            return Catch(self, f"it died of {signal.Signals(-status).name}")
         if status > 1:
             raise RuntimeError(f"{self}: {output}")
         first, trial = output.splitlines()[0], output.split()[-1]
@@ -56,7 +59,8 @@ class Judge:
     def run_capped(self, binary: Path, *arguments: str) -> tuple[int, str]:
         limits = f"--cpu={self.cpu_seconds}:{self.cpu_seconds + 1}", f"--data={MEMORY_BYTES}", "--core=0"
         done = subprocess.run(
-            ["prlimit", *limits, binary, *arguments],
+            # A deadlock uses no processor time.
+            ["timeout", str(10 * self.cpu_seconds), "prlimit", *limits, binary, *arguments],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
