@@ -208,9 +208,8 @@ void Draft::decide(bool unlock) {
   if (done) return;
   receipt_.error = done.error();
   if (!done.is(Errc::revoked)) return abandon_all(guards_, decider);
-  // A revoked guard holds nothing up, and fences its thread for as long as it is kept.
-  for (const Guard& guard : guards_) {
-    if (guard.held()) Access::count(guard).told = true;
+  for (Guard& guard : guards_) {
+    if (guard.held()) Access::keep_as_a_fence(guard);
   }
 }
 

@@ -136,11 +136,15 @@ Locals& SystemPlatform::locals() {
   if (Task* const task = Task::current()) return task->locals();
   thread_local constinit Locals* locals = nullptr;
   if (locals != nullptr) return *locals;
-  // They must outlast the thread's objects and its exit handlers, which may still have its guards. A key's
-  // destructor runs after the first, and not at all in exit().
+  // They must outlast whatever may still have the thread's guards: its objects, its other keys and the exit
+  // handlers. A key's destructor runs after the first, and not at all in exit().
   static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
   static constinit pthread_key_t key;
-  pthread_once(&once, [] { pthread_key_create(&key, [](void*) { delete std::exchange(locals, nullptr); }); });
+  static constexpr auto tidy = [](void* value) {
+    if (value != locals) return delete std::exchange(locals, nullptr);
+    pthread_setspecific(key, &key);  // For a second round, after the other keys.
+  };
+  pthread_once(&once, [] { pthread_key_create(&key, tidy); });
   locals = new Locals;
   pthread_setspecific(key, locals);
   return *locals;

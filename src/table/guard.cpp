@@ -38,6 +38,11 @@ std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
   return holding;
 }
 
+void detail::Access::keep_as_a_fence(Guard& guard) {
+  guard.count_->told = true;
+  if (guard.pin_) guard.pin_->held = false;
+}
+
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
   Guard guard;
   guard.epoch_ = holding->hold().grant().epoch;

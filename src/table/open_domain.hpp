@@ -175,6 +175,8 @@ struct Access {
   static std::shared_ptr<Pin> pin_to_caller(Guard& guard) {
     return guard.pin_ = add_pin(guard.holding_->peer(), guard.holding_->entry(), Waiter::caller);
   }
+  // For a guard whose caller has been told of its revocation. It holds up no wait, as for a token.
+  static void keep_as_a_fence(Guard& guard);
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);
 };

@@ -75,6 +75,13 @@ def test_compactor_stuck_after_operators_truncate(scene, language):
 
 
 @in_both_languages
+def test_lone_bom_stops_every_compactor(scene, language):
+    region = scene.region()
+    folded(scene, language, region, "\ufeff 5\n")
+    assert folded(scene, language, region, "pens 4\n") == ["pens 4"]
+
+
+@in_both_languages
 def test_examples_misread_typed_rows(scene, language):
     region = scene.region()
     scene.fablock("append", "--lines", region, "events", stdin="pens 1,000\nred pens 3\nink 1 pens\nink 2\n")

@@ -72,6 +72,20 @@ def test_failed_append_unfences_deposed_thread(scene, commit):
     assert scene.fablock("cat", region, "plans") == "the next leader's"
 
 
+def test_settle_refused_after_revoked_append(scene):
+    region = scene.region()
+    leader = Peer(scene, region).holding("journal")
+    leader.run("guard.__enter__()")
+    scene.fablock("revoke", region, leader.seat)
+    outcome = leader.attempt("""
+        try:
+            guard.append(b"plan")
+        except fablock.UnknownOutcome as unknown:
+            assert not table.settle(unknown.token, 30)
+    """)
+    promised(outcome in ("done", "Revoked"), leader.value)
+
+
 def test_loss_callbacks_unlock_crashes_owner(scene):
     region = scene.region()
     leader = scene.start(scene.program("late_callback"), region)
@@ -80,9 +94,10 @@ def test_loss_callbacks_unlock_crashes_owner(scene):
     promised(said == "second, revoked", said)
 
 
-def test_exit_handler_escapes_dead_guard(scene):
+@pytest.mark.parametrize("ending", ["process", "thread"])
+def test_exit_handler_escapes_dead_guard(scene, ending):
     region = scene.region()
-    leader = scene.start(scene.program("deposed_exit"), region)
+    leader = scene.start(scene.program("deposed_exit"), region, ending)
     scene.fablock("revoke", region, leader.hear())
     said = leader.hear()
     promised(said == "revoked" and scene.fablock("cat", region, "plans") == "", said)

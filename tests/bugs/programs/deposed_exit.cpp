@@ -1,6 +1,9 @@
-// Leads until it is revoked, and exits with its guard. An exit handler then appends to "plans".
+// Leads until it is revoked, and ends the process or the thread with its guard. A handler then appends to
+// "plans".
 //
-//   deposed_exit REGION
+//   deposed_exit REGION process|thread
+#include <pthread.h>
+
 #include <iostream>
 #include <thread>
 
@@ -15,16 +18,27 @@ void write_out() {
   std::cout << (receipt.error ? name(receipt.error->code()) : "committed") << '\n';
 }
 
+void lead(const fablock::Table& table, fablock::Guard& guard) {
+  guard = table.domain("leader")->lock().value();
+  std::cout << table.identity().seat << std::endl;
+  while (guard.check()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
 }  // namespace
 
 int main(int /*count*/, char** words) try {
   const fablock::Table table = fablock::Table::open(words[1]).value();
   const fablock::Column column(table.domain("plans").value());
   plans = &column;
-  std::atexit(write_out);
-  fablock::Guard guard = table.domain("leader")->lock().value();
-  std::cout << table.identity().seat << std::endl;
-  while (guard.check()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  fablock::Guard guard;
+  if (std::string_view(words[2]) == "thread") {
+    pthread_key_t key{};
+    pthread_key_create(&key, [](void* /*value*/) { write_out(); });
+    std::thread([&] { pthread_setspecific(key, &key), lead(table, guard); }).join();
+  } else {
+    std::atexit(write_out);
+    lead(table, guard);
+  }
   std::exit(1);  // NOLINT(concurrency-mt-unsafe): this is what is being tested.
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
