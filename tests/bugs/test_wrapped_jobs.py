@@ -58,6 +58,13 @@ def test_login_shell_hides_job_from_revoker(scene):
     promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-u", "FABLOCK_JOBS"), "the worker runs on")
 
 
+def numbers_from(job):
+    """Its next line of them. On a crowded machine `run` may have something to say first."""
+    while not (words := job.hear().split()) or not all(map(str.isdigit, words)):
+        pass
+    return list(map(int, words))
+
+
 def freeze_and_thaw(relay, commands):
     relay.cut()
     eventually(lambda: all(state_of(command) == "T" for command in commands))
@@ -70,9 +77,9 @@ def test_thaw_leaves_su_stopped(scene):
     """runuser(1) stops itself if it sees its child stop."""
     relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
     script = "for n in $(seq 16); do runuser -u nobody -- sh -c 'echo $$; exec sleep 600' & done; wait"
-    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--", "sh", "-c", script, cwd="/")
-    workers = [int(line) for line in (job.hear() for _ in range(16)) if line.isdigit()]
-    for _ in range(2):
+    job = scene.spawn("run", "--lease", 2, relay.url, "job", "--", "sh", "-c", script, cwd="/")
+    workers = [numbers_from(job)[0] for _ in range(16)]
+    for _ in range(8):
         freeze_and_thaw(relay, workers)
     for worker in workers:
         os.kill(worker, signal.SIGKILL)
@@ -84,7 +91,7 @@ def test_late_thaw_revokes_commands_peer(scene):
     return, and not once a second. This counts its looks, since a test can judge no time."""
     relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
     job = scene.spawn("run", "--lease", 8, relay.url, "job", "--", "sh", "-c", "echo $PPID $$; read line")
-    keeper, command = job.hear().split()
+    keeper, command = numbers_from(job)
 
     def looks():
         status = pathlib.Path(f"/proc/{keeper}/status").read_text()
@@ -104,7 +111,20 @@ def test_thaw_leaves_script_stopped(scene):
     relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
     job = scene.spawn("run", "--lease", 8, relay.url, "job", "--",
                       "script", "-qc", "echo $$; exec sleep 600", "/dev/null")
-    worker = int(job.hear())
+    [worker] = numbers_from(job)
     freeze_and_thaw(relay, [worker])
     os.kill(worker, signal.SIGKILL)
     promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
+
+
+def test_a_thaw_leaves_alone_what_an_inner_run_freezes_next(scene):
+    outer, inner = (Relay(scene, Server(scene, scene.region(name=name), "--memory").start()) for name in "ab")
+    job = scene.spawn("run", "--lease", 8, outer.url, "outer", "--", FABLOCK, "run", "--lease", 6, inner.url,
+                      "inner", "--", "sh", "-c", "sleep 600 & echo $$ $!; wait")
+    parent, worker = numbers_from(job)
+    freeze_and_thaw(outer, [parent, worker])
+    inner.cut()
+    while "the lock on inner is in doubt" not in job.hear():
+        pass
+    eventually(lambda: state_of(parent) == "T")
+    promised(not within(2, lambda: state_of(parent) != "T"), "the command runs while its lock is in doubt")

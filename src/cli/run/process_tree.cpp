@@ -84,10 +84,9 @@ bool is_stopped(pid_t process) {
   return detail::read_stat(process).value_or(detail::ProcessStat{}).state == 'T';
 }
 
-bool is_in_a_frozen_tree() {
-  for (pid_t above = getppid(); above != 0;
-       above = detail::read_stat(above).value_or(detail::ProcessStat{}).parent) {
-    if (detail::has_thread_named(above, kFreezing)) return true;
+bool is_in_a_frozen_tree(pid_t process) {
+  while ((process = detail::read_stat(process).value_or(detail::ProcessStat{}).parent) != 0) {
+    if (detail::has_thread_named(process, kFreezing)) return true;
   }
   return false;
 }
@@ -111,11 +110,9 @@ bool ProcessTree::empty() const {
 // until it is caught.
 void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   constexpr int kMostRounds = 100;
+  frozen_.merge(imitators());  // They would pass for somebody else's.
+  thawed_parents_.clear();
   pthread_setname_np(pthread_self(), kFreezing);
-  // One that has stopped itself since the last thaw would pass for somebody else's.
-  for (const Process& parent : std::exchange(thawed_parents_, {})) {
-    if (is_stopped(parent.id)) frozen_.insert(parent.id);
-  }
   const Clock::time_point deadline = Clock::now() + patience;
   for (int round = 0; round < kMostRounds; ++round) {
     const std::size_t before = frozen_.size();
@@ -170,11 +167,19 @@ void ProcessTree::thaw() {
   frozen_.clear();
 }
 
-void ProcessTree::continue_imitators() {
+// A `fablock run` inside this one names its thread before it stops anything.
+std::set<pid_t> ProcessTree::imitators() const {
+  std::set<pid_t> found;
   for (const auto& [id, thawed] : thawed_parents_) {
     const std::optional<detail::ProcessStat> stat = detail::read_stat(id);
-    if (stat && stat->state == 'T' && stat->started == thawed.started) ::kill(id, SIGCONT);
+    if (stat && stat->state == 'T' && stat->started == thawed.started && !is_in_a_frozen_tree(id))
+      found.insert(id);
   }
+  return found;
+}
+
+void ProcessTree::continue_imitators() {
+  for (const pid_t process : imitators()) ::kill(process, SIGCONT);
   if (Clock::now() - thawed_at_ > kImitation) thawed_parents_.clear();
 }
 

@@ -18,8 +18,8 @@ void adopt_orphans();
 // What this process starts from now on is known for a helper, even once it has been orphaned.
 void mark_later_children();
 bool is_stopped(pid_t process);
-// Whether an ancestor of this process has called freeze(), and not yet thaw().
-bool is_in_a_frozen_tree();
+// Whether an ancestor of that process has called freeze(), and not yet thaw().
+bool is_in_a_frozen_tree(pid_t process);
 
 // The status that a shell would give for what waitpid() reported.
 int shell_status(int wait_status);
@@ -46,12 +46,13 @@ class ProcessTree {
  private:
   using Clock = std::chrono::steady_clock;
 
+  std::set<pid_t> imitators() const;
   void stop(pid_t process);
   void stop_after_their_parents(std::vector<detail::Process> waiting, Clock::time_point deadline);
 
   std::set<pid_t> spared_;
   std::set<pid_t> frozen_;
-  std::vector<detail::Process> thawed_parents_;  // The lowest first.
+  std::vector<detail::Process> thawed_parents_;
   Clock::time_point thawed_at_;
 };
 

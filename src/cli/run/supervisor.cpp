@@ -149,7 +149,7 @@ void Supervisor::watch() {
 // A keeper that an enclosing `fablock run` has frozen must not stay revived: it would take that for a stop of
 // its front, or thaw its command. If it stops just after the thaw, its front continues it.
 void Supervisor::heed_enclosing_freeze() {
-  if (!is_stopped(static_cast<pid_t>(front_.process.number)) || !is_in_a_frozen_tree()) return;
+  if (!is_stopped(static_cast<pid_t>(front_.process.number)) || !is_in_a_frozen_tree(getpid())) return;
   reviver_.postpone(Duration::zero());
   raise(SIGSTOP);
   front_ran_ = BootClock::now();
