@@ -17,7 +17,7 @@ answer. It took four things for silence that are not:
   because a link's first use needs TCP, TLS and an attach before its request.
 - "Recent" is the lesser of the last two round trips that did not overlap, kept apart for reads and writes. A lasting change shows after two
   answers. One stall never shows, however many requests and links sat through it, since they overlap.
-- Any byte from the server ends a silence. A server that only says "working" gets one second more than the patience, and then its disk has stalled.
+- Any byte from the server ends a silence. A server that only says "working" gets at least 220 ms, and then its disk has stalled. Until it has answered a write it gets a second more.
 - Only the link's task measures silence (`Lull`), after it has emptied the socket. A look that comes over 50 ms late counts as 10 ms. So a pause
   of the process, or a starved task, blames nobody, and the count still always advances.
 - A guard's call asks for 2 s of such silence (`SilenceLimit`), and not only for 2 s of its own. A caller with a plain deadline also gives up after
@@ -39,10 +39,10 @@ None of these was built.
 
 ## What it costs
 
-- Behind a stalled disk, a deadline that falls in the stall's first second is up to 1.25 s late, where it was 250 ms. In the simulator a
-  `lock(10ms)` gives up within 1,250 ms there, and within 250 ms behind a paused server, also after earlier stalls of 20 s.
+- At first that second was given always, and [made deadlines up to 1.25 s late](bugs/stalled-disk-outlasts-deadline.md). In the simulator a `lock(10ms)` now
+  gives up within 250 ms of its deadline behind a stalled disk or a paused server, also after earlier stalls of 20 s.
 - Behind a server that is far or slow and then falls silent, deadlines are late by four of its round trips.
 - While a server is overdue, the link's task wakes every 10 ms and a late caller every 5 ms.
-- A write that takes over a second more than the recent ones still counts as a stall, and a try is then `busy` with a message that names the server.
+- A write that takes over 220 ms, and four times the recent ones, still counts as a stall, and a try is then `busy` with a message that names the server.
   Nothing can tell it from a stall that will last.
 - The window for bulk follows the stripe's *shortest* round trip, so a link that becomes slow later moves bulk slowly until the table is opened again.

@@ -13,4 +13,4 @@ Found by a model that tested the clients.
 **Test.** `SlowDisk.SlowDiskRefusesTries`, with syncs of 260 ms, 600 ms and 2 s. `TwoStripes.AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience`
 keeps the other side.
 
-**Cost.** A deadline may be a second later behind a disk that has just stalled.
+**Cost.** A deadline could be a second later behind a disk that had just stalled, [until that was narrowed](stalled-disk-outlasts-deadline.md).

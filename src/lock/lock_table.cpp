@@ -70,6 +70,11 @@ void Hold::release(const Grant& outcome) {
   convoy ? member.yield_policy.back_off(*convoy) : member.yield_policy.between_locks(waited);
 }
 
+void Hold::put_off() {
+  kept_for(kEveryStripe);
+  end_count(*local_);
+}
+
 void Hold::release_by(const Grant& outcome, Time deadline) {
   if (deadline == kNever) return release(outcome);
   local_->passed = 0;  // The caller has no time to back off.

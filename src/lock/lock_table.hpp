@@ -62,6 +62,8 @@ class Hold {
   bool is_only_one() const { return *local_->holds == 1; }
   // Says that its call will keep it until those stripes have answered.
   void kept_for(Stripes stripes) { local_->needs.store(stripes, std::memory_order_relaxed); }
+  // It stops counting as its thread's, and will be released when some stripe is back.
+  void put_off();
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 

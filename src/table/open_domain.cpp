@@ -2,6 +2,7 @@
 
 #include "fabric/access.hpp"
 #include "table/holder.hpp"
+#include "table/late_release.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -127,6 +128,7 @@ Grant Holding::as_left(Grant outcome) const {
 }
 
 void Holding::release(Grant outcome) {
+  if (tie_) put_off_release(as_left(outcome));
   // It must not queue again while it has other locks.
   if (chore && !hold_->is_only_one()) finish_chore(outcome.cargo);
   Chore rest = std::exchange(chore, nullptr);
@@ -180,12 +182,21 @@ bool Holding::work_in_turns(Chore& rest) {
 }
 
 void Holding::post_release(Grant outcome) {
+  if (tie_) put_off_release(as_left(outcome));
   if (chore) finish_chore(outcome.cargo);
   outcome = as_left(outcome);
   take_hold().post_release(outcome);
 }
 
+// Its guard has ended with tied work in doubt.
+void Holding::put_off_release(Grant outcome) {
+  std::shared_ptr<Tie> tie = std::move(tie_);
+  release_once_decided(*peer_, tenure_, std::move(tie), take_hold(), outcome);
+  fail(Errc::timeout, "the unlock waits for a tied commit that is in doubt: ", fabric().trouble());
+}
+
 void Holding::give_back(Time deadline) {
+  if (tie_) put_off_release(hold_->grant());
   Hold hold = take_hold();
   hold.release_by(hold.grant(), deadline);
 }
@@ -209,7 +220,7 @@ Notice& Holding::loss_notice() {
 }
 
 void Holding::end_guard() {
-  if (tie_) std::exchange(tie_, nullptr)->close(*tenure_->member);
+  if (tie_ && tie_->close(*tenure_->member)) tie_.reset();
   if (loss_notice_) std::exchange(loss_notice_, nullptr)->withdraw();
 }
 

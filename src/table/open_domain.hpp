@@ -85,6 +85,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
  private:
   Visit visit_unless_deleted(Call call);
   bool keep(Hold hold, Time deadline);
+  [[noreturn]] void put_off_release(Grant outcome);
   void finish_chore(Cargo cargo);
   // False unless some of it is left, which it has waited for in vain.
   bool work_in_turns(Chore& rest);

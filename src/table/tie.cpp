@@ -7,6 +7,11 @@ namespace fablock::detail {
 
 using namespace std::chrono_literals;
 
+void end_life(Member& member) {
+  member.over = true;
+  member.fabric.shut();
+}
+
 void Tie::enter() {
   if (refusal_) throw Error(*refusal_);
   const std::lock_guard lock(mutex_);
@@ -36,22 +41,25 @@ void Tie::decided(DomainIndex column, Epoch epoch) {
     grants_.erase(grant);
 }
 
-void Tie::close(Member& member) {
+bool Tie::close(Member& member) {
   Platform& platform = member.platform;
   request_stop(unlocking_);
   Time heard = platform.now();
-  for (Duration nap = 10us;; nap = std::min<Duration>(2 * nap, 5ms)) {
-    const Result<bool> decided = attempt([&] { return all_decided(member); });
-    if (decided ? *decided : decided.is(Errc::revoked)) return;
+  for (Duration nap = 10us; !is_decided(member); nap = std::min<Duration>(2 * nap, 5ms)) {
     platform.mark("tie.waits", index);
     const Time now = platform.now();
     if (member.fabric.trouble().empty()) heard = now;
-    if (now - heard > patience::kRelease || !(decided || decided.is(Errc::timeout))) {
-      member.over = true;
-      member.fabric.shut();
-    }
-    platform.sleep_until(platform.now() + nap);
+    if (now - heard > patience::kRelease) return false;
+    platform.sleep_until(now + nap);
   }
+  return true;
+}
+
+bool Tie::is_decided(Member& member) {
+  const Result<bool> decided = attempt([&] { return all_decided(member); });
+  if (decided) return *decided;
+  if (!decided.is(Errc::timeout) && !decided.is(Errc::revoked)) end_life(member);
+  return decided.is(Errc::revoked);
 }
 
 // Fails with Errc::revoked if some work is undecided and the life can write no more, not even the release.

@@ -16,6 +16,9 @@ namespace fablock::detail {
 
 class Peer;
 
+// At once, so that no write of it leaves any more.
+void end_life(Member& member);
+
 class Tie {
  public:
   // Work that outlasts its call.
@@ -50,8 +53,10 @@ class Tie {
   // Nothing of that grant is in doubt any more, and so neither is anything of the column's earlier ones.
   void decided(DomainIndex column, Epoch epoch);
 
-  // Before the guard's release (T2). If a server stays silent meanwhile, it ends the life.
-  void close(Member& member);
+  // Before the guard's release (T2). False if a server stays silent meanwhile: then that must wait for
+  // is_decided().
+  bool close(Member& member);
+  bool is_decided(Member& member);
 
  private:
   bool all_decided(Member& member);

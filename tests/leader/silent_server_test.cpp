@@ -68,13 +68,47 @@ TEST_F(SilentServer, TheUnlockWaitsForARowInDoubt) {
               testing::ElementsAre("first", "tied"));
 }
 
-TEST_F(SilentServer, TheUnlockEndsTheLifeIfTheDoubtLasts) {
+TEST_F(SilentServer, TiedUnlockInOutageEndsLife) {
+  const Domain other = table.domains(Texts{"c", "d"}, kPage)->back();
+  Guard kept = other.lock().value();
   const Time back = world.now() + kSeenThrough + 4s;
   leave_a_row_in_doubt(kSeenThrough + 4s);
-  EXPECT_TRUE(leading.unlock().is(Errc::revoked));
+  EXPECT_TRUE(leading.unlock().is(Errc::unavailable));
   EXPECT_LT(world.now(), back);
+  EXPECT_TRUE(process.async([&] { return kept.write(0, bytes("goes on")); }).get());
   const Guard next = rival.find(domains.second.name())->lock().value();
-  EXPECT_GT(world.now(), back) << "the revocation needs every stripe";
+  EXPECT_GT(world.now(), back);
+  EXPECT_THAT(rows_unlocked(Column(rival.find(domains.first.name()).value())),
+              testing::ElementsAre("first", "tied"));
+  EXPECT_FALSE(next.dirty());
+  EXPECT_TRUE(kept.check());
+}
+
+TEST_F(SilentServer, APeerThatIsCutOffWithATiedRowInDoubtIsRevokedBeforeItsLockIsFreed) {
+  process.at_mark("submit.granted", [this] {
+    world.servers().wires().cut(process.number(), world.servers().server(1).machine(), 20s);
+  });
+  const Submission tied = Column(domains.first).under(leading).submit(bytes("tied")).value();
+  world.run_for(100ms);
+  EXPECT_FALSE(leading.unlock());
+  EXPECT_TRUE(rival.find(domains.second.name())->lock(10s)->dirty());
+  world.run_for(30s);
+  EXPECT_THAT(rows_unlocked(Column(rival.find(domains.first.name()).value())), testing::ElementsAre("first"));
+}
+
+TEST_F(SilentServer, ATableThatClosesWithATiedRowInDoubtLeavesTheLockToItsRevocation) {
+  const Time back = world.now() + 30s;
+  {
+    sim::Process& leader = world.start_process();
+    const Table own = leader.open().value();
+    leading.unlock().value();
+    Guard guard = own.find(domains.second.name())->lock().value();
+    leader.at_mark("submit.granted", [this] { world.servers().server(1).pause_for(30s); });
+    const Column column(own.find(domains.first.name()).value());
+    ASSERT_EQ(column.under(guard).append(bytes("tied"), 10ms).outcome, Outcome::unknown);
+  }
+  const Guard next = rival.find(domains.second.name())->lock(60s).value();
+  EXPECT_GT(world.now(), back);
   EXPECT_TRUE(next.dirty());
 }
 

@@ -96,6 +96,28 @@ TEST_F(TwoStripes, LongWriteRevokedByShortPause) {
   EXPECT_TRUE(stored == data);
 }
 
+TEST_F(TwoStripes, LongWriteInOutageEndsLife) {
+  Guard leading = near.lock().value();
+  Guard guard = far.lock().value();
+  const std::vector data(32 << 20, std::byte{1});
+  guard.write(0, data).value();
+  server(1).pause_for(15s);
+  for (int round = 0; round < 3; ++round) EXPECT_TRUE(guard.write(0, data).is(Errc::unavailable));
+  world.run_for(15s);
+  EXPECT_TRUE(guard.dirty() && guard.check() && leading.check());
+}
+
+TEST_F(TwoStripes, AStandbyOnAnotherStripeThanTheFirstTakesOverInTime) {
+  for (Duration held = 3s; held < 3100ms; held += 7ms) {
+    Guard leading = rival_locks(far).value();
+    auto standby = process.async([&] { return far.lock(60s) ? world.now() : Time::max(); });
+    world.run_for(held);
+    const Time released = world.now();
+    leading.unlock().value();
+    EXPECT_LT(standby.get(), released + 100ms);
+  }
+}
+
 TEST_F(TwoStripes, TimedOutReadsCostTheLocks) {
   constexpr std::size_t kPiece = 64 << 10;
   Guard job = farther.lock().value();
@@ -168,6 +190,16 @@ TEST_F(TwoStripes, AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience) {
     server(1).pause_for(20s);
     EXPECT_LT(gives_up_after(), 250ms);
   }
+}
+
+// A known issue. No one stall is long enough to end the wait.
+TEST_F(TwoStripes, TwoStallsDoubleTheGrace) {
+  const Guard in_the_way = rival_locks(far).value();
+  const Time deadline = world.now() + 10ms;
+  for (int stall = 0; stall < 8; ++stall)
+    world.at(deadline + stall * 90'400us, [this] { server(1).pause_for(90ms); });
+  ASSERT_TRUE(far.lock(deadline).is(Errc::timeout));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(world.now() - deadline, 250ms), "world.now() - deadline");
 }
 
 TEST_F(TwoStripes, LongReadIgnoresCtrlC) {

@@ -123,8 +123,11 @@ TEST_F(WordClient, AWriteThatCanWaitNoLongerStillDoesNotOvertakeAndLandsLater) {
 TEST_F(WordClient, WritesThatPileUpPastTheirDeadlineEndTheLifeAndNotTheMemory) {
   first.cut(Proxy::kToServer);
   const ScopedDeadline bounded(*fabric, kLongAgo);
-  const word::Bytes row(20 << 20);
-  EXPECT_THAT(failure_of([&] { fabric->store(line(0), row); }), fails_with(Errc::revoked, "given up"));
+  const word::Bytes row(20 << 10);
+  const auto store_rows = [&] {
+    for (int count = 0; count < 1024; ++count) fabric->store(line(0), row);
+  };
+  EXPECT_THAT(failure_of(store_rows), fails_with(Errc::revoked, "given up"));
   EXPECT_TRUE(reached("word.write_given_up"));
 }
 

@@ -298,7 +298,8 @@ void WordFabric::end(const Error& cause) {
     link->end({attach_.role == Role::peer ? Errc::revoked : cause_->code(), cause_->what()});
 }
 
-// A write never times out. If it can wait no longer it is queued all the same, behind what it must follow.
+// A write that can wait no longer is queued all the same, behind what it must follow. Only the rest of a long
+// one times out, before it would pile up far enough to end the life.
 void WordFabric::write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes) {
   if (attach_.role == Role::observer) fail(Errc::invalid_argument, "an observer cannot store");
   Accesses& mine = accesses();
@@ -308,7 +309,9 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
     const std::uint32_t stripe = stripe_of(address + done);
     Link& link = link_of(mine, stripe);
     const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest_write());
-    if (!await_room(mine, stripe, allowed) && link.unanswered_write_bytes() > kMaxBacklogBytes) {
+    const std::size_t piled_up = await_room(mine, stripe, allowed) ? 0 : link.unanswered_write_bytes();
+    if (piled_up > kMaxBacklogBytes / 2 && size > kPieceBytes && bytes != nullptr) time_out(mine);
+    if (piled_up > kMaxBacklogBytes) {
       platform_.mark("word.write_given_up", attach_.seat);
       end({Errc::unavailable, "a write was given up, because " + link.trouble()});
       check(mine);

@@ -123,7 +123,7 @@ void FrontEnd::take(Client& client, View message) {
 // had: more than before, or all. A connection that has been idle may have had them long ago.
 bool FrontEnd::shows_that_replies_arrive(Client& client, const word::RunHead& head) const {
   // A joiner may only watch heartbeats for a whole lease, which it does urgently, and one look at a time.
-  if (client.attach->role == Role::observer) return client.attach->urgent != 0;
+  if (client.attach->role == Role::observer) return client.attach->urgent != 0 && !only_reads(client.attach);
   const bool has_heard =
       std::exchange(client.settled, head.settled) != head.settled || head.settled == head.number;
   return has_heard && (client.attach->urgent != 0 || client.heard < client.spoken + kFreshReply);
