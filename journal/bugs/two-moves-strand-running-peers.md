@@ -8,9 +8,11 @@ State: fixed.
 
 **Cause.** A client dialled only its URL's addresses and the last leader. It learnt of a move only from a redirect, which needs a mirror that it knows.
 
-**Fix.** A leader answers a greeting with its mirrors' addresses, and a peer greets it twice a second (`StripeNews`). A welcome from one of those counts only if it names the region, as after a redirect.
-The welcome itself would not have done, since a connection outlasts the moves. A client whose URL has none of those addresses ignores them: it goes through a proxy, or knows the machines by other names.
+**Fix.** A mirror's welcome names the three addresses, and after a move the leader redirects its clients, so that each gets a new welcome. A server at such an address counts only if it names the region, as after a redirect.
+A client whose URL has none of them ignores them: it goes through a proxy, or knows the machines by other names.
+
+My first version had each peer ask twice a second. The reported script, on an empty region, made both moves in 0.14 s and still failed.
 
 **Test.** `test_two_moves_strand_running_peers`.
 
-**Cost.** Two small requests a second from each peer to each stripe. A reader with no seat does not beat, so it still needs one address that works.
+**Cost.** Every client connects again once after a move. A reader with no seat that is idle through all the moves still needs one address that works.

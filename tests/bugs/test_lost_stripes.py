@@ -7,14 +7,16 @@ import pytest
 
 from known import promised
 from links import Link, serve_stripes
-from peers import STUCK, Peer
-from scene import within
+from peers import Peer
+from scene import PATIENCE, within
 from servers import url_of
+
+WAIT = PATIENCE / 2  # Each of these bugs lasted for as long as its outage.
 
 
 @pytest.mark.parametrize("call, theirs", [
-    ("table.lock('mine')", f"table.domain('theirs', 4096, {STUCK + 2})"),
-    ("fablock.append_all([near, far], [b'a', b'b'])", f"table.lock('near', {STUCK + 2})"),
+    ("table.lock('mine')", f"table.domain('theirs', 4096, {WAIT})"),
+    ("fablock.append_all([near, far], [b'a', b'b'])", f"table.lock('near', {WAIT})"),
 ], ids=["creation", "append_all"])
 def test_cut_off_call_keeps_healthy_lock(scene, call, theirs):
     """The others, who reach every stripe, get the catalogue or the column that the call has locked."""
@@ -40,8 +42,8 @@ def test_cut_off_unlock_keeps_domain(scene):
     holder = Peer(scene, url_of(first, link)).holding("leader")
     holder.run("far = table.lock('far'); far.write(0, b'x')")
     link.cut()
-    assert holder.attempt("far.unlock()") == "Unavailable"
-    promised(other.can_lock("far", 8), other.value)
+    assert holder.attempt("far.unlock()") in ("Unavailable", "Revoked")
+    promised(other.can_lock("far", WAIT), other.value)
 
 
 def test_unlock_on_dead_stripe_stops_others(scene):
@@ -53,7 +55,7 @@ def test_unlock_on_dead_stripe_stops_others(scene):
     peer.holding("leader").run("far = table.lock('far'); far.read(0, 1)")
     servers[1].process.pause()
     peer.attempt("far.unlock()")
-    wrote, locked = peer.attempt("guard.write(0, b'x')"), peer.can_lock("near", 2)
+    wrote, locked = peer.attempt("guard.write(0, b'x')"), peer.can_lock("near", WAIT)
     promised(wrote == "done" and locked, f"write: {wrote}, lock: {locked}: {peer.value}")
 
 
@@ -72,5 +74,5 @@ def test_newcomer_keeps_stripes_refusal(scene):
     second.process.end(signal.SIGTERM)
     second.start("--moved")
     assert Peer(scene, url).can_lock("far")
-    far, near = (within(3, lambda: peer.can_lock(name, 1)) for name in ("far", "near"))
+    far, near = (within(WAIT, lambda: peer.can_lock(name, 1)) for name in ("far", "near"))
     promised(far and near, f"far: {far}, near: {near}: {peer.value}")

@@ -1,9 +1,8 @@
 """Mirrors move while a peer runs."""
-import time
-
 from known import promised
 from mirrors import Mirrors
-from peers import STUCK, Peer
+from peers import Peer
+from scene import PATIENCE
 from servers import reserve_port
 
 
@@ -22,5 +21,5 @@ def test_two_moves_strand_running_peers(scene):
             mirrors.files[number] = scene.folder / f"moved{number}"
             mirrors.start(number).settle()
             peer.run("events.append(b'moved')")
-            time.sleep(2)  # The peer asks twice a second, and nothing shows when it has.
-    promised(peer.attempt(f"events.append(b'after', timeout={STUCK}), guard.check()") == "done", peer.value)
+    outcome = peer.attempt(f"events.append(b'after', timeout={PATIENCE / 2}), guard.check()")
+    promised(outcome == "done", peer.value)

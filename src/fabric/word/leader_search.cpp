@@ -71,6 +71,7 @@ bool LeaderSearch::believed(const Target& target) const {
 LeaderSearch::Found LeaderSearch::accept(Target& target) {
   Offer& offer = *target.offer;
   remote_.found_leader(attach_.stripe, {target.address, offer.call.choice}, offer.welcome, offer.position);
+  if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
   return {std::move(offer.call.connection), target.address, offer.welcome};
 }
 
@@ -136,7 +137,11 @@ bool LeaderSearch::listen(Target& target, Call& call, Time now) try {
 bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Time now) {
   if (reply.status == Status::working) return true;
   if (reply.status == Status::ok) {
-    const auto welcome = Reader(reply.rest).take<Welcome>();
+    Reader answer(reply.rest);
+    const auto welcome = answer.take<Welcome>();
+    target.mirrors.clear();
+    while (!answer.rest().empty() && target.mirrors.size() < kMaxMirrors)
+      target.mirrors.push_back(answer.take_text());
     target.said = {welcome.region.format};
     target.offer = {std::move(call), welcome, reply.position};
     target.trouble =

@@ -59,7 +59,8 @@ class LeaderSearch {
     std::string trouble{};
     bool dialled = false;
     Word said{};
-    std::optional<Offer> offer{};  // A welcome that is not believed yet.
+    std::vector<std::string> mirrors{};  // As its welcome gave them.
+    std::optional<Offer> offer{};        // A welcome that is not believed yet.
   };
 
   Target& target_at(const std::string& address, Time next_dial);

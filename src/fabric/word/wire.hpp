@@ -33,7 +33,7 @@ enum class Verb : std::uint8_t {
   attach = 1,        // Attach -> Welcome
   run,               // RunHead, accesses -> the bytes of the reads, end to end
   revoke,            // Seat, Ended ->
-  read_revocations,  // Seat first, Seat count -> an Ended for each, or for none the news: see StripeNews
+  read_revocations,  // Seat first, Seat count -> an Ended for each, or an allowance for none
   begin_restore,     // std::uint64_t restore ->
   end_restore,       // ->
   next_written,      // AddressRange -> AddressRange

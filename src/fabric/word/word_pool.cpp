@@ -147,7 +147,7 @@ std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   attach.life = life;
   return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat], [this, seat] {
     take_up_revocation(seat);
-    std::ignore = attempt([&] { stripe_news_.ask_if_due(links_); });
+    std::ignore = attempt([&] { room_watch_.ask_if_due(links_); });
   });
 }
 

@@ -9,8 +9,8 @@
 #include <list>
 #include <map>
 
+#include "fabric/word/room_watch.hpp"
 #include "fabric/word/stripe_check.hpp"
-#include "fabric/word/stripe_news.hpp"
 #include "platform/disk_use.hpp"
 
 namespace fablock::detail::word {
@@ -78,7 +78,7 @@ class WordPool : public Pool {
 
   Platform& platform_;
   Remote remote_;
-  StripeNews stripe_news_{remote_};
+  RoomWatch room_watch_{remote_};
   PoolSpec spec_;
   RegionId region_;
   std::atomic<bool> first_use_due_ = false;

@@ -170,6 +170,7 @@ void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { client
 void FrontEnd::on_leading(Store& store) {
   store_ = &store;
   proposer_.emplace(store, consensus_);
+  mirrors_.assign(consensus_.mirrors().begin(), consensus_.mirrors().end());
   settled_at_ = loop_.now() + (store.machine().state().streams.empty() ? Duration{} : kRecoverySpread);
   store.machine().after_each_command([this] { after_command(); });
 }
@@ -212,8 +213,21 @@ void FrontEnd::turn_soon() {
   if (std::exchange(turn_posted_, true)) return;
   loop_.post([this] {
     turn_posted_ = false;
+    tell_of_moves();
     turn();
   });
+}
+
+// A welcome says where the mirrors are, so after a move every client is made to ask for another.
+void FrontEnd::tell_of_moves() {
+  const std::span<const std::string> now = consensus_.mirrors();
+  if (store_ == nullptr || std::ranges::equal(now, mirrors_)) return;
+  mirrors_.assign(now.begin(), now.end());
+  std::vector<ConnectionId> welcomed;
+  for (const auto& [id, client] : clients_) {
+    if (client.welcomed) welcomed.push_back(id);
+  }
+  for (const ConnectionId id : welcomed) dismiss(clients_.at(id), not_now("a mirror has moved"));
 }
 
 void FrontEnd::turn() {
@@ -362,7 +376,8 @@ void FrontEnd::add_what_no_store_knows(const Request& request) {
     word::put(reply_, proposer_->allowance(), std::uint8_t{proposer_->may_write(request.range)});
   } else if (request.verb == Verb::read_revocations && request.range.begin == request.range.end) {
     word::put(reply_, proposer_->allowance());
-    for (const std::string& address : consensus_.mirrors()) word::put_text(reply_, address);
+  } else if (request.verb == Verb::attach) {
+    for (const std::string& address : mirrors_) word::put_text(reply_, address);
   }
 }
 

@@ -82,6 +82,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
 
   void line_up(Client& client);
   void turn_soon();
+  void tell_of_moves();
   void turn();
   void fill_entry(std::deque<ConnectionId>& line);
   void judge(Client& client);
@@ -107,7 +108,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   // All these are for as long as it leads.
   Store* store_ = nullptr;
   std::optional<Proposer> proposer_;
-  Time settled_at_{};  // By then the clients of the last leader have found this one.
+  std::vector<std::string> mirrors_;  // As its welcomes give them.
+  Time settled_at_{};                 // By then the clients of the last leader have found this one.
   std::deque<ConnectionId> urgent_line_, ordinary_line_;  // They have requests to log.
   std::deque<ConnectionId> authors_;                      // Of the commands that are not applied yet.
   std::vector<ConnectionId> awaiting_round_, awaiting_commands_;

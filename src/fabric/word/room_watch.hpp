@@ -1,24 +1,22 @@
-// Asks each stripe now and then how much room it has and where its mirrors are, so that a running peer knows
-// of a full disk before it writes, and follows the mirrors' moves. Any thread may use it.
+// Asks each stripe now and then how much room it has, so that a peer knows of a full disk before it writes.
+// Any thread may use it.
 #pragma once
 
 #include "fabric/word/link.hpp"
 
 namespace fablock::detail::word {
 
-// A request that changes nothing, and makes a link attach. Its answer has that news.
+// A request that changes nothing, and makes a link attach. Its answer is an allowance of pages.
 inline Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
 
-class StripeNews {
+class RoomWatch {
  public:
-  explicit StripeNews(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
+  explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
 
   // It waits for no answer. `links` has one for each stripe.
   void ask_if_due(std::span<const std::unique_ptr<Link>> links);
 
  private:
-  void hear(std::uint32_t stripe, Reader answer);
-
   Remote& remote_;
   std::mutex mutex_;
   Time due_ = Time::min();

@@ -1,0 +1,20 @@
+#include "fabric/word/room_watch.hpp"
+
+namespace fablock::detail::word {
+
+void RoomWatch::ask_if_due(std::span<const std::unique_ptr<Link>> links) {
+  constexpr std::chrono::milliseconds kAskEvery{500};
+  const Time now = remote_.platform().now();
+  const std::lock_guard lock(mutex_);
+  if (now < due_) return;
+  due_ = now + kAskEvery;
+  for (std::uint32_t stripe = 0; stripe < links.size(); ++stripe) {
+    if (asked_[stripe] && !asked_[stripe]->finished()) continue;
+    asked_[stripe] = links[stripe]->call(greeting(), [this, stripe](const Request& answered) {
+      std::ignore =
+          attempt([&] { remote_.allow_pages(stripe, Reader(answered.answer()).take<std::uint32_t>()); });
+    });
+  }
+}
+
+}  // namespace fablock::detail::word
