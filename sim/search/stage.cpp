@@ -161,7 +161,7 @@ void Stage::inject(Process& process, Fault fault) {
       return world.kill_host(process.host());
     case Fault::revoke:
       // The peer may hear of it from one stripe, and finish it under a cause of its own.
-      excuses.cut_off(world.now());
+      if (setting.world.servers) excuses.cut_off(world.now());
       return process.revoke();
     case Fault::cut_link:
       // A connection to a server is made again, and a link to memory is not.

@@ -91,7 +91,7 @@ NEAREST = {
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
-    Judge("fault_tests", "Chain*:Fairness*:Sight*"),
+    Judge("fault_tests", "Chain*:Fairness*:Sight*:NeededStep*"),
     Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
