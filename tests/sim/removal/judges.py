@@ -77,7 +77,7 @@ CAPACITY = Judge(SEARCHER, "swarm --runs 60 --mix capacity")
 RAW = Judge(SEARCHER, "swarm --runs 60 --mix raw")
 TRANSACTIONS = Judge("raw_tests", "*", 120)
 CALLS = Judge("leader_tests", "-DeadlinesIgnoredByBegunCalls*:SilentCall*")
-SWEEPS = Judge("fault_tests", "*Reclaim.*:Standby*:Spent*:Lease*:Exits*:Restful*:Silence*:Swept*:Ended*:Stale*:Paused*")
+SWEEPS = Judge("fault_tests", "*Reclaim.*:Standby*:Spent*:Lease*:Exits*:Restful*:Silence*:Swept*:Ended*")
 # What goes first for a removal in each folder.
 NEAREST = {
     "catalogue": (COLUMNS, CAPACITY, CATALOGUE_CRASHES),
@@ -98,7 +98,8 @@ QUICK = (
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0 --seed 7"),
     Judge(SEARCHER, "orders --scenario three_queue --preemptions 2 --faults 0"),
     SWEEPS,
-    Judge("fault_tests", "Cell*:Counters*:Damage.*:Gate*:Header*:Ownership*:Refusals*:Repairers*:SeatDamage*:*Visiting*"),
+    Judge("fault_tests", "Cell*:Counters*:Damage.*:Gate*:Header*:Ownership*:Refusals*:Repairers*"),
+    Judge("fault_tests", "Stale*:Paused*:SeatDamage*:*Visiting*"),
     Judge("sim_tests", "LongChain*"),
     Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
     SUBMISSIONS,
