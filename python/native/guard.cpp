@@ -48,7 +48,10 @@ py::handle enter(py::handle self) {
 }
 
 void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::handle /*traceback*/) {
-  if (!shared.get().held()) return;
+  if (!shared.get().held()) {
+    std::ignore = shared.unlock();  // A call may have released it, and then it still fences.
+    return;
+  }
   if (!exception.is_none()) shared.get().mark_dirty();
   const Result<> unlocked = shared.unlock();
   // A failed unlock must not hide the block's own exception, and a forked child has nothing to unlock.

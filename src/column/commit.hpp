@@ -43,4 +43,11 @@ void abandon_all(auto&& guards, Guard& decider) {
   for (Guard& guard : guards) abandon(guard);
 }
 
+// The same where the caller meant to keep them.
+void abandon_under_caller(auto&& guards, Guard& decider) {
+  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
+  abandon_all(guards, decider);
+  for (Guard& guard : guards) Access::go_on_fencing(guard, *holding);
+}
+
 }  // namespace fablock::detail

@@ -207,7 +207,8 @@ void Draft::decide(bool unlock) {
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
   if (done) return;
   receipt_.error = done.error();
-  if (!done.is(Errc::revoked)) return abandon_all(guards_, decider);
+  if (!done.is(Errc::revoked))
+    return unlock ? abandon_all(guards_, decider) : abandon_under_caller(guards_, decider);
   for (Guard& guard : guards_) {
     if (guard.held()) Access::keep_as_a_fence(guard);
   }

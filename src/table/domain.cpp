@@ -103,10 +103,13 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
   const auto order = detail::attempt([&] { return locking_order(domains); });
   if (!order) return order.error();
 
-  const detail::Peer& peer = Access::open(domains.front())->peer();
+  detail::Peer& peer = Access::open(domains.front())->peer();
   const Time until = deadline.from(peer.platform().now());
   const detail::Stripes stripes = stripes_of(domains);
-  if (!std::has_single_bit(stripes)) detail::outwait_silent_stripes(peer, stripes, until);
+  if (!std::has_single_bit(stripes)) {
+    const Result<> waited = peer.call([&] { detail::outwait_silent_stripes(peer, stripes, until); });
+    if (!waited) return waited.error();
+  }
   const Guard& first = guards[order->front()];
   for (const std::size_t i : *order) {
     Result<Guard> guard = domains[i].lock(until);

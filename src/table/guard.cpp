@@ -14,6 +14,11 @@ bool is_anothers(const detail::GuardCount& count, const detail::Peer& peer) {
   return count.caller != detail::Caller::current(peer.platform())->serial && !peer.forked();
 }
 
+// See Access::go_on_fencing().
+void stop_fencing(std::shared_ptr<detail::GuardCount>& count) {
+  if (count) --std::exchange(count, nullptr)->held;
+}
+
 // Those that were under way at the lock. Each thread counts its own.
 int unwindings_to_ignore(int at_lock, const Holding& holding) {
   return at_lock != 0 && holding.locked_by == std::this_thread::get_id() ? at_lock : 0;
@@ -41,6 +46,10 @@ std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
 void detail::Access::keep_as_a_fence(Guard& guard) {
   guard.count_->told = true;
   if (guard.pin_) guard.pin_->held = false;
+}
+
+void detail::Access::go_on_fencing(Guard& emptied, const Holding& last) {
+  if (!emptied.count_) emptied.count_ = count_guard(last.peer(), last.tenure());
 }
 
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
@@ -112,7 +121,10 @@ Guard& Guard::operator=(Guard&& other) noexcept {
 }
 
 Guard::~Guard() {
-  if (!holding_) return;
+  if (!holding_) {
+    stop_fencing(count_);
+    return;
+  }
   if (detail::unwindings(this) > unwindings_to_ignore(exceptions_at_lock_, *holding_)) mark_dirty();
   detail::Access::release_unheard(*this);
 }
@@ -147,7 +159,10 @@ Result<int> Guard::loss_descriptor() {
 }
 
 Result<> Guard::unlock() {
-  if (!holding_) return not_held();
+  if (!holding_) {
+    stop_fencing(count_);
+    return not_held();
+  }
   const std::shared_ptr<detail::GuardCount> count = count_;
   const std::shared_ptr<Holding> holding = detail::Access::take(*this);
   return use_holding(*holding, *count, [&] {

@@ -48,20 +48,23 @@ Time LinkWatch::beats_lapse_at(Time now) {
 }
 
 bool LinkWatch::look_at_stripes() {
-  LostStripe lost;
+  std::vector<std::uint8_t> lost;  // Those of the highest stake.
   Stake most = Stake::none;
   bool in_doubt = false;
   for (std::uint32_t stripe = 1; stripe < member_.layout.geometry().stripes; ++stripe) {
     if (!member_.pool.silent_for(stripe, patience::kLostStripe)) continue;
     const Stake stake = tenure_.locks.stake_in(stripe);
-    // A claim that a call may have left is worth this life's other locks only to a peer that meets it.
-    const bool needed =
-        stake > Stake::call || (stake == Stake::call && member_.holds_begun == member_.holds_ended);
-    if (stake >= most) lost = {static_cast<std::uint8_t>(stripe), needed};
+    if (stake > most) lost.clear();
     most = std::max(most, stake);
+    if (stake == most) lost.push_back(static_cast<std::uint8_t>(stripe));
     in_doubt |= stake == Stake::hold && member_.pool.silent_for(stripe, patience_);
   }
-  member_.lost_stripe = lost;
+  // A claim that a call may have left is worth this life's other locks only to a peer that meets it.
+  const bool needed =
+      most > Stake::call || (most == Stake::call && member_.holds_begun == member_.holds_ended);
+  // A beat names only one, and that peer may be waiting on any. By chance, since it may look in any rhythm.
+  member_.lost_stripe =
+      lost.empty() ? LostStripe{} : LostStripe{lost[member_.platform.random() % lost.size()], needed};
   return in_doubt;
 }
 

@@ -115,6 +115,17 @@ TEST_F(FullServer, RefusesRowsAndTransactionsWholeAndTakesWhatNeedsNoNewPage) {
   EXPECT_TRUE(keeps_its_life());
 }
 
+TEST_F(FullServer, LargeWriteOnFullServerEndsLife) {
+  world.run_for(5s);
+  detail::server::MemoryDisk& disk = server(1).disk();
+  disk.set_capacity(disk.stored_bytes() + (14 << 20));
+  world.run_for(5s);
+  EXPECT_TRUE(Column(far).append(std::vector(20 << 20, std::byte{1})).is(Errc::no_space));
+  EXPECT_TRUE(Column(far).append(std::vector(6 << 20, std::byte{1})));
+  world.run_for(1s);
+  EXPECT_TRUE(keeps_its_life());
+}
+
 // A known issue.
 TEST_F(FullServer, ADiskThatFillsAtOnceEndsAWritersLife) {
   Guard guard = near.lock().value();

@@ -121,6 +121,18 @@ TEST_F(LostStripe, ACallTakesNoLockWhileItKnowsThatItCannotHaveTheRest) {
   EXPECT_EQ(waiting.get(10s), 2);
 }
 
+TEST_F(LostStripe, RevokedLockAllOutwaitsCut) {
+  table.domain("healthy", kPage).value();
+  cut_off_for(100s);
+  world.run_for(2s);
+  auto locking = process.async([&] { return lock_all(std::array{near, farther}).is(Errc::revoked); });
+  auto creating = process.async([&] { return table.domain("new", kPage).is(Errc::revoked); });
+  world.run_for(1s);
+  world.revoke(identity.seat, identity.life);
+  EXPECT_TRUE(locking.get(5s));
+  EXPECT_TRUE(creating.get(5s));
+}
+
 TEST_F(LostStripe, ACreationWaitsForItsStripeWithoutTheCatalogue) {
   table.domain("healthy", kPage).value();
   server(1).pause_for(10s);
@@ -212,6 +224,26 @@ TEST(LostStripes, AWaiterWatchesWhoeverIsInItsWay) {
   world.servers().wires().cut(process->number(), world.servers().server(1).machine(), 100s);
   held.unlock().value();
   EXPECT_TRUE(peers.at(0).second.find("far")->lock(10s));
+}
+
+TEST(LostStripes, WaiterCutFromTwoStripesKeepsGrant) {
+  for (const std::size_t granted : {0, 1}) {
+    sim::World world({.servers = {{}}});
+    world.format({.peers = 4, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 3});
+    const std::vector<std::string> names{"one", "two", "near"};
+    const std::vector<Domain> theirs = world.start_process().open()->domains(names, kPage).value();
+    sim::Process& process = world.start_process();
+    const std::vector<Domain> mine = process.open()->domains(names).value();
+    std::vector<Guard> held = lock_all(std::span(theirs).first(2)).value();
+    const Guard leading = mine[2].lock().value();
+    const auto first = process.async([&] { return mine[0].lock(100s); });
+    const auto second = process.async([&] { return mine[1].lock(100s); });
+    world.run_for(100ms);
+    for (const std::uint32_t stripe : {1, 2})
+      world.servers().wires().cut(process.number(), world.servers().server(stripe).machine(), 100s);
+    held[granted].unlock().value();
+    EXPECT_TRUE(theirs[granted].lock(30s));
+  }
 }
 
 TEST_F(TwoStripes, HandOverNeedsStripeZero) {

@@ -96,6 +96,20 @@ TEST_F(TwoStripes, LongWriteRevokedByShortPause) {
   EXPECT_TRUE(stored == data);
 }
 
+TEST_F(TwoStripes, SilentServerUnfencesDeposedHolder) {
+  Guard leading = far.lock().value();
+  append(leading, bytes("first")).value();
+  server(1).pause_for(5s);
+  ASSERT_EQ(Transaction().append(leading, bytes("in doubt")).commit().outcome, Outcome::unknown);
+  ASSERT_FALSE(leading.held());
+  world.run_for(5s);
+  world.revoke(identity.seat, identity.life);
+  world.run_for(1s);
+  for (int round = 0; round < 3; ++round) EXPECT_TRUE(Column(near).append(bytes("late")).is(Errc::revoked));
+  EXPECT_TRUE(leading.unlock().is(Errc::not_held));
+  EXPECT_TRUE(Column(near).append(bytes("anew")));
+}
+
 TEST_F(TwoStripes, LongWriteInOutageEndsLife) {
   Guard leading = near.lock().value();
   Guard guard = far.lock().value();
@@ -194,11 +208,15 @@ TEST_F(TwoStripes, AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience) {
 
 // A known issue. No one stall is long enough to end the wait.
 TEST_F(TwoStripes, TwoStallsDoubleTheGrace) {
-  const Guard in_the_way = rival_locks(far).value();
-  const Time deadline = world.now() + 10ms;
-  for (int stall = 0; stall < 8; ++stall)
-    world.at(deadline + stall * 90'400us, [this] { server(1).pause_for(90ms); });
-  ASSERT_TRUE(far.lock(deadline).is(Errc::timeout));
+  const std::array domains{far, near, farther};
+  const Guard in_the_way = rival_locks(farther).value();
+  for (const Domain& domain : domains) {
+    const detail::DomainIndex index = detail::Access::open(domain)->entry().index;
+    process.before_write(world.layout().domain(index).claim(),
+                         [this, index] { server(world.layout().stripe_of(index)).pause_for(90ms); });
+  }
+  const Time deadline = world.now();
+  ASSERT_TRUE(lock_all(domains, deadline).is(Errc::timeout));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(world.now() - deadline, 250ms), "world.now() - deadline");
 }
 

@@ -17,6 +17,7 @@ struct Accesses {
   struct Runs {
     Ticket any, write;  // A late read counts as a write: it too is ordered.
     Ticket fenced_write;
+    std::uint64_t reserved_pages = 0;  // New ones that it has asked for, and may have yet to write.
     std::vector<LateRead> late_reads;  // With no write after them yet.
   };
 

@@ -43,7 +43,7 @@ enum class Verb : std::uint8_t {
   // These need an attach.
   disk_use,  // -> DiskUse
   note,      // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
-  room,      // AddressRange -> std::uint32_t allowance, std::uint8_t whether it may be written
+  room,      // AddressRange -> pages, as std::uint32_t: an allowance, those on offer, and its new ones
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect

@@ -34,6 +34,15 @@ std::size_t backlog_allowed(std::uint64_t size, Duration round_trip) {
   return std::clamp<std::size_t>(round_trip / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
 }
 
+AddressRange pages_of(Address address, std::uint64_t size) {
+  return {address / kPageBytes, (address + size - 1) / kPageBytes + 1};
+}
+
+void forget_room(Accesses& mine) {
+  mine.has_room.clear();
+  for (Accesses::Runs& runs : mine.runs) runs.reserved_pages = 0;
+}
+
 void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
   mine.last_stripe = stripe;
   mine.unsent |= only_stripe(stripe);
@@ -88,7 +97,15 @@ void WordFabric::load(Address address, std::span<std::byte> into) {
 }
 
 void WordFabric::store(Address address, std::span<const std::byte> bytes) {
-  reserve(address, bytes.size());
+  if (attach_.role != Role::peer || spec_.is_table(address))
+    return write(Operation::write, address, bytes.size(), bytes.data());
+  Accesses& mine = accesses();
+  check(mine, address, bytes.size());
+  if (bytes.empty()) return;
+  std::uint64_t& reserved = mine.runs[stripe_of(address)].reserved_pages;
+  const std::uint64_t before = reserved;
+  require_room(mine, address, bytes.size());
+  reserved = before;  // Later questions are behind this write, so the server counts it.
   write(Operation::write, address, bytes.size(), bytes.data());
 }
 
@@ -96,11 +113,9 @@ void WordFabric::reserve(Address address, std::size_t size) {
   if (attach_.role != Role::peer || spec_.is_table(address)) return;
   Accesses& mine = accesses();
   check(mine, address, size);
-  for (const Address end = address + size; address < end;) {
-    const std::uint64_t piece = piece_size(address, end - address, kMaxRoomBytes);
-    require_room(mine, address, piece);
-    address += piece;
-  }
+  if (size == 0) return;
+  require_room(mine, address, size);
+  mine.has_room.push_back(pages_of(address, size));
 }
 
 void WordFabric::discard(Address address, std::uint64_t size) {
@@ -139,7 +154,7 @@ void WordFabric::complete() {
   start_trip(mine);
   if (!await(mine, last, *probe) || !await_fenced_writes(mine, last)) time_out(mine);
   mine.fenced = 0;
-  mine.has_room.clear();
+  forget_room(mine);
   mine.owes_timeout = false;
 }
 
@@ -335,22 +350,40 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
 // A write that a server refuses ends the life, since those behind it may rest on it. A question costs nothing
 // if it is refused. With no answer, the write takes its chance.
 void WordFabric::require_room(Accesses& mine, Address address, std::uint64_t size) {
+  for (const Address end = address + size; address < end;) {
+    const std::uint64_t piece = piece_size(address, end - address, kMaxRoomBytes);
+    if (!has_room(mine, address, piece)) {
+      forget_room(mine);
+      fail(Errc::no_space, "the disk of stripe ", stripe_of(address),
+           "'s word server is full: no space is left for another page");
+    }
+    address += piece;
+  }
+}
+
+bool WordFabric::has_room(Accesses& mine, Address address, std::uint64_t size) {
   const std::uint32_t stripe = stripe_of(address);
-  const Address first = address / kPageBytes, end = (address + size - 1) / kPageBytes + 1;
-  if (remote_.use_allowance(stripe, static_cast<std::int64_t>(end - first))) return;
-  const auto covers = [&](const AddressRange& pages) { return pages.begin <= first && end <= pages.end; };
+  const AddressRange pages = pages_of(address, size);
+  std::uint64_t& reserved = mine.runs[stripe].reserved_pages;
+  if (remote_.use_allowance(stripe, static_cast<std::int64_t>(pages.end - pages.begin))) {
+    reserved += pages.end - pages.begin;
+    return true;
+  }
+  const auto covers = [&](const AddressRange& known) {
+    return known.begin <= pages.begin && pages.end <= known.end;
+  };
   Link& link = link_of(mine, stripe);
-  if (std::ranges::any_of(mine.has_room, covers) || link.silent()) return;
+  if (std::ranges::any_of(mine.has_room, covers) || link.silent()) return true;
   mine.owes_trip = true;
   start_trip(mine);
   const Ticket asked = link.call(message(Verb::room, AddressRange{address, address + size}));
-  if (!await(mine, stripe, *asked)) return;
-  const auto [allowance, fits] = Reader(asked->answer()).take_last<std::uint32_t, std::uint8_t>();
+  if (!await(mine, stripe, *asked)) return true;
+  const auto [allowance, offered, wanted] =
+      Reader(asked->answer()).take_last<std::uint32_t, std::uint32_t, std::uint32_t>();
   remote_.allow_pages(stripe, allowance);
-  if (fits == 0)
-    fail(Errc::no_space, "the disk of stripe ", stripe,
-         "'s word server is full: no space is left for another page");
-  mine.has_room.push_back({first, end});
+  reserved += wanted;
+  mine.has_room.push_back(pages);
+  return wanted == 0 || reserved <= offered;
 }
 
 // Queues reads of the range's words, or of its start. False if it timed out.

@@ -56,6 +56,7 @@ class WordFabric final : public Fabric {
 
   void write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes);
   void require_room(Accesses& mine, Address address, std::uint64_t size);
+  bool has_room(Accesses& mine, Address address, std::uint64_t size);
   bool request(Accesses& mine, Address address, std::size_t size);
   std::size_t queue(Accesses& mine, std::uint32_t stripe, const Access& access);
   bool await_fenced_writes(Accesses& mine, std::uint32_t stripe);

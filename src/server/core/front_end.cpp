@@ -373,7 +373,8 @@ void FrontEnd::add_what_no_store_knows(const Request& request) {
     word::put_bytes(reply_, options_.note_keeper(request.note));
   if (!proposer_) return;
   if (request.verb == Verb::room) {
-    word::put(reply_, proposer_->allowance(), std::uint8_t{proposer_->may_write(request.range)});
+    word::put(reply_, proposer_->allowance(), proposer_->pages_on_offer(),
+              proposer_->new_pages_in(request.range));
   } else if (request.verb == Verb::read_revocations && request.range.begin == request.range.end) {
     word::put(reply_, proposer_->allowance());
   } else if (request.verb == Verb::attach) {

@@ -73,23 +73,24 @@ Room Proposer::update_room() {
   return room;
 }
 
-std::uint64_t Proposer::pages_on_offer() {
+std::uint32_t Proposer::pages_on_offer() {
   // For the writes that have been allowed, and have yet to arrive.
   constexpr std::uint64_t kMargin = (1 << 20) / kPageBytes;
   const std::uint64_t pages = std::min(update_room().pages, Room::kPlenty);
-  return pages - std::min(pages, kept_pages_ + promised_pages_ + Room::kFew + kMargin);
+  return static_cast<std::uint32_t>(pages -
+                                    std::min(pages, kept_pages_ + promised_pages_ + Room::kFew + kMargin));
 }
 
 std::uint32_t Proposer::allowance() {
-  constexpr std::uint64_t kShares = 16;
-  return static_cast<std::uint32_t>(pages_on_offer() / kShares);
+  constexpr std::uint32_t kShares = 16;
+  return pages_on_offer() / kShares;
 }
 
-bool Proposer::may_write(AddressRange range) {
-  std::uint64_t pages = 0;
+std::uint32_t Proposer::new_pages_in(AddressRange range) const {
+  std::uint32_t pages = 0;
   for (Address page = range.begin / kPageBytes * kPageBytes; page < range.end; page += kPageBytes)
     pages += store_.machine().words().is_stored(page) ? 0 : 1;
-  return pages <= pages_on_offer();
+  return pages;
 }
 
 void Proposer::promise_space(View accesses) {

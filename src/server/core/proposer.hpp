@@ -40,7 +40,8 @@ class Proposer {
   // A refusal ends a peer's life, so peers ask first, and are told no a little sooner. This is how many pages
   // one may write without asking.
   std::uint32_t allowance();
-  bool may_write(AddressRange range);
+  std::uint32_t pages_on_offer();
+  std::uint32_t new_pages_in(AddressRange range) const;
 
   void note_applied() { ++applied_; }
   void forget_applied();
@@ -66,7 +67,6 @@ class Proposer {
   bool is_new(const Command& command) const;
   std::uint64_t count_new_pages(View accesses) const;
   Room update_room();
-  std::uint64_t pages_on_offer();
   void promise_space(View accesses);
 
   Store& store_;
