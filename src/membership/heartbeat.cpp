@@ -34,7 +34,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
                                knows_roster ? member_.roster.live_count() : member_.peers_at_join);
   grace = std::max(grace, strain_grace_);
   note_idleness(began);
-  member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
+  advance_count(began);
   const LostStripe lost = member_.lost_stripe;
   post_beat(fabric, member_.layout, member_.seat,
             {.life = member_.life,
@@ -67,7 +67,17 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
 
 Duration Heartbeat::interval() const {
   if (own_interval() < announced_) return {};
-  return std::min({Duration(announced_), silence_watch_.next_look(), exit_watch_.next_look()});
+  return std::min({until_count_, silence_watch_.next_look(), exit_watch_.next_look()});
+}
+
+// The count is also the life's age. So a beat that comes early, for the sake of a look, leaves it alone, and
+// does not put off the one that is due.
+void Heartbeat::advance_count(Time now) {
+  if (now + announced_ / 32 >= count_due_ || own_interval() < announced_) {
+    member_.beats += std::exchange(announced_, own_interval()) / beat_interval(member_.lease);
+    count_due_ = now + announced_;
+  }
+  until_count_ = count_due_ - now;
 }
 
 // Where the region's own lease is that long, only a standby or a `fablock run` is.

@@ -22,6 +22,7 @@ class Heartbeat {
   Duration interval() const;
 
  private:
+  void advance_count(Time now);
   bool restful() const;
   void note_idleness(Time now);
   std::chrono::microseconds own_interval() const;
@@ -35,6 +36,8 @@ class Heartbeat {
   Time last_busy_ = member_.platform.now();
   bool idle_ = false;
   std::chrono::microseconds announced_ = own_interval();  // In the last beat.
+  Time count_due_ = Time::min();
+  Duration until_count_ = announced_;  // From the start of the last beat.
   std::uint64_t bell_answered_ = 0;
   Time next_reading_ = Time::min();
   Time next_urgent_reading_ = Time::min();

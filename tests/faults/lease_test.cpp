@@ -179,5 +179,21 @@ TEST(EndedLife, IsFreedThoughADomainThatItLockedIsNeverUsedAgain) {
   EXPECT_TRUE(first.expired());
 }
 
+// A restful peer looks at a late one four times as often as it would beat.
+TEST(BeatCount, StatusOverstatesTimes) {
+  Cluster cluster({.seats = 2, .dead_after = 60s});
+  const Peer& late = cluster.join();
+  const Table watcher = cluster.world.start_process().open({.lease = 120s}).value();
+  const auto age = [&] {
+    const std::array seat{watcher.identity().seat};
+    return read_beats(cluster.world.memory(), cluster.world.layout(), seat).front().count *
+           detail::beat_interval(120s);
+  };
+  late.process.pause_for(20s);
+  const Duration before = age();
+  cluster.world.run_for(10s);
+  EXPECT_NEAR((age() - before) / 1ms, 10'000, 400);
+}
+
 }  // namespace
 }  // namespace fablock::test
