@@ -56,7 +56,7 @@ TEST(PromptReclaim, TakesACallerTenRoundTrips) {
 
 // The second falls to the same sweeper, just as that has begun its pass for the first.
 TEST(PromptReclaim, DeathDuringAPassReclaimsLate) {
-  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(18ms)});
+  Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(24ms)});
   const Peer &first = *crowd.peers[0], &second = *crowd.peers[1];
   const Guard dead = second.lock();
   bool passing = false;
@@ -73,21 +73,40 @@ TEST(PromptReclaim, DeathDuringAPassReclaimsLate) {
   EXPECT_LT((crowd.world.now() - revoked_at.value()) / 1ms, kLimit / 1ms);
 }
 
-// Each of two sweepers meets the domains of the other's death, and one of them is stalled.
-TEST(PromptReclaim, ReadsFewSlotsOfAnotherSweepersDomains) {
-  Crowd crowd({.seats = 8, .domains = 2, .dead_after = 10s, .world = served(10ms)});
-  const Peer &owner = *crowd.peers[2], &bystander = *crowd.peers[3], &sweeper = *crowd.peers[7];
+// Two peers die. One sweeper meets a domain that is the other's job, and the other is stalled.
+class AnothersDomain : public testing::Test {
+ protected:
+  AnothersDomain() { append(dead, {}).value(); }
+
+  Meter meter_a_sweep() {
+    crowd.stall_sweeper(*crowd.peers[1]);
+    Meter meter(crowd, *crowd.peers.back());
+    owner.process.kill();
+    owner.process.revoke();
+    crowd.crash(*crowd.peers.front());
+    crowd.world.run_for(150ms);
+    EXPECT_FALSE(crowd.record().dirty) << kSceneNotSet;
+    return meter;
+  }
+
+  Crowd crowd{{.seats = 8, .domains = 2, .dead_after = 10s, .world = served(10ms)}};
+  const Peer &owner = *crowd.peers[2], &bystander = *crowd.peers[3];
   Guard dead = owner.lock();
-  append(dead, {}).value();
-  crowd.stall_sweeper(*crowd.peers[1]);
-  const Meter meter(crowd, sweeper);
-  owner.process.kill();
-  owner.process.revoke();
-  crowd.crash(*crowd.peers[0]);
-  crowd.world.run_for(150ms);
-  ASSERT_GE(meter.reads(crowd.lines().slot(owner.seat())), 2) << kSceneNotSet;
-  ASSERT_FALSE(crowd.record().dirty) << kSceneNotSet;
+};
+
+TEST_F(AnothersDomain, IsWatchedWithoutReadingEverySlot) {
+  const Meter meter = meter_a_sweep();
+  EXPECT_GE(meter.reads(crowd.lines().slot(owner.seat())), 2);
   EXPECT_EQ(meter.reads(crowd.lines().slot(bystander.seat())), 0);
+}
+
+TEST_F(AnothersDomain, IsNoLeftoverIfItsOwnerWasServing) {
+  detail::Cell cell(crowd.lines().record(), crowd.world.layout().salt());
+  auto record = detail::unpack<Record>(cell.read(crowd.world.memory()));
+  record.biased = true;
+  cell.post(crowd.world.memory(), detail::pack(record));
+  crowd.world.memory().complete();
+  EXPECT_EQ(meter_a_sweep().reads(crowd.lines().slot(owner.seat())), 1);
 }
 
 TEST(LateReclaim, SlowLinkReclaimsLate) {
