@@ -100,8 +100,10 @@ bool Reclaimer::repair(std::span<const Suspect> suspects) {
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   Domains domains;
   for (const Suspect& suspect : suspects) domains.push_back(suspect.index);
+  const Time stale_at = member_.platform.now() + 3 * member_.pool.costs().access;
   locks_.protocol().request_second_look(member_, suspects);
   const std::vector<LocalLock*> opened = locks_.open(domains);
+  if (member_.platform.now() > stale_at) locks_.protocol().request_second_look(member_, suspects);
 
   std::deque<SweepersPassage> passages;
   std::vector<Abandoned> idle;
