@@ -1,6 +1,6 @@
 # full-disk-blocks-drop
 
-State: partly fixed.
+State: fixed.
 
 Found by a model whose part was not recorded.
 
@@ -10,8 +10,9 @@ Found by a model whose part was not recorded.
 
 **Fix.** It erases the dropped blocks before it packs. In the run that showed the bug, the free space now goes from 2.6 MB to 31 MB, and appends go on.
 
-What is left: the packing comes before the server has noticed the room, so the first tries of the drop still end with `revoked`, for a full disk, and a later one succeeds. Trigger: a served region on a full disk, with loose rows among those dropped.
+The packing still came before the server had the room back, which is at its next checkpoint, and a refused write ended the life. So the first tries ended with `revoked`. We built a look at the server's free space, which
+passed the test, and took it out again: [a peer now asks before it writes a new page](refused-write-ends-served-life.md), so the packing fails harmlessly, and is left to a later drop as it is by path.
 
-**Test.** `test_full_disk_blocks_drop` in `tests/bugs/test_dataset_rows.py`. It needs root, to mount a small disk. Its first forms passed on the old code too: a disk that only the server has filled is nearly full for a moment, until its pages are saved. It now fills the disk from outside. `test_full_disk_blocks_drop_at_first` is the expected failure for what is left.
+**Test.** `test_full_disk_blocks_drop` in `tests/bugs/test_dataset_rows.py`. It needs root, to mount a small disk. Its first forms passed on the old code too: a disk that only the server has filled is nearly full for a moment, until its pages are saved. It now fills the disk from outside. `test_full_disk_blocks_drop_at_first` shows the second part.
 
-**Cost.** None.
+**Cost.** On a nearly full disk, dropped rows stay in the log until the next drop.

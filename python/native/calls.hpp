@@ -60,6 +60,10 @@ class Buffers {
 // A str, bytes or os.PathLike.
 std::string path_of(py::handle path);
 
+void prepare_exit();
+// Has its file closed as the process ends, if it is still open then.
+void close_at_exit(const Table& table);
+
 // None of these runs Python code but the exception's own, so a signal cannot get lost in them.
 void prepare_errors();
 void set_error(std::string_view code, const Error& error);

@@ -28,6 +28,7 @@ PYBIND11_MODULE(_native, module) {
 
   prepare_interpreter();
   prepare_errors();
+  prepare_exit();
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));

@@ -49,7 +49,9 @@ Table open(py::handle region, const std::string& host, py::handle secret_file, d
       .lease = lease ? std::max(milliseconds_for(*lease, "lease"), std::chrono::milliseconds(1))
                      : OpenOptions().lease};
   const std::string path = path_of(region);
-  return call([&] { return Table::open(path, options); }).value();
+  Table table = call([&] { return Table::open(path, options); }).value();
+  close_at_exit(table);
+  return table;
 }
 
 Domain domain(const Table& table, const std::string& name, std::uint64_t size, Timeout timeout) {

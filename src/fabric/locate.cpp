@@ -134,6 +134,13 @@ std::vector<DiskUse> disk_use(Pool& pool) {
   return {DiskUse::of(file.descriptor(), file.path())};
 }
 
+void close_file_early(Pool& pool, const std::function<bool()>& fence) {
+  auto* const mapped = dynamic_cast<FilePool*>(&pool);
+  if (mapped == nullptr || pool.spec().backend == Backend::direct || mapped->file().medium().in_memory())
+    return;
+  if (fence()) mapped->close_file();
+}
+
 std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const std::byte> request) {
   auto* const served = dynamic_cast<word::WordPool*>(&pool);
   if (served == nullptr) return {};

@@ -17,6 +17,10 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
 // One for a file, one for each stripe's present server, and none for a device.
 std::vector<DiskUse> disk_use(Pool& pool);
 
+// For a process that is about to end with the pool in use. If that is a file whose lives can be fenced with
+// no kill, it runs `fence`, and closes the file if that gives true.
+void close_file_early(Pool& pool, const std::function<bool()>& fence);
+
 // Each stripe's answer from whatever keeps the restores' notes beside its server's file. None without
 // servers.
 std::vector<std::vector<std::byte>> ask_note_keepers(Pool& pool, std::span<const std::byte> request);

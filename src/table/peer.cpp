@@ -100,6 +100,15 @@ void Peer::take_last_look() {
   if (tenure) look_at_peers_in_the_way(tenure->locks);
 }
 
+bool Peer::abandon() {
+  abandoned_ = true;
+  leaving_ = true;
+  wake_keeper_.raise();
+  keeper_.reset();
+  const Result<Life> revoked = attempt([&] { return pool_->revoked_through(identity().seat); });
+  return revoked && *revoked >= identity().life;
+}
+
 Identity Peer::identity() {
   if (forked()) return identity_;
   const std::lock_guard lock(mutex_);
@@ -294,7 +303,7 @@ void Peer::leave(Tenure& tenure) {
   // The mark speaks for the seat's earlier lives too, and a grant to a life that has been swept needs another
   // sweep.
   if (member.roster.state(member.seat).needs_sweep() || !tenure.locks.handed_to_the_dead().empty() ||
-      tenure.locks.owes_releases() || member.repair_lives.in_doubt() || chores.any_dropped()) {
+      tenure.locks.owes_releases() || member.repair_lives.in_doubt() || chores.any_dropped() || abandoned_) {
     return;
   }
   if (mark_swept(member, member.seat, member.life, settled_))

@@ -25,11 +25,15 @@ class Peer : public std::enable_shared_from_this<Peer> {
   static std::shared_ptr<Peer> join(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                                     const OpenOptions& options, Settled settled = {});
   ~Peer();
+  // For a process that is about to end while it still has handles. The life ends as if it had died, and no
+  // other follows. False unless it is known to be fenced.
+  bool abandon();
 
   const Layout& layout() const { return layout_; }
   Platform& platform() const { return platform_; }
   // Only for what it declares: a life may use a later one.
   const Pool& pool() const { return *pool_; }
+  Pool& pool() { return *pool_; }
   Identity identity();
   bool forked() const { return maker_.forked(); }
 
@@ -104,6 +108,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const Time join_by_;
 
   std::atomic<bool> leaving_{false};
+  std::atomic<bool> abandoned_{false};  // It may still hold locks.
   Signal wake_keeper_{platform_};
   Signal tenure_changed_{platform_};
   ForkGrace fork_grace_{platform_, wake_keeper_};

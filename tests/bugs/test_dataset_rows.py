@@ -2,13 +2,12 @@
 import contextlib
 import os
 import shutil
-import time
 
 import fablock
 import pytest
 from fablock.errors import ColumnFull, InvalidArgument, Truncated
 
-from known import known_bug, needs_namespaces, needs_root, promised
+from known import needs_namespaces, needs_root, promised
 from scene import PATIENCE, eventually, within
 from servers import Server
 from volumes import small_disk
@@ -172,10 +171,11 @@ def test_full_disk_blocks_drop(events_on_a_full_disk):
     eventually(lambda: succeeds(events.append, ("x" * 300_000,)))
 
 
-@known_bug(steady=False)
 @needs_root
 @needs_namespaces
 def test_full_disk_blocks_drop_at_first(events_on_a_full_disk):
     """The drop that makes room succeeds at its first try."""
-    time.sleep(1)  # The refused append has ended a life, and the next must have begun.
-    promised(succeeds(events_on_a_full_disk.drop_before, 51), "the first try fails")
+    events = events_on_a_full_disk
+    # The refused append has ended a life, and the next must have begun.
+    eventually(lambda: succeeds(lambda _, timeout: events.domain.lock(timeout).unlock(), None))
+    promised(events.drop_before(51, PATIENCE) is None and events.bounds() == (51, 52), "the first try fails")

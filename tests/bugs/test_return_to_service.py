@@ -102,7 +102,6 @@ def test_moved_file_misses_its_mark_after_power_loss(scene):
         promised(ending[0] == 0, ending)
 
 
-@known_bug
 @needs_volumes
 def test_python_exit_with_daemon_thread_leaves_file_open(scene):
     volume = Volume(scene)
@@ -115,6 +114,31 @@ def test_python_exit_with_daemon_thread_leaves_file_open(scene):
     volume.remount()
     ending = scene.attempt("run", region, "events", "--", "true")
     promised(ending[0] == 0, ending)
+
+
+@needs_volumes
+def test_an_exit_closes_the_file_under_a_daemon_thread_that_holds_and_waits(scene):
+    """Its lock is left dirty, and the last rows go in first."""
+    volume = Volume(scene)
+    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    assert scene.python("""
+        import threading
+        table, holding = fablock.Table(sys.argv[1]), threading.Event()
+        column, held = table.column("events"), table.domain("held")
+
+        def work(table):
+            guard = held.lock()
+            guard.write(0, b"half")
+            holding.set()
+            held.lock()
+
+        threading.Thread(target=work, args=(table,), daemon=True).start()
+        holding.wait()
+        column.submit(b"last")
+    """, region).finish() == (0, "")
+    volume.remount()
+    assert scene.fablock("cat", region, "events").split() == ["last"]
+    assert scene.python("print(fablock.Table(sys.argv[1]).lock('held').dirty)", region).hear() == "True"
 
 
 def test_upgrade_refuses_torn_ledger(scene):

@@ -20,6 +20,7 @@ class FilePool : public Pool {
   virtual Life last_attached(Seat seat) { return revoked_through(seat); }
   // For a restore, while no other process has the file open. It mends a damaged control plane too.
   virtual void end_every_life() = 0;
+  void close_file() { file_.close(); }
   void raise_label() { file_.raise_label(); }
 
  protected:

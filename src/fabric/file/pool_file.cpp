@@ -49,6 +49,10 @@ PoolFile::~PoolFile() {
     std::ignore = distant_visits_.release();  // Its thread is the parent's.
     return;
   }
+  close();
+}
+
+void PoolFile::close() {
   distant_visits_.reset();
   std::ignore = attempt([&] {
     if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::all);

@@ -37,6 +37,9 @@ class PoolFile {
   PoolFile(const PoolFile&) = delete;
   ~PoolFile();
 
+  // What its destruction does. Nothing may be stored through it afterwards.
+  void close();
+
   const Medium& medium() const { return medium_; }
   const Mapping& mapping() const { return mapping_; }
   const Label& label() const { return label_; }
