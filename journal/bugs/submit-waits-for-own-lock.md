@@ -10,6 +10,8 @@ Found by a model that tested the core by path, with guards, ties and deadlines. 
 
 **Fix.** It does, in asyncio too, and takes its row back. A full queue of other columns needs no such check, since the row's own turn comes anyway.
 
-**Test.** `test_submit_waits_for_own_lock`.
+The tester saw two more such waits. One was behind a chain of rows for several columns, which the check now follows to its end. The other is `Receipts::take`, which cannot be refused: any thread may yet submit a row whose receipt ends it.
+
+**Test.** `test_submit_waits_for_own_lock` and `Order.AWaitForItsOwnLockIsRefusedThroughAChainOfRows`.
 
 **Cost.** None.

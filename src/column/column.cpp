@@ -53,6 +53,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time un
   for (const Column& column : columns) domains.push_back(column.domain());
   if (domains.empty()) return Draft(std::span<Guard>(), rows).commit();
   Peer& peer = Access::open(domains.front())->peer();
+  tied.require_life(peer);
   const Time began = peer.platform().now();
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return {.error = guards.error()};

@@ -162,7 +162,9 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
-  const Time until = deadline.from(Access::open(domains.front())->peer().platform().now());
+  Peer& peer = Access::open(domains.front())->peer();
+  tied.require_life(peer);
+  const Time until = deadline.from(peer.platform().now());
   Result<std::vector<Guard>> guards = lock_all(domains, until);
   if (!guards) return guards.error();
   const std::shared_ptr<Holding> kept =

@@ -58,6 +58,10 @@ TiedCall::~TiedCall() {
   if (tie_ != nullptr) tie_->leave();
 }
 
+void TiedCall::require_life(Peer& peer) const {
+  if (tie_ != nullptr) tenure_of_guard(peer);
+}
+
 void TiedCall::writes_under(std::span<const Guard> taken) {
   if (tie_ == nullptr) return;
   for (const Guard& guard : taken) {
@@ -71,6 +75,12 @@ void TiedCall::writes_under(std::span<const Guard> taken) {
 
 void TiedCall::decided() const {
   for (const auto& [column, epoch] : grants_) tie_->decided(column, epoch);
+}
+
+std::shared_ptr<Tenure> tenure_of_guard(Peer& peer) {
+  Result<std::shared_ptr<Tenure>> present = attempt([&] { return peer.tenure(Time::min()); });
+  if (present.is(Errc::timeout)) throw guard_revoked();
+  return *std::move(present);
 }
 
 Error guard_revoked() {

@@ -8,6 +8,8 @@
 
 namespace fablock::detail {
 
+struct Tenure;
+
 inline constexpr const char* kGuardUnlocked = "the guard that the column is tied to was unlocked";
 
 // While it lasts, the guard's unlock cancels the call's waits, and waits for its end.
@@ -24,6 +26,8 @@ class TiedCall {
   auto wait(Body&& body) const {
     return attempt_call(body).value();
   }
+  // For a call that is about to wait for a life. A later one than the guard's would be of no use to it.
+  void require_life(Peer& peer) const;
   // For a call that has locked the columns by itself. Fails with Errc::revoked in another life (T1).
   void writes_under(std::span<const Guard> taken);
   // Those writes have landed, or never will. So the guard's unlock need not ask about them.
@@ -35,6 +39,8 @@ class TiedCall {
   std::vector<std::pair<DomainIndex, Epoch>> grants_;
 };
 
+// The present life, for a call that can land in no later one.
+std::shared_ptr<Tenure> tenure_of_guard(Peer& peer);
 // What a tied call gives in a later life than its guard's.
 Error guard_revoked();
 

@@ -7,7 +7,7 @@
 namespace fablock::detail {
 
 std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
-  const std::shared_ptr<Tenure> tenure = peer_.tenure(deadline);
+  const std::shared_ptr<Tenure> tenure = job->tied_to != 0 ? tenure_of_guard(peer_) : peer_.tenure(deadline);
   job->blocking = true;
   require_no_revoked_guard(peer_, *tenure->member);
   if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();

@@ -52,6 +52,7 @@ Receipt append_in_order(std::span<const Column> columns, RowOrRows rows, Deadlin
   Time until = kNever;
   const Result<> in_turn = attempt([&] {
     const TiedCall tied(columns);  // First, or the unlock could not end a wait that has no deadline.
+    tied.require_life(peer_of(columns.front()));
     until = deadline.from(peer_of(columns.front()).platform().now());
     for (const Column& column : columns)
       peer_of(column).call([&] { wait_for_earlier_rows(column, until); }).value();

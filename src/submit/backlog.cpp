@@ -104,7 +104,8 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
   for (const auto& job : jobs) {
     charged_ -= job->charge;
     job->part.column->charged -= job->charge;
-    if (!job->withdrawn) job->part.column->tries = {};
+    // A caller's giving up is no progress for the rows that still wait.
+    if (!job->withdrawn && !job->abandoned) job->part.column->tries = {};
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();

@@ -1,5 +1,5 @@
-// A row needs its columns' locks, and those of every row for several columns that is ahead of it. A caller
-// that has pinned one of them would wait for itself.
+// A row needs its columns' locks, and those of every row for several columns that is ahead of it, or of
+// such a row in its turn. A caller that has pinned one of them would wait for itself.
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -8,10 +8,22 @@ void Submitter::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue
                                          const std::function<bool(const Job&)>& awaited) const {
   const auto last = std::find_if(column.waiting.rbegin(), column.waiting.rend(),
                                  [&](const auto& job) { return awaited(*job); });
-  std::for_each(last, column.waiting.rend(), [&](const auto& job) {
-    job->for_each_part(
-        [&](const Job::Part& part) { require_not_pinned(peer_, part.column->entry(), waiter); });
-  });
+  if (last == column.waiting.rend()) return;
+  // By column, the serial of the last job that is in the way there.
+  std::map<const ColumnQueue*, std::uint64_t> reach{{&column, (*last)->serial}};
+  for (std::vector<const ColumnQueue*> grown{&column}; !grown.empty();) {
+    const ColumnQueue& next = *grown.back();
+    grown.pop_back();
+    require_not_pinned(peer_, next.entry(), waiter);
+    for (const auto& job : next.waiting) {
+      if (job->serial > reach[&next]) break;
+      job->for_each_part([&](const Job::Part& part) {
+        if (reach[part.column] >= job->serial) return;
+        reach[part.column] = job->serial;
+        grown.push_back(part.column);
+      });
+    }
+  }
 }
 
 // The peer is there for as long as the job has not ended.

@@ -30,10 +30,11 @@ auto locate_despite_full_disk(const Domain& column, const Token& token, Time dea
 }  // namespace
 
 template <class Body>
-auto Submitter::through_lives(Body&& body)
+auto Submitter::through_lives(Body&& body, const std::function<bool()>& is_tied)
     -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>> {
   while (!stopping_) {
     const auto found = life(platform_.now() + pacing::kSlowTick);
+    if (found.is(Errc::timeout) && is_tied && is_tied()) return revoked_error();
     if (found.is(Errc::timeout)) continue;
     if (!found) return found.error();
     auto result = attempt_in_memory([&] { return peer_.during(**found, [&] { return body(*found); }); });
@@ -153,7 +154,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
   JointLocks locks(domains);
   Receipt receipt{.error = closed_error()};
   // It throws an error that passes to go on, if need be in the next life.
-  const Result<> ended = through_lives([&](const std::shared_ptr<Tenure>& tenure) {
+  const auto commit = [&](const std::shared_ptr<Tenure>& tenure) {
     if (receipt.outcome == Outcome::unknown) {
       const auto column = std::ranges::find(domains, receipt.token.domain, [](const Domain& domain) {
         return Access::open(domain)->entry().index;
@@ -185,7 +186,9 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
     receipt = draft.commit_and_unlock();
     if (receipt.outcome == Outcome::unknown) throw revoked_error();
     if (receipt.error && passes(*receipt.error)) receipt.value();
-  });
+  };
+  const Result<> ended =
+      through_lives(commit, [&] { return job->tied_to != 0 && receipt.outcome != Outcome::unknown; });
   if (!ended) receipt.error = ended.error();
   if (receipt.outcome == Outcome::not_committed) receipt.token = {};
   const Time now = platform_.now();

@@ -162,8 +162,10 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void settle_returned(ColumnQueue& column);
   void give_up_returned(Lock& lock, ColumnQueue& column, const Error& error);
   // Runs `body` again in each new life, and after each timeout, until it gets an answer or the peer closes.
+  // While it `is_tied` to a life, it does not wait for the next.
   template <class Body>
-  auto through_lives(Body&& body) -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>>;
+  auto through_lives(Body&& body, const std::function<bool()>& is_tied = nullptr)
+      -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>>;
 
   Peer& peer_;  // Until it is closed.
   Platform& platform_;

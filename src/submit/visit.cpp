@@ -141,8 +141,10 @@ bool Submitter::worth_serving(ColumnQueue& column, Holding& holding, const Visit
                               column.last_sight.time > now - pacing::network_stay(member.pool.costs()).idle;
   column.traffic.see(tail, now);
   if (!hold.can_serve()) may_serve_ = false;
-  if (!visit.contended && column.tries.grants_missed == 0 && !column.tries.stalled && !follows_others)
-    return false;
+  const auto has_met_others = [&](const Lock&) {
+    return column.tries.grants_missed != 0 || column.tries.stalled;
+  };
+  if (!visit.contended && !follows_others && !has_met_others(Lock(backlog))) return false;
   if (!hold.can_serve() || hold.wanted_locally()) return false;
   // Its columns would stall for the whole of its lease if it stopped.
   if (member.lease > layout_.geometry().dead_after) return false;

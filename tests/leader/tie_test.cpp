@@ -152,15 +152,23 @@ TEST_F(Ties, TiedJointRowOutlivesRevocation) {
   EXPECT_TRUE(bob.column("x").append(bytes("successor's"), 1s));
 }
 
-TEST_F(Ties, TheUnlockCancelsAnAppendThatWaitsForThePeersNextLife) {
+TEST_F(Ties, SeatlessLeadersTiedCallWaits) {
+  ann.process.pause();
   scene.revoke(ann);
-  while (!both[1].append(bytes("untied"), 0s).is(Errc::timeout)) continue;
-  auto waiting = ann.process.async([&] { return tied.append(bytes("a"), 10s); });
-  scene.world.run_for(1us);
+  scene.world.run_for(100ms);
+  for (int seat = 1; seat < 4; ++seat) scene.join();
+  ann.process.resume();
+  auto other_thread = ann.process.async([&] {
+    while (!both[1].append(bytes("untied"), 0s).is(Errc::timeout)) continue;
+    EXPECT_TRUE(tied.append(bytes("a"), 1s).is(Errc::revoked));
+    EXPECT_TRUE(append_all(both, pair, 1s).is(Errc::revoked));
+    EXPECT_TRUE(truncate_all(both, {}, 1s).is(Errc::revoked));
+    const Result<Receipt> joint = submit_all(both, pair)->wait(1s);
+    EXPECT_TRUE(joint && joint->is(Errc::revoked));
+    EXPECT_TRUE(both[1].append(bytes("untied"), 1s).is(Errc::timeout));
+  });
+  other_thread.get();
   EXPECT_TRUE(leading.unlock().is(Errc::revoked));
-  const Receipt receipt = waiting.get();
-  EXPECT_THAT(receipt.error.value().what(), HasSubstr("was joining"));
-  EXPECT_TRUE(receipt.is(Errc::cancelled));
 }
 
 TEST_F(Ties, TheUnlockCancelsASubmitThatWaitsForRoom) {

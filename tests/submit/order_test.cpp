@@ -57,6 +57,39 @@ TEST_F(Order, AppendAllKeepsItsDeadlineBehindASubmission) {
   EXPECT_THAT(rows_unlocked(both[1]), IsEmpty());
 }
 
+TEST_F(Order, TimedOutAppendsStarveSubmission) {
+  const Column column = ann.column("x");
+  bool landed = false;
+  const auto hold_in_turns = [&](Peer& peer) {
+    return peer.process.async([&, domain = peer.column("x").domain()] {
+      while (!landed) {
+        const Guard held = domain.lock().value();
+        peer.process.sleep_for(20ms);
+      }
+    });
+  };
+  std::array lockers{hold_in_turns(bob), hold_in_turns(scene.join())};
+  scene.world.run_for(50ms);
+  const Submission row = column.submit(bytes("submitted")).value();
+  for (int tries = 0; tries < 20 && !row.done(); ++tries) std::ignore = column.append(bytes("late"), 30ms);
+  EXPECT_TRUE(row.done());
+  landed = true;
+  for (auto& locker : lockers) locker.get();
+}
+
+TEST_F(Order, AWaitForItsOwnLockIsRefusedThroughAChainOfRows) {
+  const std::vector<Column> all = ann.columns({"a", "b", "c"});
+  const std::array rows{bytes("one"), bytes("two")};
+  Guard held = all[0].domain().lock().value();
+  held.pin();
+  submit_all(std::span(all).first(2), rows).value();
+  submit_all(std::span(all).last(2), rows).value();
+  const Submission last = all[2].submit(bytes("last")).value();
+  EXPECT_TRUE(last.wait(1s).is(Errc::invalid_argument));
+  held.unlock().value();
+  EXPECT_TRUE(last.wait());
+}
+
 TEST_F(Order, JointRowDeadlocksOtherOrder) {
   const std::vector<Column> both = ann.columns({"x", "y"});
   const std::array joint{bytes("joint"), bytes("joint")};
