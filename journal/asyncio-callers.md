@@ -50,7 +50,19 @@ The block now remembers the contexts that it was put into, and takes itself out 
 **Waiting.** A wait now asks for every task that is awaiting it, too. Python 3.14 has a call for that. Before it, the done callbacks show the way: a task's own carries its context, and those of `gather`, `shield`, `wait`, `wait_for` and
 `TaskGroup` hold the future that they will end. This reads private names, but where they are missing it only fails to refuse. The release's holder that starts an append, unlocks and then awaits it is not waiting when the append starts.
 
-**Handing on.** A block that an `AsyncExitStack` entered stops refusing once its task starts another, which may be the one that will end it. Tasks that share a context are told apart by who entered the block.
+**Handing on.** A block that an `AsyncExitStack` entered does not refuse while a task that its own has started is running, which may be the one that will end it. Tasks that share a context are told apart by who entered the block.
+
+### What a tester then broke
+
+| Find | Change |
+|---|---|
+| A leader's callback started the next campaign, which could never append. A connection that had called `resume_reading()` inside a block was refused for good | A callback's context is only from where it was last set up, so strays now inherit no block at all. The price is that a `call_later` of a deposed leader is fenced only until the block ends |
+| The same, with a task that the block itself had started | A task that wins the lost domain afresh sheds that fence. Any other lock does not free it, or a worker would escape by taking a counter's. A caller's list of fences is fixed, so the task goes on as a new caller |
+| One `wait_for` inside an exit stack's block ended its refusals | It asks at the refusal whether such a task is still running |
+| A holder's `wait(timeout=…)` on an older writer made that writer fail | Only tasks that were started in a block are refused for their awaiters |
+| A holder that began to await later still hung | A wait asks again four times a second, while its thread has pins |
+
+Two are left. `as_completed` waits for whichever task ends first, so nothing proves a deadlock. And [a handler's row stays tied](bugs/handlers-row-lost-for-anothers-finished-block.md) after an unrelated block.
 
 ## Taking a place
 

@@ -131,3 +131,13 @@ A blocking append used to watch a held column before it queued, which [let it be
 In the slow runs half the calls took seconds, and many timed out. So where cores are crowded the append still watches. On idle cores, in the simulator, queueing at once is the better way: the headline load's p99
 went from 18.5 to 13.5 µs, and one hot column's from 1,499 to 635 µs. Counting such an append as one that *had* to queue, which makes it serve, had instead raised the first to 90 µs. Staying in the queue after
 one refused offer cut the hot column from 990,000 rows a second to 150,000.
+
+A later idea was to queue at once among few peers, where four more passes break the bound soonest and a convoy should be short. It is not short. These are thousands of rows a second, of 100 offered, on 512 columns and four cores of a
+machine with a load of 100 to 200, in three runs of a second each.
+
+| Peers | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|
+| Watches on a crowded core | 70-100 | 78-99 | 88-99 | 89-99 | 69-92 |
+| Always queues | 64-75 | 21-26 | 10-13 | 7 | 4 |
+
+From 8 peers on, every run that queued had over 20,000 calls time out after 2 s, and no run that watched had any. A bound on passes that turns waits of milliseconds into timeouts serves nobody, so the append still watches.

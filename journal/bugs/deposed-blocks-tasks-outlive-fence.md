@@ -12,4 +12,4 @@ Found by a model that tested Python and asyncio. The release has it too.
 
 **Test.** `test_deposed_blocks_tasks_outlive_fence` and `test_deposed_leaders_tasks_append[inside]`.
 
-**Cost.** A task or server that was first started inside a block for everybody's use is refused for good if that block loses its lock. It must be started outside, or in a new context.
+**Cost.** A task that was first started inside a block for everybody's use is refused for good if that block loses its lock. It must be started outside, or in a new context.

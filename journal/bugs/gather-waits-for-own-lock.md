@@ -9,7 +9,6 @@ Found by a model that tested the fixes of deadlines and rows.
 **Cause.** [The check](task-waits-for-own-lock.md) asks about the task that awaits, and `gather` makes a new one.
 
 **Fix.** It also asks about each task that is awaiting that one. See [asyncio-callers.md](../asyncio-callers.md#tasks-that-the-context-does-not-place). Asking about the task that made the call had refused a holder that starts the append and unlocks before it awaits it.
-A holder that begins to await only after the append has started is still not refused, as a thread that joins such a thread is not.
 
 **Test.** `test_gather_waits_for_own_lock` and `test_a_wait_that_its_holder_awaits_is_refused`.
 

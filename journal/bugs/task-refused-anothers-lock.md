@@ -13,4 +13,4 @@ Nothing shows a stack being passed through a queue to a task that was already ru
 
 **Test.** `test_task_refused_anothers_lock` and `test_task_refused_lock_of_one_that_shares_its_context`.
 
-**Cost.** A task that entered through a stack, started another and then waits for itself hangs, as in the release.
+**Cost.** A task that entered through a stack, started another that is still running and then waits for itself hangs, as in the release.

@@ -5,7 +5,8 @@ import ctypes
 
 def holds_pointers(kind: type) -> bool:
     if issubclass(kind, (ctypes.Structure, ctypes.Union)):
-        return any(holds_pointers(field[1]) for base in kind.__mro__ for field in vars(base).get("_fields_", ()))
+        fields = [field for base in kind.__mro__ for field in vars(base).get("_fields_", ())]
+        return any(holds_pointers(field[1]) for field in fields)
     element = getattr(kind, "_type_", None)
     if issubclass(kind, ctypes.Array) and isinstance(element, type):
         return holds_pointers(element)

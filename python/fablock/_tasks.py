@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextvars
 import functools
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -13,8 +14,8 @@ from fablock import _native
 from fablock._native import Block
 from fablock.errors import InvalidArgument
 
-# By the id of the task that entered them, with whether it could hand each to another.
-_open: dict[int, dict[Block, bool]] = {}
+# By the id of the task that entered them. One that it could hand on has the tasks that it has started since.
+_open: dict[int, dict[Block, weakref.WeakSet[asyncio.Future[Any]] | None]] = {}
 
 
 class _Factory:
@@ -28,13 +29,15 @@ class _Factory:
         blocks = _open.get(id(starter), {})
         if not loop.is_running() or (starter is not None and not blocks):
             return self._inner(loop, work, **options)
-        for block in filter(blocks.get, blocks):
-            block.unpin()
         given, copy = options.get("context"), contextvars.copy_context()
         context = copy if given is None else given
-        if starter is None or not _native.is_fenced(context):
+        if starter is None or not _native.is_in_a_block(context):
             _native.add_stray(context)
-        return copy.run(self._inner, loop, work, **options)
+        task = copy.run(self._inner, loop, work, **options)
+        for started in blocks.values():
+            if started is not None:
+                started.add(task)
+        return task
 
 
 @contextmanager
@@ -45,7 +48,7 @@ def inside(block: Block, portable: bool) -> Iterator[None]:
         loop.set_task_factory(_Factory(loop.get_task_factory()))
     block.enter()
     blocks = _open.setdefault(key, {})
-    blocks[block] = portable
+    blocks[block] = weakref.WeakSet() if portable else None
     try:
         yield
     finally:
@@ -89,18 +92,25 @@ def _contexts_awaiting(task: object) -> Iterator[contextvars.Context]:
                 futures += _held_up_by(callback)
 
 
+def _may_be_ended_by_others(task: object) -> Iterator[Block]:
+    for key, blocks in list(_open.items()):
+        for block, started in list(blocks.items()):
+            if key != id(task) or not all(each.done() for each in started or ()):
+                yield block
+
+
 def require_free_to_wait(check: Callable[[], object]) -> None:
-    """`check` refuses a wait for the present caller's own lock. It is asked for those that await it too."""
+    """`check` refuses a wait for the present caller's own lock. In a block, it is asked for awaiters too."""
     if not _native.has_pins():
         return
     task = asyncio.current_task()
     try:
         check()
     except InvalidArgument:  # Tasks that share a context are one caller, but may wait for each other.
-        others = [block for key, blocks in list(_open.items()) if key != id(task) for block in list(blocks)]
-        if not [block for block in others if block.unpin(only_own=True)]:
+        if not [block for block in _may_be_ended_by_others(task) if block.unpin()]:
             raise
         check()
-    for context in _contexts_awaiting(task):
-        with suppress(RuntimeError):  # It is the present one.
-            context.run(check)
+    if _native.is_in_a_block(contextvars.copy_context()):
+        for context in _contexts_awaiting(task):
+            with suppress(RuntimeError):  # It is the present one.
+                context.run(check)

@@ -11,7 +11,7 @@ import functools
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import (
-    AbstractAsyncContextManager, AsyncExitStack, ExitStack, asynccontextmanager, contextmanager, suppress,
+    AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, contextmanager, suppress,
 )
 from typing import Any, TypeVar
 
@@ -21,14 +21,16 @@ from fablock._native import (
     Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
 )
 from fablock._tasks import inside, require_free_to_wait
-from fablock.errors import Error, Pending
+from fablock.errors import Error, InvalidArgument, Pending, Timeout
 from fablock.table import Table
 
 R = TypeVar("R")
 T = TypeVar("T")
+_Check = Callable[[], object]  # It refuses a wait for the present caller's own lock.
 
 _LOOK_AGAIN_EVERY = 0.002
 _LOOK_FOR_A_STOP_EVERY = 0.05
+_LOOK_FOR_A_DEADLOCK_EVERY = 0.25
 
 
 def _stopped() -> bool:
@@ -46,25 +48,35 @@ async def _until_set(event: asyncio.Event, or_seconds: float | None) -> None:
             timer.cancel()
 
 
-async def _until_done(submission: Submission, listener: Listener[Receipts]) -> None:
+async def _until(
+    done: Callable[[], bool], event: asyncio.Event, check: _Check | None, stoppable: bool = False
+) -> None:
+    """The lock's holder may begin to await this task at any time, so `check` is asked again and again."""
+    while True:
+        period = _LOOK_FOR_A_DEADLOCK_EVERY if check is not None and _native.has_pins() else None
+        await _until_set(event, _LOOK_FOR_A_STOP_EVERY if stoppable and _native.stops.get() else period)
+        if done() or (stoppable and _stopped()):
+            return
+        if check is not None:
+            require_free_to_wait(check)
+
+
+async def _until_done(submission: Submission, listener: Listener[Receipts], check: _Check) -> None:
     """Or until a Stop is requested."""
-    if not submission.done():
-        ready = listener.expect(submission._report_to)
-        while not submission.done() and not _stopped():
-            await _until_set(ready, _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
+    if not submission.done() and not _stopped():
+        await _until(submission.done, listener.expect(submission._report_to), check, stoppable=True)
 
 
 async def receipt(submission: Submission) -> Receipt:
     """What `await submission` does. Cancelling it leaves the rows on their way."""
     if submission.done():
         return submission.wait()
-    with ExitStack() as stack:
-        try:
-            require_free_to_wait(submission._check_await)
-            listener = stack.enter_context(listening(submission._peer, submission._peer.receipts))
-        except (Error, OSError) as error:
-            raise Pending(f"the submission is on its way, but cannot be awaited: {error}") from error
-        await _until_done(submission, listener)
+    try:
+        require_free_to_wait(submission._check_await)
+        with listening(submission._peer, submission._peer.receipts) as listener:
+            await _until_done(submission, listener, submission._check_await)
+    except (Error, OSError) as error:
+        raise Pending(f"the submission is on its way, but cannot be awaited: {error}") from error
     return submission.wait()
 
 
@@ -83,9 +95,8 @@ def _cancel_later(task: asyncio.Task[Any]) -> None:
 async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Submission:
     submission = column._place(caller, row, under)
     try:
-        if not submission._has_room():
-            require_free_to_wait(submission._check_await)
         while not submission._has_room() and not _stopped():
+            require_free_to_wait(submission._check_await)
             await asyncio.sleep(_LOOK_AGAIN_EVERY)
     except BaseException as interruption:
         task = asyncio.current_task() if isinstance(interruption, asyncio.CancelledError) else None
@@ -93,6 +104,8 @@ async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Gua
             submission._stop_waiting_for_room()
         except Error:
             raise interruption from None
+        if isinstance(interruption, InvalidArgument):
+            return submission  # Room has come after all.
         if task is None:
             raise
         _cancel_later(task)  # It came too late to take the rows back, and the caller must learn that.
@@ -109,10 +122,17 @@ def submit(
 
 async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
     peer = _native.PeerName(column.domain)
-    require_free_to_wait(lambda: _native.require_not_held([column.domain]))
+    check = functools.partial(_native.require_not_held, [column.domain])
+    require_free_to_wait(check)
     with listening(peer, peer.receipts) as listener:
         submission = await _submit(caller, column, row, under)
-        await _until_done(submission, listener)
+        try:
+            await _until_done(submission, listener, check)
+        except InvalidArgument as refusal:
+            try:
+                submission._abandon(False)
+            except Timeout:  # The row has been taken back.
+                raise refusal from None
     at_any_cost = False
     while not submission.done():
         submission._abandon(at_any_cost)
@@ -126,15 +146,18 @@ def append(column: Column | Dataset, row: Any, *, under: Guard | None = None) ->
     return _append(Caller(), column, row, under)
 
 
-async def _result_of(errand: Errand, block: Block | None = None) -> tuple[Guard, ...]:
+async def _result_of(
+    errand: Errand, block: Block | None = None, check: _Check | None = None
+) -> tuple[Guard, ...]:
     with listening(Bell, Bell) as listener:
         ended = listener.expect(errand.start)
         try:
-            await ended.wait()
+            await _until(errand.ended, ended, check)
             return errand.take(block)
-        except asyncio.CancelledError:
+        except (asyncio.CancelledError, InvalidArgument):
             errand.cancel()
-            await ended.wait()
+            if not errand.ended():
+                await ended.wait()
             raise
         finally:
             errand.cancel()
@@ -179,9 +202,10 @@ def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | No
 async def _holding(
     caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain], portable: bool
 ) -> AsyncIterator[tuple[Guard, ...]]:
-    require_free_to_wait(lambda: _native.require_not_held(domains))
+    check = functools.partial(_native.require_not_held, domains)
+    require_free_to_wait(check)
     with inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
-        guards = await _result_of(_native.locking(caller, domains), block)
+        guards = await _result_of(_native.locking(caller, domains), block, check)
         try:
             with _inherited_by_thread(guards, task):
                 yield guards
@@ -235,8 +259,9 @@ def lock(domain: Domain) -> _Locking[Guard]:
 
 async def _flush(caller: Caller, table: Table) -> None:
     peer = table._peer
-    require_free_to_wait(lambda: _native.check_flush(peer))
-    await _result_of(_native.flushing(caller, peer))
+    check = functools.partial(_native.check_flush, peer)
+    require_free_to_wait(check)
+    await _result_of(_native.flushing(caller, peer), check=check)
     peer.report_losses(caller)  # Not in the errand, whose result a cancellation would drop.
 
 

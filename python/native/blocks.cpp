@@ -52,67 +52,79 @@ const std::shared_ptr<Block::Fence>& Block::strays_fence() {
 
 const detail::Caller::Pointer& Block::keeper_of_strays() { return strays_fence()->keeper_; }
 
-void Block::add_stray(py::handle context) {
-  run_in(context, [] { join(strays_fence()); });
+bool Block::is_inside_any() {
+  return std::ranges::any_of(keepers(), [](const auto& keeper) { return keeper != keeper_of_strays(); });
 }
 
-void Block::join(const std::shared_ptr<Fence>& fence) {
-  Fences joined = present_fences();
-  std::erase_if(joined, [&](const auto& other) { return other == fence || !other->may_refuse(); });
-  joined.push_back(fence);
-  fences().set(std::move(joined));
+void Block::add_stray(py::handle context) {
+  run_in(context, [] { fences().set({strays_fence()}); });
 }
 
 void Block::enter() {
-  join(fence_);
+  Fences joined = present_fences();
+  std::erase_if(joined, [&](const auto& other) { return other == fence_ || !other->may_refuse(); });
+  joined.push_back(fence_);
+  fences().set(std::move(joined));
   entered_in_.emplace_back(present_context());
 }
 
 void Block::leave() {
-  for (const py::weakref& known : std::exchange(entered_in_, {})) {
+  shed([&](const Fence& fence) { return &fence == fence_.get(); });
+  entered_in_.clear();
+}
+
+void Block::shed(const std::function<bool(const Fence&)>& chosen) const {
+  for (const py::weakref& known : entered_in_) {
     const py::object context = known();
     if (context.is_none()) continue;
     run_in(context, [&] {
       Fences left = present_fences();
-      if (std::erase(left, fence_) != 0) fences().set(std::move(left));
+      const auto is_shed = [&](const auto& fence) {
+        if (chosen(*fence) && fence->stands_) step_outside(fence->keeper_);
+        return chosen(*fence);
+      };
+      if (std::erase_if(left, is_shed) != 0) fences().set(std::move(left));
     });
   }
 }
 
 void Block::keep(Guard& guard) {
+  const detail::Holding& holding = *detail::Access::holding(guard);
+  const std::pair won(&holding.peer(), holding.entry().name);
+  shed([&](const Fence& fence) { return std::ranges::count(fence.domains_, won) != 0; });
+  const Acting holder;
+  detail::Access::use(guard);
   pins_.push_back(detail::Access::pin_to_caller(guard));
   {
     const Acting strays({keeper_of_strays()});
     detail::Access::use(guard);
   }
   const Acting keeper({fence_->keeper_});
-  const detail::Holding& holding = *detail::Access::holding(guard);
   fence_->counts_.add_present_caller(holding.peer(), holding.tenure());
+  fence_->domains_.push_back(won);
   fence_->stands_ = true;
 }
 
-bool Block::unpin(bool only_own) {
-  const std::uint64_t present = only_own ? SharedCaller::present().pointer->serial : 0;
+bool Block::unpin() {
+  const std::uint64_t present = SharedCaller::present().pointer->serial;
   bool any = false;
   for (const auto& pin : pins_) {
-    if (!only_own || pin->caller == present) any |= pin->held.exchange(false);
+    if (pin->caller == present) any |= pin->held.exchange(false);
   }
   return any;
 }
 
 void bind_blocks(py::module_& module) {
-  using namespace py::literals;
-
   py::class_<Block>(module, "Block")
       .def(py::init())
       .def("enter", &Block::enter)
       .def("leave", &Block::leave)
-      .def("unpin", &Block::unpin, py::kw_only(), "only_own"_a = false);
+      .def("unpin", &Block::unpin);
   module.def("add_stray", Block::add_stray);
-  module.def("is_fenced", [](py::handle context) {
-    bool fenced = false;
-    run_in(context, [&] { fenced = !Block::keepers().empty(); });
-    return fenced;
+  module.def("is_in_a_block", [](py::handle context) {
+    bool inside = false;
+    run_in(context, [&] { inside = Block::is_inside_any(); });
+    return inside;
   });
 }
 

@@ -18,7 +18,7 @@ class Block {
   // What the tasks inside the block have of it. They may outlive it.
   class Fence {
    public:
-    // For any thread, once the guards have been unlocked. Without this the tasks stay fenced for good.
+    // For any thread, once the guards have been unlocked. Without this it stands for good.
     void lift();
 
    private:
@@ -28,6 +28,7 @@ class Block {
 
     const detail::Caller::Pointer keeper_ = std::make_shared<detail::Caller>();
     detail::Borrowers counts_;
+    std::vector<std::pair<detail::Peer*, std::string>> domains_;  // Only to be compared.
     bool open_ = true;
     std::atomic<bool> stands_ = false;
   };
@@ -38,26 +39,30 @@ class Block {
 
   // The callers that keep the guards of the present context's blocks.
   static std::vector<detail::Caller::Pointer> keepers();
+  static bool is_inside_any();
   // This one keeps the guards of all of this thread's blocks. It fences what no task has started, since
   // nothing says whose work that is.
   static const detail::Caller::Pointer& keeper_of_strays();
-  // From now on it fences the tasks of that context too.
+  // From now on it alone fences the tasks of that context. A callback's context is only from where it was
+  // last set up, which may have been in anybody's block.
   static void add_stray(py::handle context);
 
   // Tasks that the present one starts are inside the block, from now until leave().
   void enter();
   void leave();
 
-  // The present caller is the guard's holder, who must not wait for it.
+  // The present caller is the guard's holder, who must not wait for it. It has won the domain afresh, so a
+  // block that lost it fences that caller no more.
   void keep(Guard& guard);
-  // Lets the holder wait after all. With `only_own`, only if it is the present caller. False if it could.
-  bool unpin(bool only_own);
+  // Lets the holder wait after all, if it is the present caller. False if that changes nothing.
+  bool unpin();
 
   const std::shared_ptr<Fence>& fence() const { return fence_; }
 
  private:
   static const std::shared_ptr<Fence>& strays_fence();
-  static void join(const std::shared_ptr<Fence>& fence);
+  // In each context that has entered this block.
+  void shed(const std::function<bool(const Fence&)>& chosen) const;
 
   const std::shared_ptr<Fence> fence_ = std::make_shared<Fence>();
   std::vector<py::weakref> entered_in_;

@@ -45,7 +45,7 @@ Caller::Pointer present_task() {
   std::vector<Caller::Pointer> outer = Block::keepers();
   const bool in_loop = loop_is_running();
   if (outer.empty() && !in_loop) return nullptr;
-  if (in_loop && is_in_no_task()) outer.push_back(Block::keeper_of_strays());
+  if (in_loop && is_in_no_task()) outer = {Block::keeper_of_strays()};
   outer.push_back(Caller::current(detail::system_platform()));
   auto made = std::make_shared<Caller>(std::move(outer));
   own().set({py::weakref(context), made});
@@ -84,6 +84,16 @@ Hearing::~Hearing() { named_hearer() = std::move(before_); }
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
   return {task ? task : Caller::current(detail::system_platform())};
+}
+
+// A caller's list is fixed, so the task goes on as a new one. The old one's own guards still fence it.
+void step_outside(const Caller::Pointer& keeper) {
+  const Own* const known = own().get();
+  if (known == nullptr || !known->context().is(present_context())) return;
+  std::vector<Caller::Pointer> outer = known->caller->outer;
+  if (std::erase(outer, keeper) == 0) return;
+  outer.push_back(known->caller);
+  own().set({py::weakref(present_context()), std::make_shared<Caller>(std::move(outer))});
 }
 
 Acting::Acting() {

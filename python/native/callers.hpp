@@ -24,6 +24,9 @@ struct SharedCaller {
   detail::Caller::Pointer pointer;
 };
 
+// From now on that keeper's guards do not fence the present task.
+void step_outside(const detail::Caller::Pointer& keeper);
+
 // While it exists, the library's calls on this thread or task are made for that caller.
 class Acting {
  public:

@@ -55,17 +55,17 @@ class Errand {
       bell->ring(tag);
     });
   }
+  bool ended() const { return ended_; }
   void cancel() { stop_.request_stop(); }
 
   // From now on the guards fence the block, the errand's caller and the present one.
   py::tuple take(Block* block) {
     if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
-    const Acting taker;
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
     py::list guards;
     for (Guard& guard : granted) {
-      detail::Access::use(guard);
       if (block != nullptr) block->keep(guard);
+      const Acting taker;
       guards.append(SharedGuard(std::move(guard)));
     }
     return guards;
@@ -185,6 +185,7 @@ void bind_errand(py::module_& module) {
       .def("_tags", &Bell::take);
   HandleClass<Errand>(module, "Errand")
       .def("start", &Errand::start, "bell"_a.none(false), "tag"_a)
+      .def("ended", &Errand::ended)
       .def("cancel", &Errand::cancel)
       .def("take",
            [](Errand& errand, std::optional<Block*> block) { return errand.take(block.value_or(nullptr)); })

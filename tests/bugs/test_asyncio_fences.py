@@ -205,9 +205,105 @@ def test_a_task_that_outlives_a_sound_block_outlasts_revocations(table, depose):
     assert run(main())
 
 
+@pytest.mark.parametrize("start", ["callback", "task"])
+def test_reelected_leader_can_never_append(table, depose, start):
+    column, office = table.column("plans"), table.domain("leader")
+
+    async def campaign(deposed):
+        await deposed.wait()
+        while (landed := await outcome(lead())) is fablock.Revoked:
+            pass
+        return landed
+
+    async def lead():
+        async with aio.lock(office):
+            return await lands(column) and await asyncio.ensure_future(lands(column))
+
+    async def main():
+        loop, deposed = asyncio.get_running_loop(), asyncio.Event()
+        successor = loop.create_future()
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(office):
+                def begin():
+                    successor.set_result(asyncio.ensure_future(campaign(deposed)))
+
+                loop.call_soon(begin) if start == "callback" else begin()
+                await successor
+                depose()
+        deposed.set()
+        return await successor.result()
+
+    promised(run(main()), "the new term's rows were refused")
+
+
+def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose):
+    column, turn = table.column("plans"), asyncio.Event()
+
+    async def count():
+        async with aio.lock(table.domain("counter")):
+            return await lands(column)
+
+    async def work():
+        await turn.wait()
+        return [await outcome(count()) for _ in range(3)]
+
+    async def main():
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                worker = asyncio.ensure_future(work())
+                depose()
+        turn.set()
+        return await worker
+
+    outcomes = run(main())
+    assert True not in outcomes and outcomes[-1] is False
+
+
+def test_connection_fenced_for_good_by_flow_control(table, depose):
+    """A callback has the context in which it was set up, as a transport's has after resume_reading()."""
+    column = table.column("log")
+
+    async def main():
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("account")):
+                context = contextvars.copy_context()
+                depose()
+        loop = asyncio.get_running_loop()
+        request = loop.create_future()
+        loop.call_soon(lambda: request.set_result(asyncio.ensure_future(lands(column))), context=context)
+        return await (await request)
+
+    promised(run(main()), "a later request was refused")
+
+
+@known_bug
+def test_handlers_row_lost_for_anothers_finished_block(region, table, depose):
+    column = table.column("clicks")
+
+    async def main(blocker):
+        loop = asyncio.get_running_loop()
+        sent = loop.create_future()
+        async with aio.lock(table.domain("counter")):
+            loop.call_soon(lambda: sent.set_result(column.submit(b"click")))
+            await sent
+        depose()
+        blocker.unlock()
+        return await outcome(sent.result())
+
+    with fablock.Table(region) as other:
+        promised(run(main(other.lock("clicks"))) is not fablock.Revoked, "the row was refused")
+
+
+async def later(work):
+    task = asyncio.ensure_future(work)
+    await asyncio.sleep(0)
+    return await task
+
+
 async def in_a_group(work):
     async with asyncio.TaskGroup() as group:
         task = group.create_task(work)
+        await asyncio.sleep(0)
     return task.result()
 
 
@@ -216,7 +312,7 @@ async def first_of_gather(work):
 
 
 @pytest.mark.parametrize("through", [
-    asyncio.ensure_future, asyncio.shield, first_of_gather,
+    asyncio.ensure_future, asyncio.shield, first_of_gather, later,
     lambda work: asyncio.wait_for(first_of_gather(work), PATIENCE),
     pytest.param(in_a_group, marks=pytest.mark.skipif(sys.version_info < (3, 11), reason="no TaskGroup"))])
 def test_a_wait_that_its_holder_awaits_is_refused(table, through):
@@ -231,6 +327,61 @@ def test_a_wait_that_its_holder_awaits_is_refused(table, through):
             return [await through(outcome(aio.append(column, b"row"))), await through(outcome(lock()))]
 
     promised(run(main()) == [Refused] * 2, "it was not refused")
+    table.flush(PATIENCE)
+    assert len(column.read()) == 0
+
+
+@known_bug
+def test_as_completed_waits_for_own_lock(table):
+    column = table.column("events")
+
+    async def main():
+        async with aio.lock(column.domain):
+            appending = asyncio.ensure_future(outcome(aio.append(column, b"row")))
+            with contextlib.suppress(asyncio.TimeoutError):
+                await next(asyncio.as_completed([appending], timeout=0.6))
+        return await appending
+
+    promised(run(main()) is Refused, "it was not refused")
+
+
+def test_gathered_submissions_wait_for_own_lock(table):
+    column = table.column("events")
+
+    async def main():
+        async with aio.lock(column.domain):
+            return await outcome(asyncio.gather(await aio.submit(column, b"row")))
+
+    promised(run(main()) is fablock.Pending, "it was not refused")
+
+
+def test_exit_stack_holder_waits_for_own_lock(table):
+    column = table.column("events")
+
+    async def main():
+        async with contextlib.AsyncExitStack() as stack:
+            await stack.enter_async_context(aio.lock(column.domain))
+            await asyncio.ensure_future(asyncio.sleep(0))
+            return await outcome(aio.append(column, b"row"))
+
+    promised(run(main()) is Refused, "it was not refused")
+
+
+def test_holders_bounded_wait_kills_background_writer(table):
+    column, held = table.column("events"), asyncio.Event()
+
+    async def write():
+        await held.wait()
+        return await outcome(aio.append(column, b"row"))
+
+    async def main():
+        writer = asyncio.ensure_future(write())
+        async with aio.lock(column.domain):
+            held.set()
+            await asyncio.wait([writer], timeout=0.05)
+        return await writer
+
+    promised(run(main()) is not Refused, "it was refused")
 
 
 def test_a_holder_may_start_an_append_that_it_does_not_wait_for(table):

@@ -1,0 +1,15 @@
+# task-group-still-waits-for-own-lock
+
+State: partly fixed.
+
+Found by a model that tested the fixes of asyncio's fences.
+
+**How it showed.** A holder hung on its own append under a `TaskGroup`, `as_completed`, or a later `await` of the task.
+
+**Cause.** The check ran once, as the wait began, when the holder was not yet awaiting it.
+
+**Fix.** See [asyncio-callers.md](../asyncio-callers.md#what-a-tester-then-broke).
+
+**Test.** `test_a_wait_that_its_holder_awaits_is_refused`. `test_as_completed_waits_for_own_lock` is the expected failure for what is left.
+
+**Cost.** A timer for each wait, while its thread has a pin.
