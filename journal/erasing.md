@@ -61,4 +61,4 @@ That cost was reported as a bug. A task now goes on behind a long hold, and any 
 | **Whoever marks a life as swept searches all domains** | Chosen, and the only one built |
 
 So each unfinished erasure has a life that answers for it. One that closes with work left does not mark itself, and its sweeper takes the work up; if that one dies or closes first, so does its own. The search waits half a second, to keep out of the
-reclaim's way and to serve a crowd of deaths at once. A peer that closes sooner searches at once, and gives a holder only 250 ms, so that short programs are not held up by a leader. With no peer left, the rows stay until the next one joins.
+reclaim's way and to serve a crowd of deaths at once. A peer that closes sooner searches at once, and gives a holder or a silent server only 250 ms, so that short programs are not held up by a leader. With no peer left, the rows stay until the next one joins.

@@ -8,7 +8,7 @@ Found by a model that tested the core by path, with guards, ties and deadlines. 
 
 **Cause.** The wait for room was the one wait for a row that did not [look at the waiter's pins](../flush-and-order.md#waits-for-oneself).
 
-**Fix.** It does, in asyncio too, and takes its row back. A full queue of other columns needs no such check, since the row's own turn comes anyway.
+**Fix.** It does, in asyncio too, and takes its row back.
 
 The tester saw two more such waits. One was behind a chain of rows for several columns, which the check now follows to its end. The other is `Receipts::take`, which cannot be refused: any thread may yet submit a row whose receipt ends it.
 

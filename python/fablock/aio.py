@@ -96,7 +96,7 @@ async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Gua
     submission = column._place(caller, row, under)
     try:
         while not submission._has_room() and not _stopped():
-            require_free_to_wait(submission._check_await)
+            require_free_to_wait(submission._check_room)
             await asyncio.sleep(_LOOK_AGAIN_EVERY)
     except BaseException as interruption:
         task = asyncio.current_task() if isinstance(interruption, asyncio.CancelledError) else None

@@ -52,6 +52,11 @@ void check_await(const SharedSubmission& shared) {
   detail::check_await(shared.submission).value();
 }
 
+void check_room(const SharedSubmission& shared) {
+  const Acting acting;
+  detail::check_room(shared.submission).value();
+}
+
 // It raises unless the rows have their own receipt, or are being committed.
 void abandon(const SharedSubmission& shared, bool at_any_cost) {
   std::optional<Receipt> left =
@@ -138,6 +143,7 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
       .def_readonly("_peer", &SharedSubmission::peer, py::return_value_policy::copy)
       .def("_abandon", abandon)
       .def("_check_await", check_await)
+      .def("_check_room", check_room)
       .def("_has_room", [](const SharedSubmission& shared) { return detail::has_room(shared.submission); })
       .def("_stop_waiting_for_room", stop_waiting_for_room)
       .def("_report_to",

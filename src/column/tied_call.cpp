@@ -59,7 +59,9 @@ TiedCall::~TiedCall() {
 }
 
 void TiedCall::require_life(Peer& peer) const {
-  if (tie_ != nullptr) tenure_of_guard(peer);
+  if (tie_ == nullptr) return;
+  const std::shared_ptr<Tenure> present = tenure_of_guard(peer);
+  if (tie_->life != SeatedLife{present->member->seat, present->member->life}) throw guard_revoked();
 }
 
 void TiedCall::writes_under(std::span<const Guard> taken) {

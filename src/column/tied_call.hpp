@@ -26,7 +26,7 @@ class TiedCall {
   auto wait(Body&& body) const {
     return attempt_call(body).value();
   }
-  // For a call that is about to wait for a life. A later one than the guard's would be of no use to it.
+  // For a call that is about to wait. Fails with Errc::revoked unless the guard's life is the present one.
   void require_life(Peer& peer) const;
   // For a call that has locked the columns by itself. Fails with Errc::revoked in another life (T1).
   void writes_under(std::span<const Guard> taken);

@@ -8,16 +8,20 @@ namespace {
 
 constexpr DomainIndex kDomainsAtOnce = 256;
 
-bool has_leftovers(const Ring& ring, const Line& head) {
-  const HeadLine line = decode_head_line(ring.layout, ring.entry, head);
-  if (!ring.entry.dataset) {
-    return line.erasing &&
-           !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))});
+void request_signs(const Ring& ring) {
+  ring.entry.dataset ? request_heads(ring)
+                     : request_line(ring.fabric, head_line(ring.layout, ring.entry.index));
+}
+
+// A dataset that is still being made has no heads, which passes for damage.
+bool has_leftovers(const Ring& ring) {
+  if (ring.entry.dataset) {
+    const Heads heads = load_heads(ring);
+    return heads.erased != heads.first_block;
   }
-  if (tail_of(ring.read_cargo()) == ring.entry.origin) return false;
-  const std::shared_ptr<const StoredShape> stored = StoredShape::read(ring);
-  const Heads heads = Store(ring, *stored).read_heads();
-  return heads.erased != heads.first_block;
+  const HeadLine line = decode_head_line(ring.layout, ring.entry,
+                                         load_line(ring.fabric, head_line(ring.layout, ring.entry.index)));
+  return line.erasing && !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))});
 }
 
 // What is wrong with one domain is for its own users to hear of.
@@ -35,21 +39,22 @@ void take_breath(Platform& platform) {
   if (platform.expired(kFarOff)) fail(Errc::timeout, "the search for dropped rows was interrupted");
 }
 
-std::vector<DomainEntry> find_leftovers(Member& member) {
+std::vector<DomainEntry> find_leftovers(Member& member, const std::function<void()>& progressed) {
   std::vector<DomainEntry> found;
   const DomainIndex end = highest_index(member.fabric, member.layout) + 1;
   for (DomainIndex first = 1; first < end; first += kDomainsAtOnce) {
     std::vector<DomainEntry> entries;
     std::vector<std::string> faults;
     list_batch(member.fabric, member.layout, first, std::min(first + kDomainsAtOnce, end), entries, &faults);
-    for (const DomainEntry& entry : entries)
-      request_line(member.fabric, head_line(member.layout, entry.index));
+    const auto ring_of = [&](const DomainEntry& entry) {
+      return Ring{member.fabric, member.layout, entry, &member.pool};
+    };
+    for (const DomainEntry& entry : entries) request_signs(ring_of(entry));
     member.fabric.fence();
     for (const DomainEntry& entry : entries) {
-      const Line head = load_line(member.fabric, head_line(member.layout, entry.index));
-      const Ring ring{member.fabric, member.layout, entry, &member.pool};
-      if (unless_at_fault([&] { return has_leftovers(ring, head); })) found.push_back(entry);
+      if (unless_at_fault([&] { return has_leftovers(ring_of(entry)); })) found.push_back(entry);
     }
+    progressed();
     take_breath(member.platform);
   }
   return found;
@@ -75,13 +80,16 @@ bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainE
 
 }  // namespace
 
-void erase_leftovers(Peer& peer, const std::shared_ptr<Tenure>& tenure) {
+void erase_leftovers(Peer& peer, const std::shared_ptr<Tenure>& tenure,
+                     const std::function<void()>& progressed) {
   Member& member = *tenure->member;
   const ScopedDeadline until_interrupted(member.fabric, kFarOff);
-  for (std::vector<DomainEntry> left = find_leftovers(member); !left.empty();) {
+  for (std::vector<DomainEntry> left = find_leftovers(member, progressed); !left.empty();) {
     std::erase_if(left, [&](const DomainEntry& entry) {
       take_breath(member.platform);
-      return !unless_at_fault([&] { return is_held_up(peer, tenure, entry); });
+      const bool held_up = unless_at_fault([&] { return is_held_up(peer, tenure, entry); });
+      if (!held_up) progressed();
+      return !held_up;
     });
   }
 }

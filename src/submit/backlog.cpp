@@ -32,11 +32,11 @@ Backlog::Lock::~Lock() {
   for (const auto& action : actions_) action();
 }
 
-bool Backlog::has_room(const Lock& /*lock*/, const Job& job) const {
-  const auto fits = [&](std::size_t charged, std::size_t limit) {
+bool Backlog::fits(const Job& job, std::size_t in_all) {
+  const auto within = [&](std::size_t charged, std::size_t limit) {
     return charged == 0 || charged + charge_for(job) <= limit;
   };
-  return fits(charged_, kMaxQueuedBytes) && fits(job.part.column->charged, kMaxQueuedBytesPerColumn);
+  return within(in_all, kMaxQueuedBytes) && within(job.part.column->charged, kMaxQueuedBytesPerColumn);
 }
 
 void Backlog::add(Lock& lock, const std::shared_ptr<Job>& job) {

@@ -61,7 +61,9 @@ class Backlog {
   std::uint64_t pending(const Lock& /*lock*/) const { return pending_; }
   // Of the job that was queued last. It needs no lock.
   std::uint64_t last_serial() const { return serial_; }
-  bool has_room(const Lock& lock, const Job& job) const;
+  bool has_room(const Lock& /*lock*/, const Job& job) const { return fits(job, charged_); }
+  // The same, if the whole peer had only so much queued.
+  static bool fits(const Job& job, std::size_t in_all);
   // The job takes its place whether or not there is room.
   void add(Lock& lock, const std::shared_ptr<Job>& job);
   // Counts the job in the queue's limits, if there is room. False while its caller must wait.

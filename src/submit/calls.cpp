@@ -134,6 +134,12 @@ Result<> detail::wait_for_room(const Submission& submission, Deadline deadline) 
   return Submitter::maker_of(submission).call([&] { Submitter::wait_for_room(submission, deadline); });
 }
 
+Result<> detail::check_room(const Submission& submission) {
+  return Submitter::maker_of(submission).call([&] {
+    Submitter::require_no_room_from_self(submission, Waiter::caller);
+  });
+}
+
 Result<> detail::check_await(const Submission& submission) {
   return Submitter::maker_of(submission).call([&] {
     Submitter::require_no_wait_for_self(submission, Waiter::caller);

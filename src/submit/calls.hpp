@@ -16,6 +16,8 @@ Result<Submission> place_rows(const Column& column, std::span<const Bytes> rows,
                               const SubmitOptions& options = {});
 // Whether the second would return at once.
 bool has_room(const Submission& submission);
+// Fails if the present caller would wait there for its own unlock.
+Result<> check_room(const Submission& submission);
 // Any thread or task may take the second. If it fails, the rows have been taken back, and no receipt or flush
 // tells of them.
 Result<> wait_for_room(const Submission& submission, Deadline deadline);

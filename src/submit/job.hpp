@@ -126,6 +126,7 @@ struct ColumnQueue {
   std::size_t charged = 0;
   std::atomic<std::uint64_t> pending{0};  // Submissions that have no receipt.
 
+  LifeId pruned_for = 0;  // The jobs that were tied to earlier lives than this one have been taken out.
   Tries tries;
   Sight last_sight;  // When this peer unlocked it after a visit, or read its record to find a route.
   Traffic traffic;

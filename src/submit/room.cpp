@@ -59,7 +59,7 @@ void Submitter::wait_for_room(const Submission& submission, Deadline deadline) {
   Submitter& submitter = *job->submitter;
   const Time until = submitter.resolve(deadline);
   const Result<> may_wait = attempt([&] {
-    if (until > submitter.platform_.now()) submitter.require_no_wait_for_self(*job, Waiter::thread);
+    if (until > submitter.platform_.now()) submitter.require_no_room_from_self(*job, Waiter::thread);
   });
   if (!may_wait ||
       !submitter.wait_until(until, nullptr, [&](Lock& lock) { return submitter.backlog.admit(lock, *job); }))

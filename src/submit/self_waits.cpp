@@ -37,6 +37,21 @@ void Submitter::require_no_wait_for_self(const Job& job, Waiter waiter) {
   });
 }
 
+// Rows for other columns may drain, and so make room under the peer's limit.
+void Submitter::require_no_room_from_self(const Job& job, Waiter waiter) {
+  const Result<> may_wait = attempt([&] { require_no_wait_for_self(job, waiter); });
+  if (may_wait) return;
+  const Lock lock(backlog);
+  if (job.state == Job::kDone) return;
+  std::size_t stuck = 0;
+  for (const auto& [index, column] : columns_) {
+    const auto any = [](const Job&) { return true; };
+    if (!attempt([&, &each = *column] { require_no_wait_for_self(lock, each, waiter, any); }))
+      stuck += column->charged;
+  }
+  if (!Backlog::fits(job, stuck)) may_wait.value();
+}
+
 void Submitter::require_no_flush_for_self(Waiter waiter) {
   if (!has_pins(platform_)) return;
   const Lock lock(backlog);

@@ -170,6 +170,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       const Interruption unlocking(job->unlocking, kGuardUnlocked);
       return lock_all(wanted, kCloseTimeout);
     };
+    take_out_outlived_behind(*job, *tenure->member);
     std::vector<Guard> guards;
     if (job->may_land_in(life_id(*tenure->member))) guards = locks.take(*tenure, lock).value();
     if (guards.empty() || !job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {

@@ -45,6 +45,10 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void require_no_wait_for_self(const Job& job, Waiter waiter);
   void require_no_wait_for_self(const Lock& lock, const ColumnQueue& column, Waiter waiter,
                                 const std::function<bool(const Job&)>& awaited) const;
+  static void require_no_room_from_self(const Submission& submission, Waiter waiter) {
+    submission.job_->submitter->require_no_room_from_self(*submission.job_, waiter);
+  }
+  void require_no_room_from_self(const Job& job, Waiter waiter);
   void require_no_flush_for_self(Waiter waiter);
 
   // For the other public calls. Each but the first outlives the peer. That one is empty, and has done
@@ -132,6 +136,11 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   void stop_waiting_for_room(const std::shared_ptr<Job>& job);
   // tied.cpp. Ends a job that is queued.
   void take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error& error, Time now);
+
+  // Ends a claimed column's jobs up to that serial, which were queued before `life` was found, if they are
+  // tied to another. Or they would wait for those ahead of them.
+  void take_out_outlived(Lock& lock, ColumnQueue& column, LifeId life, std::uint64_t up_to, Time now);
+  void take_out_outlived_behind(const Job& joint, const Member& member);
 
   // append.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
   bool lead_or_wait(Job& job, Member& member, Time deadline);

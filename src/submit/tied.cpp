@@ -48,6 +48,29 @@ void Submitter::cancel(const std::shared_ptr<Job>& job, const Error& error) {
   leave_work_to_tasks();
 }
 
+void Submitter::take_out_outlived(Lock& lock, ColumnQueue& column, LifeId life, std::uint64_t up_to,
+                                  Time now) {
+  if (std::exchange(column.pruned_for, life) == life) return;
+  const auto outlived = [&](const Job& job) { return job.serial <= up_to && !job.may_land_in(life); };
+  backlog.refuse_if(lock, column, revoked_error(), outlived);
+  Jobs joint;
+  std::ranges::copy_if(column.waiting, std::back_inserter(joint),
+                       [&](const auto& job) { return job->place == Job::Place::queued && outlived(*job); });
+  for (const auto& job : joint) {
+    if (job->place == Job::Place::queued) take_out(lock, job, revoked_error(), now);
+  }
+}
+
+void Submitter::take_out_outlived_behind(const Job& joint, const Member& member) {
+  const std::uint64_t up_to = backlog.last_serial();
+  const Identity present = peer_.identity();
+  if (life_id(present.seat, present.life) != life_id(member)) return;
+  const Time now = platform_.now();
+  Lock lock(backlog);
+  joint.for_each_part(
+      [&](const Job::Part& part) { take_out_outlived(lock, *part.column, life_id(member), up_to, now); });
+}
+
 // Whoever has claimed one of its columns finds the job gone, as after a caller's deadline.
 void Submitter::take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error& error, Time now) {
   std::vector<ColumnQueue*> columns;

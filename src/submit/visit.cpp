@@ -60,6 +60,7 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
                                           std::uint64_t asked_after, const Job* leader, Time deadline) {
   const Time now = platform_.now();
   Lock lock(backlog);
+  take_out_outlived(lock, column, life_id(member), asked_after, now);
   const auto outlived = [&](const Job& job) {
     return job.serial <= asked_after && !job.may_land_in(life_id(member));
   };

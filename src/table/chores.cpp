@@ -9,8 +9,12 @@ namespace {
 
 // Deaths come in crowds, and their reclaims go first.
 constexpr std::chrono::milliseconds kLookAfter{500};
-// A short program should not wait long for what others have left.
-constexpr std::chrono::milliseconds kInheritedWaitAtClose{250};
+
+// A program that is closing should not wait for a holder or a server for the sake of what others have left.
+// But a search that it drops falls to the next, so it sees out one that moves.
+Duration longest_stall(const Costs& costs) {
+  return std::max<Duration>(std::chrono::milliseconds(250), 16 * costs.access);
+}
 
 }  // namespace
 
@@ -42,8 +46,13 @@ void Chores::inherit(Peer& peer, const std::shared_ptr<Tenure>& tenure) {
     std::uint64_t due_in = tenure->serial;
     if (!look_due_in_.compare_exchange_strong(due_in, 0)) return true;  // A later life has it to do.
     const std::uint64_t look = ++looks_;
-    const Interruption ending([&] { return looks_ != look || closed_for(kInheritedWaitAtClose); });
-    const Result<> erased = attempt([&] { erase_leftovers(peer, tenure); });
+    Time moved = platform_.now();
+    const Interruption ending([&] {
+      const Duration stall = longest_stall(tenure->member->pool.costs());
+      return looks_ != look || closed_for(kWaitAtClose) ||
+             (closed_for(stall) && platform_.now() - moved > stall);
+    });
+    const Result<> erased = attempt([&] { erase_leftovers(peer, tenure, [&] { moved = platform_.now(); }); });
     return erased || erased.is(Errc::revoked) || looks_ != look;
   });
 }

@@ -12,7 +12,8 @@ struct Tenure;
 
 // In packed/, which knows every kind of domain. It finishes the erasures that it finds, and waits for
 // their holders until it is interrupted.
-void erase_leftovers(Peer& peer, const std::shared_ptr<Tenure>& tenure);
+void erase_leftovers(Peer& peer, const std::shared_ptr<Tenure>& tenure,
+                     const std::function<void()>& progressed);
 
 class Chores {
  public:
@@ -25,7 +26,8 @@ class Chores {
   void adopt(std::function<bool()> turn);
   // Comes before that life marks another as swept.
   void inherit(Peer& peer, const std::shared_ptr<Tenure>& tenure);
-  // Waits for them, and drops those that are left after kWaitAtClose. Inherited ones get much less.
+  // Waits for them, and drops those that are left after kWaitAtClose. Inherited ones go as soon as they
+  // stall.
   void close();
   bool any_dropped() const { return dropped_; }
 

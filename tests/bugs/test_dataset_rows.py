@@ -176,6 +176,12 @@ def test_full_disk_blocks_drop(events_on_a_full_disk):
 def test_full_disk_blocks_drop_at_first(events_on_a_full_disk):
     """The drop that makes room succeeds at its first try."""
     events = events_on_a_full_disk
-    # The refused append has ended a life, and the next must have begun.
-    eventually(lambda: succeeds(lambda _, timeout: events.domain.lock(timeout).unlock(), None))
+
+    def is_known_full():
+        try:
+            events.append(("x" * 300_000,), 5)
+        except fablock.Error as error:
+            return isinstance(error, fablock.errors.NoSpace)
+
+    eventually(is_known_full)  # A disk that fills all at once still ends a life.
     promised(events.drop_before(51, PATIENCE) is None and events.bounds() == (51, 52), "the first try fails")

@@ -152,6 +152,26 @@ TEST_F(Ties, TiedJointRowOutlivesRevocation) {
   EXPECT_TRUE(bob.column("x").append(bytes("successor's"), 1s));
 }
 
+TEST_F(Ties, TiedRowsBehindQueuedRowOutliveLife) {
+  const std::vector<Column> plain = ann.columns({"x", "y", "p", "q", "r"});
+  const std::array blockers{block("x"), block("p"), block("r")};
+  ann.process
+      .async([&] {
+        plain[0].submit(bytes("untied")).value();
+        submit_all(std::span(plain).subspan(2, 2), pair).value();
+      })
+      .get();
+  const std::array last{plain[4].under(leading)};
+  const std::array behind{submit_all(both, pair).value(), plain[2].submit(bytes("a")).value(),
+                          last[0].submit(bytes("a")).value()};
+  auto call = ann.process.async([&] { return append_all(last, bytes("b"), 5s); });
+  scene.world.run_for(500ms);
+  scene.revoke(ann);
+  scene.world.run_for(1s);
+  for (const Submission& each : behind) EXPECT_TRUE(each.done() && each.wait()->is(Errc::revoked));
+  EXPECT_TRUE(call.get().is(Errc::revoked));
+}
+
 TEST_F(Ties, SeatlessLeadersTiedCallWaits) {
   ann.process.pause();
   scene.revoke(ann);

@@ -90,6 +90,17 @@ TEST_F(Order, AWaitForItsOwnLockIsRefusedThroughAChainOfRows) {
   EXPECT_TRUE(last.wait());
 }
 
+TEST_F(Order, SubmitRefusedForOthersFullQueue) {
+  const Column mine = ann.column("mine");
+  block("other");
+  ann.column("other").submit(bytes(std::string(kMaxQueuedBytes, 'x'))).value();
+  Guard held = mine.domain().lock().value();
+  held.pin();
+  EXPECT_TRUE(mine.submit(bytes("small"), {.room = 1ms}).is(Errc::timeout));
+  unblock();
+  EXPECT_TRUE(mine.submit(bytes("small"), {.room = 10s}));
+}
+
 TEST_F(Order, JointRowDeadlocksOtherOrder) {
   const std::vector<Column> both = ann.columns({"x", "y"});
   const std::array joint{bytes("joint"), bytes("joint")};
