@@ -160,3 +160,28 @@ $ spec/check lock PEERS=3 CALLS=5 KILLS=0 REPAIRS=0 BYPASS TIMEOUTS=0 WITHOUT=ST
 
 A search takes 24 bytes of memory for each state. The three batches in which the lock's model reorders accesses are the unseen claim's reads, the
 splitter's two writes and a release's reads of slots.
+
+## The same on format 3
+
+The lock's model has gained waiters that step outside at any time, and holders that vouch for themselves. These runs took one core each, at the lowest priority on a crowded machine, so their times say little.
+
+| Arguments | Million states | Seconds |
+|---|---:|---:|
+| `lock PEERS=2 CALLS=2 KILLS=2 REPAIRS=2` | 48 | 82 |
+| `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 DAMAGE` | 66 | 128 |
+| `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 WITNESS` | 24 | 44 |
+| `lock PEERS=2 CALLS=5 KILLS=1 REPAIRS=0 BYPASS OLD_RINGS` | 97 | 246 |
+| `lock PEERS=2 CALLS=4 KILLS=0 REPAIRS=2 BYPASS OLD_RINGS` | 45 | 91 |
+| `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 PROGRESS OLD_RINGS` | 45 | 84 |
+| `lock PEERS=3 CALLS=2 KILLS=1 REPAIRS=1 PROGRESS OLD_RINGS` | 66 | 170 |
+| `lock PEERS=2 CALLS=2 KILLS=2 REPAIRS=1 PROGRESS TORN_SLOTS` | 39 | 68 |
+| `offer HOLDERS=1 HOLDS=2 ROWS=2 WINDOW=2 KILLS=1` | 22 | 20 |
+| `repairer PEERS=3 REPAIRS=4 FENCES=2` | 3 | 5 |
+| `cell WORDS=8 WRITES=3 CRASHES=2` | 180 | 1,480 |
+| `cell WORDS=6 WRITES=4 CRASHES=2` | 50 | 248 |
+| `cell WORDS=4 WRITES=5 CRASHES=3` | 6 | 20 |
+
+None found a violation. The three slow removals were each caught, after 11, 11 and 271 million states.
+
+`sweep SWEEPERS=2 CALLS=3 KILLS=3`, from before that model knew of serving, had met no violation when it ran out of its 8 GB at 323 million states.
+The first six searches of the earlier table were not finished again. Outside `DAMAGE`, each search that was repeated has the same count as before, to the million.

@@ -21,7 +21,8 @@ Two of those runs missed the promise: 3 of 93 lives were late, against 93 of 94 
 **Later.** The simulator shows the miss once its server's link is narrow enough to queue: 348 ms. Each sweeper searched every shut domain for all of the dead. [Fewer round trips and bytes](../fewer-round-trips.md#bytes) brought that to 109 ms.
 The test is `ManyDeaths.ReclaimLateAfterMassDeath`.
 
-**What is left.** The scene on real processes has not been timed again, for lack of a quiet machine.
-
 **On real processes, after stage 2.** The case still fails. Beside a run of CI, 6 of 31 lives were reclaimed late, the longest in 495 ms. Just after that run had ended, 18 of 31 were, the longest in 405 ms. After stage 1 the longest
-was 307 ms, so stage 2's changes may have made it worse, though the simulator says the opposite. That has not been looked into.
+was 307 ms, so stage 2's changes may have made it worse, though the simulator says the opposite.
+
+**Traced.** A trace of real processes showed that a second death waited for the pass of the first, and that retries of other sweepers' domains loaded the server.
+[Both are fixed](../passes-side-by-side.md), and a caller takes four round trips fewer. The tests are `PromptReclaim.DeathDuringAPassReclaimsLate`, `PromptReclaim.TakesACallerTenRoundTrips` and `AnothersDomain`.
