@@ -8,7 +8,8 @@ Found by a model that tested `run` and the clients. The release has it too.
 
 **Cause.** A job's only mark was a resource limit, which `pam_limits` resets, and which a nested `run` replaces with its own. "Nobody has the mark" was taken for "the job has gone".
 
-**Fix.** The mark is in the command's environment too, in a list that a nested `run` adds to. Whoever may signal a process can nearly always read that.
+**Fix.** The mark is in the command's environment too, in a list that a nested `run` adds to. Whoever may signal a process can nearly always read that. It counts
+[only in the job's process group](finished-run-kills-queued-job.md).
 
 | Other option | Why not |
 |---|---|
@@ -17,7 +18,7 @@ Found by a model that tested `run` and the clients. The release has it too.
 | An inherited descriptor | `sudo` and most libraries close it |
 | A cgroup | The one complete way, but an ordinary user may seldom make one |
 
-**What is left.** `su -` and `sudo` clear the environment as well. Their work is found only while a marked ancestor lives.
+**What is left.** `su -` and `sudo` clear the environment as well, and `su -c` leaves the group. Their work is found only while a marked ancestor lives.
 
 **Test.** `test_su_hides_job_from_revoker`, and the expected failure `test_login_shell_hides_job_from_revoker`.
 

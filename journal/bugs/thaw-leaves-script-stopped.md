@@ -12,6 +12,6 @@ Found by a model that tested `run` and the clients. The release has it too.
 
 At first that also undid the freeze of a `run` inside the job, whose lock was in doubt. A review of the change found it. The keeper now leaves alone whatever is beneath another that is freezing.
 
-**Test.** `test_thaw_leaves_script_stopped` and `test_a_thaw_leaves_alone_what_an_inner_run_freezes_next`.
+**Test.** `test_thaw_leaves_script_stopped` and `test_outer_thaw_runs_inner_frozen_job`.
 
 **Cost.** Somebody who stops just such a parent in those seconds finds it continued.

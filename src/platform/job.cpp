@@ -90,12 +90,18 @@ bool JobName::is_mark(std::optional<std::uint64_t> limit) const {
   return limit == mark_ || limit == enders_mark() || of_format_2;
 }
 
-// As it was when the program began.
+// An environment can also be copied, as at(1) does. So it counts only in the process group that it was made
+// for, and not under a parent there which is no part of the job.
 bool JobName::is_in_environment_of(pid_t process) const {
-  return file_contents(text("/proc/", process, "/environ")).find(std::to_string(mark_)) != std::string::npos;
+  const pid_t group = getpgid(process);
+  const std::string environment = group > 0 ? file_contents(text("/proc/", process, "/environ")) : "";
+  if (environment.find(std::to_string(mark_ + group)) == std::string::npos) return false;
+  const pid_t parent = read_stat(process).value_or(ProcessStat{}).parent;
+  return parent > 0 &&
+         (getpgid(parent) != group || is_mark(soft_limit_of_locks(parent)) || is_in_environment_of(parent));
 }
 
-void JobName::hand_down() const { add_to_list(kMarksVariable, {mark_}); }
+void JobName::hand_down() const { add_to_list(kMarksVariable, {mark_ + getpgrp()}); }
 
 void JobName::enlist(pid_t process) const {
   if (!set_mark(process, mark_) && errno != ESRCH)

@@ -58,6 +58,24 @@ def test_login_shell_hides_job_from_revoker(scene):
     promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-u", "FABLOCK_JOBS"), "the worker runs on")
 
 
+@pytest.mark.parametrize("own_group", [True, False])
+def test_finished_run_kills_queued_job(scene, own_group):
+    """The queue runs its work with the command's environment. Then a revocation ends the job."""
+    region = scene.region()
+    queue = scene.python(f"""
+        import subprocess
+        job = subprocess.Popen([sys.argv[1], "run", sys.argv[2], "job", "--", "sh", "-c",
+                                "echo $FABLOCK_JOBS; exec sleep 600"],
+                               stdout=subprocess.PIPE, text=True, start_new_session={own_group})
+        work = subprocess.Popen(["sleep", "600"], env=os.environ | {{"FABLOCK_JOBS": job.stdout.readline()}})
+        print(job.pid, work.pid)
+        input()
+    """, FABLOCK, region)
+    front, work = numbers_from(queue)
+    scene.fablock("revoke", "--grace", 0, "--pid", front, region)
+    promised(state_of(work) not in "TXZ", "the queued work was killed")
+
+
 def numbers_from(job):
     """Its next line of them. On a crowded machine `run` may have something to say first."""
     while not (words := job.hear().split()) or not all(map(str.isdigit, words)):
@@ -117,7 +135,7 @@ def test_thaw_leaves_script_stopped(scene):
     promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
 
 
-def test_a_thaw_leaves_alone_what_an_inner_run_freezes_next(scene):
+def test_outer_thaw_runs_inner_frozen_job(scene):
     outer, inner = (Relay(scene, Server(scene, scene.region(name=name), "--memory").start()) for name in "ab")
     job = scene.spawn("run", "--lease", 8, outer.url, "outer", "--", FABLOCK, "run", "--lease", 6, inner.url,
                       "inner", "--", "sh", "-c", "sleep 600 & echo $$ $!; wait")
