@@ -34,3 +34,16 @@ The other seats [go on](bugs/damaged-seat-closes-region.md), and a waiter's erro
 
 **Under steal the hottest domain's queue never empties.** Each grant names one waiter, and promise 5 forbids passing one that is off its core. So the domain's rate falls below the load that is offered, and an open load then queues without limit.
 [That cannot be had both ways](paused-waiters.md#why-no-way-can-be-safe). No waiter is passed more than N times, and `submit` carries the same load.
+
+## Leads
+
+| Lead | Outcome |
+|---|---|
+| The 99th percentile of `fablock-bench --fabric shm --api lock` rose from 0.13 ms to between 0.19 and 7.9 | It is not in the protocol's steps. In the simulator the same load waits 9.92 µs at the release and 9.95 now, and 575 and 564 at worst. That does not show how either bears stolen time, and real processes were not timed again |
+| A crowd of 1,024 joiners revoked one or two peers in 3 runs of 12 | Not run again, for lack of quiet cores |
+| One run of 192 peers carried a third of its load | [The link was not the cause](passes-side-by-side.md#192-peers), as far as the simulator shows |
+
+## Weaker tests
+
+The `SweepsDuty` tests now time a reclaim from the revocation itself, and no longer from six round trips later. They still pass.
+`Repairer.RepairLivesRunOut` still allows over a second, since [its limit](bugs/repairer-with-no-life-left-holds-domain.md) stands. `ManyDeaths.LargeClusterStallsAfterDeaths` still passes without a fix.

@@ -163,10 +163,11 @@ splitter's two writes and a release's reads of slots.
 
 ## The same on format 3
 
-The lock's model has gained waiters that step outside at any time, and holders that vouch for themselves. These runs took one core each, at the lowest priority on a crowded machine, so their times say little.
+The lock's model has gained waiters that step outside at any time, under `DAMAGE`, and holders that vouch for themselves, under `WITNESS`. These runs took one core each, at the lowest priority on a crowded machine, so their times say little.
 
 | Arguments | Million states | Seconds |
 |---|---:|---:|
+| `lock PEERS=3 CALLS=2 KILLS=1 REPAIRS=2` | 468 | 1,670 |
 | `lock PEERS=2 CALLS=2 KILLS=2 REPAIRS=2` | 48 | 82 |
 | `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 DAMAGE` | 66 | 128 |
 | `lock PEERS=2 CALLS=3 KILLS=1 REPAIRS=1 WITNESS` | 24 | 44 |
@@ -184,4 +185,4 @@ The lock's model has gained waiters that step outside at any time, and holders t
 None found a violation. The three slow removals were each caught, after 11, 11 and 271 million states.
 
 `sweep SWEEPERS=2 CALLS=3 KILLS=3`, from before that model knew of serving, had met no violation when it ran out of its 8 GB at 323 million states.
-The first six searches of the earlier table were not finished again. Outside `DAMAGE`, each search that was repeated has the same count as before, to the million.
+The first five searches of the earlier table were not finished again: they need more memory or time than there was, and their model has not changed. Outside `DAMAGE`, each search that was repeated has the same count as before, to the million.

@@ -29,6 +29,18 @@ std::shared_ptr<int> fences(Crowd& crowd) {
   return count;
 }
 
+// Kills the first peer. Over a network `crash` returns several round trips after the revocation, so this
+// gives the time of that.
+detail::Time crash_the_holder(Crowd& crowd) {
+  const auto revoked_at = std::make_shared<std::optional<detail::Time>>();
+  crowd.world.on_revoked(
+      [revoked_at, &crowd, holder = crowd.peers.front()->seat()](Seat seat, const detail::Revocation&) {
+        if (seat == holder && !*revoked_at) *revoked_at = crowd.world.now();
+      });
+  crowd.crash(*crowd.peers.front());
+  return revoked_at->value();
+}
+
 void expect_a_reclaim_in_time(Crowd& crowd, detail::Time revoked_at) {
   EXPECT_TRUE(crowd.reclaimed_within(4 * kLimit));
   const Duration took = crowd.world.now() - revoked_at;
@@ -39,8 +51,7 @@ TEST(SweepsDuty, ReclaimLateAfterOneDeath) {
   for (const Duration round_trip : {2ms, 8ms, 14ms}) {
     Crowd crowd(behind_a_server(9, round_trip));
     const auto seen = repairers(crowd);
-    crowd.crash(*crowd.peers.front());
-    expect_a_reclaim_in_time(crowd, crowd.world.now());
+    expect_a_reclaim_in_time(crowd, crash_the_holder(crowd));
     crowd.await_mark("sweep.finished");
     EXPECT_EQ(seen->size(), 1U);
   }
@@ -52,8 +63,7 @@ TEST(SweepsDuty, ReclaimLateAfterMassDeath) {
   const auto seen = repairers(crowd);
   for (std::size_t seat = 0; seat < 16; seat += 2) crowd.peers[seat]->process.kill();
   for (std::size_t seat = 2; seat < 16; seat += 2) crowd.peers[seat]->process.revoke();
-  crowd.revoke(*crowd.peers.front());
-  const detail::Time revoked_at = crowd.world.now();
+  const detail::Time revoked_at = crash_the_holder(crowd);
   for (int number = 0; number < 8; ++number) {
     sim::Process& process = crowd.world.start_process();
     process.spawn("newcomer", [&process, number] {
@@ -72,8 +82,7 @@ TEST(SweepsDuty, LargeClusterStallsAfterDeaths) {
   const auto fenced = fences(crowd);
   for (const Peer* peer : std::span(crowd.peers).first(8)) peer->process.kill();
   for (const Peer* peer : std::span(crowd.peers).subspan(1, 7)) peer->process.revoke();
-  crowd.revoke(*crowd.peers.front());
-  expect_a_reclaim_in_time(crowd, crowd.world.now());
+  expect_a_reclaim_in_time(crowd, crash_the_holder(crowd));
   crowd.await_mark("sweep.finished", 8);
   EXPECT_EQ(seen->size(), 1U);
   EXPECT_EQ(*fenced, 0);
@@ -134,8 +143,7 @@ TEST(SweepsDuty, PassesInTimeFromASweeperThatPausesAtAnyStep) {
         sweeper.process.pause_for(1s);
       };
       sweeper.process.at_step(step, pause, "fablock-sweep");
-      crowd.crash(*crowd.peers.front());
-      expect_a_reclaim_in_time(crowd, crowd.world.now());
+      expect_a_reclaim_in_time(crowd, crash_the_holder(crowd));
       const bool in_the_sweep = struck;
       crowd.world.run_for(1200ms);
       EXPECT_TRUE(own.check());
