@@ -38,7 +38,7 @@ The price is that a server's file from before an upgrade is now known for an old
 ## Copies that have parted
 
 A count orders two states of one history. An old copy that was served elsewhere had its count raised by mere heartbeats, and then [passed for the live file](bugs/inspected-old-copy-outcounts-live-file.md).
-A mark now names the *stint* in which it counted, and the file must have had that stint up to that count.
+A mark now names the *stint* of the last write, and the file must have had that stint up to that count.
 
 | Where a stint's name comes from | Outcome |
 |---|---|

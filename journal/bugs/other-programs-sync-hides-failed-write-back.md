@@ -18,8 +18,7 @@ Found by a model that fixed its sibling.
 | Keep a descriptor open elsewhere | Not built. Only a process can, and whatever kills a service or a container kills that too |
 | Read ext4's `warning_count` in sysfs | Kept. It rises with each failed write-back, nobody can take it, and it never waits |
 
-Peers stamp the count that they have seen while their own descriptor was there to be told. A file that is not closed, has no peer, and meets a higher count needs a restore, which writes its pages again. A peer that joined
-after a warning does not vouch for that one.
+Peers stamp the count that they have seen while their own descriptor was there to be told. A file that is not closed, and meets a higher count that [no peer vouches for](paused-peer-lets-refused-write-pass.md), needs a restore, which writes its pages again.
 
 **What is left.** Other file systems have no such count, and a container may have no `/sys`. There no way is complete. Let the error be taken and the page dropped. The kernel then holds nothing of it, and the file and its marks read as if that store had been to another page, which the disk did take. Only a
 checksum of each page tells the two apart, and a store and its checksum cannot be made one step against a kill without a log. That is a word server. Refusing every file whose last peer was killed would be safe, and would end recovery from crashes.

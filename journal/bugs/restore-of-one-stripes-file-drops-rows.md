@@ -10,7 +10,7 @@ Found by a model that tested the operator's tools.
 
 **Fix.** By path it refuses a file in which clients have written and one stripe was never served, and points to the URL. That is still the way to go on from one surviving file.
 
-**What is left.** If every stripe was once served from the file, and some have since been moved away, the file has no record of that. The manual says that a restore by path needs them all.
+**What is left.** A stripe that has been moved away [shows in another way](moved-stripes-old-file-restores-by-path.md).
 
 **Test.** `test_restore_of_one_stripes_file_drops_rows`.
 

@@ -8,7 +8,7 @@ Found by a model that tested the fixes of old copies.
 
 **Cause.** The stripe goes on while two have room. The third's checkpoint then never ends, its log fills, and the truncation never reaches it.
 
-**Fix.** A follower whose checkpoint has no room tells the leader how large its file is. Once the leader's own is a ninth smaller, and the third mirror is fit and as far on, the leader sends a copy. A wipe abandons
+**Fix.** A follower whose checkpoint has no room tells the leader how many pages of the stripe it has. Once the leader has a ninth fewer, and the third mirror is fit and as far on, the leader sends a copy. A wipe abandons
 a checkpoint that waits for room, and makes its holes before it writes anything new.
 
 | Weighed | Why not |
@@ -20,5 +20,5 @@ a checkpoint that waits for room, and makes its holes before it writes anything 
 
 **Test.** `test_smallest_mirror_stays_full_for_good`, which now also kills another mirror afterwards. `Strain.SmallestMirrorStaysFullForGood` also sees that no copy begins before the truncation.
 
-**Cost.** One more sync for each wipe. Files are compared whole, so a leader whose disk compresses, or has fewer stripes, may send a copy that does not fit, at most once a minute. With `--memory` a log that is in its first lap can
+**Cost.** One more sync for each wipe. A leader sends at most one such copy a minute. The first version [could lose rows](refill-wipes-second-copy-of-acknowledged-rows.md), and [misjudged files of several stripes](full-follower-of-two-stripes-never-refilled.md). With `--memory` a log that is in its first lap can
 be what lacks the room, and that still needs an operator.

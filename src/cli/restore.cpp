@@ -115,7 +115,7 @@ void require_above_for_mirrors(const std::string& url, const RestoreOptions& opt
 // Or it would take the others for lost, and take out every row that they have a part of.
 void require_every_stripe(const std::string& file) {
   if (const std::optional<std::uint32_t> stripe = server::stripe_served_elsewhere(file)) {
-    fail(Errc::invalid_argument, "stripe ", *stripe, " has never been served from ", file,
+    fail(Errc::invalid_argument, "stripe ", *stripe, " is not served from ", file,
          ": start every stripe's server on the best file that it has, and restore their URL");
   }
 }

@@ -125,7 +125,7 @@ def region_on_a_failing_disk(scene, last_peer="killed"):
             sys.stdin.readline()
     """, region, ROW)
     peer.expect("appended")
-    peer.end() if last_peer == "killed" else peer.finish(stdin=b"\n")
+    {"killed": peer.end, "paused": peer.pause, "closed": lambda: peer.finish(stdin=b"\n")}[last_peer]()
     return volume, region
 
 
@@ -174,6 +174,15 @@ def test_a_server_takes_over_no_file_whose_failed_write_back_was_hidden(scene):
     sync_as_another_program(volume, region)
     server = Server(scene, region)
     promised(not server.try_start() and "fablock restore" in server.said(), server.said())
+
+
+@needs_volumes
+@needs_sysfs
+def test_paused_peer_lets_refused_write_pass(scene):
+    volume, region = region_on_a_failing_disk(scene, "paused")
+    sync_as_another_program(volume, region)
+    status, said = scene.attempt("run", region, "other", "--", "true")
+    promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
 
 
 @known_bug(steady=False)

@@ -1,6 +1,7 @@
 """`fablock restore` as a command. tests/restore has what it makes of a region."""
 import json
 import pathlib
+import signal
 import socket
 import struct
 import subprocess
@@ -101,6 +102,23 @@ def test_restore_of_one_stripes_file_drops_rows(scene):
         promised(status != 0 and "URL" in said, said)
         server.start()
     assert [scene.fablock("cat", url, name) for name in "ab"] == ["row", "row"]
+
+
+@pytest.mark.parametrize("moved", [0, 1])
+def test_moved_stripes_old_file_restores_by_path(scene, moved):
+    region = scene.region("--stripes", 2, peers=2)
+    servers = [Server(scene, region, "--stripe", stripe).start() for stripe in range(2)]
+    scene.grant(url_of(*servers), "job")
+    for server in servers:
+        server.process.end(signal.SIGTERM)
+    servers[moved].path = scene.folder / "elsewhere"
+    copy(region, servers[moved].path)
+    url = url_of(*(server.start("--moved") for server in servers))
+    for _ in range(8):
+        scene.grant(url, "job")
+    servers[1 - moved].process.end()
+    status, said = scene.attempt("restore", region)
+    promised(status != 0 and f"stripe {moved} is not served" in said, said)
 
 
 def test_restore_regrows_wrapped_dataset(scene):

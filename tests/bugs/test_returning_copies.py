@@ -268,6 +268,19 @@ def test_a_server_that_was_moved_away_may_come_back(scene):
         server.process.end()
 
 
+def test_idle_start_at_old_place_bars_move_back(scene):
+    home, away = Server(scene, scene.region(**SMALL)).start(), Server(scene, scene.folder / "away")
+    scene.grant(home.url, "a")
+    home.process.end(signal.SIGTERM)
+    copy(home.path, away.path)
+    home.start().process.end(signal.SIGTERM)
+    scene.grant(away.start("--moved").url, "a")
+    away.process.end(signal.SIGTERM)
+    copy(away.path, home.path)
+    ending = scene.attempt("run", home.start("--moved").url, "a", "--", "printenv", "FABLOCK_EPOCH")
+    promised(ending == (0, "3\n"), ending)
+
+
 @needs_namespaces
 def test_mirrors_on_one_path_outrank_each_other(scene):
     """As in containers that share the machine's name and a state folder, and have a volume each."""

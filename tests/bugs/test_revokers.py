@@ -1,5 +1,6 @@
 """A revocation reaches every peer that it should, and no other. A reader cannot hold it up."""
 import fcntl
+import os
 import socket
 import time
 
@@ -62,6 +63,14 @@ def test_read_lock_blocks_first_start(scene):
     promised(server.try_start(), server.said())
     assert scene.fablock("cat", server.url, "rows") == "row"
     assert scene.grant(server.url, "job") == (2, False)
+
+
+def test_failed_first_start_ends_joining_peer(scene):
+    """A server makes the file longer before it looks for peers for the last time."""
+    peer = Peer(scene, region := scene.region()).holding("job")
+    os.truncate(region, os.path.getsize(region) + (1 << 30))
+    ending = peer.attempt("for _ in range(60): guard.write(0, b'x'), time.sleep(0.01)")
+    promised(ending == "done", ending)
 
 
 def test_first_starts_beside_a_read_lock_take_turns(scene):

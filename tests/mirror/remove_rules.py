@@ -16,6 +16,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/server/mirror"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
+SCRIPTED = "Rules.*:Scenario.*:Losses.*:Strain.Refill*"
 
 # What to put in place of what, in the rule's line.
 REMOVALS = {
@@ -39,6 +40,7 @@ REMOVALS = {
     "founding on all three": ("reports_[other].unfounded != 0", "false"),
     "committing alone": ("replica_.store().written() && ", ""),
     "wiping in turn": ("other_has_log", "other_has_log || !links_.reaches(other.follower())"),
+    "refilling only a third copy": ("ever_matched", "matched"),
     "a forgotten start": ("lost_ = true", ""),
     "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
@@ -79,7 +81,7 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
-        scenarios = subprocess.run([scratch / "mirror_tests", "--gtest_filter=Rules.*:Scenario.*:Losses.*",
+        scenarios = subprocess.run([scratch / "mirror_tests", f"--gtest_filter={SCRIPTED}",
                                     "--gtest_fail_fast"], capture_output=True, text=True)
         if scripted and scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])

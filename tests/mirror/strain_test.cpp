@@ -154,6 +154,30 @@ TEST_F(Strain, SmallestMirrorStaysFullForGood) {
   EXPECT_TRUE(stripe_->compare_pages());
 }
 
+// Mirror 1 gets no more entries, so the leader and the full one commit the truncation, and have its only
+// copies.
+TEST_F(Strain, RefillWipesSecondCopyOfAcknowledgedRows) {
+  begin({.cache_bytes = 256 << 10});
+  cut_usual_clients_off();
+  host(2).disk.set_capacity(host(2).disk.stored_bytes() + (2 << 20));
+  Sender sender(world_, stripe_->judge(), servers(), /*pages_in_a_run=*/16);
+  run_until([&] { return sender.wrote_every_page(); });
+  world_.run_for(2s);
+  const Replica& smallest = host(2).mirror->replica();
+  ASSERT_TRUE(smallest.stuck());
+
+  host(1).process->stall_disk(1h);
+  sender.discard_every_page();
+  world_.run_for(3s);
+  ASSERT_GT(host(0).mirror->replica().applied(), host(1).mirror->replica().stored().index);
+  world_.latency = 20ms;  // So that the leader has a tick before a new connection's first answer.
+  for (int millisecond = 0; millisecond < 5000; ++millisecond) {
+    for (int reset = 0; reset < 20 && millisecond % 500 == 0; ++reset) host(2).process->reset_connection();
+    world_.run_for(1ms);
+    ASSERT_TRUE(smallest.has_log());
+  }
+}
+
 // The leader's log is the longest, so no checkpoint of its own shows how much was committed.
 TEST_F(Strain, FullLogsDeadlockAfterRestart) {
   stripe_.emplace(world_, search::Setup{}).start(0);

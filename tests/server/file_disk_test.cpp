@@ -16,6 +16,17 @@ namespace {
 
 using namespace detail;
 
+// A disk refuses to pass over the cache for less than a sector, which may be more than a page.
+TEST(FileDisk, LargeSectorsMakeMirrorsDamaged) {
+  const TemporaryFolder folder;
+  const Medium medium(folder.file("disk"), O_CREAT);
+  server::FileDisk disk(medium);
+  disk.write(0, word::Bytes(8192, std::byte{7}));
+  word::Bytes part(100);
+  disk.read_uncached(1, part);
+  EXPECT_EQ(part, word::Bytes(100, std::byte{7}));
+}
+
 TEST(FileDisk, LedgerTakesLogsWriteError) {
   const TemporaryFolder folder;
   const Medium medium(folder.file("disk"), O_CREAT);

@@ -21,6 +21,12 @@ bool holds(MemoryDisk& disk, const Area& area, View wanted) {
   return false;
 }
 
+struct Idle : Store::Listener {
+  void on_durable(Position /*last*/) override {}
+  void on_checkpoint() override {}
+  void on_fault() override { ADD_FAILURE(); }
+};
+
 TEST(DiscardedBytes, LeaveThePagesAndTheLogWithinASecondOrAtAStop) {
   for (const std::string ending : {"wait", "stop", "kill"}) {
     Rig rig;
@@ -76,11 +82,7 @@ TEST(DiscardedBytes, CopiedMirrorKeepsDeletedRows) {
   rig.write(kData, filled(128, 0x5E));
   rig.kill();
   ManualLoop loop;
-  struct Idle : Store::Listener {
-    void on_durable(Position /*last*/) override {}
-    void on_checkpoint() override {}
-    void on_fault() override { ADD_FAILURE(); }
-  } listener;
+  Idle listener;
   Store store(loop, rig.disk, rig.options, listener);
   store.start();
   store.wipe([&] { store.finish_copy({100, 2}, store.save_state(), [] {}); });
@@ -106,6 +108,22 @@ TEST(DiscardedBytes, GiveTheirSpaceBackEvenPieceByPiece) {
               Gives(word::message(all.end, all.end)));
 }
 
+TEST(FullDisk, NeedsNoRoomToBeWiped) {
+  Rig rig;
+  rig.restart();
+  rig.write(kData, filled(200'000, 1));
+  ASSERT_TRUE(rig.stop());
+  ManualLoop loop;
+  Idle listener;
+  Store store(loop, rig.disk, rig.options, listener);
+  store.start();
+  rig.disk.set_capacity(rig.disk.stored_bytes());
+  bool wiped = false;
+  store.wipe([&] { wiped = true; });
+  loop.run_until_idle();
+  EXPECT_TRUE(wiped);
+}
+
 TEST(FullDisk, IsNamedRefusesOnlyNewPagesAndIsFreedByADiscard) {
   Rig rig;
   rig.restart();
@@ -128,11 +146,7 @@ TEST(FullDisk, OverwritesMakeOtherStripeRefuseRows) {
     std::uint64_t share_debt(std::uint64_t bytes) override { return told = bytes, 0; }
     std::uint64_t told = 0;
   } disk;
-  struct Idle : Store::Listener {
-    void on_durable(Position /*last*/) override {}
-    void on_checkpoint() override {}
-    void on_fault() override { ADD_FAILURE(); }
-  } listener;
+  Idle listener;
   const StoreOptions options = Rig().options;
   const Bytes pages = filled(4 << 20, 1);
   Store::create(disk, options, kMinLogBytes);

@@ -54,11 +54,11 @@ std::vector<Testimony> hear_all(const Medium& medium, std::uint32_t stripes) {
 }  // namespace
 
 bool Claim::includes(const Mark& mark) const {
-  if (mark.rank.restore != rank.restore || mark.rank.count == 0 || mark.stint == 0) return true;
-  const auto counted = std::ranges::find(stints, mark.stint, &Stint::name);
-  if (counted == stints.end())
-    return stints.size() == Stint::kRemembered && mark.rank.count <= stints[0].first;
-  return mark.rank.count <= (counted + 1 == stints.end() ? rank.count : counted[1].first);
+  const auto [stint, count] = mark.written;
+  if (mark.rank.restore != rank.restore || stint == 0 || count == 0) return true;
+  const auto counted = std::ranges::find(stints, stint, &Stint::name);
+  if (counted == stints.end()) return stints.size() == Stint::kRemembered && count <= stints[0].first;
+  return count <= (counted + 1 == stints.end() ? rank.count : counted[1].first);
 }
 
 std::optional<Doubt> Testimony::doubt(const Claim& file) const {

@@ -7,7 +7,7 @@
 //   there to be read.
 //
 // Counts cannot order two copies that have both been used since they parted. So a file's use is divided into
-// stints, of which no two copies share one after they part, and a mark names the stint that it counted.
+// stints, of which no two copies share one after they part, and a mark names that of the last write.
 //
 // Invariants:
 //   1. The file's rank is raised first and a mark's second, and they are read in the reverse order. So a file
@@ -52,7 +52,7 @@ struct Claim {
   std::span<const Stint> stints{};  // Its latest, oldest first.
   std::uint64_t floor = 0;          // The epoch to which it was last restored, if it knows.
 
-  // Whether the file has all that the mark has counted. True if that is too long ago to tell.
+  // Whether the file has the mark's last write. True if that is too long ago to tell.
   bool includes(const Mark& mark) const;
 };
 

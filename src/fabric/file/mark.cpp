@@ -8,7 +8,7 @@
 namespace fablock::detail {
 namespace {
 
-enum Word : std::uint8_t { kPool, kRestore, kCount, kEpoch, kPosition, kStaged, kStint, kChecksum, kWords };
+enum Word : std::uint8_t { kPool, kRestore, kCount, kEpoch, kPosition, kWritten, kStint, kChecksum, kWords };
 using Record = std::array<std::uint64_t, kWords>;
 
 std::uint64_t checksum_of(const Record& record) { return hash(std::span(record).first<kChecksum>()); }
@@ -18,8 +18,8 @@ std::optional<Mark> decode(const Record& record) {
     return Mark{record[kPool],
                 {record[kRestore], record[kCount]},
                 {record[kEpoch], record[kPosition]},
-                record[kStint],
-                record[kStaged] != 0};
+                {record[kStint], record[kWritten] >> 1},
+                (record[kWritten] & 1) != 0};
   }
   // Format 2 had the pool's id, a count, a word that it never used, and a checksum.
   if (record[3] == hash(std::span(record).subspan<1, 2>(), record[kPool]))
@@ -65,8 +65,9 @@ Descriptor open_mark_for(const Mark& next, const std::string& path, const FileAc
 }
 
 bool put_mark(const Descriptor& file, const Mark& mark) {
-  Record record{mark.pool_id,         mark.rank.restore,     mark.rank.count, mark.floors.epoch,
-                mark.floors.position, mark.staged ? 1U : 0U, mark.stint};
+  Record record{mark.pool_id,      mark.rank.restore,    mark.rank.count,
+                mark.floors.epoch, mark.floors.position, mark.written.count << 1 | (mark.staged ? 1 : 0),
+                mark.written.stint};
   record[kChecksum] = checksum_of(record);
   return pwrite(file.get(), record.data(), sizeof record, 0) == sizeof record;
 }

@@ -28,13 +28,18 @@ struct RestoredTo {
   }
 };
 
+struct LastWrite {
+  std::uint64_t stint = 0;  // Its name, or 0 if there is none to tell of.
+  std::uint64_t count = 0;  // That it took the file to.
+};
+
 struct Mark {
   std::uint64_t pool_id = 0;
   Rank rank{};
-  RestoredTo floors{};      // The highest of the files that have been used here.
-  std::uint64_t stint = 0;  // The name of the one in which the count was reached, or 0.
-  bool staged = false;      // A copy was restored here, and nothing has been used here yet.
-  bool format_2 = false;    // It was read from a mark of that format. It is never written so.
+  RestoredTo floors{};  // The highest of the files that have been used here.
+  LastWrite written{};
+  bool staged = false;    // A copy was restored here, and nothing has been used here yet.
+  bool format_2 = false;  // It was read from a mark of that format. It is never written so.
 };
 
 // The first line of the file is the record. The rest of its page is for write_counts.hpp.

@@ -39,9 +39,7 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
   mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
   visits_.emplace(medium_, mapping_, label);
   closing_.emplace(medium_, mapping_);
-  if (medium_.intent() == Intent::read || medium_.in_memory()) return;
-  write_backs_ = medium_.reopen();
-  warnings_at_open_ = medium_.warnings();
+  if (medium_.intent() == Intent::write && !medium_.in_memory()) write_backs_ = medium_.reopen();
 }
 
 PoolFile::~PoolFile() {
@@ -190,19 +188,20 @@ bool PoolFile::written_back() const {
          note_write_back(sync_file_range(write_backs_.get(), kPastTheEnd, 1, SYNC_FILE_RANGE_WAIT_BEFORE));
 }
 
-// A peer that is there will hear for itself.
+// A peer that is running vouches within a visit's period.
 bool PoolFile::may_hide_refused_write() const {
-  if (joined_ || use_.has_other_peers() || closing_->closed() || is_copy(medium_)) return false;
-  const std::uint64_t now = medium_.warnings(), heard = stamped_warnings(medium_);
-  return heard != 0 && now != 0 && heard < now;
+  const auto vouched_for = [&] {
+    const std::uint64_t now = medium_.warnings(), heard = stamped_warnings(medium_);
+    return heard == 0 || heard >= now || closing_->closed();
+  };
+  return !joined_ && !is_copy(medium_) && !try_for(4 * kVisitPeriod, vouched_for);
 }
 
-// It cannot speak for the time between the last stamp and its own opening, unless the file was closed then.
+// Its descriptor was open by the time that it saw the stamp up to date.
 void PoolFile::vouch_for_write_backs() const {
   if (!write_backs_) return;
-  const std::uint64_t now = medium_.warnings(), heard = stamped_warnings(medium_);
-  const bool no_gap = closing_->closed() || (now != 0 && (heard == 0 || heard >= warnings_at_open_));
-  if (now == heard || !no_gap) return;
+  const std::uint64_t now = medium_.warnings();
+  if (now == stamped_warnings(medium_)) return;
   if (written_back()) {
     stamp_warnings(medium_, now);
   } else {
@@ -250,7 +249,9 @@ Revocation PoolFile::decode(std::uint64_t word) const {
 PoolFile::Fate PoolFile::look_for_file() const {
   if (!visits_) return Fate::present;
   if (mapping_.lost()) return Fate::lost;
-  if (!medium_.still_named() || medium_.size() != label_.medium_bytes()) return Fate::replaced;
+  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
+  // A server makes it longer, and takes that back if it then finds a peer.
+  if (!joined_ && medium_.size() > label_.medium_bytes()) return Fate::replaced;
   // A label that cannot be read may be one that is being raised.
   const Result<Label> stored = attempt([&] { return read_label(medium_); });
   const bool went_back = !note_visits(coarse_now());

@@ -106,8 +106,8 @@ class PoolFile {
   void stop_looking() const { next_look_ = Duration::max(); }
   // Syncs the file. False if its disk has refused a write, now or earlier, after which it needs a restore.
   bool save() const;
-  // Whether its disk may have refused a write since its last peer was killed. The kernel tells only the first
-  // program that asks.
+  // Whether its disk may have refused a write since its last peer was killed or paused. The kernel tells only
+  // the first program that asks.
   bool may_hide_refused_write() const;
 
  private:
@@ -130,7 +130,6 @@ class PoolFile {
   std::optional<Closing> closing_;
   // The kernel tells each open file of a failed write-back once. Nothing else syncs through this one.
   Descriptor write_backs_;
-  std::uint64_t warnings_at_open_ = 0;  // Read once that was open.
   const ForkCheck fork_check_;
   std::atomic<bool> joined_ = false;
   std::atomic<bool> checked_;

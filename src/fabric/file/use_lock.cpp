@@ -72,14 +72,10 @@ void UseLock::join_peers() const { try_lock_byte(descriptor_.get(), kPeerLockByt
 
 bool UseLock::leave_peers() const {
   unlock_byte(descriptor_.get(), kPeerLockByte);
-  return !has_other_peers();
-}
-
-bool UseLock::has_other_peers() const {
   struct flock other {
     .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = kPeerLockByte, .l_len = 1, .l_pid = 0
   };
-  return fcntl(descriptor_.get(), F_OFD_GETLK, &other) == 0 && other.l_type != F_UNLCK;
+  return fcntl(descriptor_.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK;
 }
 
 OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version)

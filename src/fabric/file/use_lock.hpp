@@ -21,7 +21,6 @@ class UseLock {
   void join_peers() const;
   // True if no other is left. Of several that leave at once, at least one hears that.
   bool leave_peers() const;
-  bool has_other_peers() const;
 
  private:
   Descriptor descriptor_;  // Its own, because a mapping keeps the locks of the one that it was made from.

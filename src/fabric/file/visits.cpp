@@ -83,16 +83,17 @@ std::uint64_t Visits::true_count() const {
 }
 
 Mark Visits::mark_after(const Testimony& said) const {
+  const std::uint64_t visits = true_count();
   return {label_.id,
-          {restore_number(medium_), true_count()},
+          {restore_number(medium_), visits},
           restored_to(medium_).raised_to(said.floors),
-          stamped_identity(medium_)};
+          {stamped_identity(medium_), visits}};
 }
 
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
 void Visits::add(Vouched vouched, Marks::Reach reach) const {
   Mark mark = mark_after(testimony_for_latest(vouched, reach));
-  mark.rank.count = ++counts_[0].count;
+  mark.written.count = mark.rank.count = ++counts_[0].count;
   mapping_.require_intact();
   const OpenMarks open = marks_.write(mark, Marks::Sync::no, reach);
   while (mark.rank.count < count()) {

@@ -55,6 +55,8 @@ class Disk {
 
   // The first offset from there on that is not in a hole. Past the file's end if there is none.
   virtual std::uint64_t next_data(std::uint64_t offset) = 0;
+  // How many bytes between the two are not in a hole.
+  virtual std::uint64_t data_bytes(std::uint64_t begin, std::uint64_t end) = 0;
   virtual DiskUse use() = 0;
   std::uint64_t free_bytes() { return use().free_bytes; }
   // Tells the file's other stripes how much more this one is going to take, and gives the sum of theirs.

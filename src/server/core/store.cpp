@@ -97,10 +97,6 @@ class Store::Parts : public Log::Listener {
     return limit * (100 - options.haste_percent) / 100;
   }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
-  // With --memory the log takes its space during its first lap.
-  std::uint64_t log_blocks_to_come() const {
-    return options.memory ? log->blocks() - std::min(log->blocks(), log->head()) : 0;
-  }
   // As in Pace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
@@ -198,7 +194,9 @@ void Store::Parts::keep_watching() {
 }
 
 std::uint64_t Store::Parts::pages_left() {
-  const std::uint64_t log_pages = log_blocks_to_come();
+  // With --memory the log takes its space during its first lap.
+  const std::uint64_t log_blocks = options.memory ? log->blocks() : 0;
+  const std::uint64_t log_pages = log_blocks - std::min(log_blocks, log->head());
   const std::uint64_t free = gauge.free_pages(loop.now(), pages->new_pages() + log_pages + promised);
   // Some file systems need room for an overwrite too, for a moment. That keeps none from the other stripes.
   const std::uint64_t owed = pages->unsaved_pages() + log_pages;
@@ -652,12 +650,21 @@ bool Store::checkpoint_lacks_space() const {
   return parts_->checkpoint_trouble && parts_->checkpoint_trouble->code() == Errc::no_space;
 }
 
-std::uint64_t Store::pages_in_file() const {
-  const std::uint64_t all = disk_use().file_bytes / kPageBytes;
-  return all - std::min(all, parts_->log->blocks() - parts_->log_blocks_to_come());
+// No checkpoint can end between the count and its report.
+void Store::measure(std::function<void(std::optional<Size>)> done) {
+  Parts& parts = *parts_;
+  const auto bytes = std::make_shared<Result<std::uint64_t>>(0);
+  parts.loop.offload(
+      Worker::checkpoint,
+      [&parts, bytes] {
+        *bytes = attempt([&] {
+          return parts.disk.data_bytes(parts.area.page_at(0), parts.area.page_at(parts.area.pages()));
+        });
+      },
+      [&parts, bytes, done = std::move(done)] {
+        done(*bytes ? std::optional(Size{**bytes / kPageBytes, parts.pages->new_pages()}) : std::nullopt);
+      });
 }
-
-std::uint64_t Store::new_pages() const { return parts_->pages->new_pages(); }
 
 Room Store::room() { return {parts_->pages_left(), applied().index}; }
 

@@ -70,6 +70,12 @@ struct StoredPages {
   Bytes bytes;
 };
 
+// Of a stripe, in pages.
+struct Size {
+  std::uint64_t in_file = 0;
+  std::uint64_t to_come = 0;  // What checkpoints have yet to add.
+};
+
 class Store {
  public:
   // It is called from the loop, never from inside a call of the store.
@@ -175,9 +181,8 @@ class Store {
   DiskUse disk_use() const;
   // Then it stores nothing more, a truncation included, until there is room or it is wiped.
   bool checkpoint_lacks_space() const;
-  // How much the file takes of its disk, without this stripe's log, and how much a checkpoint would add.
-  std::uint64_t pages_in_file() const;
-  std::uint64_t new_pages() const;
+  // It gives nothing if the disk fails.
+  void measure(std::function<void(std::optional<Size>)> done);
 
  private:
   class Parts;

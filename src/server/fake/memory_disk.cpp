@@ -49,6 +49,11 @@ std::uint64_t MemoryDisk::next_data(std::uint64_t offset) {
   return found == sectors_.end() ? kUnlimited / 2 : std::max(offset, found->first * kSectorBytes);
 }
 
+std::uint64_t MemoryDisk::data_bytes(std::uint64_t begin, std::uint64_t end) {
+  return kSectorBytes *
+         std::distance(sectors_.lower_bound(begin / kSectorBytes), sectors_.lower_bound(end / kSectorBytes));
+}
+
 DiskUse MemoryDisk::use() { return {stored_bytes(), capacity_ - std::min(capacity_, stored_bytes())}; }
 
 void MemoryDisk::lose_power() {

@@ -22,6 +22,7 @@ class MemoryDisk : public Disk {
   void discard(std::uint64_t offset, std::uint64_t size) override;
   void sync() override;
   std::uint64_t next_data(std::uint64_t offset) override;
+  std::uint64_t data_bytes(std::uint64_t begin, std::uint64_t end) override;
   DiskUse use() override;
 
   // Each sector that is not synced is kept or lost at random. The disk works again.

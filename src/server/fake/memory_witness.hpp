@@ -21,9 +21,10 @@ class MemoryWitness final : public Witness {
   std::uint64_t next_restore(std::uint64_t highest) override {
     return std::max(highest, mark_.rank.restore) + 1;
   }
-  void save(Rank rank) override { mark_ = {.rank = std::max(mark_.rank, rank), .stint = starts_}; }
-  void note_flush(std::uint64_t end, bool /*writes*/) override {
+  void save(Rank rank) override { mark_.rank = std::max(mark_.rank, rank); }
+  void note_flush(std::uint64_t end, bool writes) override {
     mark_.rank.count = std::max(mark_.rank.count, end);
+    if (writes) mark_.written = {starts_, end};
   }
 
  private:

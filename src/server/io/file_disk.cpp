@@ -14,14 +14,21 @@ FileDisk::FileDisk(const Medium& medium)
   medium.reveal_writes();
 }
 
-void FileDisk::read(int descriptor, std::uint64_t offset, std::span<std::byte> into) const {
+void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
   while (!into.empty()) {
-    const ssize_t size = pread(descriptor, into.data(), into.size(), static_cast<off_t>(offset));
+    const ssize_t size = pread(medium_.descriptor(), into.data(), into.size(), static_cast<off_t>(offset));
     if (size < 0) fail_errno(text("cannot read ", medium_.path()));
     if (size == 0) fail(Errc::bad_region, medium_.path(), " was truncated while in use");
     offset += size;
     into = into.subspan(size);
   }
+}
+
+// Only EIO speaks of the disk. One whose sectors are larger than a page refuses the read itself.
+void FileDisk::read_uncached(std::uint64_t offset, std::span<std::byte> into) {
+  const ssize_t size = pread(uncached_.get(), into.data(), into.size(), static_cast<off_t>(offset));
+  if (size < 0 && errno == EIO) fail_errno(text("cannot read ", medium_.path()));
+  if (size != std::ssize(into)) read(offset, into);
 }
 
 void FileDisk::write_through(std::uint64_t offset, View bytes) {
@@ -56,6 +63,17 @@ void FileDisk::sync() {
 void FileDisk::write_back() {
   if (sync_file_range(synced_.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
     fail_errno(text("cannot write to ", medium_.path()));
+}
+
+std::uint64_t FileDisk::data_bytes(std::uint64_t begin, std::uint64_t end) {
+  std::uint64_t bytes = 0;
+  while ((begin = next_data(begin)) < end) {
+    const off_t hole = lseek(medium_.descriptor(), static_cast<off_t>(begin), SEEK_HOLE);
+    if (hole < 0) fail_errno(medium_.path());
+    bytes += std::min<std::uint64_t>(hole, end) - begin;
+    begin = hole;
+  }
+  return bytes;
 }
 
 DiskUse FileDisk::use() { return DiskUse::of(medium_.descriptor(), medium_.path()); }

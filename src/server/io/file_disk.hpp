@@ -14,18 +14,15 @@ class FileDisk : public Disk {
   // The medium must outlive it.
   explicit FileDisk(const Medium& medium);
 
-  void read(std::uint64_t offset, std::span<std::byte> into) override {
-    read(medium_.descriptor(), offset, into);
-  }
-  void read_uncached(std::uint64_t offset, std::span<std::byte> into) override {
-    read(uncached_.get(), offset, into);
-  }
+  void read(std::uint64_t offset, std::span<std::byte> into) override;
+  void read_uncached(std::uint64_t offset, std::span<std::byte> into) override;
   void write(std::uint64_t offset, View bytes) override { write(medium_.descriptor(), offset, bytes, 0); }
   void write_through(std::uint64_t offset, View bytes) override;
   void discard(std::uint64_t offset, std::uint64_t size) override;
   void sync() override;
   void write_back() override;
   std::uint64_t next_data(std::uint64_t offset) override { return medium_.next_data(offset); }
+  std::uint64_t data_bytes(std::uint64_t begin, std::uint64_t end) override;
   DiskUse use() override;
   std::uint64_t share_debt(std::uint64_t bytes) override { return debts_ ? debts_->share(bytes) : 0; }
   void share_debts_as(std::uint32_t stripe, std::uint32_t stripes) {
@@ -40,7 +37,6 @@ class FileDisk : public Disk {
     std::mutex in_use{};
   };
 
-  void read(int descriptor, std::uint64_t offset, std::span<std::byte> into) const;
   void write(int descriptor, std::uint64_t offset, View bytes, int flags) const;
 
   const Medium& medium_;

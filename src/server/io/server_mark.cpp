@@ -11,8 +11,8 @@ ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std
       marks_(file.medium(), file.label().id, stripe, mirror),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
-      mark_{
-          .pool_id = file.label().id, .floors = testimony_.floors, .stint = system_platform().random() | 1} {}
+      stint_(system_platform().random() | 1),
+      mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
 
 std::uint64_t ServerMark::restored_epoch() const { return restored_to(medium_).epoch; }
 
@@ -22,8 +22,18 @@ std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
 
 void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
+  if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
   mark_.rank = std::max(mark_.rank, rank);
   write();
+}
+
+// A start that no client writes in must not part the file from a copy that was moved away before it.
+LastWrite ServerMark::last_write_at(Rank rank) const {
+  LastWrite last;
+  for (const auto& [mark, path] : testimony_.of_this_pool) {
+    if (mark.rank.restore == rank.restore && mark.written.count > last.count) last = mark.written;
+  }
+  return last.stint != 0 ? last : LastWrite{stint_, rank.count};
 }
 
 void ServerMark::note_floors() {
@@ -45,6 +55,7 @@ void ServerMark::note_flush(std::uint64_t end, bool writes) {
     writes_stamped_ = true;
   }
   mark_.rank.count = std::max(mark_.rank.count, end);
+  if (writes) mark_.written = {stint_, end};
   if (!open_.put(mark_)) fail_errno(marks_.path());
 }
 

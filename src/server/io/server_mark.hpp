@@ -16,7 +16,7 @@ class ServerMark final : public Witness {
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
   std::uint64_t restored_epoch() const override;
-  std::uint64_t stint() const override { return mark_.stint; }
+  std::uint64_t stint() const override { return stint_; }
   std::uint64_t next_restore(std::uint64_t highest) override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
@@ -25,6 +25,7 @@ class ServerMark final : public Witness {
   void note_floors();
 
  private:
+  LastWrite last_write_at(Rank rank) const;
   void write();
 
   const Medium& medium_;
@@ -32,6 +33,7 @@ class ServerMark final : public Witness {
   const Marks marks_;
   Testimony testimony_;
   const bool file_had_writes_;
+  const std::uint64_t stint_;
 
   std::mutex mutex_;
   Mark mark_;

@@ -1,6 +1,7 @@
 #include "server/io/stripe_file.hpp"
 
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/life_step.hpp"
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
 #include "server/core/recovery.hpp"
@@ -12,6 +13,18 @@ std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes
 
 // While the areas are being made. No copy that was cut short is likely to end here.
 std::uint64_t unfinished_length(const Label& label) { return full_length(label) - 999; }
+
+// Empty if the stripe may have lost some.
+std::optional<std::vector<word::Ended>> revocations_in(Disk& disk, const Label& label, std::uint32_t stripe) {
+  const Area area(label, stripe);
+  TwinRecord ledger(disk, area.ledger_at(), area.seed());
+  Recovery found = recover(disk, area, ledger, {.label = label, .stripe = stripe, .boot = this_boot()});
+  if (found.fault) return std::nullopt;
+  for (const Entry& entry : found.unapplied) {
+    for (CommandReader commands(entry); !commands.done();) found.state.access.apply(commands.take());
+  }
+  return std::move(found.state.access.ended);
+}
 
 }  // namespace
 
@@ -25,10 +38,11 @@ std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
   const Medium medium(path, Intent::read);
   const Label label = read_ready_label(medium);
-  if (medium.size() != full_length(label)) return std::nullopt;
+  if (medium.size() != full_length(label) || label.spec.stripes == 1) return std::nullopt;
   FileDisk disk(medium);
   bool used = has_taken_writes(medium);
   std::optional<std::uint32_t> unserved;
+  std::optional<std::vector<word::Ended>> of_first;
   for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
     const Area area(label, stripe);
     TwinRecord record(disk, area.ledger_at(), area.seed());
@@ -36,6 +50,14 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
     if (ledger && ledger->never_served()) unserved = stripe;
     // Format 2 did not say whether a client had written.
     used |= ledger && ledger->version == 2 && ledger->starts != 0;
+
+    const auto ended = revocations_in(disk, label, stripe);
+    if (stripe == 0) of_first = ended;
+    // A revocation reaches stripe 0 last, and a seat's next peer joins only after that.
+    for (Seat seat = 0; of_first && ended && seat < label.spec.seats; ++seat) {
+      if ((*ended)[seat].life < (*of_first)[seat].life) return stripe;
+      if ((*ended)[seat].life > (*of_first)[seat].life + 2 * kLifeStep) return 0;
+    }
   }
   return used ? unserved : std::nullopt;
 }

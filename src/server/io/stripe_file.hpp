@@ -14,7 +14,7 @@ namespace fablock::detail::server {
 
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
 
-// A stripe that has never been served from this file although others have been used, if there is one.
+// A stripe of this file that has missed what the others have been through, if there is one.
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
 
 class StripeFile {

@@ -26,9 +26,12 @@ bool Census::unused(Number mirror) const {
 }
 
 bool Census::needs_restore() const {
-  return two_lost() && std::ranges::none_of(reports_, [](const Report& report) {
-           return report.standing == Standing::leader || (report.unfounded && report.last.index != 0);
-         });
+  const auto can_go_on = [this](const Report& report) {
+    const auto is_ahead = [&](const Report& other) { return behind(report.last, other.last); };
+    return report.standing == Standing::leader ||
+           (report.unfounded && report.last.index != 0 && std::ranges::none_of(reports_, is_ahead));
+  };
+  return two_lost() && std::ranges::none_of(reports_, can_go_on);
 }
 
 Number Census::best_of(bool damaged) const {

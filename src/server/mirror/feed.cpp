@@ -32,6 +32,7 @@ void Feed::hear(const Ack& ack) {
     restart();
   } else if (ack.verdict == matched) {
     matched_ = std::max(matched_, ack.index);
+    ever_matched_ = std::max(ever_matched_, matched_);
     if (matched_ != 0) wiped_ = false;
     if (ack.taken < tail.base().index) return;
     taken_bytes_ = std::max(taken_bytes_, tail.bytes_to(std::min(ack.taken, next_ - 1)));

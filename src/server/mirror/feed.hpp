@@ -18,6 +18,8 @@ class Feed {
   Number follower() const { return follower_; }
   // The last entry that it is known to have stored.
   Index matched() const { return matched_; }
+  // The last that it has helped to commit in this term, or still may. No restart takes that back.
+  Index ever_matched() const { return ever_matched_; }
   // It needs no entry up to this one.
   Index passed() const { return emptied() ? next_ - 1 : matched_; }
 
@@ -61,7 +63,7 @@ class Feed {
   Links& links_;
   const Tuning& tuning_;
   std::uint32_t attempt_ = 0;
-  Index next_ = 0, matched_ = 0;
+  Index next_ = 0, matched_ = 0, ever_matched_ = 0;
   std::uint64_t taken_bytes_ = 0;  // As Tail::bytes_to() counts.
   std::uint64_t round_sent_ = 0, round_answered_ = 0;
   Ticks late_ticks_ = kLateTicks;  // Less those in which it was not.

@@ -117,9 +117,9 @@ void Leader::tick() {
 void Leader::consider_refilling(Feed& feed, const Feed& other) {
   const std::uint64_t stuck_at = spaces_[feed.follower()].stuck_at;
   if (stuck_at == 0 || ticks_ < next_refill_ || !links_.reaches(feed.follower())) return;
-  if (!fit(other) || other.matched() < std::max(feed.matched(), first_)) return;
-  const Store& store = replica_.store();
-  if ((store.pages_in_file() + store.new_pages()) * 9 / 8 >= stuck_at) return;
+  const std::optional<Size> own = replica_.size();
+  if (!own || (own->in_file + own->to_come) * 9 / 8 >= stuck_at || !fit(other)) return;
+  if (other.matched() < std::max(feed.ever_matched(), first_)) return;  // rule: refilling only a third copy
   next_refill_ = ticks_ + tuning_.refill;
   feed.begin_copy();
 }

@@ -123,7 +123,7 @@ struct Append {
 
 struct Space {
   Room room{};
-  std::uint64_t stuck_at = 0;  // Its Store::pages_in_file(), if Replica::stuck().
+  std::uint64_t stuck_at = 0;  // Its Size::in_file, if Replica::stuck().
 };
 
 // The body is the follower's Space, unless it has plenty.

@@ -7,6 +7,11 @@
 #include "server/mirror/vetting.hpp"
 
 namespace fablock::detail::server::mirror {
+namespace {
+
+constexpr Ticks kTicksBetweenCounts = 50;
+
+}  // namespace
 
 Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
     : store_(loop, disk, options, *this), listener_(listener), tail_(store_.applied()) {
@@ -127,6 +132,12 @@ bool Replica::trim(Index committed, Index shared, std::size_t limit_bytes) {
 void Replica::tick() {
   short_of_space_ = store_.short_of_space();
   disk_wait_ = pending_.empty() ? 0 : disk_wait_ + 1;
+  if (++ticks_ % kTicksBetweenCounts != 0) return;
+  if (!std::exchange(size_wanted_, false) || std::exchange(measuring_, true)) return size_.reset();
+  store_.measure([this](std::optional<Size> size) {
+    measuring_ = false;
+    size_ = size;
+  });
 }
 
 void Replica::scrub(std::size_t bytes) {

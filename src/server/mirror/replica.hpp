@@ -83,6 +83,11 @@ class Replica : private Store::Listener {
   bool short_of_space() const { return short_of_space_; }
   // Its disk has no room for what it must write before it can store more.
   bool stuck() const { return state_ != State::wiping && store_.checkpoint_lacks_space(); }
+  // Counting takes a while, so it is done only twice a second, and only while somebody asks.
+  std::optional<Size> size() {
+    size_wanted_ = true;
+    return size_;
+  }
   // For how long an entry has waited, with none stored meanwhile.
   Ticks disk_wait() const { return disk_wait_; }
 
@@ -124,7 +129,9 @@ class Replica : private Store::Listener {
   std::optional<std::uint64_t> scrubbed_ = 0;  // The next page.
   bool scrubbing_ = false;
   bool short_of_space_ = false;
-  Ticks disk_wait_ = 0;
+  Ticks disk_wait_ = 0, ticks_ = 0;
+  std::optional<Size> size_;
+  bool size_wanted_ = false, measuring_ = false;
   Bytes copied_state_;
   std::uint64_t copied_bytes_ = 0;
 };
