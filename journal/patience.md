@@ -43,6 +43,6 @@ None of these was built.
   gives up within 250 ms of its deadline behind a stalled disk or a paused server, also after earlier stalls of 20 s.
 - Behind a server that is far or slow and then falls silent, deadlines are late by four of its round trips.
 - While a server is overdue, the link's task wakes every 10 ms and a late caller every 5 ms.
-- A write that takes over 220 ms, and four times the recent ones, still counts as a stall, and a try is then `busy` with a message that names the server.
+- A write that takes over 220 ms, and four times the recent ones, still counts as a stall. A try waits a second more, and is then `busy` with a message that names the server.
   Nothing can tell it from a stall that will last.
 - The window for bulk follows the stripe's *shortest* round trip, so a link that becomes slow later moves bulk slowly until the table is opened again.

@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TwoStripes.AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience`, which allowed 1,250 ms and now allows 250 past the deadline.
 
-**Cost.** When a fast disk turns slower than 220 ms a write, tries are `busy` until two such writes have been answered. Within a deadline nothing tells the first of them from a stall.
+**Cost.** A call whose deadline passes during a rare sync of over 220 ms times out, where it used to succeed late. At first [tries suffered too](uneven-disk-refuses-free-domain.md).

@@ -2,6 +2,7 @@
 #include <bit>
 #include <numeric>
 
+#include "fabric/trying.hpp"
 #include "table/open_domain.hpp"
 #include "table/silent_stripes.hpp"
 
@@ -95,7 +96,10 @@ Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
   return lock(deadline);
 }
 
-Result<Guard> Domain::try_lock() const { return lock_by(*open_, detail::Duration(), Errc::busy); }
+Result<Guard> Domain::try_lock() const {
+  const detail::Trying trying(open_->peer().platform());
+  return lock_by(*open_, detail::Duration(), Errc::busy);
+}
 
 Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline deadline) {
   std::vector<Guard> guards(domains.size());

@@ -206,6 +206,18 @@ TEST_F(TwoStripes, AStalledDiskOrServerStillEndsAWaitAndTeachesNoPatience) {
   }
 }
 
+TEST_F(TwoStripes, UnevenDiskRefusesFreeDomain) {
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_TRUE(far.lock());
+    server(1).stall_disk_for(600ms);
+    EXPECT_TRUE(far.try_lock());
+  }
+  server(1).stall_disk_for(20s);
+  const Time began = world.now();
+  EXPECT_TRUE(far.try_lock().is(Errc::busy));
+  EXPECT_LT(world.now() - began, 1300ms);
+}
+
 // A known issue. No one stall is long enough to end the wait.
 TEST_F(TwoStripes, TwoStallsDoubleTheGrace) {
   const std::array domains{far, near, farther};

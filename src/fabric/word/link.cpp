@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fabric/trying.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::detail::word {
@@ -19,7 +20,8 @@ constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
-constexpr Duration kSlowQueue = 1s;  // Beyond the usual patience, for a request that is behind others.
+constexpr Duration kSlowQueue =
+    1s;  // Beyond the usual patience, for a request that is behind others, or a try.
 constexpr Duration kLatePoll = 5ms;  // For a caller that is past its deadline.
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
@@ -116,9 +118,11 @@ bool Link::wait(const Request& request, Time deadline, Forbearance forbearance) 
   Interruption* const interruption = Interruption::current();
   while (!request.finished()) {
     const bool interrupted = interruption != nullptr && interruption->poll(platform_.now());
-    const bool far_back =
-        forbearance.late == 0ns && watched() - watched_before >= round_trips().patience() + kSlowQueue;
-    if (far_back || silent(interrupted ? forbearance.interrupted : forbearance.late))
+    const Duration patience = round_trips().patience();
+    const bool far_back = forbearance.late == 0ns && watched() - watched_before >= patience + kSlowQueue;
+    const bool awaits_disk =
+        Trying::is_under_way(platform_) && quiet() < patience && waiting_for() < patience + kSlowQueue;
+    if (far_back || (!awaits_disk && silent(interrupted ? forbearance.interrupted : forbearance.late)))
       return request.finished();
     std::optional<Interruption> held_off;
     if (interruption != nullptr) held_off.emplace([] { return false; });

@@ -354,8 +354,8 @@ void WordFabric::require_room(Accesses& mine, Address address, std::uint64_t siz
     const std::uint64_t piece = piece_size(address, end - address, kMaxRoomBytes);
     if (!has_room(mine, address, piece)) {
       forget_room(mine);
-      fail(Errc::no_space, "the disk of stripe ", stripe_of(address),
-           "'s word server is full: no space is left for another page");
+      fail(Errc::no_space, "the server's disk is full: no space is left for another page of stripe ",
+           stripe_of(address));
     }
     address += piece;
   }

@@ -1,0 +1,29 @@
+// A try has no deadline to keep, and to give up on a slow disk would call a free domain busy.
+#pragma once
+
+#include <utility>
+
+#include "platform/platform.hpp"
+
+namespace fablock::detail {
+
+// While it lives, the calling thread waits about a second longer for a server that says it is working.
+class Trying {
+ public:
+  explicit Trying(Platform& platform)
+      : state_(platform.locals().get<State>()), outer_(std::exchange(state_.on, true)) {}
+  Trying(const Trying&) = delete;
+  ~Trying() { state_.on = outer_; }
+
+  static bool is_under_way(Platform& platform) { return platform.locals().get<State>().on; }
+
+ private:
+  struct State {
+    bool on = false;
+  };
+
+  State& state_;
+  const bool outer_;
+};
+
+}  // namespace fablock::detail
