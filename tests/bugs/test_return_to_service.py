@@ -7,7 +7,7 @@ import uuid
 import pytest
 
 from files import copy, find_all, overwrite, peek
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from mirrors import unpack
 from peers import Peer
 from scene import FABLOCK
