@@ -14,3 +14,6 @@ If it is damaged, as many are copied as could fit. Reading the parcels themselve
 **Test.** `Mailbox.DeadSendersShortenTokenHorizon`.
 
 **Cost.** Through a server, one more write of 8 bytes with each head, in the same round trip. The word lies in space that the heads did not use.
+
+**What failed.** The first version wrote the next number wherever a network's paths are taken. The simulator also takes them on memory, where a head fills its line, and there the number overwrote a verdict. Five of the swarms
+failed within 31 seeds. It is now written only where a head is one word.

@@ -87,7 +87,7 @@ struct Slots {
 std::size_t most_parcels(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender, const Head& head) {
   const std::size_t bytes = (head.end + map.ring_bytes() - head.base) % map.ring_bytes();
   const std::size_t most = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
-  if (most <= 1) return most;
+  if (most <= 1 || !map.has_next_numbers()) return most;
   const Address at = map.next_number(holder, sender);
   std::uint64_t word = 0;
   read_words(fabric, at, {&word, 1});

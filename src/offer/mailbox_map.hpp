@@ -46,7 +46,9 @@ class MailboxMap {
   // The sender writes these. An opening is the life that may have parcels undecided, or 0.
   Address openings(Seat sender) const { return start_ + 2 * table_bytes_ * sender; }
   Address head(Seat holder, Seat sender) const { return heads(holder) + Address{sender} * granule(); }
-  // Only over a network. It has the next parcel's number, encoded as a life, and is written before the head.
+  // The next parcel's number, encoded as a life, is written before the head. Only where a head is a word is
+  // there room for it.
+  bool has_next_numbers() const { return granule_ < kLineBytes; }
   Address next_number(Seat holder, Seat sender) const { return head(holder, seats_ + sender); }
   Address ring(Seat holder, Seat sender) const {
     return rings_ + (Address{sender} * seats_ + holder) * ring_bytes_;

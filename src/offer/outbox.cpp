@@ -71,7 +71,7 @@ void Outbox::post_parcels(Fabric& fabric) {
 }
 
 void Outbox::post_head(Fabric& fabric) const {
-  if (map_.for_network()) {
+  if (map_.has_next_numbers()) {
     const Address next_at = map_.next_number(holder_, sender_);
     const std::uint64_t next = map_.encode_life(next_at, next_number_);
     fabric.store(next_at, std::as_bytes(std::span(&next, 1)));
