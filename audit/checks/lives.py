@@ -10,7 +10,6 @@ REVOCATIONS = WRONG_DISKS | {"revoke_host"}
 CUTS = {"cut_link", "cut_requests", "cut_replies", "cut_one_stripe", "reset_link"}
 # A busy machine can hold up one thread, unseen by the one that notes stalls, but not for half of this.
 LONG_LEASE = SECOND
-LONGEST_DOUBT = 2 * SECOND  # An unlock waits so long for a tied commit, and then ends the life.
 
 
 def lease(history: History) -> int:
@@ -28,20 +27,12 @@ def joined(spans: list[Span]) -> list[Span]:
     return whole
 
 
-def unlocks_in_doubt(client: Client) -> list[Span]:
-    tied = {call["holding"] for call in client.calls.values() if "tied" in call}
-    unlocks = (call for guard in tied for call in client.calls[guard].under if call["op"] == "unlock")
-    spans = ((call["start"], call["end"]) for call in unlocks if call["result"] != "lost")
-    return [(began, ended) for began, ended in spans if ended - began >= LONGEST_DOUBT]
-
-
 def lapses(history: History, client: Client) -> list[Span]:
-    """When it gave up on a tied commit, or went unheard for half a lease, by a stall or a cut of its own."""
+    """When it went unheard for half a lease, by a stall or a cut of its own."""
     spans = client.stalls + faults_of(history, client.host, CUTS)
     if client.host in history.setting("proxied_hosts", list[str]()):
         spans += [stall for each in history.clients if each.interface == "conductor" for stall in each.stalls]
-    silences = [(began, ended) for began, ended in joined(spans) if ended - began >= lease(history) // 2]
-    return silences + unlocks_in_doubt(client)
+    return [(began, ended) for began, ended in joined(spans) if ended - began >= lease(history) // 2]
 
 
 def revocations_have_causes(history: History, verdict: Verdict) -> None:
