@@ -185,4 +185,5 @@ The lock's model has gained waiters that step outside at any time, under `DAMAGE
 None found a violation. The three slow removals were each caught, after 11, 11 and 271 million states.
 
 `sweep SWEEPERS=2 CALLS=3 KILLS=3`, from before that model knew of serving, had met no violation when it ran out of its 8 GB at 323 million states.
+With serving, it finishes at `SWEEPERS=2 CALLS=2 KILLS=2` (5.7 million) and at `SWEEPERS=1 CALLS=3 KILLS=2` (0.5). `SWEEPERS=2 CALLS=3 KILLS=2` had met none when it used up 1.5 GB, at 60 million.
 The first five searches of the earlier table were not finished again: they need more memory or time than there was, and their model has not changed. Outside `DAMAGE`, each search that was repeated has the same count as before, to the million.
