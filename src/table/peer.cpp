@@ -210,14 +210,7 @@ void Peer::keep() {
 }
 
 // Pauses before another try. False if no try can succeed.
-bool Peer::wait_out(Error error) {
-  const auto fresh = attempt([&] { return rejoin_ ? remap_if_lost(*present_pool_, options_) : nullptr; });
-  if (fresh && *fresh) {
-    present_pool_ = *fresh;
-    pause(kRetryAfter);
-    return true;
-  }
-  if (!fresh) error = fresh.error();
+bool Peer::wait_out(const Error& error) {
   // Calls fail while a word server or the kernel refuses, but the right disk, a descriptor or room may come.
   const Errc code = error.code();
   const bool refused = (code == Errc::refused || code == Errc::system || code == Errc::no_space) && rejoin_;
@@ -227,7 +220,12 @@ bool Peer::wait_out(Error error) {
   return true;
 }
 
+void Peer::renew_pool() {
+  if (std::shared_ptr<Pool> fresh = remap_if_lost(*present_pool_, options_)) present_pool_ = std::move(fresh);
+}
+
 void Peer::live_one_life() {
+  renew_pool();
   const Identity last = identity();
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
@@ -244,7 +242,7 @@ void Peer::live_one_life() {
   tenure->locks.shut();
   tenure->losses.give({Errc::revoked, "this peer was revoked and has lost its locks", false});
   retire(*tenure->member, served && leaving_ ? Cause::left : Cause::link_lost);
-  if (present_pool_ == tenure->pool) served.value();  // A lost mapping's failure says nothing of the next.
+  served.value();
 }
 
 // Returns when the peer leaves, and throws when the life ends any other way.
@@ -324,6 +322,7 @@ void Peer::offer_to_callers(const std::shared_ptr<Tenure>& tenure) {
 // Others would revoke a silent life anyway, so a peer that is leaving does not insist.
 void Peer::retire(const Member& member, Cause cause) {
   const auto revoked = [&] {
+    renew_pool();
     present_pool_->revoke(member.seat, {member.life, member.seat, cause});
     return leaving_ || present_pool_->revoked_through(member.seat) >= member.life;
   };

@@ -89,7 +89,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);
-  bool wait_out(Error error);
+  void renew_pool();
+  bool wait_out(const Error& error);
   void tell_callers(std::optional<Error> failure);
   void pause(Duration length);
 

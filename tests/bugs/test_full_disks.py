@@ -143,6 +143,30 @@ def test_full_btrfs_ends_table(scene, fabric):
 
 @needs_volumes
 @needs_program("mkfs.btrfs")
+def test_full_btrfs_gives_bad_region(scene):
+    """The calls that are under way as the disk fills get no error at which a program would give up."""
+    writer, ballast = peer_on_full_btrfs(scene, first="""
+        errors, busy = set(), table.domain("busy")
+        def work():
+            while True:
+                try:
+                    with busy.lock(1) as guard:
+                        guard.write(0, os.urandom(8))
+                    busy.peek([(0, 8)], 1)
+                except fablock.Error as error:
+                    errors.add(type(error).__name__)
+                    time.sleep(0.001)
+        for _ in range(4):
+            threading.Thread(target=work, daemon=True).start()
+    """)
+    ballast.unlink()
+    run("sync", "--file-system", ballast.parent)
+    assert within(PATIENCE, lambda: writer.can_lock("job")), writer.value
+    promised("BadRegion" not in writer.run("list(errors)"), writer.value)
+
+
+@needs_volumes
+@needs_program("mkfs.btrfs")
 def test_direct_kills_closed_program_after_full_btrfs(scene):
     """A program that has been told of its loss, and has closed its table, is not killed for its old life."""
     holder, ballast = peer_on_full_btrfs(scene, "--fabric", "direct", first="guard = table.lock('job')")

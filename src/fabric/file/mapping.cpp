@@ -109,7 +109,8 @@ void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) c
 
 void Mapping::fail_lost(Errc code) const {
   fail(code, medium_.path(),
-       " or its mark was truncated while in use, or its disk had no room to rewrite a page: open it again");
+       " or its mark was truncated while in use, or its disk had no room to rewrite a page",
+       code == Errc::revoked ? "" : ": open it again");
 }
 
 // Only the file system can say that a page is a hole, and not one that the disk cannot read. It may have been

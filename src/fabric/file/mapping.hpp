@@ -48,9 +48,11 @@ class Mapping {
   bool lost() const { return faults_.lost(); }
   void require_intact() const {
     if (lost()) [[unlikely]] {
-      fail_lost(Errc::bad_region);
+      fail_lost(loss_);
     }
   }
+  // Once a peer has joined through it, a loss only ends that peer's life.
+  void report_loss_as_revocation() { loss_ = Errc::revoked; }
   [[noreturn]] void fail_lost(Errc code) const;
 
  private:
@@ -79,6 +81,7 @@ class Mapping {
   std::uint64_t size_;
   std::unique_ptr<std::byte, Unmap> memory_;
   FaultWatch faults_;  // Of nothing, on a device.
+  std::atomic<Errc> loss_ = Errc::bad_region;
   // A fixed number of entries, each about one group of pages. Losing one only repeats a system call.
   std::unique_ptr<std::uint64_t, Unmap> memos_;
   // Each counts the holes in some stretches of the file. A memo is good only for the count that it was made

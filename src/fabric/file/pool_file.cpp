@@ -113,7 +113,7 @@ void PoolFile::admit(Life life, Life revoked) {
   if (life == 0) fail(Errc::invalid_argument, "a seat's first life is 1");
   if (!visits_) return raise_label();
   next_look_ = Duration();
-  require_present(Errc::bad_region);
+  require_present(joined_ && is_lost() ? Errc::revoked : Errc::bad_region);
   // Whoever has watched the file since it joined knows more than the marks do. So a repair need not wait for
   // a descriptor to open them with.
   if (joined_) {
@@ -129,6 +129,7 @@ void PoolFile::admit(Life life, Life revoked) {
   use_.join_peers();
   closing_->reopen();
   visits_->add(Visits::Vouched::no, Marks::Reach::all);
+  mapping_.report_loss_as_revocation();
   if (joined_.exchange(true) || medium_.in_memory()) return;
   // The state folder's disk may stall, which no access and no heartbeat must feel.
   distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this] {
