@@ -1,6 +1,6 @@
 # damaged-name-blocks-every-backup
 
-State: fixed.
+State: open.
 
 Found by a model that tested the operator's tools. The release has it too.
 
@@ -8,11 +8,9 @@ Found by a model that tested the operator's tools. The release has it too.
 
 **Cause.** The backup listed the catalogue with no place for damage.
 
-**Fix.** It asks the restore's own salvager where such a domain lies, and copies it as it copies any damaged one: whole, raw and unlocked. Nothing but the extent is believed, since a repair with a wrong origin would write. A vacant
-entry that is damaged keeps its record, by which the restore knows it.
+**What was tried.** The backup asked the restore's own salvager where such a domain lay, and copied it whole, raw and unlocked. That passed the test, but [halved a transaction](damaged-name-halves-transaction-in-backup.md), and was undone.
+A sound way must either refuse while any record promises something, or copy the deciders raw too. A refused backup is the lesser harm.
 
 The two could not be compiled together at first, which showed that the library had two different structs called `Testimony` in one namespace. One is now `StoredBounds`.
 
-**Test.** `test_damaged_name_blocks_every_backup`, for a name, a state and a vacant state.
-
-**Cost.** None without damage.
+**Test.** `test_damaged_name_blocks_every_backup`, an expected failure.

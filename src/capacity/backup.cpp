@@ -9,7 +9,6 @@
 #include "column/owner.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
-#include "restore/entries.hpp"
 #include "table/assemble.hpp"
 #include "table/holder.hpp"
 
@@ -128,8 +127,7 @@ class Backup {
   }
 
   bool needs_lock(const DomainEntry& entry) const {
-    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0 &&
-           !copier_.is_salvaged(entry.index);
+    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0;
   }
 
   // The holder that was in the way may have been waiting for a lock that came earlier, so its own goes first.
@@ -163,24 +161,8 @@ class Backup {
   }
 
   void list() {
-    std::vector<std::string> faults;
-    entries_ = list_domains(*source_, layout_, &faults);
-    const std::vector<DomainEntry> salvaged =
-        faults.empty() ? std::vector<DomainEntry>() : salvage_the_rest();
-    copier_.track(entries_, salvaged);
-    entries_.insert(entries_.end(), salvaged.begin(), salvaged.end());
-  }
-
-  // The domains whose entries are damaged, as the restore will find them.
-  std::vector<DomainEntry> salvage_the_rest() {
-    const RestoreOptions options;
-    Losses unheard(options, layout_.salt());
-    std::vector<DomainEntry> rest;
-    for (const SalvagedDomain& domain : salvage_entries(pool_, *source_, layout_, unheard).domains) {
-      if (!std::ranges::binary_search(entries_, domain.entry.index, {}, &DomainEntry::index))
-        rest.push_back(domain.entry);
-    }
-    return rest;
+    entries_ = list_domains(*source_, layout_);
+    copier_.track(entries_);
   }
 
   // `grants` has this peer's last in each domain, by index, if it has had one.
@@ -197,7 +179,6 @@ class Backup {
     Duration patience{};
     unlockable_.assign(grants.size(), 0);
     const auto try_lock = [&](const DomainEntry& entry) {
-      if (copier_.is_salvaged(entry.index)) return;
       std::optional<Record>& holder = holders[entry.index];
       const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
       if (holding.is(Errc::corrupt)) unlockable_[entry.index] = 1;

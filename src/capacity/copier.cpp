@@ -43,13 +43,8 @@ std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to
 
 }  // namespace
 
-void Copier::track(std::span<const DomainEntry> entries, std::span<const DomainEntry> salvaged) {
+void Copier::track(std::span<const DomainEntry> entries) {
   std::map<DomainIndex, Progress> earlier = std::exchange(progress_, {});
-  salvaged_.clear();
-  for (const DomainEntry& entry : salvaged) {
-    salvaged_.insert(entry.index);
-    progress_.emplace(entry.index, Progress{.entry = entry});
-  }
   for (const DomainEntry& entry : entries) {
     const auto known = earlier.find(entry.index);
     if (known != earlier.end() && is_same_extent(known->second.entry, entry)) {
@@ -100,7 +95,7 @@ Copier::Version Copier::read_version(const DomainEntry& entry) {
 // A copy that a writer overtakes can look damaged too, but seldom twice.
 void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
   Progress& progress = progress_.at(index);
-  for (int tries = 0; tries < 2 && !is_salvaged(index); ++tries) {
+  for (int tries = 0; tries < 2; ++tries) {
     const Result<> copied = attempt([&] { copy_intact(progress, grant); });
     if (!copied.is(Errc::corrupt)) return copied.value();
   }
@@ -117,9 +112,8 @@ void Copier::copy_damaged(Progress& progress) {
   const Ring ring{source_, layout_, progress.entry, &pool_};
   progress.damaged = true;
   progress.version = read_version(ring.entry);
-  const bool salvaged = is_salvaged(ring.entry.index);
-  const Result<> outcome = salvaged ? Result<>() : attempt([&] { read_outcome(progress, ring); });
-  if (salvaged || outcome.is(Errc::corrupt)) {
+  const Result<> outcome = attempt([&] { read_outcome(progress, ring); });
+  if (outcome.is(Errc::corrupt)) {
     progress.raw_record = progress.version.record;
     progress.lines = read_column_lines(ring.entry, {});
   } else {
@@ -147,7 +141,6 @@ void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant) {
 }
 
 void Copier::copy_ahead(DomainIndex index, std::optional<Epoch> grant) {
-  if (is_salvaged(index)) return;
   const Result<> copied = attempt([&] {
     const DomainEntry& entry = progress_.at(index).entry;
     // Nothing would show that plain bytes had stayed as they were.
@@ -231,15 +224,11 @@ bool Copier::copy_catalogue() {
   copy_range(source_, {layout_.bucket(0), layout_.entry(highest_ + 1)}, target_, layout_.bucket(0));
   default_protocol().post_new_domain(target_, layout_, kCatalogueIndex, {.cargo = {.value = highest_}});
   target_.complete();
-  // A copy can catch an entry halfway, which is then missing from its list.
   const auto has_the_tracked = [&](Fabric& fabric) {
-    std::vector<std::string> faults;
-    const auto listed = attempt([&] { return list_domains(fabric, layout_, &faults); });
-    if (listed.is(Errc::corrupt) || listed->size() + salvaged_.size() != progress_.size()) return false;
-    return std::ranges::all_of(*listed, [&](const DomainEntry& entry) {
-      const auto tracked = progress_.find(entry.index);
-      return tracked != progress_.end() && !is_salvaged(entry.index) &&
-             is_same_extent(entry, tracked->second.entry);
+    const auto listed = attempt([&] { return list_domains(fabric, layout_); });
+    if (listed.is(Errc::corrupt)) return false;  // A copy can catch an entry halfway.
+    return std::ranges::equal(listed.value(), progress_, [](const DomainEntry& entry, const auto& tracked) {
+      return entry.index == tracked.first && is_same_extent(entry, tracked.second.entry);
     });
   };
   return has_the_tracked(target_) && has_the_tracked(source_);
@@ -253,26 +242,16 @@ void Copier::post_committed_redo(Progress& progress) {
   post_redo({target_, layout_, progress.entry}, redo_area(target_, layout_, progress.entry.index), redo);
 }
 
-// Where the entry is damaged, the restore goes by the record.
-void Copier::post_vacant_lock(DomainIndex index) {
-  const Line line = read_line(target_, state_line(layout_, index));
-  const Result<EntryState> state = attempt([&] { return decode_state(layout_, index, line); });
-  if (state.is(Errc::corrupt))
-    return post_raw_lock(index, read_line(source_, layout_.domain(index).record()));
-  const DomainEntry gone{.name = {}, .generation = state->generation};
-  default_protocol().post_new_domain(target_, layout_, index, {.cargo = {.stamp = gone.vacant_stamp()}});
-}
-
-void Copier::post_raw_lock(DomainIndex index, const Line& record) {
-  post_lines_of_free_lock(target_, layout_, index, {});
-  post_line(target_, layout_.domain(index).record(), record);
-}
-
 void Copier::write_locks() {
+  const auto post_lock = [&](DomainIndex index, const Record& record) {
+    default_protocol().post_new_domain(target_, layout_, index, record);
+  };
   for (DomainIndex index = 1; index <= highest_; ++index) {
     const auto found = progress_.find(index);
     if (found == progress_.end()) {
-      post_vacant_lock(index);
+      const EntryState state = decode_state(layout_, index, read_line(target_, state_line(layout_, index)));
+      post_lock(index,
+                {.cargo = {.stamp = DomainEntry{.name = {}, .generation = state.generation}.vacant_stamp()}});
       continue;
     }
     Progress& progress = found->second;
@@ -280,16 +259,15 @@ void Copier::write_locks() {
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
     if (progress.raw_record) {
-      post_raw_lock(index, *progress.raw_record);
+      post_lines_of_free_lock(target_, layout_, index, {});
+      post_line(target_, layout_.domain(index).record(), *progress.raw_record);
       continue;
     }
     if (progress.redo) post_committed_redo(progress);
     const Cargo cargo{progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()};
-    default_protocol().post_new_domain(
-        target_, layout_, index,
-        {.epoch = record.holder_epoch(),
-         .dirty = record.dirty,
-         .cargo = with_phase(cargo, progress.redo ? Phase::redo : Phase::none)});
+    post_lock(index, {.epoch = record.holder_epoch(),
+                      .dirty = record.dirty,
+                      .cargo = with_phase(cargo, progress.redo ? Phase::redo : Phase::none)});
   }
   target_.complete();
 }

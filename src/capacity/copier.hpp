@@ -9,7 +9,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "column/redo.hpp"
 
@@ -21,10 +20,8 @@ class Copier {
   Copier(Pool& pool, Fabric& source, const Layout& layout, Pool& target_pool, Fabric& target)
       : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {}
 
-  // Makes ready for just these domains, and erases what was copied of any other. The entries of the
-  // `salvaged` are damaged, so nothing but their extents is believed.
-  void track(std::span<const DomainEntry> entries, std::span<const DomainEntry> salvaged);
-  bool is_salvaged(DomainIndex index) const { return salvaged_.contains(index); }
+  // Makes ready for just these domains, and erases what was copied of any other.
+  void track(std::span<const DomainEntry> entries);
 
   // These may run side by side, for different tracked domains.
 
@@ -85,8 +82,6 @@ class Copier {
   template <class Ranges>
   void catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
   void post_committed_redo(Progress& progress);
-  void post_vacant_lock(DomainIndex index);
-  void post_raw_lock(DomainIndex index, const Line& record);
   void start_again(Progress& progress);
 
   Pool& pool_;
@@ -95,7 +90,6 @@ class Copier {
   Pool& target_pool_;
   Fabric& target_;
   std::map<DomainIndex, Progress> progress_;
-  std::set<DomainIndex> salvaged_;
   DomainIndex highest_ = 0;
 };
 

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from files import find_all, flip
-from known import needs_namespaces, promised
+from known import known_bug, needs_namespaces, promised
 from links import serve_stripes
 from peers import Peer
 from records import LINE, record_of
@@ -110,6 +110,7 @@ def test_damaged_domain_blocks_backup(scene, line, options):
     assert [scene.fablock("cat", backup, name) for name in ("orders", "scratch")] == ["a row", kept]
 
 
+@known_bug
 @pytest.mark.parametrize("options", [[], ["--no-locks"]])
 @pytest.mark.parametrize("part", ["name", "state", "vacant state"])
 def test_damaged_name_blocks_every_backup(scene, part, options):
@@ -127,6 +128,33 @@ def test_damaged_name_blocks_every_backup(scene, part, options):
     assert scene.fablock("ls", backup).split() == scene.fablock("ls", region).split()
     assert scene.fablock("cat", backup, "healthy") == "of heal"
     assert part == "vacant state" or scene.fablock("cat", backup, "unlucky-name") == "of unlu"
+
+
+def test_damaged_name_halves_transaction_in_backup(scene):
+    """A writer is killed among its commits to two domains, and the second's name is then damaged."""
+    for number in range(20):
+        region = scene.region("--fabric", "direct", name=f"region{number}", domains=4, size="4M",
+                              dead_after_ms=1000)
+        writer = Peer(scene, region, lease=600)
+        writer.run("first, second = table.lock('first-name'), table.lock('second-name')")
+        writer.begin("""
+            for count in range(1 << 62):
+                fill = count.to_bytes(8, "little") * 200
+                fablock.Transaction().write(first, 0, fill).write(second, 0, fill).commit()
+                if count == 5:
+                    print("counting", flush=True)
+        """).process.expect("counting")
+        time.sleep(0.002 + number / 10_000)
+        writer.process.end()
+        flip(region, find_all(region, b"second-name")[0] + 2, 0)
+        status, said = scene.attempt("backup", region, backup := region + ".backup")
+        if status == 65:
+            continue
+        assert status == 0, said
+        scene.attempt("restore", backup)
+        first, second = Peer(scene, backup).run(
+            "[table.lock(name).read(0, 8).hex() for name in ('first-name', 'second-name')]")
+        promised(first == second, "the backup has half of a transaction")
 
 
 def test_paused_appender_blocks_backup(scene):
