@@ -11,6 +11,7 @@ Each ran on one core of a busy 32-core VM, at the lowest priority. The first col
 The first search's faults were 18,666 kills, 15,771 power cuts, 6,027 pauses, 23,986 cuts, 6,229 resets, 6,058 slow disks, 5,562 old, 2,043 empty and 880 damaged disks, and 392 mirrors replaced while they ran. All three were down
 2,725 times. The first search of losses had 1,554 empty disks, 1,386 old ones and 420 power losses under `--memory`.
 
-The scrub's jobs draw their times from the seed, so the second column's histories are new ones. The fault that it found was in the first column's code too.
+The scrub's jobs draw their times from the seed, so the second column's histories are new ones. The fault that it found was in the first column's code too, by reading. After its fix, and the last ones of refills, only that seed,
+the suite's own seeds and the new rule's removal were run.
 
 Neither search fills a disk, so neither reaches a full follower's refill. A tester [found a loss there](bugs/refill-wipes-second-copy-of-acknowledged-rows.md), which has a scripted test and a removal.

@@ -10,11 +10,11 @@ from scene import PATIENCE, eventually, within
 from volumes import run, small_disk
 
 
-def on_disks_of(scene, *sizes, region_size="1G", stripes=1):
+def on_disks_of(scene, *sizes, region_size="1G", stripes=1, dead_after_ms=1000):
     mirrors = Mirrors(scene, stripes)
     mirrors.files = [small_disk(scene, sizes[number], f"disk{number}") / "file" for number in range(3)]
     scene.region("--mirrors", 3, "--profile", "free", "--stripes", stripes, name="disk0/file", domains=4,
-                 peers=4, size=region_size, dead_after_ms=1000)
+                 peers=4, size=region_size, dead_after_ms=dead_after_ms)
     return mirrors.start().settle()
 
 
@@ -39,7 +39,7 @@ def test_uneven_disks_hang_mirrors(scene):
 def test_smallest_mirror_stays_full_for_good(scene):
     mirrors = on_disks_of(scene, "80M", "80M", "40M")
     fill_up(scene, mirrors)
-    scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
+    eventually(lambda: scene.attempt("truncate", "-w", STUCK, mirrors.url, "events")[0] == 0)
     promised(within(PATIENCE, mirrors.settled), mirrors.look())
     mirrors.stop(0, sign=signal.SIGKILL)
     promised(within(PATIENCE, lambda: takes_a_row(scene, mirrors)), "the stripe cannot spare another")
@@ -48,7 +48,7 @@ def test_smallest_mirror_stays_full_for_good(scene):
 @needs_namespaces
 def test_full_follower_of_two_stripes_never_refilled(scene):
     """The leader's logs alone are larger than the small disk."""
-    mirrors = on_disks_of(scene, "600M", "600M", "60M", region_size="4G", stripes=2)
+    mirrors = on_disks_of(scene, "600M", "600M", "60M", region_size="4G", stripes=2, dead_after_ms=120_000)
     for column in "ab" * 12:
         scene.fablock("append", mirrors.url, column, stdin="x" * (4 << 20))
     for column in "ab":
