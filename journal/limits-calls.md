@@ -9,6 +9,7 @@ Each was a limit that the manual or the journal admitted, or a lead with no test
 | Any call gives a silent server 100 to 250 ms more | It stays. A try has no time at all, so with no such grace it could never take a lock | |
 | A stalled disk got a second more | [Fixed](bugs/stalled-disk-outlasts-deadline.md) | |
 | The grace is for each answer | It stays: [two-stalls-double-the-grace](bugs/two-stalls-double-the-grace.md) | |
+| A guard's appends, reads of rows and truncations wait out a silent server, unlike its five plain calls | True, as in the release, and kept. They take no deadline, and a `Stop` ends them. An append that gave up would have to unlock, so a server's restart would cost programs a lock that they keep today | |
 | A stop or a signal in a commit ends the life | Gone already | `SilentCall.SignalInServerPauseCostsLocks` |
 | A tied commit that is in doubt for 2 s of an unlock ends the life | [Fixed](bugs/tied-unlock-in-outage-ends-life.md) | |
 | 16 MiB of queued writes end the life | [Fixed for long writes](bugs/long-write-in-outage-ends-life.md) | |

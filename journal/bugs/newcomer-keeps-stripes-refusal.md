@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The fix of [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md). `WordPool::check_other_stripes` keeps any error as its verdict on the stripe. Only "never used" should be final. The release refused the open.
 
-**Fix.** No failure is final. `StripeCheck` asks again whenever a link is about to use a stripe whose last check has failed. That is as safe as opening the table again, so even "never used" passes once the right file is served.
+**Fix.** No failure is final. `StripeCheck` asks again whenever a link is about to use a stripe whose last check has failed. So even "never used" passes once the right file is served, though [at first that closed the right file](unused-file-makes-peer-close-right-one.md).
 I first thought of asking again from the failure's callback, but that would call a refusing server a hundred times a second.
 
 **Test.** `test_newcomer_keeps_stripes_refusal`.

@@ -1,6 +1,7 @@
 """One stripe is out, or out of one peer's reach, and the others should go on."""
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -9,7 +10,7 @@ from known import promised
 from links import Link, serve_stripes
 from peers import Peer
 from scene import PATIENCE, within
-from servers import url_of
+from servers import Server, url_of
 
 WAIT = PATIENCE / 2  # Each of these bugs lasted for as long as its outage.
 
@@ -76,3 +77,22 @@ def test_newcomer_keeps_stripes_refusal(scene):
     assert Peer(scene, url).can_lock("far")
     far, near = (within(WAIT, lambda: peer.can_lock(name, 1)) for name in ("far", "near"))
     promised(far and near, f"far: {far}, near: {near}: {peer.value}")
+
+
+def test_unused_file_makes_peer_close_right_one(scene):
+    """What a peer heard from a file that it refused is no evidence against the right one."""
+    region, unused = scene.region("--stripes", 2), scene.folder / "unused"
+    subprocess.run(["cp", "--sparse=always", region, unused], check=True)
+    first, second = (Server(scene, region, "--stripe", stripe).start() for stripe in range(2))
+    url = url_of(first, second)
+    scene.fablock("append", url, "far", stdin="a row")
+    second.process.end(signal.SIGTERM)
+    peer = Peer(scene, url)
+    second.path = unused
+    second.start()
+    assert within(WAIT, lambda: not peer.can_lock("far", 1) and "never used" in peer.value)
+    second.process.end(signal.SIGTERM)
+    second.path = region
+    second.start()
+    promised(within(WAIT, lambda: peer.can_lock("far", 1)), peer.value)
+    scene.fablock("append", url, "far", stdin="another")

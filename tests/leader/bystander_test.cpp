@@ -1,4 +1,6 @@
 // A stripe falls silent at each moment of a call in turn, in the simulator. The other must stay in use.
+#include <gtest/gtest-spi.h>
+
 #include "fablock/raw.hpp"
 #include "sim/net/servers.hpp"
 #include "table/open_domain.hpp"
@@ -137,6 +139,16 @@ TEST(Bystanders, AGuardIsKeptUntilItsThreadsWritesHaveLanded) {
   EXPECT_FALSE(trial.rival_gets(trial.near_bystander));
   trial.world.run_for(kStall);
   EXPECT_TRUE(trial.rival_gets(trial.near_bystander));
+}
+
+// A known issue. Order is each thread's own, and asyncio unlocks on a task.
+TEST(Bystanders, UntiedAppendLandsAfterAioUnlock) {
+  Trial trial;
+  Guard leading = trial.near_bystander.lock().value();
+  trial.process.at_mark("submit.granted", [&] { trial.stall(1); });
+  ASSERT_EQ(trial.far.append(bytes("new"), kTimeout).outcome, Outcome::unknown);
+  std::ignore = trial.process.async([&] { return leading.unlock(); }).get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(trial.rival_gets(trial.near_bystander)), "rival_gets");
 }
 
 }  // namespace

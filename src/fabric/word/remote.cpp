@@ -39,7 +39,8 @@ std::uint64_t Remote::expected_format() const {
 Attach Remote::introduce(Attach attach) const {
   const std::lock_guard lock(mutex_);
   attach.region = region_;
-  attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
+  if (stripes_[attach.stripe].checked)
+    attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
   attach.knows_format_3 = 1;
@@ -58,7 +59,11 @@ Route Remote::leader(std::uint32_t stripe) const {
 void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome,
                           std::uint64_t position) {
   const std::lock_guard lock(mutex_);
-  if (welcome.term < stripes_[stripe].term) return;
+  if (!stripes_[stripe].checked) {
+    stripes_[stripe].position = 0;
+  } else if (welcome.term < stripes_[stripe].term) {
+    return;
+  }
   stripes_[stripe].leader = route;
   stripes_[stripe].term = welcome.term;
   stripes_[stripe].term_name = welcome.term_name;

@@ -52,6 +52,8 @@ class Remote {
   Ticket pending_check(std::uint32_t stripe) const {
     return stripes_[stripe].check ? stripes_[stripe].check() : nullptr;
   }
+  // Until a stripe's file has passed its check, what its servers said is evidence against no other.
+  void set_checked(std::uint32_t stripe, bool checked) { stripes_[stripe].checked = checked; }
   void saw(std::uint32_t stripe, std::uint64_t position);
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
@@ -78,6 +80,7 @@ class Remote {
     std::vector<std::string> mirrors;
     std::vector<std::string> heard_mirrors{};
     std::function<Ticket()> check{};  // It is set before any other thread has the pool.
+    std::atomic<bool> checked{true};
     Route leader{};
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};

@@ -73,11 +73,13 @@ FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) co
 
 Ticket WordPool::start_check(std::uint32_t stripe, Link& link, const Bytes& request) {
   Ticket verdict = std::make_shared<Request>();
+  remote_.set_checked(stripe, false);
   link.call(request, [this, stripe, verdict](const Request& answered) {
     const Result<> used = attempt([&] {
       if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
     });
     if (!used) verdict->error = used.error();
+    remote_.set_checked(stripe, bool(used));
     verdict->done = 1;
     platform_.wake(&verdict->done);
   });
