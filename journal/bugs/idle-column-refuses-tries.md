@@ -11,6 +11,6 @@ Found by a model that tested the limits that the docs admit.
 **Fix.** A try that has met a serving hold, its own peer's too, waits for up to 32 round trips as a `lock` would. We had wanted a way to ask that only an idle holder heeds, so that polls would not end busy holds. But such a hold is the
 library's own device, and a try is promised any domain that no caller holds.
 
-**Test.** `Tries.IdleColumnRefusesTries`, which allows no refusal, and `Tries.ATryDoesNotOutwaitAHolderThatIsPaused`. The test on real processes rested on a time, and is gone.
+**Test.** `Tries.IdleColumnRefusesTries`, which allows no refusal, and `Tries.ATryDoesNotOutwaitAHolderThatIsPaused`. `test_idle_column_refuses_tries` shows it on real processes.
 
 **Cost.** Each try at a served column ends that hold. One that still fails has taken from 50 ms to 1 s. A `lock` with no time keeps its deadline, and can still find the column busy.

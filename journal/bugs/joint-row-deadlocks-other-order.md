@@ -11,6 +11,6 @@ Found by a model that tested the fixes of deadlines and rows.
 **Fix.** While the task waits, it looks every so often for a thread of its own peer that wants a column which it has. Then it lets go, and waits for the column in its way alone before it starts again. Starting again at once would have
 stalled each later append as well. Its patience doubles with each such round, so steady lockers cannot keep the row out. A shorter timeout would have cost every such row its place in the queue. Another peer that locks out of order still waits for the timeout, as it would for `append_all`.
 
-**Test.** `Order.JointRowDeadlocksOtherOrder` and `Order.ARowForSeveralColumnsGetsPastLockersThatNeverRest`. The test on real processes judged a time, and is gone.
+**Test.** `Order.JointRowDeadlocksOtherOrder` and `Order.ARowForSeveralColumnsGetsPastLockersThatNeverRest`. `test_joint_row_deadlocks_other_order` shows it on real processes.
 
 **Cost.** The append waits for 50 ms, or up to a second if the row has waited long. Each such round takes one more epoch of the later column.

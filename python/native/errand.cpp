@@ -141,7 +141,12 @@ Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple&
     if (dirty) guard.mark_dirty();
     if (guard.held()) held->push_back(std::move(guard));
   }
-  return with_no_result(caller, [held, lost, fence = block.fence()](Deadline) {
+  // The release stays behind what this thread has left on its way, as it would if the thread made it.
+  detail::Holding* const holding = held->empty() ? nullptr : detail::Access::holding(held->front());
+  const detail::Stripes behind =
+      holding != nullptr && !holding->peer().forked() ? holding->fabric().followed() : 0;
+  return with_no_result(caller, [held, lost, holding, behind, fence = block.fence()](Deadline) {
+    if (behind != 0) std::ignore = detail::attempt([&] { holding->fabric().follow(behind); });
     Result<> outcome;
     for (Guard& guard : *held) {
       if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;

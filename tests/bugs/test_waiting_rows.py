@@ -64,6 +64,13 @@ def test_append_deadlocks_behind_joint_row(scene):
     promised(peer.outcome() != "hung", "the append and the row wait for each other")
 
 
+def test_joint_row_deadlocks_other_order(scene):
+    """The same, if the column that it holds is the later. Each append used to stall for 10 s."""
+    peer = with_columns(Peer(scene, scene.region()), "ab").holding("b")
+    peer.run("threading.Thread(target=fablock.submit_all, args=([a, b], [b'1', b'2'])).start()")
+    promised(peer.attempt("for _ in range(12): time.sleep(0.3); a.append(b'audit')") == "done", peer.value)
+
+
 def test_joint_rows_deadlock_two_peers(scene):
     """Peers that take their locks in order do not deadlock through rows that they have only queued."""
     region = scene.region()
@@ -148,6 +155,18 @@ def test_memory_shortage_keeps_lock(scene):
         worker.process.end()
 
 
+def test_idle_column_refuses_tries(scene):
+    """Once every append has returned, a try gets the column. Dozens in a row used to be refused."""
+    url = Link(scene, Server(scene, scene.region(), "--memory").start(), round_trip=0.008).url
+    trier, *writers = (with_columns(Peer(scene, url), ["events"]) for _ in range(3))
+    for _ in range(4):
+        for writer in writers:
+            writer.begin("for _ in range(30): events.append(b'row')")
+        assert outcomes(writers) == ["done", "done"]
+        tries = (trier.attempt("events.domain.try_lock().unlock()") for _ in range(8))
+        promised("done" in tries, trier.value)
+
+
 def test_harmless_signal_fails_append(scene):
     """After a signal whose handler raises nothing, an append with no timeout goes on."""
     url = Server(scene, scene.region(), "--memory").start().url
@@ -166,6 +185,35 @@ def test_harmless_signal_fails_append(scene):
             writer.process.resume()
         promised(appender.outcome() == "done", appender.value)
     assert appender.run("sum(row == b'mine' for row in events.read())") == 10
+
+
+def test_untied_append_lands_after_aio_unlock(scene):
+    """The end of an `async with` stays behind its thread's row, as that of a `with` does."""
+    first, second = serve_stripes(scene)
+    link = Link(scene, second)
+    leader = with_columns(Peer(scene, url_of(first, link)), ["far", "leader"])
+    other = with_columns(Peer(scene, url_of(first, second)), ["far", "leader"])
+    leader.run("far.append(b'first')")
+    link.on_request = lambda _, data: b"in doubt" in data and link.cut()
+    leader.attempt("""
+        import asyncio
+        from fablock import aio
+        async def main():
+            global doubt
+            async with aio.lock(leader.domain):
+                try:
+                    far.append(b'in doubt', 5)
+                except fablock.UnknownOutcome as error:
+                    doubt = error
+        asyncio.run(main())
+    """)
+    leader.run("doubt")
+    if other.attempt("guard = table.lock('leader', 0.5)") == "done":
+        before = other.run("len(far.read())")
+        link.on_request = lambda *_: None
+        link.mend()
+        other.run("far.domain.lock().unlock()")
+        promised(other.run("len(far.read())") == before, "the row landed under the next owner")
 
 
 def test_timed_out_append_all_keeps_lock(scene):

@@ -149,15 +149,16 @@ TEST_F(ContendedTruncation, TruncationLeavesDroppedBytes) {
 // Whether dropped rows are left, if a hold of that length begins as a program truncates and closes its table.
 class ClosingTruncator : public ContendedTruncation {
  protected:
-  bool leaves_rows_behind(std::chrono::seconds hold) {
+  bool leaves_rows_behind(std::chrono::seconds hold, const std::function<void(Guard&)>& at_its_end = {}) {
     guard.unlock().value();
     sim::Process& process = scene.world.start_process();
     auto program = process.async([&] {
       const Table table = process.open().value();
       Guard mine = table.domain("x")->lock().value();
-      other.process.spawn("holder", [this, hold] {
-        const Guard kept = theirs.domain().lock().value();
+      other.process.spawn("holder", [this, hold, at_its_end] {
+        Guard kept = theirs.domain().lock().value();
         other.process.sleep_for(hold);
+        if (at_its_end) at_its_end(kept);
       });
       process.sleep_for(100us);
       truncate(mine).value();
@@ -175,9 +176,11 @@ TEST_F(ClosingTruncator, TruncationLeavesDroppedBytesBehindAVeryLongHold) {
 }
 
 TEST_F(ClosingTruncator, LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend) {
-  leaves_rows_behind(11s);
-  theirs.append(bytes("later")).value();
-  EXPECT_FALSE(has_secret());
+  leaves_rows_behind(11s, [&](Guard& kept) {  // The hold keeps the sweeper's search out too.
+    EXPECT_TRUE(has_secret());
+    Draft(kept, bytes("later")).commit().value();
+    EXPECT_FALSE(has_secret());
+  });
   EXPECT_THAT(rows_locked(column), ElementsAre("later"));
 }
 
