@@ -107,11 +107,22 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
   grown.value();
 }
 
+constexpr std::chrono::milliseconds kPause{2};
+
 }  // namespace
 
 Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
-  const Time until = deadline.from(holding_->peer().platform().now());
+  Platform& platform = holding_->peer().platform();
+  const Time until = deadline.from(platform.now());
+  // The guard's own wait for a backup knows no deadline.
+  const Result<> rested = holding_->peer().call([&] {
+    for (; holding_->is_hushed() && !holding_->tenure().member->over;
+         platform.sleep_until(platform.now() + kPause)) {
+      if (platform.expired(until)) fail(Errc::timeout, "a backup is copying the region");
+    }
+  });
+  if (!rested) return rested;
   CallDoubt doubt;
   const std::shared_ptr<Holding> holding = holding_;
   const SeenThrough seen_through = holding->see_through(until);

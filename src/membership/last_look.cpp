@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::seconds kPatience{1};
 // The region itself may have been away between two tries. So a peer gets this long to show that it is back.
 constexpr std::chrono::seconds kLastChance{1};
+// One whose connections died with a server may wait most of that before it dials again.
+constexpr std::chrono::seconds kLastChanceOverANetwork{2};
 constexpr std::chrono::milliseconds kPause{20};
 
 struct Suspect {
@@ -35,14 +37,15 @@ class LastLook {
     const auto needs_watching = [&, began = until](const Suspect& suspect) {
       return suspect.cause == Cause::none && suspect.seen.foreign && !is_overdue(suspect, began);
     };
-    until = watch(suspects, needs_watching).value_or(until);
+    until = watch(suspects, kLastChance, needs_watching).value_or(until);
     keep(suspects, until);
     for (Suspect& suspect : suspects) {
       if (suspect.cause == Cause::none && is_overdue(suspect, until)) suspect.cause = Cause::silent;
     }
     std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cause == Cause::none; });
     std::erase_if(suspects, [&](const Suspect& suspect) { return is_held_up(suspect); });
-    watch(suspects, [](const Suspect& suspect) { return suspect.cause == Cause::silent; });
+    watch(suspects, member_.pool.costs().network ? kLastChanceOverANetwork : kLastChance,
+          [](const Suspect& suspect) { return suspect.cause == Cause::silent; });
     return revoke(std::move(suspects));
   }
 
@@ -120,9 +123,9 @@ class LastLook {
     return member_.pool.revoked_through(suspect.who.seat) >= suspect.who.life;
   }
 
-  // Stays for kLastChance while any suspect is `doubted`. It drops those that beat meanwhile, or that may
+  // Stays that long while any suspect is `doubted`. It drops those that beat meanwhile, or that may
   // have been cut off, unless they have exited. Gives when it last looked, if it did.
-  std::optional<Time> watch(std::vector<Suspect>& suspects,
+  std::optional<Time> watch(std::vector<Suspect>& suspects, Duration longest,
                             const std::function<bool(const Suspect&)>& doubted) const {
     Platform& platform = member_.platform;
     const Time began = platform.now();
@@ -130,7 +133,7 @@ class LastLook {
     const auto awaited = [&](const Suspect& suspect) {
       return doubted(suspect) && !member_.roster.known_revoked(suspect.who.seat, suspect.who.life);
     };
-    while (looked < began + kLastChance && std::ranges::any_of(suspects, awaited)) {
+    while (looked < began + longest && std::ranges::any_of(suspects, awaited)) {
       platform.sleep_until(platform.now() + kPause);
       if (platform.expired(kFarOff)) fail(Errc::timeout, "the last look was interrupted");
       looked = platform.now();

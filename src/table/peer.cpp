@@ -63,6 +63,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   std::shared_ptr<Peer> peer =
       Maker(platform).own(new Peer(platform, std::move(pool), protocol, options, std::move(settled)));
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
+    const NoCancel no_cancel;
     if (!peer->forked() && peer->on_close) peer->on_close();
     if (!peer->forked()) peer->chores.close();
     if (!peer->forked()) peer->take_last_look();

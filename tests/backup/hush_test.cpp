@@ -64,6 +64,13 @@ TEST_F(Hushed, AHoldThatBeginsLaterGoesOn) {
   EXPECT_TRUE(ends_within(1ms, write));
 }
 
+TEST_F(Hushed, HushOutrunsDeadline) {
+  auto growth = leader.process.async([&] { return guard.grow(2 * kPage, 100ms); });
+  ASSERT_TRUE(ends_within(110ms, growth));
+  EXPECT_TRUE(growth.get().is(Errc::timeout));
+  EXPECT_TRUE(guard.held());
+}
+
 TEST_F(Hushed, AStopEndsTheWait) {
   std::stop_source source;
   auto write = leader.process.async([&] {

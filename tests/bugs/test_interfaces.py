@@ -1,7 +1,9 @@
 """Where C, C++ and Python meet their runtimes."""
+import time
+
 import pytest
 
-from known import promised
+from known import known_bug, promised
 from peers import Peer
 from servers import Server
 
@@ -101,3 +103,22 @@ def test_exit_handler_escapes_dead_guard(scene, ending):
     scene.fablock("revoke", region, leader.hear())
     said = leader.hear()
     promised(said == "revoked" and scene.fablock("cat", region, "plans") == "", said)
+
+
+@known_bug(steady=False)
+def test_ctrl_c_waits_for_last_look(scene):
+    """The look ends in the holder's revocation, unless the signal cuts it short."""
+    region = scene.region(dead_after_ms=1000)
+    Peer(scene, region).holding("leader").process.pause()
+    for pause, alarm in (0, 0), (1.5, 0.2):
+        time.sleep(pause)
+        scene.python(f"""
+            import contextlib, fablock, signal, sys
+            table = fablock.Table(sys.argv[1])
+            with contextlib.suppress(fablock.Error):
+                table.try_lock("leader")
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            signal.setitimer(signal.ITIMER_REAL, {alarm})
+            table.close()
+        """, region).finish()
+    promised(scene.domain(region, "leader")["holder"], "the close ran to its end")

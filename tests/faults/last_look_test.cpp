@@ -76,5 +76,15 @@ TEST_P(ShortLives, SpareAHolderThatBeatsAgainWhileTheyWatch) {
   EXPECT_TRUE(held.unlock());
 }
 
+// It dials again after 0.8 s, and then needs several round trips.
+TEST_P(ShortLives, CloseRevokesHolderAfterOutage) {
+  if (!GetParam()) GTEST_SKIP() << "memory needs no connection";
+  holder.pause_for(2 * kLease + 1800ms);
+  EXPECT_FALSE(one_try());
+  cluster.world.run_for(2 * kLease);
+  EXPECT_FALSE(one_try());
+  EXPECT_FALSE(revoked());
+}
+
 }  // namespace
 }  // namespace fablock::test
