@@ -109,7 +109,8 @@ def test_exit_handler_escapes_dead_guard(scene, ending):
 def test_ctrl_c_waits_for_last_look(scene):
     """The look ends in the holder's revocation, unless the signal cuts it short."""
     region = scene.region(dead_after_ms=1000)
-    Peer(scene, region).holding("leader").process.pause()
+    holder = Peer(scene, region).holding("leader")
+    holder.process.pause()
     for pause, alarm in (0, 0), (1.5, 0.2):
         time.sleep(pause)
         scene.python(f"""
@@ -121,4 +122,5 @@ def test_ctrl_c_waits_for_last_look(scene):
             signal.setitimer(signal.ITIMER_REAL, {alarm})
             table.close()
         """, region).finish()
-    promised(scene.domain(region, "leader")["holder"], "the close ran to its end")
+    holder.process.resume()
+    promised(holder.attempt("guard.check()") == "done", "the close ran to its end")
