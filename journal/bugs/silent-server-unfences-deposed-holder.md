@@ -11,6 +11,8 @@ State: fixed.
 **Fix.** The emptied guard counts for the caller of that commit or growth until it is unlocked or destroyed, or its block ends. Keeping the lock itself would have broken programs that settle straight after such a failure.
 The domain is still free meanwhile, with no revocation, as the manual says. A row that must never follow the next owner needs [a tie](../../docs/leaders.md#tied-columns), which the release closes.
 
+Other callers that shared the guard [are still left out](cut-commit-unfences-other-holders.md).
+
 **Test.** `TwoStripes.SilentServerUnfencesDeposedHolder`.
 
 **Cost.** A program that keeps such a guard has its rows refused after a later revocation, until it lets go of it.

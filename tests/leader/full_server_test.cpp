@@ -126,6 +126,22 @@ TEST_F(FullServer, LargeWriteOnFullServerEndsLife) {
   EXPECT_TRUE(keeps_its_life());
 }
 
+// A known issue. The first row is stored before room for the second is asked for.
+TEST_F(FullServer, RefusedAppendAllFillsDisk) {
+  table.domain("next", kPage).value();
+  const std::array columns{Column(far), Column(table.domain("large", 100 << 20).value())};
+  const Column other(table.domains(Texts{"between", "other"}, 20 << 20)->back());
+  world.run_for(5s);
+  detail::server::MemoryDisk& disk = server(1).disk();
+  disk.set_capacity(disk.stored_bytes() + (14 << 20));
+  world.run_for(5s);
+  const std::vector row(8 << 20, std::byte{1});
+  ASSERT_TRUE(append_all(columns, row).is(Errc::no_space));
+  truncate_all(columns).value();
+  world.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(other.append(row)), "other.append");
+}
+
 // A known issue.
 TEST_F(FullServer, ADiskThatFillsAtOnceEndsAWritersLife) {
   Guard guard = near.lock().value();

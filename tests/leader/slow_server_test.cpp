@@ -110,6 +110,20 @@ TEST_F(TwoStripes, SilentServerUnfencesDeposedHolder) {
   EXPECT_TRUE(Column(near).append(bytes("anew")));
 }
 
+// A known issue. The empty guard fences only the thread whose commit was cut short.
+TEST_F(TwoStripes, CutCommitUnfencesOtherHolders) {
+  Guard leading = far.lock().value();
+  append(leading, bytes("first")).value();
+  server(1).pause_for(10s);
+  auto helper = process.async([&] { return Transaction().append(leading, bytes("in doubt")).commit(); });
+  ASSERT_EQ(helper.get(9s).outcome, Outcome::unknown);
+  world.run_for(10s);
+  world.revoke(identity.seat, identity.life);
+  world.run_for(1s);
+  ASSERT_TRUE(Column(near).append(bytes("hears of it")).is(Errc::revoked));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Column(near).append(bytes("late"))), "late");
+}
+
 TEST_F(TwoStripes, LongWriteInOutageEndsLife) {
   Guard leading = near.lock().value();
   Guard guard = far.lock().value();
