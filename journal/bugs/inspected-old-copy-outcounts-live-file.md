@@ -13,4 +13,4 @@ Giving a moved file a number had [made this worse](looked-at-old-copy-outranks-l
 
 **Test.** `test_inspected_old_copy_outcounts_live_file`. `test_a_server_that_was_moved_away_may_come_back` is its control.
 
-**Cost.** 3,200 bytes of the ledger, and the mark's spare word. A copy that has been started 200 times elsewhere is still judged by its count.
+**Cost.** 16 bytes of the ledger for each start, and the mark's spare word. A copy that has been started 200 times elsewhere is still judged by its count.

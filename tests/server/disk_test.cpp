@@ -2,8 +2,8 @@
 #include <fstream>
 
 #include <sys/resource.h>
-#include "server/core/ledger.hpp"
 #include "server/core/lineage.hpp"
+#include "server/core/recovery.hpp"
 #include "server/io/stripe_file.hpp"
 #include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
@@ -83,9 +83,9 @@ TEST(MemoryServer, SaysWhatAPowerLossCostsAndIsRefusedAfterOne) {
     server::StripeFile file(region.path(), 0, false, 0);
     const server::Area area(file.label(), 0);
     server::TwinRecord record(file.disk(), area.ledger_at(), area.seed());
-    auto ledger = word::Reader(record.load().value()).take<server::Ledger>();
+    auto ledger = server::load_ledger(record).value();
     ledger.unsynced_on ^= 2;  // Another boot.
-    record.save(word::message(ledger));
+    record.save(ledger.stored());
   }
   server.start();
   EXPECT_THAT(failure_of([&] { open_pool(server.url(), {}); }), fails_with(Errc::refused, "lost power"));

@@ -1,4 +1,5 @@
 // The ledger says where the last checkpoint was, and which lives it had revoked.
+#include "server/core/ledger.hpp"
 #include "tests/store/rig.hpp"
 
 namespace fablock::test {
@@ -34,6 +35,21 @@ TEST(ALedger, WithABitFlippedInAnyWordSkipsNoLoggedRowAndForgetsNoRevocation) {
     rig.disk = whole;
   }
   EXPECT_GT(flips, 16U);
+}
+
+TEST(ALedger, RemembersTheLatestStints) {
+  using detail::Stint;
+  Ledger ledger;
+  for (std::uint64_t start = 1; start <= Stint::kRemembered + 2; ++start) {
+    ledger.begin({.name = start, .first = 10 * start});
+    ASSERT_EQ(ledger.named_stints().size(), std::min<std::size_t>(start, Stint::kRemembered));
+    ASSERT_EQ(ledger.named_stints().back().name, start);
+  }
+  const detail::Claim file{.rank = {.count = 9999}, .stints = ledger.named_stints()};
+  EXPECT_TRUE(file.includes({.written = {.stint = 1, .count = 20}})) << "it is too long ago to tell";
+  EXPECT_TRUE(file.includes({.written = {.stint = 5, .count = 60}}));
+  EXPECT_FALSE(file.includes({.written = {.stint = 5, .count = 61}}));
+  EXPECT_FALSE(file.includes({.written = {.stint = 777, .count = 60}}));
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger, s
       continue;
     }
     disk.sync();
-    ledger.save(word::message(action.kind == Action::Kind::save_midway ? midway : after));
+    ledger.save((action.kind == Action::Kind::save_midway ? midway : after).stored());
   }
   writer.flush();
   if (next < plan_.size()) disk.write_back();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 
 #include "fabric/file/latest.hpp"
 #include "server/core/block.hpp"
@@ -39,15 +40,21 @@ struct Ledger {
   std::uint64_t marked_at = 0;  // As in Claim.
   std::uint64_t used = 0;       // A client had written by the ledger's position.
   std::uint64_t mapped = 0;     // The file had been used by path before it was first served.
-  std::array<Stint, Stint::kRemembered> stints{};  // As in Claim, with unnamed ones before them.
+  std::array<Stint, Stint::kRemembered> stints{};  // As in Claim, with unnamed ones after them.
 
   bool never_served() const { return starts == 0 && used == 0; }
   std::span<const Stint> named_stints() const {
-    return {std::ranges::find_if(stints, &Stint::name), stints.end()};
+    return {stints.begin(), std::ranges::find(stints, 0U, &Stint::name)};
   }
   void begin(const Stint& stint) {
-    std::shift_left(stints.begin(), stints.end(), 1);
-    stints.back() = stint;
+    if (stints.back().name != 0) std::shift_left(stints.begin(), stints.end(), 1);
+    stints[std::min(named_stints().size(), stints.size() - 1)] = stint;
+  }
+  // Without the unnamed stints. A reader adds zeros.
+  Bytes stored() const {
+    Bytes bytes = word::message(*this);
+    bytes.resize(offsetof(Ledger, stints) + named_stints().size_bytes());
+    return bytes;
   }
 };
 

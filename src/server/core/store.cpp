@@ -157,7 +157,7 @@ void Store::Parts::start() {
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = stored(fault ? std::optional(fault->kind) : std::nullopt);
-  ledger_record.save(word::message(ledger));
+  ledger_record.save(ledger.stored());
   hard_state_record.save(hard_state);
   // A log that is about to be dropped gets no more than a place.
   if (fault) found.flushes.clear();
@@ -182,7 +182,7 @@ void Store::Parts::make_mark() {
   if (options.witness == nullptr) return;
   options.witness->save({ledger.restore, log->head()});
   const std::uint64_t place = options.witness->testimony().place;
-  if (std::exchange(ledger.marked_at, place) != place) ledger_record.save(word::message(ledger));
+  if (std::exchange(ledger.marked_at, place) != place) ledger_record.save(ledger.stored());
 }
 
 void Store::Parts::keep_watching() {
@@ -428,7 +428,7 @@ void Store::condemn(std::string why) {
     std::ignore = attempt([&] { witness->save({parts.ledger.restore, Rank::kCondemned}); });
   parts.when_quiet([&parts] {
     parts.ledger.fault = stored(Kind::old_disk);
-    std::ignore = attempt([&] { parts.ledger_record.save(word::message(parts.ledger)); });
+    std::ignore = attempt([&] { parts.ledger_record.save(parts.ledger.stored()); });
   });
 }
 
@@ -439,7 +439,7 @@ void Store::take_restore_number() {
     if (parts.fault) return;
     const Result<> taken = attempt([&] {
       parts.ledger.restore = parts.options.witness->next_restore(parts.ledger.restore);
-      parts.ledger_record.save(word::message(parts.ledger));
+      parts.ledger_record.save(parts.ledger.stored());
       parts.make_mark();
     });
     if (!taken) parts.raise({Kind::disk_failed, taken.error().what()});
