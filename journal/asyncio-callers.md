@@ -56,7 +56,7 @@ The block now remembers the contexts that it was put into, and takes itself out 
 
 | Find | Change |
 |---|---|
-| A leader's callback started the next campaign, which could never append. A connection that had called `resume_reading()` inside a block was refused for good | A callback's context is only from where it was last set up, so strays now inherit no block at all. The price is that a `call_later` of a deposed leader is fenced only until the block ends |
+| A leader's callback started the next campaign, which could never append. A connection that had called `resume_reading()` inside a block was refused for good | A callback's context is only from where it was last set up, so a stray inherits only the blocks that are open as it starts. At first it inherited none, which [freed a leader's own handlers](bugs/leaders-own-server-appends-after-deposal.md). The price is that a `call_later` of a deposed leader is fenced only until the block ends |
 | The same, with a task that the block itself had started | A task that wins the lost domain afresh sheds that fence. Any other lock does not free it, or a worker would escape by taking a counter's. A caller's list of fences is fixed, so the task goes on as a new caller |
 | One `wait_for` inside an exit stack's block ended its refusals | It asks at the refusal whether such a task is still running |
 | A holder's `wait(timeout=…)` on an older writer made that writer fail | Only tasks that were started in a block are refused for their awaiters |

@@ -12,4 +12,4 @@ Found by a model that tested the fixes of asyncio's fences.
 
 **Test.** `test_connection_fenced_for_good_by_flow_control`.
 
-**Cost.** A server that was started inside a block is fenced only until the block ends, as any other is.
+**Cost.** What a block's callbacks do or start after it has ended is not fenced by it.

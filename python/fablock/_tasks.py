@@ -110,7 +110,6 @@ def require_free_to_wait(check: Callable[[], object]) -> None:
         if not [block for block in _may_be_ended_by_others(task) if block.unpin()]:
             raise
         check()
-    if _native.is_in_a_block(contextvars.copy_context()):
-        for context in _contexts_awaiting(task):
-            with suppress(RuntimeError):  # It is the present one.
-                context.run(check)
+    for context in filter(_native.is_in_blocks_of, _contexts_awaiting(task)):
+        with suppress(RuntimeError):  # It is the present one.
+            context.run(check)

@@ -14,6 +14,8 @@ namespace fablock::python {
 namespace py = pybind11;
 
 class Block {
+  using Domains = std::vector<std::pair<detail::Peer*, std::string>>;  // Only to be compared.
+
  public:
   // What the tasks inside the block have of it. They may outlive it.
   class Fence {
@@ -25,10 +27,13 @@ class Block {
     friend Block;
 
     bool may_refuse() const { return open_ || stands_; }
+    bool is_among(const Domains& won) const;
+    void hand_pins(const detail::Caller& from, const detail::Caller& to) const;
 
     const detail::Caller::Pointer keeper_ = std::make_shared<detail::Caller>();
     detail::Borrowers counts_;
-    std::vector<std::pair<detail::Peer*, std::string>> domains_;  // Only to be compared.
+    Domains domains_;
+    std::vector<std::shared_ptr<detail::Pin>> pins_;
     bool open_ = true;
     std::atomic<bool> stands_ = false;
   };
@@ -40,19 +45,23 @@ class Block {
   // The callers that keep the guards of the present context's blocks.
   static std::vector<detail::Caller::Pointer> keepers();
   static bool is_inside_any();
+  // Whether that context is in a block that has its guards, and the present one is in all such.
+  static bool is_inside_those_of(py::handle context);
+  // For a blocking call's guards, as keep() does for a block's.
+  static void shed_for(std::span<const Guard> won);
   // This one keeps the guards of all of this thread's blocks. It fences what no task has started, since
   // nothing says whose work that is.
   static const detail::Caller::Pointer& keeper_of_strays();
-  // From now on it alone fences the tasks of that context. A callback's context is only from where it was
-  // last set up, which may have been in anybody's block.
+  // From now on it fences the tasks of that context, and no block that has ended does. A callback's context
+  // is only from where it was last set up, which may have been in anybody's block.
   static void add_stray(py::handle context);
 
   // Tasks that the present one starts are inside the block, from now until leave().
   void enter();
   void leave();
 
-  // The present caller is the guard's holder, who must not wait for it. It has won the domain afresh, so a
-  // block that lost it fences that caller no more.
+  // The present caller is the guard's holder, who must not wait for it. Once it has won all of a lost block's
+  // domains afresh, that one fences it no more.
   void keep(Guard& guard);
   // Lets the holder wait after all, if it is the present caller. False if that changes nothing.
   bool unpin();
@@ -61,12 +70,12 @@ class Block {
 
  private:
   static const std::shared_ptr<Fence>& strays_fence();
+  static void shed_here(const std::function<bool(const Fence&)>& chosen);
   // In each context that has entered this block.
   void shed(const std::function<bool(const Fence&)>& chosen) const;
 
   const std::shared_ptr<Fence> fence_ = std::make_shared<Fence>();
   std::vector<py::weakref> entered_in_;
-  std::vector<std::shared_ptr<detail::Pin>> pins_;
 };
 
 }  // namespace fablock::python

@@ -87,13 +87,14 @@ SharedCaller SharedCaller::present() {
 }
 
 // A caller's list is fixed, so the task goes on as a new one. The old one's own guards still fence it.
-void step_outside(const Caller::Pointer& keeper) {
+Caller::Pointer step_outside(const Caller::Pointer& keeper) {
   const Own* const known = own().get();
-  if (known == nullptr || !known->context().is(present_context())) return;
+  if (known == nullptr || !known->context().is(present_context())) return nullptr;
   std::vector<Caller::Pointer> outer = known->caller->outer;
-  if (std::erase(outer, keeper) == 0) return;
-  outer.push_back(known->caller);
+  if (std::erase(outer, keeper) == 0) return nullptr;
+  Caller::Pointer before = outer.emplace_back(known->caller);
   own().set({py::weakref(present_context()), std::make_shared<Caller>(std::move(outer))});
+  return before;
 }
 
 Acting::Acting() {

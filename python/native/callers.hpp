@@ -24,8 +24,9 @@ struct SharedCaller {
   detail::Caller::Pointer pointer;
 };
 
-// From now on that keeper's guards do not fence the present task.
-void step_outside(const detail::Caller::Pointer& keeper);
+// From now on that keeper's guards do not fence the present task. If that makes it a new caller, this gives
+// the old one.
+detail::Caller::Pointer step_outside(const detail::Caller::Pointer& keeper);
 
 // While it exists, the library's calls on this thread or task are made for that caller.
 class Acting {

@@ -139,7 +139,11 @@ Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple&
     lost |= each.cast<SharedGuard&>().lost();
     Guard& guard = each.cast<SharedGuard&>().get();
     if (dirty) guard.mark_dirty();
-    if (guard.held()) held->push_back(std::move(guard));
+    if (guard.held()) {
+      held->push_back(std::move(guard));
+    } else {
+      std::ignore = guard.unlock();  // One that a cut commit has emptied fences until then.
+    }
   }
   // The release stays behind what this thread has left on its way, as it would if the thread made it.
   detail::Holding* const holding = held->empty() ? nullptr : detail::Access::holding(held->front());

@@ -1,3 +1,4 @@
+#include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/fail.hpp"
 #include "submit/flush.hpp"
@@ -132,6 +133,11 @@ py::tuple counts(const Table& table) {
   return py::make_tuple(rows, offered, served, grants);
 }
 
+SharedGuard won(Guard guard, bool waited = true) {
+  Block::shed_for({&guard, 1});
+  return SharedGuard(std::move(guard), waited);
+}
+
 SharedGuard lock(const Domain& domain, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain)) {
@@ -139,17 +145,18 @@ SharedGuard lock(const Domain& domain, Timeout timeout) {
       const Acting acting;  // It ends before the guard is moved, which makes that its thread's.
       return domain.try_lock();
     }();
-    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard), /*waited=*/false);
+    if (!may_be_repeated(guard)) return won(*std::move(guard), /*waited=*/false);
   }
-  return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
+  return won(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
 }
 
 SharedGuard try_lock(const Domain& domain) {
-  return SharedGuard(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
+  return won(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
 }
 
 std::vector<SharedGuard> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
   auto guards = wait_in_line(timeout, [&](Deadline deadline) { return lock_all(domains, deadline); }).value();
+  Block::shed_for(guards);
   return {std::make_move_iterator(guards.begin()), std::make_move_iterator(guards.end())};
 }
 

@@ -9,7 +9,9 @@ import pytest
 from fablock import aio
 
 from known import known_bug, promised
+from links import Link
 from scene import PATIENCE
+from servers import Server
 
 Refused = fablock.errors.InvalidArgument
 
@@ -236,7 +238,107 @@ def test_reelected_leader_can_never_append(table, depose, start):
     promised(run(main()), "the new term's rows were refused")
 
 
-def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose):
+def test_leaders_own_server_appends_after_deposal(table, depose):
+    async def main():
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                service = await Service(table.column("orders"), "streams").start()
+                stores = await service.connect()
+                depose()
+        with contextlib.closing(service):
+            return await stores()
+
+    promised(not run(main()), "the deposed leader's row landed")
+
+
+def test_reelected_task_waits_for_own_lock(table, depose):
+    column, office, turn = table.column("plans"), table.domain("leader"), asyncio.Event()
+
+    async def lead():
+        async with aio.lock(column.domain), aio.lock(office):
+            return await outcome(aio.append(column, b"row"))
+
+    async def campaign():
+        await turn.wait()
+        while (ended := await outcome(lead())) is fablock.Revoked:
+            pass
+        return ended
+
+    async def main():
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(office):
+                successor = asyncio.ensure_future(campaign())
+                depose()
+        turn.set()
+        return await successor
+
+    promised(run(main()) is Refused, "it was not refused")
+
+
+def test_reelected_by_blocking_lock_stays_fenced(table, depose):
+    column, office, turn = table.column("plans"), table.domain("leader"), asyncio.Event()
+
+    async def campaign():
+        await turn.wait()
+        while True:
+            with contextlib.suppress(fablock.Revoked), office.lock(PATIENCE):
+                return await lands(column)
+            await asyncio.sleep(0)
+
+    async def main():
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(office):
+                successor = asyncio.ensure_future(campaign())
+                depose()
+        turn.set()
+        return await successor
+
+    promised(run(main()), "the new term's rows were refused")
+
+
+def test_older_tasks_lock_refused_by_bounded_wait(table):
+    account, held = table.domain("account"), asyncio.Event()
+
+    async def work():
+        await held.wait()
+        async with aio.lock(account):
+            pass
+
+    async def main():
+        async with aio.lock(table.domain("leader")):
+            worker = asyncio.ensure_future(outcome(work()))
+            async with aio.lock(account):
+                held.set()
+                await asyncio.wait([worker], timeout=0.6)
+            return await worker
+
+    promised(run(main()) is None, "it was refused")
+
+
+def test_emptied_aio_guard_fences_after_block(scene, region):
+    server, stop = Server(scene, region, "--memory").start(), fablock.Stop()
+    link = Link(scene, server)
+
+    async def main(table):
+        column = table.column("plans")
+        async with aio.lock(table.domain("account")) as guard:
+            guard.append(b"first")
+            link.on_request = lambda _, data: b"cut here" in data and (link.cut(), stop.request())
+            with stop, pytest.raises(fablock.Error):
+                guard.append(b"cut here")
+            assert not guard.held
+            link.on_request = lambda *_: None
+            link.mend()
+        assert await lands(column)
+        scene.fablock("revoke", server.url, table.identity.seat)
+        return await lands(column)
+
+    with fablock.Table(link.url, lease=PATIENCE) as table:
+        promised(run(main(table)), "the task stayed fenced")
+
+
+@pytest.mark.parametrize("lost", [["leader"], ["leader", "counter"]])
+def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose, lost):
     column, turn = table.column("plans"), asyncio.Event()
 
     async def count():
@@ -249,7 +351,7 @@ def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose):
 
     async def main():
         with pytest.raises(fablock.Revoked):
-            async with aio.lock(table.domain("leader")):
+            async with aio.lock_all(table.domains(lost)):
                 worker = asyncio.ensure_future(work())
                 depose()
         turn.set()
