@@ -1,6 +1,6 @@
 # cut-commit-unfences-other-holders
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the last fixes again.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** The fix of [silent-server-unfences-deposed-holder](silent-server-unfences-deposed-holder.md) counts the emptied guard only for the caller of that commit. Emptying it drops the counts of its locker and its other borrowers.
 
-**Why it is open.** It was found too late for a fix to be tested, and none was tried. The emptied guard should take all those counts with it.
+**Fix.** Before the release, the guard takes one more count for its locker and for each borrower. The emptied guard owns those, so dropping it gives them back with no case of its own.
 
-**Test.** `TwoStripes.CutCommitUnfencesOtherHolders`, an expected failure.
+**Test.** `TwoStripes.CutCommitUnfencesOtherHolders`, which was an expected failure before. The finder's script passes for the block's own task and for the loop's handlers.
+
+**Cost.** One allocation when a commit is cut short. No tester has tried this fix.

@@ -128,10 +128,7 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   const SeenThrough seen_through = holding->see_through(until);
   const Result<> done = as_owner(
       *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until);
-  if (doubt.ran_out(done)) {
-    Access::release_unheard(*this);
-    Access::go_on_fencing(*this, *holding);
-  }
+  if (doubt.ran_out(done)) Access::release_under_caller(*this);
   return doubt.judge(done);
 }
 

@@ -34,20 +34,14 @@ void drop_together(std::span<Holding* const> columns, std::span<const Position> 
 
 // For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
 // out before theirs start.
-void abandon_all(auto&& guards, Guard& decider) {
-  const auto abandon = [](Guard& guard) {
+void abandon_all(auto&& guards, Guard& decider, bool caller_unlocks) {
+  const auto abandon = [&](Guard& guard) {
     guard.mark_dirty();
-    if (guard.held()) Access::release_unheard(guard);
+    if (!guard.held()) return;
+    caller_unlocks ? void(Access::release_unheard(guard)) : Access::release_under_caller(guard);
   };
   abandon(decider);
   for (Guard& guard : guards) abandon(guard);
-}
-
-// The same where the caller meant to keep them.
-void abandon_under_caller(auto&& guards, Guard& decider) {
-  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
-  abandon_all(guards, decider);
-  for (Guard& guard : guards) Access::go_on_fencing(guard, *holding);
 }
 
 }  // namespace fablock::detail

@@ -207,8 +207,7 @@ void Draft::decide(bool unlock) {
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
   if (done) return;
   receipt_.error = done.error();
-  if (!done.is(Errc::revoked))
-    return unlock ? abandon_all(guards_, decider) : abandon_under_caller(guards_, decider);
+  if (!done.is(Errc::revoked)) return abandon_all(guards_, decider, unlock);
   for (Guard& guard : guards_) {
     if (guard.held()) Access::keep_as_a_fence(guard);
   }

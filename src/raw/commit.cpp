@@ -83,7 +83,7 @@ class Commit {
         holding_of(*share.guard).tie()->outlast(decider().entry().index, decider().redo.epoch);
     }
     for (const Party& party : parties_) guards.emplace_back(*party.share->guard);
-    abandon_under_caller(guards, guards.back());
+    abandon_all(guards, guards.back(), /*caller_unlocks=*/false);
   }
 
   // Every refusal comes from here, before anything has changed.

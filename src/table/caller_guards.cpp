@@ -74,6 +74,11 @@ void Borrowers::add_present_caller(const Peer& peer, const Tenure& tenure) {
   counts_.push_back(count_guard(peer, tenure));
 }
 
+std::vector<std::shared_ptr<GuardCount>> Borrowers::all() {
+  const std::lock_guard lock(mutex_);
+  return counts_;
+}
+
 void Borrowers::clear() {
   const std::lock_guard lock(mutex_);
   for (const auto& count : counts_) --count->held;

@@ -39,6 +39,7 @@ void require_no_revoked_guard(const Peer& peer, const Member& present);
 class Borrowers {
  public:
   void add_present_caller(const Peer& peer, const Tenure& tenure);
+  std::vector<std::shared_ptr<GuardCount>> all();
   void clear();
 
  private:

@@ -14,10 +14,20 @@ bool is_anothers(const detail::GuardCount& count, const detail::Peer& peer) {
   return count.caller != detail::Caller::current(peer.platform())->serial && !peer.forked();
 }
 
-// See Access::go_on_fencing().
-void stop_fencing(std::shared_ptr<detail::GuardCount>& count) {
-  if (count) --std::exchange(count, nullptr)->held;
-}
+// Counts one more guard in each, for as long as it lives.
+class Fence {
+ public:
+  explicit Fence(std::vector<std::shared_ptr<detail::GuardCount>> counts) : counts_(std::move(counts)) {
+    for (const auto& count : counts_) ++count->held;
+  }
+  Fence(const Fence&) = delete;
+  ~Fence() {
+    for (const auto& count : counts_) --count->held;
+  }
+
+ private:
+  const std::vector<std::shared_ptr<detail::GuardCount>> counts_;
+};
 
 // Those that were under way at the lock. Each thread counts its own.
 int unwindings_to_ignore(int at_lock, const Holding& holding) {
@@ -48,8 +58,12 @@ void detail::Access::keep_as_a_fence(Guard& guard) {
   if (guard.pin_) guard.pin_->held = false;
 }
 
-void detail::Access::go_on_fencing(Guard& emptied, const Holding& last) {
-  if (!emptied.count_) emptied.count_ = count_guard(last.peer(), last.tenure());
+void detail::Access::release_under_caller(Guard& guard) {
+  std::vector<std::shared_ptr<GuardCount>> counts = use(guard)->borrowers.all();
+  counts.push_back(guard.count_);
+  std::shared_ptr<GuardCount> fence(std::make_shared<Fence>(std::move(counts)), guard.count_.get());
+  release_unheard(guard);
+  guard.count_ = std::move(fence);
 }
 
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
@@ -121,10 +135,7 @@ Guard& Guard::operator=(Guard&& other) noexcept {
 }
 
 Guard::~Guard() {
-  if (!holding_) {
-    stop_fencing(count_);
-    return;
-  }
+  if (!holding_) return;
   if (detail::unwindings(this) > unwindings_to_ignore(exceptions_at_lock_, *holding_)) mark_dirty();
   detail::Access::release_unheard(*this);
 }
@@ -160,7 +171,7 @@ Result<int> Guard::loss_descriptor() {
 
 Result<> Guard::unlock() {
   if (!holding_) {
-    stop_fencing(count_);
+    count_.reset();  // See Access::release_under_caller().
     return not_held();
   }
   const std::shared_ptr<detail::GuardCount> count = count_;

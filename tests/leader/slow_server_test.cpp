@@ -110,7 +110,6 @@ TEST_F(TwoStripes, SilentServerUnfencesDeposedHolder) {
   EXPECT_TRUE(Column(near).append(bytes("anew")));
 }
 
-// A known issue. The empty guard fences only the thread whose commit was cut short.
 TEST_F(TwoStripes, CutCommitUnfencesOtherHolders) {
   Guard leading = far.lock().value();
   append(leading, bytes("first")).value();
@@ -121,7 +120,9 @@ TEST_F(TwoStripes, CutCommitUnfencesOtherHolders) {
   world.revoke(identity.seat, identity.life);
   world.run_for(1s);
   ASSERT_TRUE(Column(near).append(bytes("hears of it")).is(Errc::revoked));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Column(near).append(bytes("late"))), "late");
+  EXPECT_TRUE(Column(near).append(bytes("late")).is(Errc::revoked));
+  leading = {};
+  EXPECT_TRUE(Column(near).append(bytes("as a follower")));
 }
 
 TEST_F(TwoStripes, LongWriteInOutageEndsLife) {
