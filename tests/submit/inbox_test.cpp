@@ -74,7 +74,7 @@ TEST_F(Mailbox, GivesNothingOfALifeThatHasBeenBidFarewell) {
   EXPECT_EQ(take(), 0U);
 }
 
-// A known issue. Over a network a mailbox has many slots, and its head does not say how many are in use.
+// Over a network a mailbox has many slots, and its head does not say how many are in use.
 TEST_F(Mailbox, DeadSendersShortenTokenHorizon) {
   const detail::MailboxMap served = map.of_other_back_end();
   const detail::Address slots =

@@ -92,6 +92,7 @@ NEAREST = {
 QUICK = (
     Judge(SEARCHER, "swarm --runs 40"),
     Judge("fault_tests", "Chain*:Fairness*:Sight*:NeededStep*"),
+    Judge("fault_tests", "Seats.A*:Seats.Have*:Seats.Keep*:Seats.Show*:Seats.That*-Seats.AreKept*"),
     Judge("fault_tests", "Shortcut*"),  # For the steps that only save time.
     Judge(SEARCHER, "cells --runs 300"),
     Judge(SEARCHER, "orders --peers 2 --preemptions 2 --faults 0"),
