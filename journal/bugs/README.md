@@ -1,18 +1,18 @@
 # Bugs
 
-The work has four stages. Stages 1 and 2 are done, and **stage 3 comes next.** Stage 2 also took most of stage 3's fixes. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md).
+The work has four stages. Stages 1 to 3 are done, and **stage 4 comes next.** It is the last, and ends with the check of every promise on the final code. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md).
 
 ## What comes next
 
-1. The open and partly fixed bugs below, worst first. Three losses have a fix left to try: [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md),
-   [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) and [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md). The two wrong answers about asyncio's fences were
-   weighed, and no fix was built.
-2. These come from this work's own fixes: [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md), [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md),
-   [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md), [task-refused-anothers-lock](task-refused-anothers-lock.md),
-   [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) and [marks-pile-up-in-memory](marks-pile-up-in-memory.md).
-3. The removal tests, whose `catches.json` is of the release, and the long searches. Neither has run on this code.
-4. The checkers: the search's 250 ms still start at the last fault, and the audit has no power loss of a server. `tests/ubsan.supp` stays; [sanitizers.md](../sanitizers.md) weighs the ways to be rid of it.
-5. Two known issues have no test. Most expected failures are not strict, so a fix does not announce itself: take the mark off by hand.
+1. The open and partly fixed bugs below, worst first. These wrong answers have had no attempt: [nested-job-outlives-lock](nested-job-outlives-lock.md), and the rest of
+   [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) and of [su-hides-job-from-revoker](su-hides-job-from-revoker.md).
+2. These come from this work's own fixes: [handlers-row-lost-for-anothers-finished-block](handlers-row-lost-for-anothers-finished-block.md), [domains-won-in-turn-leave-task-fenced](domains-won-in-turn-leave-task-fenced.md) and
+   [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md). Each of three testers in a row broke the fences of asyncio, which need a simpler rule more than another case.
+3. The removal tests that [went unnoticed or were not tried](../long-runs-format-3.md#the-removal-tests), and the two longest searches.
+4. The checkers. The search's 250 ms start at the last fault, and it accepts `unavailable` from any change that has a deadline, though only 2 s of silence should explain it. The audit has no power loss of a server, and its N counts every command that
+   overlaps a wait, not those alive at once. `tests/ubsan.supp` stays; [sanitizers.md](../sanitizers.md) weighs the ways to be rid of it.
+5. Limits that stand by argument alone: see those of the [lock](../limits-lock.md), [rows](../limits-rows.md), [calls](../limits-calls.md), [disks](../limits-disks.md) and [hosts](../limits-hosts.md). Several fixed bugs' files end with a remnant that has no test.
+6. Most expected failures are not strict, so a fix does not announce itself: take the mark off by hand.
 
 ## Promises that a fix narrowed
 
@@ -22,26 +22,24 @@ Each is in the manual, and in the changelog where it needs a step.
 |---|---|---|
 | A peer's rows keep the order of their calls | An append under a guard passes another thread's `submit_all` | [The two would deadlock](append-deadlocks-behind-joint-row.md) |
 | A thread hears of each lost row once | A new thread, task or pool's job hears of it until its sender has | [Nothing says whom it flushes for](../flush-and-order.md) |
-| A pause shorter than the lease costs nothing | On `direct`, a repairer that pauses inside a store is killed | Promise 4 won. It is a known issue |
+| A pause shorter than the lease costs nothing | On `direct`, off x86-64, a repairer that pauses inside a store is killed | Promise 4 won. It is a known issue |
 | A file is refused after any restart | Not if its last peer closed it. A snapshot of a closed file is then caught only by the state folder | [A clean restart needed a restore](clean-restart-refuses-region.md) |
 
 ## Leads with no test
 
-- `swarm/servers/56/…/500` once reported a revocation with no cause. It is probably the search's own `revoke` fault, held up by a restarting stripe, which records no excuse.
+- In one audit, at a load of 150, a peer on `direct` with a lease of 200 ms was killed 33 ms after its last call, while it may have been sweeping. No stall was recorded. It did not come again in 28 runs of that scenario, and its cause is not known.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
-- In 51 of 1,475 restores of damaged copies, the restore or the read after it failed outright. Nobody looked into why.
 - The case `revoked-peer-hangs-after-move` once waited 15 s in vain for mirror 0 to lead, on a busy machine. It passed when run again.
-- Twice, `restore URL` failed straight after a killed one.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
-- A stream that fails midway and is tried again stores only its remaining rows. The first error is not transient.
-- Whoever may read one region and write another can copy the first's id, and so still name its jobs.
-- Cloned machines that share a boot id would share `run`'s sightings. Mirrors that share a host name, a path and a state folder may outrank each other.
-- A peer with no `/sys` may zero a file's stamp of its mounting.
-- Joins, closes and word servers wait for a state folder whose disk is frozen.
+- A dead guard does not fence appends through a second `Table` of the same process, nor those in `run_in_executor`. Each was seen once.
+- A `ColumnReader` was stranded by a fourth move of its mirrors, since only peers hear of new addresses. `read_all` once seemed starved for 20 s by constant truncation.
+- `check` says ok of some half-restored files that refuse every join. `fablock_mirror_up` may stay 1 for a mirror that is stuck in `starting`.
+- The search for a job reads every process's environment, and may hang on a stranger's. A queue in `run`'s own process group may still have its work killed.
+- A thread with a stack of 16 KiB crashes over TLS, and `chroot` after opening by path gives `bad_region`.
 
 ## The testers
 
-All were models, and each was new to the code. Most of stage 2's stopped after 10 to 50 minutes. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
+All were models, and each was new to the code. Most of stage 2's stopped after 10 to 50 minutes. Stage 3's first three worked for 45 to 52, and the others for 10 to 35. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
 
 | Stage | What it tested | Finds | What held |
 |---|---|---|---|
@@ -65,6 +63,15 @@ All were models, and each was new to the code. Most of stage 2's stopped after 1
 | 2 | Those of deadlines, backups and rows | 9 | About 1,100 cuts in mid-call; 1,200 backups; 6,000 growths |
 | 2 | Those of `direct`, and of moved copies | 6 | 381,912 grants under 948 faults; 11,065 scans |
 | 2 | The later fixes of lost stripes and old copies | 6 | 4,524 rows for several columns under 177 faults; 1,197 kills; 12 staggered outages |
+| 3 | The core by path and on `direct`, with a record | 15 | 250 scenes and 90,000 faults, with 35 kinds of forgery rejected; 4 M rows in 90,000 terms of leaders |
+| 3 | C, `run`, datasets and the examples | 19 | 670,000 rows under 1,305 faults; 1.45 M operations of the dictionaries |
+| 3 | Moves of mirrors, backups and `check` | 12 | 750 backups restored; 240 operations on mirrors; 7,000 checks with no false alarm |
+| 3 | The fixes of fences, and of repairs on `direct` | 11 | 5,632 cancellations; 614 deaths with paused survivors |
+| 3 | Those of marks, full mirrors and restores | 7 | 364 power cuts; 654 histories of growths |
+| 3 | Those of silent stripes and tied rows | 10 | 66,000 commits on three stripes under 950 faults |
+| 3 | Those of backups, `run` and the sweep | 7 | 550 backups; 700,000 peeks across 1,554 kills |
+| 3 | The fixes of those finds | 8 | 25,178 leaders' rows in 77 terms; 505 starts of copied files |
+| 3 | And the fixes of those | 6 | 27 double cuts of nested jobs; 29,428 rows through the compactors |
 
 They, and one reviewer, also judged the tests that the fixes changed. Several had been weakened, and were put back. These are still weaker than what they replaced, or than their case:
 
@@ -74,22 +81,22 @@ They, and one reviewer, also judged the tests that the fixes changed. Several ha
 - A test on real processes allows a minute once its bug is fixed, where it allowed 3 to 5 s as an expected failure. So `test_append_deadlocks_behind_joint_row` would not notice a stall of 10 s.
 - Four tests on real processes judged a time or rested on luck, and are now in the simulator only: those of lost-replies-stall-stripe, slow-follower-takes-the-lead, paused-waiter-blocks-torn-reclaim and standby-of-many-takes-over-late.
 - `test_returning_follower_fills_memory` allows 900 MiB under 2.3 times the load, where it allowed 384, and `test_full_logs_deadlock_after_restart` has larger disks.
-- `test_confined_survivor_waits_for_paused_holder` was never seen to fail without its fix, and `ManyDeaths.LargeClusterStallsAfterDeaths` passes without one. raft-assertion-aborts-mirror has no test in CI.
+- `test_confined_survivor_waits_for_paused_holder` was never seen to fail without its fix, and `ManyDeaths.LargeClusterStallsAfterDeaths` passes without one.
+- `test_full_disk_blocks_drop_at_first` now waits until the server knows that it is full, and `TwoStripes.TwoStallsDoubleTheGrace` no longer covers a single `lock()`.
 
-Many of stage 2's new C++ tests were not run against their bugs. Nobody has checked these late changes to checkers: the search accepts `unavailable` from a growth, creation, removal or drop that its deadline left in doubt, and the audit counts short-lived commands
-among the peers of promise 5, retries a newcomer for 20 s after a failover, and lets a tied commit in doubt excuse a life's end.
+Many new C++ tests of stages 2 and 3 were not run against their bugs. Nobody has checked one late change: the audit now lets a write that gave `unavailable` explain a dirty domain, as the manual says that it does.
 
 
 ## Every bug
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 100 | 6 | 4 |
-| wrong | 73 | 0 | 3 |
-| security | 21 | 2 | 0 |
-| late | 45 | 15 | 6 |
-| stuck | 124 | 7 | 12 |
-| minor | 22 | 0 | 9 |
+| loss | 121 | 6 | 1 |
+| wrong | 98 | 3 | 3 |
+| security | 24 | 0 | 1 |
+| late | 55 | 13 | 4 |
+| stuck | 184 | 3 | 5 |
+| minor | 38 | 0 | 3 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -98,14 +105,17 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [child-flush-eats-parents-loss](child-flush-eats-parents-loss.md) | loss | plain | fixed |
 | [exit-handlers-rows-vanish](exit-handlers-rows-vanish.md) | loss | plain | fixed |
 | [exit-under-static-guard-leaves-clean](exit-under-static-guard-leaves-clean.md) | loss | plain | fixed |
+| [failed-append-unfences-deposed-thread](failed-append-unfences-deposed-thread.md) | loss | plain | fixed |
 | [forced-init-misses-other-stripes](forced-init-misses-other-stripes.md) | loss | plain | fixed |
 | [moved-servers-old-disk-returns](moved-servers-old-disk-returns.md) | loss | plain | fixed |
 | [racing-forced-inits-repeat-epochs](racing-forced-inits-repeat-epochs.md) | loss | plain | fixed |
+| [restore-of-one-stripes-file-drops-rows](restore-of-one-stripes-file-drops-rows.md) | loss | plain | fixed |
 | [retried-relation-commits-nothing](retried-relation-commits-nothing.md) | loss | plain | fixed |
 | [settling-storm-loses-rows-at-close](settling-storm-loses-rows-at-close.md) | loss | plain | fixed |
 | [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | fixed |
 | [timed-out-threaded-flush-eats-loss](timed-out-threaded-flush-eats-loss.md) | loss | plain | fixed |
 | [to-thread-flush-confirms-lost-row](to-thread-flush-confirms-lost-row.md) | loss | plain | fixed |
+| [truncating-tails-splits-joint-row](truncating-tails-splits-joint-row.md) | loss | plain | fixed |
 | [wait-for-helper-hides-lost-row](wait-for-helper-hides-lost-row.md) | loss | plain | fixed |
 | [upgrade-to-mirrors-wipes-stripe](upgrade-to-mirrors-wipes-stripe.md) | loss | plain | fixed |
 | [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
@@ -135,25 +145,39 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [cancelled-thread-leaves-clean](cancelled-thread-leaves-clean.md) | loss | plain | fixed |
 | [refused-append-clears-dirty](refused-append-clears-dirty.md) | loss | plain | fixed |
 | [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
+| [closing-before-unlock-drops-rows](closing-before-unlock-drops-rows.md) | loss | rare | fixed |
 | [copy-from-before-old-server-opens](copy-from-before-old-server-opens.md) | loss | rare | fixed |
+| [damaged-name-halves-transaction-in-backup](damaged-name-halves-transaction-in-backup.md) | loss | rare | fixed |
+| [damaged-record-halves-transaction-in-backup](damaged-record-halves-transaction-in-backup.md) | loss | rare | fixed |
 | [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | fixed |
 | [filled-mirrors-set-aside-folders-serve](filled-mirrors-set-aside-folders-serve.md) | loss | rare | fixed |
 | [first-releases-copy-outranks-marks](first-releases-copy-outranks-marks.md) | loss | rare | fixed |
 | [forced-init-reuses-row-numbers](forced-init-reuses-row-numbers.md) | loss | rare | fixed |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
+| [growth-in-place-evicts-neighbour](growth-in-place-evicts-neighbour.md) | loss | rare | fixed |
 | [half-written-back-disk-repeats-epochs](half-written-back-disk-repeats-epochs.md) | loss | rare | fixed |
-| [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md) | loss | rare | open |
+| [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md) | loss | rare | fixed |
 | [killed-restore-trusts-staging-note](killed-restore-trusts-staging-note.md) | loss | rare | fixed |
+| [long-number-wipes-compactors-totals](long-number-wipes-compactors-totals.md) | loss | rare | fixed |
 | [looked-at-old-copy-outranks-live-file](looked-at-old-copy-outranks-live-file.md) | loss | rare | fixed |
 | [machine-snapshot-repeats-epochs](machine-snapshot-repeats-epochs.md) | loss | rare | open |
+| [mirrors-accept-outdated-restored-backup](mirrors-accept-outdated-restored-backup.md) | loss | rare | fixed |
+| [moved-stripes-old-file-restores-by-path](moved-stripes-old-file-restores-by-path.md) | loss | rare | fixed |
 | [other-programs-sync-hides-failed-write-back](other-programs-sync-hides-failed-write-back.md) | loss | rare | partly fixed |
-| [other-region-forgets-set-aside-folder](other-region-forgets-set-aside-folder.md) | loss | rare | partly fixed |
+| [other-region-forgets-set-aside-folder](other-region-forgets-set-aside-folder.md) | loss | rare | fixed |
+| [paused-peer-lets-refused-write-pass](paused-peer-lets-refused-write-pass.md) | loss | rare | fixed |
+| [peer-without-sysfs-hides-remount](peer-without-sysfs-hides-remount.md) | loss | rare | fixed |
+| [refill-wipes-second-copy-of-acknowledged-rows](refill-wipes-second-copy-of-acknowledged-rows.md) | loss | rare | fixed |
 | [reformatted-servers-set-aside-folder-serves](reformatted-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [restore-drops-grown-columns-rows](restore-drops-grown-columns-rows.md) | loss | rare | fixed |
+| [restore-evicts-grown-domain](restore-evicts-grown-domain.md) | loss | rare | fixed |
 | [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | fixed |
+| [restore-regrows-wrapped-dataset](restore-regrows-wrapped-dataset.md) | loss | rare | fixed |
 | [restore-through-sound-server-takes-no-number](restore-through-sound-server-takes-no-number.md) | loss | rare | fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
+| [second-exception-leaves-clean](second-exception-leaves-clean.md) | loss | rare | partly fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
+| [served-place-forgets-its-epochs](served-place-forgets-its-epochs.md) | loss | rare | fixed |
 | [set-aside-folder-lowers-epochs](set-aside-folder-lowers-epochs.md) | loss | rare | fixed |
 | [set-aside-older-file-grants-once](set-aside-older-file-grants-once.md) | loss | rare | fixed |
 | [snapshot-before-replacement-lowers-epochs](snapshot-before-replacement-lowers-epochs.md) | loss | rare | fixed |
@@ -161,14 +185,15 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
 | [thread-pool-flush-eats-loss](thread-pool-flush-eats-loss.md) | loss | rare | fixed |
 | [timed-out-threaded-flush-silences-close](timed-out-threaded-flush-silences-close.md) | loss | rare | fixed |
+| [twin-outcounts-live-file](twin-outcounts-live-file.md) | loss | rare | fixed |
 | [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
 | [unused-copies-wipe-first-releases-file](unused-copies-wipe-first-releases-file.md) | loss | rare | fixed |
 | [unused-copy-wipes-path-rows](unused-copy-wipes-path-rows.md) | loss | rare | fixed |
 | [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | fixed |
-| [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | open |
+| [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | fixed |
 | [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
-| [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | open |
+| [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | fixed |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
@@ -205,19 +230,31 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
 | [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
 | [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
-| [deposed-blocks-tasks-outlive-fence](deposed-blocks-tasks-outlive-fence.md) | wrong | plain | open |
-| [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md) | wrong | plain | open |
+| [compactor-miscounts-saved-file](compactor-miscounts-saved-file.md) | wrong | plain | fixed |
+| [deposed-blocks-tasks-outlive-fence](deposed-blocks-tasks-outlive-fence.md) | wrong | plain | fixed |
+| [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md) | wrong | plain | partly fixed |
 | [distant-mirrors-reported-down](distant-mirrors-reported-down.md) | wrong | plain | fixed |
+| [exit-handler-escapes-dead-guard](exit-handler-escapes-dead-guard.md) | wrong | plain | fixed |
+| [failed-query-retry-stores-nothing](failed-query-retry-stores-nothing.md) | wrong | plain | fixed |
 | [far-stripe-backup-names-free-domains](far-stripe-backup-names-free-domains.md) | wrong | plain | fixed |
 | [far-stripe-refuses-tries](far-stripe-refuses-tries.md) | wrong | plain | fixed |
+| [finished-run-kills-queued-job](finished-run-kills-queued-job.md) | wrong | plain | fixed |
 | [forced-init-spares-named-hosts](forced-init-spares-named-hosts.md) | wrong | plain | fixed |
+| [handlers-row-lost-for-anothers-finished-block](handlers-row-lost-for-anothers-finished-block.md) | wrong | plain | open |
+| [leaders-own-server-appends-after-deposal](leaders-own-server-appends-after-deposal.md) | wrong | plain | fixed |
+| [loss-callback-starts-after-unlock](loss-callback-starts-after-unlock.md) | wrong | plain | fixed |
 | [lost-stripe-overlaps-run-command](lost-stripe-overlaps-run-command.md) | wrong | plain | fixed |
 | [neighbours-move-unfences-leader](neighbours-move-unfences-leader.md) | wrong | plain | fixed |
+| [older-tasks-lock-refused-by-bounded-wait](older-tasks-lock-refused-by-bounded-wait.md) | wrong | plain | fixed |
 | [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
 | [restore-calls-kept-rows-lost](restore-calls-kept-rows-lost.md) | wrong | plain | fixed |
+| [revoked-call-says-not-transient](revoked-call-says-not-transient.md) | wrong | plain | fixed |
 | [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
+| [silent-server-unfences-deposed-holder](silent-server-unfences-deposed-holder.md) | wrong | plain | fixed |
 | [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
 | [try-lock-busy-before-hearing](try-lock-busy-before-hearing.md) | wrong | plain | fixed |
+| [uneven-disk-refuses-free-domain](uneven-disk-refuses-free-domain.md) | wrong | plain | fixed |
+| [unlock-leaves-hole-in-tied-rows](unlock-leaves-hole-in-tied-rows.md) | wrong | plain | fixed |
 | [moved-guard-rows-land-late](moved-guard-rows-land-late.md) | wrong | plain | fixed |
 | [second-tie-drops-the-first](second-tie-drops-the-first.md) | wrong | plain | fixed |
 | [fenced-transaction-lands-under-next-leader](fenced-transaction-lands-under-next-leader.md) | wrong | plain | fixed |
@@ -263,16 +300,32 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [stopped-run-overlaps](stopped-run-overlaps.md) | wrong | plain | fixed |
 | [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
+| [batch-overflows-decimal-column](batch-overflows-decimal-column.md) | wrong | rare | fixed |
 | [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
+| [cut-commit-unfences-other-holders](cut-commit-unfences-other-holders.md) | wrong | rare | fixed |
 | [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | fixed |
 | [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
+| [failed-stream-retry-stores-nothing](failed-stream-retry-stores-nothing.md) | wrong | rare | fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
+| [killed-nested-runs-leave-job-running](killed-nested-runs-leave-job-running.md) | wrong | rare | fixed |
+| login-shell-hides-job-from-revoker | wrong | rare | open; found by tester |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
+| [nested-job-outlives-lock](nested-job-outlives-lock.md) | wrong | rare | open |
+| [nested-jobs-children-outlive-lock](nested-jobs-children-outlive-lock.md) | wrong | rare | fixed |
+| [one-of-lock-all-frees-deposed-task](one-of-lock-all-frees-deposed-task.md) | wrong | rare | fixed |
+| [outer-thaw-runs-inner-frozen-job](outer-thaw-runs-inner-frozen-job.md) | wrong | rare | fixed |
+| [packed-structure-stores-pointers](packed-structure-stores-pointers.md) | wrong | rare | fixed |
 | [peek-names-an-owner-that-has-not-written](peek-names-an-owner-that-has-not-written.md) | wrong | rare | fixed |
+| [probe-unfences-lost-blocks-work](probe-unfences-lost-blocks-work.md) | wrong | rare | fixed |
 | [relocatable-install-doubles-signals](relocatable-install-doubles-signals.md) | wrong | rare | fixed |
-| [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | open |
+| [restored-empty-domain-shows-deleted-bytes](restored-empty-domain-shows-deleted-bytes.md) | wrong | rare | fixed |
+| [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
+| [su-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | partly fixed |
+| [submit-refused-for-others-full-queue](submit-refused-for-others-full-queue.md) | wrong | rare | fixed |
+| [thread-exit-handler-escapes-dead-guard](thread-exit-handler-escapes-dead-guard.md) | wrong | rare | fixed |
 | [timed-out-dataset-is-created](timed-out-dataset-is-created.md) | wrong | rare | fixed |
+| [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) | wrong | rare | partly fixed |
 | [upgrade-leaves-job-running](upgrade-leaves-job-running.md) | wrong | rare | fixed |
 | [damaged-record-hides-row-from-readers](damaged-record-hides-row-from-readers.md) | wrong | rare | fixed |
 | [reader-misses-paused-old-peer](reader-misses-paused-old-peer.md) | wrong | rare | fixed |
@@ -287,8 +340,10 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
 | [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | fixed |
 | [rm-leaves-killed-writers-bytes](rm-leaves-killed-writers-bytes.md) | security | plain | fixed |
-| [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | partly fixed |
-| [read-lock-blocks-server-start](read-lock-blocks-server-start.md) | security | rare | partly fixed |
+| [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | fixed |
+| [read-lock-blocks-first-start](read-lock-blocks-first-start.md) | security | rare | fixed |
+| [read-lock-blocks-restore](read-lock-blocks-restore.md) | security | rare | open |
+| [read-lock-blocks-server-start](read-lock-blocks-server-start.md) | security | rare | fixed |
 | [seat-names-another-regions-job](seat-names-another-regions-job.md) | security | rare | fixed |
 | [read-only-user-voids-writes](read-only-user-voids-writes.md) | security | rare | fixed |
 | [mirror-dials-other-user](mirror-dials-other-user.md) | security | rare | fixed |
@@ -305,18 +360,22 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
 | [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
 | [blank-verdicts-start-settling-storm](blank-verdicts-start-settling-storm.md) | late | plain | fixed |
+| [cancelled-waiter-costs-peers-locks](cancelled-waiter-costs-peers-locks.md) | late | plain | fixed |
 | [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
 | [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | fixed |
-| [joint-row-deadlocks-other-order](joint-row-deadlocks-other-order.md) | late | plain | open |
+| [joint-row-deadlocks-other-order](joint-row-deadlocks-other-order.md) | late | plain | fixed |
+| [late-thaw-revokes-commands-peer](late-thaw-revokes-commands-peer.md) | late | plain | fixed |
+| [one-crash-slows-every-short-program](one-crash-slows-every-short-program.md) | late | plain | fixed |
 | [one-try-on-lost-stripe-costs-other-locks](one-try-on-lost-stripe-costs-other-locks.md) | late | plain | fixed |
 | [paused-sweeper-blocks-free-domain](paused-sweeper-blocks-free-domain.md) | late | plain | fixed |
 | [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | partly fixed |
 | [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
 | [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
 | [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
-| short-lived-programs-never-free-silent-holder | late | plain | open; found by a model that fixed the host's bugs |
+| [short-lived-programs-never-free-silent-holder](short-lived-programs-never-free-silent-holder.md) | late | plain | fixed |
 | [staggered-restart-revokes-holders](staggered-restart-revokes-holders.md) | late | plain | fixed |
-| [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md) | late | plain | partly fixed |
+| [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md) | late | plain | fixed |
+| [timed-out-appends-starve-submission](timed-out-appends-starve-submission.md) | late | plain | fixed |
 | [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
 | [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
 | [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | partly fixed |
@@ -333,7 +392,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [pause-within-lease-revokes](pause-within-lease-revokes.md) | late | plain | fixed |
 | [append-passed-more-than-n-times](append-passed-more-than-n-times.md) | late | plain | partly fixed |
 | [search-passes-waiter-17-times](search-passes-waiter-17-times.md) | late | plain | fixed |
-| [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | partly fixed |
+| [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | fixed |
 | [run-n-leaves-dead-neighbours-lock](run-n-leaves-dead-neighbours-lock.md) | late | plain | fixed |
 | [direct-container-restart-locked-out](direct-container-restart-locked-out.md) | late | plain | partly fixed |
 | [direct-debugged-holder-keeps-lock](direct-debugged-holder-keeps-lock.md) | late | plain | fixed |
@@ -354,6 +413,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [lost-replies-stall-stripe](lost-replies-stall-stripe.md) | late | plain | fixed |
 | [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
 | [slow-name-blocks-other-mirrors](slow-name-blocks-other-mirrors.md) | late | plain | fixed |
+| [close-revokes-holder-after-outage](close-revokes-holder-after-outage.md) | late | rare | fixed |
 | confined-survivor-waits-for-busy-processor | late | rare | open; found by a model that fixed the host's bugs |
 | [confined-survivor-waits-for-paused-holder](confined-survivor-waits-for-paused-holder.md) | late | rare | partly fixed |
 | [cut-off-candidate-deposes-leader](cut-off-candidate-deposes-leader.md) | late | rare | fixed |
@@ -361,6 +421,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | direct-container-restart-on-a-new-mount-locked-out | late | rare | open; found by tester |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
 | [failed-fence-revokes-leader](failed-fence-revokes-leader.md) | late | rare | fixed |
+| [hangup-kills-frozen-nohup-job](hangup-kills-frozen-nohup-job.md) | late | rare | fixed |
 | real-time-thread-delays-unprivileged-takeover | late | rare | open; found by a model that tried the documented limits |
 | [repairer-with-no-life-left-holds-domain](repairer-with-no-life-left-holds-domain.md) | late | rare | partly fixed |
 | [reused-time-namespace-revokes-holder](reused-time-namespace-revokes-holder.md) | late | rare | fixed |
@@ -373,47 +434,71 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [backup-forgets-hosts](backup-forgets-hosts.md) | stuck | plain | fixed |
 | [batch-window-starves-distant-reader](batch-window-starves-distant-reader.md) | stuck | plain | fixed |
 | [blocked-log-stalls-mirror](blocked-log-stalls-mirror.md) | stuck | plain | fixed |
+| [cancel-in-unlock-aborts](cancel-in-unlock-aborts.md) | stuck | plain | fixed |
+| [cancelled-append-wedges-column](cancelled-append-wedges-column.md) | stuck | plain | fixed |
 | [cancelled-block-keeps-lock](cancelled-block-keeps-lock.md) | stuck | plain | fixed |
-| [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | open |
-| [cut-off-call-keeps-healthy-lock](cut-off-call-keeps-healthy-lock.md) | stuck | plain | open |
+| [compactor-cannot-finish-dead-leaders-work](compactor-cannot-finish-dead-leaders-work.md) | stuck | plain | fixed |
+| [compactor-stuck-after-operators-truncate](compactor-stuck-after-operators-truncate.md) | stuck | plain | fixed |
+| [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md) | stuck | plain | fixed |
+| [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | fixed |
+| [cut-off-call-keeps-healthy-lock](cut-off-call-keeps-healthy-lock.md) | stuck | plain | fixed |
 | [cut-off-neighbours-keep-lock](cut-off-neighbours-keep-lock.md) | stuck | plain | fixed |
-| [cut-off-unlock-keeps-domain](cut-off-unlock-keeps-domain.md) | stuck | plain | open |
+| [cut-off-unlock-keeps-domain](cut-off-unlock-keeps-domain.md) | stuck | plain | fixed |
 | [deleted-regions-mark-blocks-init](deleted-regions-mark-blocks-init.md) | stuck | plain | fixed |
 | [dirty-domain-needs-stripe-zero](dirty-domain-needs-stripe-zero.md) | stuck | plain | fixed |
+| [exit-stack-holder-waits-for-own-lock](exit-stack-holder-waits-for-own-lock.md) | stuck | plain | fixed |
+| [failed-restore-closes-healthy-stripe](failed-restore-closes-healthy-stripe.md) | stuck | plain | fixed |
 | [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
-| full-btrfs-ends-table | stuck | plain | open; found by a model that tried the documented limits |
-| [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | partly fixed |
+| [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | fixed |
 | [full-disk-grow-never-ends](full-disk-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-counts-kill-every-life](full-server-counts-kill-every-life.md) | stuck | plain | fixed |
 | [full-server-grow-never-ends](full-server-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-submit-kills-every-life](full-server-submit-kills-every-life.md) | stuck | plain | fixed |
-| [gather-waits-for-own-lock](gather-waits-for-own-lock.md) | stuck | plain | open |
+| [gather-waits-for-own-lock](gather-waits-for-own-lock.md) | stuck | plain | fixed |
+| [gathered-submissions-wait-for-own-lock](gathered-submissions-wait-for-own-lock.md) | stuck | plain | fixed |
 | [grow-refuses-free-space-behind](grow-refuses-free-space-behind.md) | stuck | plain | fixed |
 | [hand-over-needs-stripe-zero](hand-over-needs-stripe-zero.md) | stuck | plain | fixed |
+| [idle-start-at-old-place-bars-move-back](idle-start-at-old-place-bars-move-back.md) | stuck | plain | fixed |
+| [large-write-on-full-server-ends-life](large-write-on-full-server-ends-life.md) | stuck | plain | fixed |
+| [long-write-in-outage-ends-life](long-write-in-outage-ends-life.md) | stuck | plain | fixed |
+| [loss-callbacks-unlock-crashes-owner](loss-callbacks-unlock-crashes-owner.md) | stuck | plain | fixed |
+| [nested-block-hides-awaited-tasks-deadlock](nested-block-hides-awaited-tasks-deadlock.md) | stuck | plain | open |
 | [new-container-misses-its-mark](new-container-misses-its-mark.md) | stuck | plain | fixed |
 | [old-crash-ties-column-to-every-stripe](old-crash-ties-column-to-every-stripe.md) | stuck | plain | fixed |
 | [one-loss-fails-a-pools-flushes-for-good](one-loss-fails-a-pools-flushes-for-good.md) | stuck | plain | fixed |
 | [overwrites-make-other-stripe-refuse-rows](overwrites-make-other-stripe-refuse-rows.md) | stuck | plain | fixed |
 | [pool-worker-flush-fails-for-ever](pool-worker-flush-fails-for-ever.md) | stuck | plain | fixed |
+| [reelected-leader-can-never-append](reelected-leader-can-never-append.md) | stuck | plain | fixed |
 | [refused-append-poisons-every-flush](refused-append-poisons-every-flush.md) | stuck | plain | fixed |
 | [refused-append-wedges-small-dataset](refused-append-wedges-small-dataset.md) | stuck | plain | fixed |
 | [refused-upgrade-locks-out-release](refused-upgrade-locks-out-release.md) | stuck | plain | fixed |
-| [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | open |
+| [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | partly fixed |
 | [replaced-mirror-forgets-file-mode](replaced-mirror-forgets-file-mode.md) | stuck | plain | fixed |
 | [restarted-mirror-overflows-buffer](restarted-mirror-overflows-buffer.md) | stuck | plain | fixed |
 | [restore-turns-grown-column-plain](restore-turns-grown-column-plain.md) | stuck | plain | fixed |
 | [restored-mirror-refuses-next-client](restored-mirror-refuses-next-client.md) | stuck | plain | fixed |
+| [revoked-lock-all-outwaits-cut](revoked-lock-all-outwaits-cut.md) | stuck | plain | fixed |
 | [run-ignores-signals-while-releasing](run-ignores-signals-while-releasing.md) | stuck | plain | fixed |
 | [run-swallows-term-sent-by-program-path](run-swallows-term-sent-by-program-path.md) | stuck | plain | fixed |
+| [settle-refused-after-revoked-append](settle-refused-after-revoked-append.md) | stuck | plain | fixed |
 | [slow-disk-hides-dead-holder](slow-disk-hides-dead-holder.md) | stuck | plain | fixed |
 | [slow-disk-shuts-out-joiners](slow-disk-shuts-out-joiners.md) | stuck | plain | fixed |
 | [slow-stripe-hangs-tied-unlock](slow-stripe-hangs-tied-unlock.md) | stuck | plain | fixed |
 | [slow-stripe-keeps-timed-out-lock](slow-stripe-keeps-timed-out-lock.md) | stuck | plain | fixed |
-| [smallest-mirror-stays-full-for-good](smallest-mirror-stays-full-for-good.md) | stuck | plain | open |
+| [smallest-mirror-stays-full-for-good](smallest-mirror-stays-full-for-good.md) | stuck | plain | fixed |
 | [stop-swallows-task-cancel](stop-swallows-task-cancel.md) | stuck | plain | fixed |
+| [submit-waits-for-own-lock](submit-waits-for-own-lock.md) | stuck | plain | fixed |
+| [task-group-still-waits-for-own-lock](task-group-still-waits-for-own-lock.md) | stuck | plain | partly fixed |
 | [task-waits-for-own-lock](task-waits-for-own-lock.md) | stuck | plain | fixed |
+| [thaw-leaves-script-stopped](thaw-leaves-script-stopped.md) | stuck | plain | fixed |
+| [thaw-leaves-su-stopped](thaw-leaves-su-stopped.md) | stuck | plain | fixed |
+| [tied-joint-row-outlives-revocation](tied-joint-row-outlives-revocation.md) | stuck | plain | fixed |
+| [tied-rows-behind-queued-row-outlive-life](tied-rows-behind-queued-row-outlive-life.md) | stuck | plain | fixed |
+| [tied-unlock-in-outage-ends-life](tied-unlock-in-outage-ends-life.md) | stuck | plain | fixed |
 | [timed-out-creation-keeps-catalogue](timed-out-creation-keeps-catalogue.md) | stuck | plain | fixed |
-| [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md) | stuck | plain | open |
+| [two-moves-strand-running-peers](two-moves-strand-running-peers.md) | stuck | plain | fixed |
+| [unlock-hangs-behind-tied-append-all](unlock-hangs-behind-tied-append-all.md) | stuck | plain | fixed |
+| [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md) | stuck | plain | fixed |
 | [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
 | [uneven-disks-hang-mirrors](uneven-disks-hang-mirrors.md) | stuck | plain | fixed |
 | [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
@@ -431,7 +516,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [restores-use-up-seats](restores-use-up-seats.md) | stuck | plain | fixed |
 | [migrated-column-cannot-grow](migrated-column-cannot-grow.md) | stuck | plain | fixed |
 | [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
-| [leader-blocks-every-backup](leader-blocks-every-backup.md) | stuck | plain | partly fixed |
+| [leader-blocks-every-backup](leader-blocks-every-backup.md) | stuck | plain | fixed |
 | [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
 | [backup-blocks-its-own-obstacle](backup-blocks-its-own-obstacle.md) | stuck | plain | fixed |
 | [backup-under-run-is-refused](backup-under-run-is-refused.md) | stuck | plain | fixed |
@@ -450,7 +535,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [truncations-hang-distant-reader](truncations-hang-distant-reader.md) | stuck | plain | fixed |
 | [full-disk-ends-serving-leader](full-disk-ends-serving-leader.md) | stuck | plain | fixed |
 | [busy-dataset-starves-distant-reader](busy-dataset-starves-distant-reader.md) | stuck | plain | fixed |
-| [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | partly fixed |
+| [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | fixed |
 | [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
 | [scan-hangs-without-server](scan-hangs-without-server.md) | stuck | plain | fixed |
 | [append-outwaits-silent-server](append-outwaits-silent-server.md) | stuck | plain | fixed |
@@ -458,9 +543,9 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [lock-forgets-deadline-after-repair](lock-forgets-deadline-after-repair.md) | stuck | plain | fixed |
 | [guards-repair-ignores-stop-and-deadline](guards-repair-ignores-stop-and-deadline.md) | stuck | plain | fixed |
 | [deadlines-ignored-by-begun-calls](deadlines-ignored-by-begun-calls.md) | stuck | plain | fixed |
-| [dead-stripe-stops-others](dead-stripe-stops-others.md) | stuck | plain | partly fixed |
+| [dead-stripe-stops-others](dead-stripe-stops-others.md) | stuck | plain | fixed |
 | [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md) | stuck | plain | fixed |
-| [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | partly fixed |
+| [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | fixed |
 | [killed-peeker-dirties-domain](killed-peeker-dirties-domain.md) | stuck | plain | partly fixed |
 | [full-disk-transaction-blocks-domain](full-disk-transaction-blocks-domain.md) | stuck | plain | fixed |
 | [full-disk-kills-table-for-good](full-disk-kills-table-for-good.md) | stuck | plain | fixed |
@@ -481,27 +566,52 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [timer-delays-termination-handler](timer-delays-termination-handler.md) | stuck | plain | fixed |
 | [async-waiters-use-up-descriptors](async-waiters-use-up-descriptors.md) | stuck | plain | fixed |
 | [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
-| [cut-file-crashes-limited-program](cut-file-crashes-limited-program.md) | stuck | rare | partly fixed |
-| [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md) | stuck | rare | open |
+| [cut-file-crashes-limited-program](cut-file-crashes-limited-program.md) | stuck | rare | fixed |
+| [cut-file-crashes-program-with-little-address-space](cut-file-crashes-program-with-little-address-space.md) | stuck | rare | fixed |
+| [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md) | stuck | rare | fixed |
+| [cut-short-writes-corrupt-slot](cut-short-writes-corrupt-slot.md) | stuck | rare | fixed |
 | [damaged-domain-blocks-backup](damaged-domain-blocks-backup.md) | stuck | rare | fixed |
+| [damaged-name-blocks-every-backup](damaged-name-blocks-every-backup.md) | stuck | rare | open |
 | [direct-admits-twin-containers](direct-admits-twin-containers.md) | stuck | rare | fixed |
 | [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) | stuck | rare | fixed |
+| [domains-won-in-turn-leave-task-fenced](domains-won-in-turn-leave-task-fenced.md) | stuck | rare | open |
+| [emptied-aio-guard-fences-after-block](emptied-aio-guard-fences-after-block.md) | stuck | rare | fixed |
 | [exit-from-handler-keeps-locks](exit-from-handler-keeps-locks.md) | stuck | rare | fixed |
+| [failed-first-start-ends-joining-peer](failed-first-start-ends-joining-peer.md) | stuck | rare | fixed |
 | [failed-forced-init-closes-served-region](failed-forced-init-closes-served-region.md) | stuck | rare | fixed |
 | [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md) | stuck | rare | fixed |
 | [format-under-run-kills-itself](format-under-run-kills-itself.md) | stuck | rare | fixed |
+| [frozen-state-folder-blocks-joins](frozen-state-folder-blocks-joins.md) | stuck | rare | open |
+| [full-btrfs-ends-table](full-btrfs-ends-table.md) | stuck | rare | fixed |
+| [full-follower-of-two-stripes-never-refilled](full-follower-of-two-stripes-never-refilled.md) | stuck | rare | fixed |
+| [full-stderr-keeps-killed-jobs-lock](full-stderr-keeps-killed-jobs-lock.md) | stuck | rare | fixed |
+| [large-sectors-make-mirrors-damaged](large-sectors-make-mirrors-damaged.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
+| [lone-bom-stops-every-compactor](lone-bom-stops-every-compactor.md) | stuck | rare | fixed |
+| [mirrors-on-one-path-outrank-each-other](mirrors-on-one-path-outrank-each-other.md) | stuck | rare | fixed |
 | [moved-file-misses-its-mark-after-power-loss](moved-file-misses-its-mark-after-power-loss.md) | stuck | rare | fixed |
-| [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md) | stuck | rare | open |
-| [old-restore-closes-upgraded-region](old-restore-closes-upgraded-region.md) | stuck | rare | open |
+| [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md) | stuck | rare | fixed |
+| [old-restore-closes-upgraded-region](old-restore-closes-upgraded-region.md) | stuck | rare | fixed |
+| [paused-appender-blocks-backup](paused-appender-blocks-backup.md) | stuck | rare | fixed |
 | [paused-joiner-ruins-new-device](paused-joiner-ruins-new-device.md) | stuck | rare | fixed |
 | [peers-of-one-job-stop-each-other](peers-of-one-job-stop-each-other.md) | stuck | rare | fixed |
 | [raft-assertion-aborts-mirror](raft-assertion-aborts-mirror.md) | stuck | rare | fixed |
+| [reelected-by-blocking-lock-stays-fenced](reelected-by-blocking-lock-stays-fenced.md) | stuck | rare | fixed |
+| [reelected-task-waits-for-own-lock](reelected-task-waits-for-own-lock.md) | stuck | rare | fixed |
+| [refused-append-all-fills-disk](refused-append-all-fills-disk.md) | stuck | rare | open |
 | [refused-restore-closes-older-region](refused-restore-closes-older-region.md) | stuck | rare | fixed |
+| [restore-after-killed-one-is-refused](restore-after-killed-one-is-refused.md) | stuck | rare | fixed |
+| [restore-refuses-flipped-header](restore-refuses-flipped-header.md) | stuck | rare | fixed |
 | [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
 | [revoked-peers-keep-newcomers-out](revoked-peers-keep-newcomers-out.md) | stuck | rare | fixed |
-| [timed-out-append-all-keeps-lock](timed-out-append-all-keeps-lock.md) | stuck | rare | open |
+| [seatless-leaders-tied-call-waits](seatless-leaders-tied-call-waits.md) | stuck | rare | fixed |
+| [stripe-servers-race-over-damaged-file](stripe-servers-race-over-damaged-file.md) | stuck | rare | fixed |
+| [timed-out-append-all-keeps-lock](timed-out-append-all-keeps-lock.md) | stuck | rare | fixed |
+| [try-hangs-behind-frozen-job](try-hangs-behind-frozen-job.md) | stuck | rare | fixed |
+| [two-losses-in-founding-elect-nobody](two-losses-in-founding-elect-nobody.md) | stuck | rare | fixed |
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
+| [unused-file-makes-peer-close-right-one](unused-file-makes-peer-close-right-one.md) | stuck | rare | fixed |
+| [waiter-cut-from-two-stripes-keeps-grant](waiter-cut-from-two-stripes-keeps-grant.md) | stuck | rare | fixed |
 | [full-logs-deadlock-after-restart](full-logs-deadlock-after-restart.md) | stuck | rare | fixed |
 | [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
 | [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
@@ -514,12 +624,15 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [subinterpreter-hangs](subinterpreter-hangs.md) | stuck | rare | fixed |
 | [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
 | [blank-slots-slow-submit](blank-slots-slow-submit.md) | minor | plain | fixed |
-| [harmless-signal-fails-append](harmless-signal-fails-append.md) | minor | plain | open |
+| [harmless-signal-fails-append](harmless-signal-fails-append.md) | minor | plain | fixed |
+| [holders-bounded-wait-kills-background-writer](holders-bounded-wait-kills-background-writer.md) | minor | plain | fixed |
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
+| [killed-backup-leaves-draft](killed-backup-leaves-draft.md) | minor | plain | fixed |
 | [lock-decorator-works-once](lock-decorator-works-once.md) | minor | plain | fixed |
 | [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | fixed |
-| [marks-pile-up-in-memory](marks-pile-up-in-memory.md) | minor | plain | open |
-| [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) | minor | plain | open |
+| [marks-pile-up-in-memory](marks-pile-up-in-memory.md) | minor | plain | fixed |
+| [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) | minor | plain | fixed |
+| [stalled-disk-outlasts-deadline](stalled-disk-outlasts-deadline.md) | minor | plain | fixed |
 | [status-polls-pass-the-lead-around](status-polls-pass-the-lead-around.md) | minor | plain | fixed |
 | [try-lock-busy-during-large-sweep](try-lock-busy-during-large-sweep.md) | minor | plain | fixed |
 | [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
@@ -529,18 +642,25 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
 | [seatless-reads-ignore-deadline-and-stop](seatless-reads-ignore-deadline-and-stop.md) | minor | plain | fixed |
 | [failing-call-outwaits-deadline](failing-call-outwaits-deadline.md) | minor | plain | fixed |
-| [idle-column-refuses-tries](idle-column-refuses-tries.md) | minor | plain | open |
+| [idle-column-refuses-tries](idle-column-refuses-tries.md) | minor | plain | fixed |
 | [standby-of-many-takes-over-late](standby-of-many-takes-over-late.md) | minor | plain | fixed |
 | [slow-follower-takes-the-lead](slow-follower-takes-the-lead.md) | minor | plain | fixed |
 | [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
 | [killed-joiner-leaks-segment](killed-joiner-leaks-segment.md) | minor | plain | fixed |
+| [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md) | minor | rare | open |
 | [damaged-seat-keeps-lock-silently](damaged-seat-keeps-lock-silently.md) | minor | rare | fixed |
-| [dead-senders-shorten-token-horizon](dead-senders-shorten-token-horizon.md) | minor | rare | open |
-| [direct-kills-closed-program-after-full-btrfs](direct-kills-closed-program-after-full-btrfs.md) | minor | rare | open |
+| [dead-senders-shorten-token-horizon](dead-senders-shorten-token-horizon.md) | minor | rare | fixed |
+| [direct-kills-closed-program-after-full-btrfs](direct-kills-closed-program-after-full-btrfs.md) | minor | rare | fixed |
 | [execute-only-install-doubles-signals](execute-only-install-doubles-signals.md) | minor | rare | fixed |
 | [fence-daemon-dirties-finished-job](fence-daemon-dirties-finished-job.md) | minor | rare | fixed |
+| [full-btrfs-gives-bad-region](full-btrfs-gives-bad-region.md) | minor | rare | fixed |
+| [full-follower-wiped-with-no-truncation](full-follower-wiped-with-no-truncation.md) | minor | rare | fixed |
+| [hush-outruns-deadline](hush-outruns-deadline.md) | minor | rare | fixed |
 | [killed-backup-leaves-empty-file](killed-backup-leaves-empty-file.md) | minor | rare | fixed |
 | [marks-thread-reads-environment](marks-thread-reads-environment.md) | minor | rare | fixed |
+| [mutex-relock-in-stop-scope-times-out](mutex-relock-in-stop-scope-times-out.md) | minor | rare | fixed |
 | [run-swallows-term-sent-by-fuser](run-swallows-term-sent-by-fuser.md) | minor | rare | open |
-| [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | open |
-| [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | open |
+| [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | fixed |
+| [status-overstates-times](status-overstates-times.md) | minor | rare | fixed |
+| [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | fixed |
+| [two-stalls-double-the-grace](two-stalls-double-the-grace.md) | minor | rare | open |

@@ -1,6 +1,6 @@
 # cut-file-crashes-limited-program
 
-State: partly fixed.
+State: fixed.
 
 **Who found it.** A model that tested the fixes of hosts and jobs.
 
@@ -10,7 +10,7 @@ State: partly fixed.
 
 **Fix.** The zeros are a shared mapping, which the limit on data does not count.
 
-**What is left.** The address space must have room for the region twice. Mapping the zeros in place would need none, but after `mlockall(MCL_FUTURE)` it would fill them all at once. Replacing a part at a time
+**What was left.** The address space had to have room for the region twice. Mapping the zeros in place would need none, but after `mlockall(MCL_FUTURE)` it would fill them all at once. Replacing a part at a time
 would let one thread's later store land after an earlier one was lost.
 
-**Tests.** `test_cut_file_crashes_limited_program`, and the expected failure `test_cut_file_crashes_program_with_little_address_space`.
+**Tests.** `test_cut_file_crashes_limited_program`. [cut-file-crashes-program-with-little-address-space](cut-file-crashes-program-with-little-address-space.md) tells how the rest was fixed.

@@ -21,7 +21,7 @@ def begin_reading(source: object) -> None:
     """Until note_reading(), it counts as left halfway."""
     if id(source) in _left_halfway:
         raise InvalidArgument(f"an earlier call failed inside this {type(source).__name__}: open it anew")
-    if isinstance(source, Iterator) and type(source).__weakrefoffset__:
+    if not _holds_its_rows(source) and type(source).__weakrefoffset__:
         _left_halfway[id(source)] = source
 
 

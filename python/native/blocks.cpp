@@ -124,7 +124,8 @@ void Block::shed_for(std::span<const Guard> won) {
     const detail::Holding& holding = *detail::Access::holding(guard);
     domains.emplace_back(&holding.peer(), holding.entry().name);
   }
-  shed_here([&](const Fence& fence) { return fence.is_among(domains); });
+  // Inside the lost block itself a win may be only a probe, and its later work has won nothing.
+  shed_here([&](const Fence& fence) { return !fence.open_ && fence.is_among(domains); });
 }
 
 void Block::keep(Guard& guard) {

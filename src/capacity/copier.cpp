@@ -116,6 +116,11 @@ void Copier::copy_damaged(Progress& progress) {
   if (outcome.is(Errc::corrupt)) {
     progress.raw_record = progress.version.record;
     progress.lines = read_column_lines(ring.entry, {});
+    // A restore may mend the record and find this redo in force, when the copy has no decider left to ask.
+    progress.redo = read_redo(ring);
+    const Result<bool> committed =
+        attempt([&] { return progress.redo && is_committed(ring, *progress.redo); });
+    if (committed.is(Errc::corrupt) || !committed.value()) progress.redo.reset();
   } else {
     outcome.value();
   }
@@ -258,12 +263,12 @@ void Copier::write_locks() {
     const Record& record = progress.lines.record;
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
+    if (progress.redo) post_committed_redo(progress);
     if (progress.raw_record) {
       post_lines_of_free_lock(target_, layout_, index, {});
       post_line(target_, layout_.domain(index).record(), *progress.raw_record);
       continue;
     }
-    if (progress.redo) post_committed_redo(progress);
     const Cargo cargo{progress.tail | (record.cargo.value & Cargo::kCutShort), progress.entry.stamp()};
     post_lock(index, {.epoch = record.holder_epoch(),
                       .dirty = record.dirty,

@@ -208,6 +208,14 @@ def test_failed_stream_retry_stores_nothing(table):
     assert len(events.snapshot()) == 2
 
 
+def test_failed_query_retry_stores_nothing(table):
+    batches = [pa.record_batch({"n": values}) for values in ([1, 2], [3, None], [5, 6])]
+    query = duckdb.from_arrow(pa.RecordBatchReader.from_batches(batches[0].schema, batches))
+    for name, kind, message in ("strict", "int64 not null", "null"), ("lax", "int64", "open it anew"):
+        with pytest.raises(errors.InvalidArgument, match=message):
+            table.dataset(name, {"n": kind}).append(query)
+
+
 def test_batch_overflows_decimal_column(table):
     prices = table.dataset("prices", {"price": "decimal128(4, 2)"})
     values = pa.array([None, decimal.Decimal("99.99"), decimal.Decimal("123456.78")])

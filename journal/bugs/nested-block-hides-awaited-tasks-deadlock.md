@@ -1,0 +1,13 @@
+# nested-block-hides-awaited-tasks-deadlock
+
+State: open.
+
+Found by a model that tried to break the last fixes of asyncio, `run` and backups.
+
+**How it showed.** A task that was started in `aio.lock(a)` appended to `a`. The holder entered `aio.lock(b)` and awaited it, and both waited for ever. The release hangs too.
+
+**Cause.** The fix of [older-tasks-lock-refused-by-bounded-wait](older-tasks-lock-refused-by-bounded-wait.md) refuses a task only if it is inside all of its awaiter's blocks.
+
+**What is left to try.** Ask only about the block that pins that domain. No fix was tried.
+
+**Test.** `test_nested_block_hides_awaited_tasks_deadlock`, an expected failure.
