@@ -1,8 +1,22 @@
 # What the fixes of format 3 cost
 
+## After stage 3
+
+[The manual](../docs/performance.md#format-3) has the ranges of 2affcd3 against 75ab827, with their method. These are the runs, in order.
+
+| Load | 75ab827 | 2affcd3 |
+|---|---|---|
+| `lock`, p99 in µs | 426,770, 101, 116 | 180, 18,022, 195 |
+| `submit`, p99 in µs | 2,785, 218, 347 | 633, 590, 321 |
+| `submit`, 2.8 M/s offered, held in M/s | 2.65, 2.72, 2.65 | 2.51, 2.56, 2.65 |
+| `append`, p99 in ms | 48, 51, 1.0 | 0.63, 0.20, 0.19 |
+| Mirrored `submit`, p99 in ms | 105, 163, 84 | 95, 94, 111 |
+
+The release's first run waited 12 s for its processors, and the others 1.4 to 3.6 s. The slow `lock` of 2affcd3 had no such excuse. In the simulator that wait is 9.92 µs at the release and 9.95 µs now, so it is not in the protocol's steps.
+
 ## After stage 2
 
-[The manual](../docs/performance.md#format-3) has the ranges of 300ead8 against 75ab827, with their method. These are the runs, in order. [one-sweeper.md](one-sweeper.md#on-real-processes) has the first figures of the new sweep.
+These are the runs of 300ead8, made in the same way. [one-sweeper.md](one-sweeper.md#on-real-processes) has the first figures of the new sweep.
 
 | Load | 75ab827 | 300ead8 |
 |---|---|---|
