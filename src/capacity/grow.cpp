@@ -116,7 +116,7 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   Platform& platform = holding_->peer().platform();
   const Time until = deadline.from(platform.now());
   // The guard's own wait for a backup knows no deadline.
-  const Result<> rested = holding_->peer().call([&] {
+  Result<> rested = holding_->peer().call([&] {
     for (; holding_->is_hushed() && !holding_->tenure().member->over;
          platform.sleep_until(platform.now() + kPause)) {
       if (platform.expired(until)) fail(Errc::timeout, "a backup is copying the region");
@@ -128,7 +128,7 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   const SeenThrough seen_through = holding->see_through(until);
   const Result<> done = as_owner(
       *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until);
-  if (doubt.ran_out(done)) Access::release_under_caller(*this);
+  if (doubt.ran_out(done)) Access::release_under_caller(std::array{this});
   return doubt.judge(done);
 }
 

@@ -35,13 +35,13 @@ void drop_together(std::span<Holding* const> columns, std::span<const Position> 
 // For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
 // out before theirs start.
 void abandon_all(auto&& guards, Guard& decider, bool caller_unlocks) {
-  const auto abandon = [&](Guard& guard) {
-    guard.mark_dirty();
-    if (!guard.held()) return;
-    caller_unlocks ? void(Access::release_unheard(guard)) : Access::release_under_caller(guard);
-  };
-  abandon(decider);
-  for (Guard& guard : guards) abandon(guard);
+  std::vector<Guard*> in_order{&decider};
+  for (Guard& guard : guards) in_order.push_back(&guard);
+  for (Guard* guard : in_order) guard->mark_dirty();
+  if (!caller_unlocks) return Access::release_under_caller(in_order);
+  for (Guard* guard : in_order) {
+    if (guard->held()) Access::release_unheard(*guard);
+  }
 }
 
 }  // namespace fablock::detail

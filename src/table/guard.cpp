@@ -58,12 +58,16 @@ void detail::Access::keep_as_a_fence(Guard& guard) {
   if (guard.pin_) guard.pin_->held = false;
 }
 
-void detail::Access::release_under_caller(Guard& guard) {
-  std::vector<std::shared_ptr<GuardCount>> counts = use(guard)->borrowers.all();
-  counts.push_back(guard.count_);
-  std::shared_ptr<GuardCount> fence(std::make_shared<Fence>(std::move(counts)), guard.count_.get());
-  release_unheard(guard);
-  guard.count_ = std::move(fence);
+// The fences go up after the last release, since a caller with a guard goes on waiting for a silent stripe.
+void detail::Access::release_under_caller(std::span<Guard* const> guards) {
+  std::vector<std::pair<Guard*, std::vector<std::shared_ptr<GuardCount>>>> emptied;
+  for (Guard* guard : guards) {
+    if (!guard->held()) continue;
+    emptied.emplace_back(guard, use(*guard)->borrowers.all()).second.push_back(guard->count_);
+    release_unheard(*guard);
+  }
+  for (const auto& [guard, counts] : emptied)
+    guard->count_ = std::shared_ptr<GuardCount>(std::make_shared<Fence>(counts), counts.back().get());
 }
 
 Guard detail::Access::guard(std::shared_ptr<Holding> holding) {

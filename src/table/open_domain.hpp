@@ -178,9 +178,9 @@ struct Access {
   }
   // For a guard whose caller has been told of its revocation. It holds up no wait, as for a token.
   static void keep_as_a_fence(Guard& guard);
-  // For a guard that a call has to release under its caller, who may go on as if it led. The empty guard
+  // For guards that a call has to release under its caller, who may go on as if it led. Each empty guard
   // fences all whom it fenced, until it is unlocked or destroyed.
-  static void release_under_caller(Guard& guard);
+  static void release_under_caller(std::span<Guard* const> guards);
   // Empties the guard.
   static std::shared_ptr<Holding> take(Guard& guard);
 };
