@@ -20,7 +20,7 @@ The short swarms of CI earned their keep too: they caught [a word that overwrote
 
 ## The removal tests
 
-These are of the code at 3dc3d76, which has 712. The fixes since then have moved some and added others.
+These are of the code at 3dc3d76, which has 712, and all but one were tried. The fixes since then have moved some and added others.
 
 The tool needed mending first. Two of its judges failed with nothing removed, one for time and one for memory, and so would have "caught" anything. A search that died with no output ended the whole pass,
 and a test that deadlocked was waited for without end. Judges now have a limit in real time too, and those nearest to a removal's folder go first.
@@ -33,13 +33,13 @@ and a test that deadlocked was waited for without end. Judges now have a limit i
 | `lock` | 101 | 92 | 7 | 0 | 15 | 0 |
 | `reclaim` | 3 | 11 | 0 | 0 | 9 | 0 |
 | `table` | 5 | 17 | 1 | 0 | 17 | 0 |
-| `catalogue` | 21 | 25 | 0 | 0 | 24 | 20 |
-| `column` | 27 | 15 | 0 | 0 | 33 | 1 |
+| `catalogue` | 24 | 30 | 0 | 0 | 36 | 0 |
+| `column` | 27 | 16 | 0 | 0 | 33 | 0 |
 | `raw` | 13 | 3 | 0 | 0 | 6 | 1 |
 | `offer` | 0 | 21 | 24 | 0 | 6 | 0 |
 | `submit` | 3 | 26 | 0 | 0 | 16 | 0 |
 | Named steps | 40 | 28 | 0 | 0 | 2 | 0 |
-| All | 253 | 267 | 36 | 6 | 128 | 22 |
+| All | 256 | 273 | 36 | 6 | 140 | 1 |
 
 *Unnoticed* does not mean that the whole suite passes. A removal in the lock, the sweep or the membership met the quick judges and then every simulated test of under 3 s. One elsewhere met three to six judges near its folder, and
 not all of those met the other short tests. None met the slow scripts or the deep searches. At about 17 CPU-minutes for each survivor, those did not fit.
@@ -120,6 +120,18 @@ catalogue/growth.cpp finish_growth: without change.fabric().fence()
 catalogue/growth.cpp finish_growth: without write_state(change, entry, state.moved, /*erasing=*/false)
 catalogue/growth.cpp finish_growth: without write_state(change, entry, /*moved=*/false, /*erasing=*/false)
 catalogue/look_up.cpp request_entry: without request_line(fabric, state_line(layout, index))
+catalogue/offer_space.cpp load_pages: without fabric.secure(address)
+catalogue/offer_space.cpp read_pages: without request_line(fabric, address)
+catalogue/offer_space.cpp read_pages: without fabric.fence()
+catalogue/offer_space.cpp request_reserved: without request_line(fabric, offers_line(layout, stripe))
+catalogue/offer_space.cpp reserved_on: without request_reserved(fabric, layout, stripe)
+catalogue/offer_space.cpp reserved_on: without fabric.fence()
+catalogue/offer_space.cpp offer_spaces: without request_line(fabric, offers_line(layout, stripe))
+catalogue/offer_space.cpp offer_spaces: without fabric.fence()
+catalogue/rebuild.cpp finish_erasing: without change.fabric().fence()
+catalogue/truncation.cpp read_secured: stale read_line(fabric, address)
+catalogue/truncation.cpp read_secured: without fabric.secure(address)
+catalogue/truncation.cpp finish_truncation: without write_root(fabric, layout, root)
 column/cuts.cpp log_cut: without ring.write_head_line(line)
 column/cuts.cpp log_cut: without ring.write_head_line(line) #2
 column/draft.cpp write_together: without fabric.complete()

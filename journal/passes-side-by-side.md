@@ -52,7 +52,13 @@ My first second look was requested before the opening and never again. A sweeper
 
 ## On real processes
 
-The scene has not been timed since, for lack of quiet cores. Two runs of the sweep's changes at 99% of the cores were late throughout, and say nothing. So the bug stays a known issue until it has been.
+Two runs of the sweep's changes at 99% of the cores were late throughout, and say nothing. These took turns on an idle machine of 32 cores, each with 31 deaths among 64 peers:
+
+| | 3dc3d76 | 1a50a50 |
+|---|---|---|
+| Lives that were reclaimed late | 3, 7, 2 | 0, 0, 0 |
+| The longest `lock()`, in ms | 221, 242, 218 | 204, 161, 222 |
+| The longest until all of a life's domains were free | 375, 344, 254 | 164, 195, 153 |
 
 ## 192 peers
 

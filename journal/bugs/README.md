@@ -27,7 +27,8 @@ Each is in the manual, and in the changelog where it needs a step.
 
 ## Leads with no test
 
-- In one audit, at a load of 150, a peer on `direct` with a lease of 200 ms was killed 33 ms after its last call, while it may have been sweeping. No stall was recorded. It did not come again in 28 runs of that scenario, and its cause is not known.
+- **The audit can fail on a crowded machine.** At a load over 120, a healthy peer on `direct` with a lease of 200 ms was killed with no stall on record: once in a whole audit, and in 1 of 124 runs of that scenario alone. Both came within 300 ms of another
+  peer's death. A heartbeat that waits at batch priority on a crowded core would explain it, but the cause is not known.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
 - The case `revoked-peer-hangs-after-move` once waited 15 s in vain for mirror 0 to lead, on a busy machine. It passed when run again.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
@@ -94,7 +95,7 @@ Many new C++ tests of stages 2 and 3 were not run against their bugs. Nobody has
 | loss | 121 | 6 | 1 |
 | wrong | 98 | 3 | 3 |
 | security | 24 | 0 | 1 |
-| late | 55 | 13 | 4 |
+| late | 56 | 12 | 4 |
 | stuck | 184 | 3 | 5 |
 | minor | 38 | 0 | 3 |
 
@@ -378,7 +379,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [timed-out-appends-starve-submission](timed-out-appends-starve-submission.md) | late | plain | fixed |
 | [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
 | [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
-| [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | partly fixed |
+| [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | fixed |
 | [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md) | late | plain | partly fixed |
 | [healthy-peer-revoked](healthy-peer-revoked.md) | late | plain | fixed |
 | [repair-lives-run-out](repair-lives-run-out.md) | late | plain | fixed |
