@@ -97,7 +97,7 @@ Many new C++ tests of stages 2 and 3 were not run against their bugs. Nobody has
 | security | 24 | 0 | 1 |
 | late | 56 | 12 | 4 |
 | stuck | 184 | 3 | 5 |
-| minor | 38 | 0 | 3 |
+| minor | 39 | 0 | 3 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -665,3 +665,4 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [status-overstates-times](status-overstates-times.md) | minor | rare | fixed |
 | [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | fixed |
 | [two-stalls-double-the-grace](two-stalls-double-the-grace.md) | minor | rare | open |
+| [waiting-search-keeps-dead-lives](waiting-search-keeps-dead-lives.md) | minor | rare | fixed |

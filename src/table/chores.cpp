@@ -40,9 +40,11 @@ void Chores::adopt(std::function<bool()> turn) {
 
 void Chores::inherit(Peer& peer, const std::shared_ptr<Tenure>& tenure) {
   if (look_due_in_.exchange(tenure->serial) == tenure->serial) return;
-  start([this, &peer, tenure] {
+  start([this, &peer, life = std::weak_ptr(tenure)] {
     const std::uint32_t ticket = closing_.ticket();
     if (closed_at_.load() == kNever) closing_.wait(ticket, platform_.now() + kLookAfter);
+    const std::shared_ptr<Tenure> tenure = life.lock();  // Only now, or the wait would keep an ended one.
+    if (!tenure) return true;
     std::uint64_t due_in = tenure->serial;
     if (!look_due_in_.compare_exchange_strong(due_in, 0)) return true;  // A later life has it to do.
     const std::uint64_t look = ++looks_;

@@ -1,4 +1,5 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
+#include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -273,6 +274,20 @@ TEST(TruncatingSeveral, ACrashAtAnyStepDropsRowsFromAllOrNone) {
     EXPECT_THAT(scene.faults(), IsEmpty());
     return struck;
   });
+}
+
+// Each life sweeps the last, and so has a search for dropped rows to make.
+TEST(Erasing, WaitingSearchKeepsDeadLives) {
+  Scene scene;
+  Peer& peer = scene.join();
+  std::weak_ptr<detail::Tenure> ended;
+  for (int life = 0; life < 2; ++life) {
+    ended = detail::Access::peer(peer.table).tenure(detail::kNever);
+    scene.revoke(peer);
+    scene.world.run_for(100ms);
+    std::ignore = peer.table.find("any");  // It hears of the revocation.
+  }
+  EXPECT_TRUE(ended.expired());
 }
 
 TEST(TruncatingSeveral, RevokedCallSaysNotTransient) {
