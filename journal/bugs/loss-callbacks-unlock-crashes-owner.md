@@ -13,3 +13,7 @@ Found by a model that tested guards, ties and deadlines.
 **Test.** `test_loss_callbacks_unlock_crashes_owner`, which fails without the fix.
 
 **Cost.** None.
+
+**The test's own race.** CI refused stage 3 for this file of tests. The callback waited for the first unlock by watching the loss descriptor's number become invalid. The sweep that follows a revocation
+opens an event descriptor, which could take that number first, and the callback then waited for ever. With twelve runs at once on four cores, 12 of 48 hung, each with that number reused. The callback now watches a flag that only
+its own descriptor has, and 1,200 runs pass. The test asks what it did before.

@@ -13,11 +13,14 @@ int main(int /*count*/, char** words) try {
   const fablock::Table table = fablock::Table::open(words[1]).value();
   fablock::Guard guard = table.domain("leader")->lock().value();
   const int descriptor = guard.loss_descriptor().value();
+  // The first unlock closes it. Another thread may take its number at once, so a flag tells the two apart.
+  fcntl(descriptor, F_SETFL, O_APPEND | O_NONBLOCK);
+  const int flags = fcntl(descriptor, F_GETFL);
   std::promise<void> running;
   const std::future<void> began = running.get_future();
   const auto unlock_second = [&](const fablock::Error&) {
     running.set_value();
-    while (fcntl(descriptor, F_GETFD) >= 0) std::this_thread::yield();  // The first unlock closes it.
+    while (fcntl(descriptor, F_GETFL) == flags) std::this_thread::yield();
     std::cout << (guard.unlock().is(fablock::Errc::not_held) ? "second, " : "first, ");
   };
   guard.on_loss(unlock_second).value();
