@@ -52,7 +52,13 @@ None of the survivors that we read showed a fault in the product. They showed ho
 
 Two first tries at those tests passed with their step removed. One read a line that `secure` had just dropped from the cache. The other called an inline function, and so ran the test's own unchanged copy of it.
 
-Two named steps had a catcher at 0.1 and have none among the quick judges now: the dash's order of reads (I1), and the joiner of a new round (I5). They should be tried first. These are all that are unnoticed:
+Two named steps had a catcher at 0.1 and had lost it. Both have one again, and the table counts them as unnoticed still:
+
+- The dash's order of reads (I1) is caught by a slow judge, the network's swarm of three peers, as an epoch that is granted twice.
+- The joiner of a new round (I5) needed a new script, which catches two more steps of `take_turns`. The old one held up the releaser's thread, but its clearing of the bell is now sent at once, and so never came after the joiner's ring.
+  More seeds did not help. Holding up the link did, but only with the heartbeat stalled too: an unanswered heartbeat makes the releaser distrust its roster anyway. A third peer spoilt it, since the cursor then passes the joiner's seat and reads it.
+
+These are the 136 that are left:
 
 ```text
 lock/domain_view.hpp rehearse_slot: without my_slot_.post(fabric(), pack(slot), Cell::Parity::odd)
@@ -62,8 +68,6 @@ lock/handover_lock.cpp stays_outside: ignoring !record_.owned
 lock/handover_lock.cpp served_by_the_living: stale view_.read_slot(record->seat)
 lock/handover_lock.cpp wanted: ignoring waiter_in(ringer->seat)
 lock/handover_lock.cpp wanted: ignoring rests && !bell.rung()
-lock/handover_lock.cpp take_turns: without view_.complete()
-lock/handover_lock.cpp take_turns: ignoring !member_.keep_roster_recent()
 lock/lock_table.cpp try_release: stale read_line(member_.fabric, member_.layout.domain(owed.first->index).record())
 lock/protocol.hpp post_commit: without commit(cargo)
 lock/repair.cpp accounted_for: stale view.read_claim()
@@ -193,6 +197,4 @@ submit/server.cpp request: without inbox_.request_heads()
 submit/server.cpp request: without served.holding->hold().request_bell()
 submit/server.cpp close_idle: without inbox_.post_open(false)
 submit/visit.cpp release: without member.fabric.fence()
-a round starts from the roster before the bell was cleared
-a dash reads the record after it has shut the door
 ```

@@ -124,6 +124,28 @@ TEST(Fairness, HoldsForAJoinerWhoseRingALateClearingErased) {
   });
 }
 
+// A releaser whose heartbeat is unanswered distrusts its roster. Any other asks, and hears of the joiner.
+TEST(Fairness, HoldsForAJoinerWhoseRingAClearingErasedThatTheLinkHeldUp) {
+  for (const bool beats : {true, false}) {
+    Cluster cluster({.world = served()});
+    const Peer& holder = cluster.join();
+    Guard held = holder.lock();
+    append(held, {}).value();
+    if (!beats) cluster.stall_heartbeat(holder);
+    cluster.world.run_for(1ms);
+    detail::write_line(cluster.world.memory(), cluster.lines().bell(), {1});
+    holder.process.before_write(cluster.lines().bell(), [&] { holder.process.cut_off_for(80ms); });
+    auto release = holder.process.async([&] { held.unlock().value(); });
+    cluster.world.run_for(1ms);
+    const Peer& joiner = cluster.join();
+    const Asking stalled = cluster.queue(joiner);
+    joiner.process.pause();
+    ASSERT_FALSE(release.done()) << kSceneNotSet;
+    release.get();
+    EXPECT_LE(holder.take_turns(8, 200us).get(), 2);
+  }
+}
+
 TEST(Fairness, HoldsAgainstAFavouriteThatKeepsComingBack) {
   Cluster cluster;
   const Peer &ann = cluster.join(), &bob = cluster.join();
