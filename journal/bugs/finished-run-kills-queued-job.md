@@ -14,4 +14,4 @@ Sparing only the jobs of lives that left cleanly would still have killed queued 
 
 **Test.** `test_finished_run_kills_queued_job`, with the queue in that group and outside it.
 
-**Cost.** Work that has lost its limit and left the group is not found, as in the release. A queue in `run`'s own group that orphans its work still has it taken for the job's.
+**Cost.** Work that has lost its limit and left the group is not found, as in the release. A queue in `run`'s own group that orphans its work [still had it taken for the job's](revoker-kills-orphaned-queued-work.md).

@@ -8,8 +8,8 @@ Found by a model that tested `run` and the clients. The release has it too.
 
 **Cause.** A job's only mark was a resource limit, which `pam_limits` resets, and which a nested `run` replaces with its own. "Nobody has the mark" was taken for "the job has gone".
 
-**Fix.** The mark is in the command's environment too, in a list that a nested `run` adds to. Whoever may signal a process can nearly always read that. It counts
-[only in the job's process group](finished-run-kills-queued-job.md).
+**Fix.** The mark is in the command's environment too, in a list that a nested `run` adds to. Whoever may signal a process can nearly always read that. At first it counted
+[only in the job's process group](finished-run-kills-queued-job.md), which `su -c` leaves. Now [a tag in the timer slack](../finding-a-job.md) vouches for it, in any group.
 
 | Other option | Why not |
 |---|---|
@@ -18,8 +18,10 @@ Found by a model that tested `run` and the clients. The release has it too.
 | An inherited descriptor | `sudo` and most libraries close it |
 | A cgroup | The one complete way, but an ordinary user may seldom make one |
 
-**What is left.** `su -` and `sudo` clear the environment as well, and `su -c` leaves the group. Their work is found only while a marked ancestor lives.
+**What is left.** `su -` and `sudo` clear the environment as well, and the tag alone is too short to kill by. Their work is found only while a marked ancestor lives. A revoker without `CAP_SYS_NICE` cannot read the tag, and goes by the
+process group as before.
 
-**Test.** `test_su_hides_job_from_revoker`, and the expected failure `test_login_shell_hides_job_from_revoker`.
+**Tests.** `test_su_hides_job_from_revoker`, `test_su_command_hides_job_from_revoker` with the real `su`, and `test_run_under_su_hides_outer_job`. The expected failures are `test_login_shell_hides_job_from_revoker` and
+`test_confined_containers_first_process_hides_job`.
 
-**Cost.** A scan for a dead keeper's job reads each process's environment.
+**Cost.** The command's timer slack changes by under 5 µs.

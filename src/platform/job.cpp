@@ -1,5 +1,6 @@
 #include "platform/job.hpp"
 
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -38,11 +39,47 @@ class JobEnding : public Activity {
   const std::unique_ptr<Activity> thread_;
 };
 
-bool set_mark(pid_t process, std::uint64_t mark) {
+bool set_mark(pid_t process, std::uint64_t mark, decltype(RLIMIT_LOCKS) resource = RLIMIT_LOCKS) {
   rlimit limit{};
-  getrlimit(RLIMIT_LOCKS, &limit);
+  getrlimit(resource, &limit);
   limit.rlim_cur = mark;
-  return prlimit(process, RLIMIT_LOCKS, &limit, nullptr) == 0;
+  return prlimit(process, resource, &limit, nullptr) == 0;
+}
+
+// Of any job. Nobody means such a limit.
+bool looks_like_a_mark(std::optional<std::uint64_t> limit) { return limit.value_or(0) >> 32 != 0; }
+
+// A job's tag is what its timer slack has over a multiple of the step, such as the default of 50 µs.
+constexpr std::uint64_t kSlackStepNs = 5000;
+constexpr std::uint64_t kLeastTag = 1001;
+
+std::uint64_t tag_of(std::uint64_t mark) { return kLeastTag + mark % (kSlackStepNs - kLeastTag); }
+
+// What a process can only have from the one that forked it.
+struct Heritage {
+  std::optional<std::uint64_t> limit;
+  std::uint64_t slack_ns = 0;  // Zero also if it cannot be read.
+
+  bool is_of_a_job() const { return looks_like_a_mark(limit) || slack_ns % kSlackStepNs >= kLeastTag; }
+  bool is_of_no_job() const { return !is_of_a_job() && slack_ns != 0 && slack_ns % kSlackStepNs == 0; }
+  bool is_of(std::uint64_t mark) const {
+    return looks_like_a_mark(limit) ? limit == mark || limit == mark + 1
+                                    : slack_ns % kSlackStepNs == tag_of(mark);
+  }
+};
+
+// An environment has one for each job that it was made in, the innermost last.
+struct Listed {
+  std::uint64_t mark = 0;
+  pid_t group = 0;
+};
+
+std::vector<Listed> parse_jobs(const std::string& words) {
+  std::istringstream list(words);
+  list.imbue(std::locale::classic());
+  std::vector<Listed> jobs;
+  for (Listed job; list >> job.mark >> job.group;) jobs.push_back(job);
+  return jobs;
 }
 
 constexpr auto kLocksVariable = "FABLOCK_HELD";
@@ -90,27 +127,48 @@ bool JobName::is_mark(std::optional<std::uint64_t> limit) const {
   return limit == mark_ || limit == enders_mark() || of_format_2;
 }
 
-// An environment can also be copied, as at(1) does. So it counts only in the process group that it was made
-// for, and not under a parent there which is no part of the job.
-bool JobName::is_in_environment_of(pid_t process) const {
-  const pid_t group = getpgid(process);
-  const std::string environment = group > 0 ? file_contents(text("/proc/", process, "/environ")) : "";
-  if (environment.find(std::to_string(mark_ + group)) == std::string::npos) return false;
-  const pid_t parent = read_stat(process).value_or(ProcessStat{}).parent;
-  return parent > 0 &&
-         (getpgid(parent) != group || is_mark(soft_limit_of_locks(parent)) || is_in_environment_of(parent));
+bool JobName::includes(pid_t process, std::optional<std::uint64_t> limit) const {
+  if (is_mark(limit)) return true;
+  if (looks_like_a_mark(limit) && is_mark(soft_limit_of_resident_set(process))) return true;
+  const Heritage heritage{limit, timer_slack_ns(process).value_or(0)};
+  if (heritage.is_of_no_job()) return false;
+  if (!heritage.is_of_a_job()) return includes_by_its_group(process);
+  const std::vector<Listed> jobs = parse_jobs(variable_of(process, kMarksVariable));
+  return std::ranges::count(jobs, mark_, &Listed::mark) != 0 && heritage.is_of(jobs.back().mark);
 }
 
-void JobName::hand_down() const { add_to_list(kMarksVariable, {mark_ + getpgrp()}); }
+// With no heritage to go by, a list counts only in the process group that it was made for, and not under a
+// parent there which is no part of the job. The group is older than the job, so its leader is none either.
+bool JobName::includes_by_its_group(pid_t process) const {
+  const pid_t group = getpgid(process);
+  if (group <= 0 || group == process) return false;
+  const pid_t parent = read_stat(process).value_or(ProcessStat{}).parent;
+  if (parent <= 0 || (getpgid(parent) == group && !includes(parent, soft_limit_of_locks(parent))))
+    return false;
+  return std::ranges::any_of(parse_jobs(variable_of(process, kMarksVariable)),
+                             [&](const Listed& job) { return job.mark == mark_ && job.group == group; });
+}
+
+// The parent still has the limit that this process was born with.
+void JobName::hand_down() const {
+  const auto slack_ns = static_cast<std::uint64_t>(std::max(prctl(PR_GET_TIMERSLACK), 0));
+  const std::vector<Listed> outer = parse_jobs(listed_in(kMarksVariable));
+  if (outer.empty() || !Heritage{soft_limit_of_locks(getppid()), slack_ns}.is_of(outer.back().mark))
+    unsetenv(kMarksVariable);
+  add_to_list(kMarksVariable, {mark_, static_cast<std::uint64_t>(getpgrp())});
+  prctl(PR_SET_TIMERSLACK, slack_ns - slack_ns % kSlackStepNs + tag_of(mark_));
+}
 
 void JobName::enlist(pid_t process) const {
+  if (const auto outer = soft_limit_of_locks(getpid()); looks_like_a_mark(outer))
+    set_mark(process, outer.value_or(0), RLIMIT_RSS);
   if (!set_mark(process, mark_) && errno != ESRCH)
     fail_errno("cannot mark the command's processes, for which `ulimit -Hx` must be unlimited");
 }
 
 bool JobName::includes_this_process() const {
   pid_t process = getpid();
-  while (process > 0 && !is_mark(soft_limit_of_locks(process)) && !is_in_environment_of(process))
+  while (process > 0 && !includes(process, soft_limit_of_locks(process)))
     process = read_stat(process).value_or(ProcessStat{}).parent;
   return process > 0;
 }
@@ -122,8 +180,7 @@ bool JobName::includes_this_process() const {
 // and killed last.
 JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
   if (!has_own_proc()) return JobFate::unknown;
-  if (soft_limit_of_locks(getpid()) == mark_ || is_in_environment_of(getpid()))
-    set_mark(getpid(), enders_mark());
+  if (includes(getpid(), soft_limit_of_locks(getpid()))) set_mark(getpid(), enders_mark());
   bool inside = false;
   bool out_of_reach = false;
   auto pause = kFirstPause;
@@ -132,7 +189,7 @@ JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
     const Scan found = scan();
     empty_scans = found.whole ? empty_scans + 1 : 0;
     out_of_reach = false;
-    // Descendants count too, since they may have lost both marks.
+    // Descendants count too, since they may have lost every mark.
     std::vector<Process> family = family_of(found.marked);
     std::stable_partition(family.begin(), family.end(), [&](const Process& process) {
       return std::ranges::count(found.enders, process.id) == 0;
@@ -164,7 +221,7 @@ JobName::Scan JobName::scan() const {
   Scan found;
   const auto look_at = [&](pid_t process) {
     const std::optional<std::uint64_t> limit = soft_limit_of_locks(process);
-    if (!is_mark(limit) && !is_in_environment_of(process)) return;
+    if (!includes(process, limit)) return;
     found.marked.push_back(process);
     if (limit == enders_mark()) return found.enders.push_back(process);
     if (tgkill(getpid(), process, 0) == 0) return;

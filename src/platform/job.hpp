@@ -5,8 +5,11 @@
 // through fork and exec, and unlike the environment no ordinary program clears it. The mark is a digest
 // of the table's id and the keeper, so a seat of one table cannot name a job of another.
 //
-// But su(1) resets every limit, and a job inside this one needs that limit for itself. So the mark is in
-// their environment too, and either will do.
+// A job inside this one needs that limit for itself, and moves the mark to RLIMIT_RSS, which is as idle. But
+// su(1) resets every limit, and jobs nest to any depth. So the environment lists all of a process's jobs.
+//
+// An environment can also be copied, as at(1) does. So the list counts only if the process has inherited
+// something of the last job in it: that job's limit or, once that is reset, a tag in its timer slack.
 #pragma once
 
 #include <sys/types.h>
@@ -39,7 +42,7 @@ class JobName {
 
   // Makes that process, and all that it starts, part of the job.
   void enlist(pid_t process) const;
-  // For that process, before it executes the command.
+  // For that process, a child of the one that enlisted it, before it executes the command.
   void hand_down() const;
   bool includes_this_process() const;
   // Kills what it can of the job, and returns once that has gone, has outlasted the deadline, or `stop` is
@@ -58,7 +61,9 @@ class JobName {
   // That of a process of the job which is ending it.
   std::uint64_t enders_mark() const { return mark_ + 1; }
   bool is_mark(std::optional<std::uint64_t> limit) const;
-  bool is_in_environment_of(pid_t process) const;
+  // Its ancestors aside. `limit` is its soft RLIMIT_LOCKS.
+  bool includes(pid_t process, std::optional<std::uint64_t> limit) const;
+  bool includes_by_its_group(pid_t process) const;
   Scan scan() const;
 
   std::uint64_t mark_ = 0;

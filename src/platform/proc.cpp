@@ -72,6 +72,17 @@ std::vector<pid_t> children_of(const std::vector<pid_t>& own_threads) {
   return children;
 }
 
+// The call is far quicker than the file, but needs the same user and group.
+std::optional<std::uint64_t> soft_limit(pid_t process, decltype(RLIMIT_LOCKS) resource,
+                                        std::string_view heading) {
+  if (rlimit limit{}; prlimit(process, resource, nullptr, &limit) == 0)
+    return limit.rlim_cur == RLIM_INFINITY ? std::nullopt : std::optional(limit.rlim_cur);
+  if (errno == ESRCH) return std::nullopt;
+  const std::string limits = file_contents(text("/proc/", process, "/limits"));
+  const std::size_t line = limits.find(heading);
+  return line == std::string::npos ? std::nullopt : number_at<std::uint64_t>(limits, line + heading.size());
+}
+
 }  // namespace
 
 // NSpid has a number for each namespace, from that of /proc inward.
@@ -139,15 +150,23 @@ bool has_thread_named(pid_t process, const std::string& name) {
   });
 }
 
-// The call is far quicker than the file, but needs the same user and group.
 std::optional<std::uint64_t> soft_limit_of_locks(pid_t process) {
-  if (rlimit limit{}; prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0)
-    return limit.rlim_cur == RLIM_INFINITY ? std::nullopt : std::optional(limit.rlim_cur);
-  if (errno == ESRCH) return std::nullopt;
-  constexpr std::string_view kHeading = "Max file locks";
-  const std::string limits = file_contents(text("/proc/", process, "/limits"));
-  const std::size_t line = limits.find(kHeading);
-  return line == std::string::npos ? std::nullopt : number_at<std::uint64_t>(limits, line + kHeading.size());
+  return soft_limit(process, RLIMIT_LOCKS, "Max file locks");
+}
+
+std::optional<std::uint64_t> soft_limit_of_resident_set(pid_t process) {
+  return soft_limit(process, RLIMIT_RSS, "Max resident set");
+}
+
+std::optional<std::uint64_t> timer_slack_ns(pid_t process) {
+  return number_at<std::uint64_t>(file_contents(text("/proc/", process, "/timerslack_ns")), 0);
+}
+
+std::string variable_of(pid_t process, std::string_view name) {
+  const std::string environment = '\0' + file_contents(text("/proc/", process, "/environ"));
+  const std::string opening = text('\0', name, '=');
+  const std::size_t at = environment.find(opening);
+  return at == std::string::npos ? "" : environment.c_str() + at + opening.size();
 }
 
 std::vector<pid_t> every_process() { return numbers_in("/proc"); }

@@ -53,8 +53,13 @@ bool has_exited(pid_t process);
 // the memory, and a debugger has collected the threads.
 bool is_past_running(pid_t process);
 bool has_thread_named(pid_t process, const std::string& name);
-// Any user may read it. Empty if there is no such process, or it has no limit.
+// Any user may read these. Empty if there is no such process, or it has no limit.
 std::optional<std::uint64_t> soft_limit_of_locks(pid_t process);
+std::optional<std::uint64_t> soft_limit_of_resident_set(pid_t process);
+// Empty if it cannot be read. That of any other thread takes CAP_SYS_NICE.
+std::optional<std::uint64_t> timer_slack_ns(pid_t process);
+// From the environment that it started with. This waits for as long as that process's memory is stalled.
+std::string variable_of(pid_t process, std::string_view name);
 
 std::vector<pid_t> every_process();
 // The number that the kernel last gave to a process or thread.
