@@ -6,7 +6,9 @@
 #include <cmath>
 #include <csignal>
 
+#include "platform/call_locals.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::python {
 namespace {
@@ -49,11 +51,17 @@ void resume(PyThreadState* thread, const std::function<void()>& drop = {}) noexc
   }
 }
 
-// From a thread that is Unlocked. If one raises, its exception is left pending.
+// From inside one of the library's waits. If one raises, its exception is left pending.
+bool run_handlers() {
+  const detail::CallsApart apart(detail::system_platform());
+  return PyErr_CheckSignals() != 0;
+}
+
+// From a thread that is Unlocked.
 bool handler_raises() {
   PyThreadState* const thread = PyGILState_GetThisThreadState();
   resume(thread);
-  const bool raised = PyErr_CheckSignals() != 0;
+  const bool raised = run_handlers();
   PyEval_SaveThread();
   return raised;
 }
@@ -66,7 +74,7 @@ int raise_later(void* error) {
 
 bool handler_raises_later() {
   const PyGILState_STATE state = PyGILState_Ensure();
-  const bool raised = PyErr_CheckSignals() != 0;
+  const bool raised = run_handlers();
   if (raised) Py_AddPendingCall(raise_later, new py::error_already_set());
   PyGILState_Release(state);
   return raised;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fabric/access.hpp"
+#include "platform/call_locals.hpp"
 
 namespace fablock::detail {
 
@@ -56,7 +57,7 @@ class SilenceLimit : OwnDeadline {
                  outer_.spent};
   }
 
-  static Limit& innermost(Platform& platform) { return platform.locals().get<Limit>(); }
+  static Limit& innermost(Platform& platform) { return call_locals(platform).get<Limit>(); }
 
   Limit& innermost_;
   const Limit outer_;

@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "platform/platform.hpp"
+#include "platform/call_locals.hpp"
 
 namespace fablock::detail {
 
@@ -11,11 +11,11 @@ namespace fablock::detail {
 class Trying {
  public:
   explicit Trying(Platform& platform)
-      : state_(platform.locals().get<State>()), outer_(std::exchange(state_.on, true)) {}
+      : state_(call_locals(platform).get<State>()), outer_(std::exchange(state_.on, true)) {}
   Trying(const Trying&) = delete;
   ~Trying() { state_.on = outer_; }
 
-  static bool is_under_way(Platform& platform) { return platform.locals().get<State>().on; }
+  static bool is_under_way(Platform& platform) { return call_locals(platform).get<State>().on; }
 
  private:
   struct State {

@@ -1,6 +1,7 @@
 #include "submit/left_offer.hpp"
 
 #include "column/offered.hpp"
+#include "platform/call_locals.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -13,7 +14,7 @@ struct Listening {
 }  // namespace
 
 void LeftOffer::note(Submitter& submitter, const std::shared_ptr<Job>& job, const Receipt& receipt) {
-  LeftOffer* const offer = submitter.platform().locals().get<Listening>().offer;
+  LeftOffer* const offer = call_locals(submitter.platform()).get<Listening>().offer;
   if (offer == nullptr || receipt.outcome != Outcome::unknown || !offer_in(receipt.token)) return;
   offer->submitter_ = submitter.shared_from_this();
   offer->job_ = job;
@@ -31,7 +32,7 @@ Receipt LeftOffer::append_or_resume(Platform& platform, Deadline deadline, const
     Receipt receipt = std::exchange(job_, nullptr)->receipt;
     if (receipt.outcome != Outcome::not_committed || !receipt.is(Errc::timeout)) return receipt;
   }
-  LeftOffer*& listening = platform.locals().get<Listening>().offer;
+  LeftOffer*& listening = call_locals(platform).get<Listening>().offer;
   LeftOffer* const outer = std::exchange(listening, this);
   Result<Receipt> receipt = attempt([&] { return append(deadline); });
   listening = outer;

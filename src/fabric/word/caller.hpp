@@ -22,33 +22,44 @@ struct Accesses {
   };
 
   std::weak_ptr<const void> owner;
-  std::vector<Runs> runs;
+  std::vector<Runs> runs{};
   Stripes unsent = 0;
   Stripes unfenced = 0, fenced = 0;  // Those with writes that may be unanswered.
   std::uint32_t last_stripe = 0;
   bool just_fenced = true;
   bool urgent = false;
-  bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
-  bool owes_trip = false;     // It has asked for something since its last wait.
+  bool owes_trip = false;  // It has asked for something since its last wait.
   bool told_of_end = false;
   std::vector<AddressRange> has_room{};  // By page number, as servers have said since its last complete().
+};
+
+// What the call under way has asked to read through one fabric.
+struct Reads {
+  std::weak_ptr<const void> owner;
+  bool owes_timeout = false;  // An invalidation could not wait for its turn, so no load may be trusted.
   Fetched fetched{};
 };
 
-struct Caller {
+struct Call {
   Time deadline = kNever;
   Time late_since = kNever;  // When a long read first found that deadline past.
+  std::list<Reads> fabrics;
+};
+
+// A call that is made inside another's wait shares this with it, so that their writes keep one order.
+struct Caller {
   std::uint64_t round_trips = 0;
   bool beats = false;  // It has called expedite().
   std::list<Accesses> fabrics;
 };
 
+inline Call& this_call(Platform& platform) { return call_locals(platform).get<Call>(); }
 inline Caller& this_caller(Platform& platform) { return platform.locals().get<Caller>(); }
 
 // The deadline of the caller's waits in that role. With no seat there is nothing to see through, so a
 // SilenceLimit that is far off leaves them to end at kReachTimeout.
 inline Time bound_of_waits(Platform& platform, Role role) {
-  const Time deadline = this_caller(platform).deadline;
+  const Time deadline = this_call(platform).deadline;
   const bool limited = role != Role::peer && SilenceLimit::past(platform, deadline).late != Duration::zero();
   return limited && deadline > platform.now() + kReachTimeout ? kNever : deadline;
 }

@@ -38,6 +38,15 @@ AddressRange pages_of(Address address, std::uint64_t size) {
   return {address / kPageBytes, (address + size - 1) / kPageBytes + 1};
 }
 
+template <class Entry>
+Entry& entry_of(const auto& token, std::list<Entry>& all) {
+  for (Entry& entry : all) {
+    if (!entry.owner.owner_before(token) && !token.owner_before(entry.owner)) return entry;
+  }
+  all.remove_if([](const Entry& old) { return old.owner.expired(); });
+  return all.emplace_front(Entry{token});
+}
+
 void forget_room(Accesses& mine) {
   mine.has_room.clear();
   for (Accesses::Runs& runs : mine.runs) runs.reserved_pages = 0;
@@ -83,9 +92,10 @@ WordFabric::~WordFabric() {
 void WordFabric::load(Address address, std::span<std::byte> into) {
   Accesses& mine = accesses();
   check(mine, address, into.size());
-  if (mine.owes_timeout) time_out(mine);
+  Reads& asked = reads();
+  if (asked.owes_timeout) time_out(mine);
   while (!into.empty()) {
-    if (const std::optional<Fetched::Place> place = mine.fetched.take(address, into.size())) {
+    if (const std::optional<Fetched::Place> place = asked.fetched.take(address, into.size())) {
       receive(mine, address, *place, into.data());
       address += place->size;
       into = into.subspan(place->size);
@@ -126,16 +136,17 @@ void WordFabric::invalidate(Address address, std::size_t size) {
   Accesses& mine = accesses();
   check(mine, address, size);
   if (size == 0) return;
-  if (!mine.owes_timeout) mine.owes_timeout = !request(mine, address, size);
-  if (!mine.owes_timeout && size <= kMaxPrefetchBytes) return;  // The new reads have replaced the old.
+  Reads& asked = reads();
+  if (!asked.owes_timeout) asked.owes_timeout = !request(mine, address, size);
+  if (!asked.owes_timeout && size <= kMaxPrefetchBytes) return;  // The new reads have replaced the old.
   const LineRange stale(address, size);
-  const Address first = mine.owes_timeout ? stale.first : stale.first + kMaxPrefetchBytes;
-  mine.fetched.forget(first, stale.end - first);
+  const Address first = asked.owes_timeout ? stale.first : stale.first + kMaxPrefetchBytes;
+  asked.fetched.forget(first, stale.end - first);
 }
 
 void WordFabric::fence() {
   Accesses& mine = accesses();
-  mine.fetched.fence();
+  reads().fetched.fence();
   mine.just_fenced = true;
   for_each(mine.unfenced,
            [&](std::uint32_t stripe) { mine.runs[stripe].fenced_write = mine.runs[stripe].write; });
@@ -153,9 +164,9 @@ void WordFabric::complete() {
   mine.owes_trip = true;
   start_trip(mine);
   if (!await(mine, last, *probe) || !await_fenced_writes(mine, last)) time_out(mine);
-  mine.fenced = 0;
+  mine.fenced = followed();  // Only a call from inside these waits can have left any.
   forget_room(mine);
-  mine.owes_timeout = false;
+  reads().owes_timeout = false;
 }
 
 LateLine WordFabric::read_later(Address line) {
@@ -168,7 +179,7 @@ LateLine WordFabric::read_later(Address line) {
   const LateRead& read = runs.late_reads.emplace_back(link_of(mine, stripe).add_late_read(line));
   runs.any = read.run;
   note_queued(mine, stripe, Operation::pinned_read);
-  mine.fetched.remember(line, kLineBytes, read.run, read.offset);
+  reads().fetched.remember(line, kLineBytes, read.run, read.offset);
   fence();
   return [this, line, run = read.run, offset = read.offset] {
     Line found;
@@ -210,12 +221,12 @@ void WordFabric::read_in_order(std::span<const Copies> groups) {
 }
 
 void WordFabric::set_deadline(Time deadline) {
-  Caller& caller = this_caller(platform_);
-  caller.deadline = deadline;
-  caller.late_since = kNever;
+  Call& call = this_call(platform_);
+  call.deadline = deadline;
+  call.late_since = kNever;
 }
 
-Time WordFabric::deadline() const { return this_caller(platform_).deadline; }
+Time WordFabric::deadline() const { return this_call(platform_).deadline; }
 
 Stripes WordFabric::followed() {
   const Accesses& mine = accesses();
@@ -265,13 +276,12 @@ std::string WordFabric::trouble() const {
 }
 
 Accesses& WordFabric::accesses() {
-  std::list<Accesses>& all = this_caller(platform_).fabrics;
-  for (Accesses& mine : all) {
-    if (!mine.owner.owner_before(token_) && !token_.owner_before(mine.owner)) return mine;
-  }
-  all.remove_if([](const Accesses& old) { return old.owner.expired(); });
-  return all.emplace_front(Accesses{token_, std::vector<Accesses::Runs>(spec_.stripes)});
+  Accesses& mine = entry_of(token_, this_caller(platform_).fabrics);
+  mine.runs.resize(spec_.stripes);
+  return mine;
 }
+
+Reads& WordFabric::reads() { return entry_of(token_, this_call(platform_).fabrics); }
 
 Link& WordFabric::link_of(const Accesses& mine, std::uint32_t stripe) const {
   return *links_[stripe + (mine.urgent ? spec_.stripes : 0)];
@@ -319,7 +329,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
   if (attach_.role == Role::observer) fail(Errc::invalid_argument, "an observer cannot store");
   Accesses& mine = accesses();
   check(mine, address, size);
-  if (size > 0) mine.fetched.forget(address, size);
+  if (size > 0) reads().fetched.forget(address, size);
   for (std::uint64_t done = 0; done < size;) {
     const std::uint32_t stripe = stripe_of(address + done);
     Link& link = link_of(mine, stripe);
@@ -399,7 +409,7 @@ bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
     const std::uint64_t piece = piece_size(address, end - address, kPieceBytes - address % kLineBytes);
     const std::size_t offset =
         queue(mine, stripe, {Operation::read, address, static_cast<std::uint32_t>(piece)});
-    mine.fetched.remember(address, piece, mine.runs[stripe].any, offset);
+    reads().fetched.remember(address, piece, mine.runs[stripe].any, offset);
     address += piece;
   }
   return true;
@@ -422,13 +432,13 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
 bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
   while (const Stripes others = mine.fenced & ~only_stripe(stripe)) {
     const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
-    const Request& run = *mine.runs[other].fenced_write;
-    if (!run.finished() && (mine.unsent & others) != 0) {
+    const Ticket run = mine.runs[other].fenced_write;
+    if (!run->finished() && (mine.unsent & others) != 0) {
       mine.owes_trip = true;
       start_trip(mine);
     }
-    if (!await(mine, other, run)) return false;
-    mine.fenced &= ~only_stripe(other);
+    if (!await(mine, other, *run)) return false;
+    if (mine.runs[other].fenced_write == run) mine.fenced &= ~only_stripe(other);
   }
   return true;
 }
@@ -453,12 +463,12 @@ void WordFabric::receive(Accesses& mine, Address address, const Fetched::Place& 
 
 // No deadline gives up on a server that answers, but a long read may go on for any time.
 bool WordFabric::is_late_for_bulk() {
-  Caller& caller = this_caller(platform_);
-  const bool has_no_bound = caller.deadline == kNever && attach_.role != Role::peer;
-  const bool late = SilenceLimit::past(platform_, caller.deadline).late == 0ns &&
-                    platform_.expired(has_no_bound ? kFarOff : caller.deadline);
-  caller.late_since = late ? std::min(caller.late_since, platform_.now()) : kNever;
-  return late && platform_.now() - caller.late_since > kLongestLateBulk;
+  Call& call = this_call(platform_);
+  const bool has_no_bound = call.deadline == kNever && attach_.role != Role::peer;
+  const bool late = SilenceLimit::past(platform_, call.deadline).late == 0ns &&
+                    platform_.expired(has_no_bound ? kFarOff : call.deadline);
+  call.late_since = late ? std::min(call.late_since, platform_.now()) : kNever;
+  return late && platform_.now() - call.late_since > kLongestLateBulk;
 }
 
 // Sends all that the caller has queued, so that its answers come back together.
@@ -505,13 +515,13 @@ bool WordFabric::await_without_deadline(Link& link, const Request& run) {
 
 // It names the server that has kept the caller waiting longest.
 void WordFabric::time_out(Accesses& mine) {
-  mine.owes_timeout = false;
+  reads().owes_timeout = false;
   const Link* slowest = &link_of(mine, mine.last_stripe);
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
     if (link_of(mine, stripe).waiting_for() > slowest->waiting_for()) slowest = &link_of(mine, stripe);
   }
   platform_.mark("word.timeout", attach_.seat);
-  const bool only_long = this_caller(platform_).late_since != kNever && !slowest->silent();
+  const bool only_long = this_call(platform_).late_since != kNever && !slowest->silent();
   fail(Errc::timeout, only_long ? "the deadline passed during a long read" : slowest->trouble());
 }
 

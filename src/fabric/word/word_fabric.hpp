@@ -48,6 +48,7 @@ class WordFabric final : public Fabric {
 
  private:
   Accesses& accesses();
+  Reads& reads();
   Link& link_of(const Accesses& mine, std::uint32_t stripe) const;
   std::uint32_t stripe_of(Address address) const;
   std::uint64_t piece_size(Address address, std::uint64_t size, std::uint64_t most) const;

@@ -335,7 +335,7 @@ void WordPool::begin_restore(Cause cause) {
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     Link& link = *links_[stripe];
     const Ticket begun = link.call(message(Verb::begin_restore, region_.restore));
-    const Time deadline = this_caller(platform_).deadline;
+    const Time deadline = this_call(platform_).deadline;
     while (!begun->finished() && link.quiet() < kReachTimeout && !platform_.expired(deadline))
       platform_.wait(begun->done, 0, std::min(deadline, platform_.now() + kSuspectAfter));
     await(stripe, *begun);
