@@ -203,10 +203,11 @@ void Peer::keep() {
     if (life || (life.is(Errc::revoked) && (rejoin_ || identity().life == 0))) continue;
     // A first join fails where a rejoin would wait, since its caller is there to be told. Only a step that
     // has timed out is tried again, until that caller's own deadline.
-    const bool goes_on =
-        identity().life != 0 ? rejoin_ : life.is(Errc::timeout) && platform_.now() < join_by_;
-    if (!goes_on || !wait_out(life.error()))
-      return tell_callers(Error(life.error().code(), life.error().what(), false));
+    const bool joined = identity().life != 0;
+    const bool goes_on = joined ? rejoin_ : life.is(Errc::timeout) && platform_.now() < join_by_;
+    if (goes_on && wait_out(life.error())) continue;
+    // A table that has stopped trying never works again, but an open may be repeated.
+    return tell_callers(Error(life.error().code(), life.error().what(), !joined && life.error().transient()));
   }
 }
 

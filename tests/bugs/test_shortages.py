@@ -1,4 +1,4 @@
-"""A shortage of disk space or of descriptors costs only the calls that meet it."""
+"""A shortage of disk space, descriptors or seats costs only the calls that meet it."""
 import time
 
 import pytest
@@ -56,3 +56,17 @@ def test_descriptor_shortage_kills_table(scene, fabric):
     survivor.run("time.sleep(0.5); files.clear()")
     promised(survivor.attempt("guard.unlock()") == "done" and survivor.can_lock("theirs", 30),
              survivor.value)
+
+
+def test_open_calls_passing_errors_lasting(scene):
+    region = scene.region(peers=2, dead_after_ms=2000)
+    seated, late = [Peer(scene, region, lease=120) for _ in range(2)], Peer(scene)
+    late.run(f"""
+        try:
+            fablock.Table({region!r})
+        except fablock.errors.NoSeat as error:
+            refusal = error
+    """)
+    seated[0].run("table.close()")
+    late.run(f"fablock.Table({region!r}).close()")
+    promised(late.run("refusal.transient"), "it is called lasting, though the same call has succeeded")
