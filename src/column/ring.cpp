@@ -71,10 +71,17 @@ bool Ring::keeps_space(const Pool& pool) const {
   return entry.extent.size <= kSmallRingBytes && !pool.costs().network;
 }
 
+// After a growth the range may have pages that were never used, for which a full disk has no room.
+void Ring::erase(Pool& pool, AddressRange range) const {
+  const std::uint64_t size = range.end - range.begin;
+  if (keeps_space(pool) && attempt([&] { fabric.reserve(range.begin, size); }))
+    return fabric.Fabric::discard(range.begin, size);
+  detail::erase(pool, fabric, range);
+}
+
 void Ring::erase_before(Pool& pool, Position end, std::uint64_t lines) const {
   for_each_piece(*this, end - lines, lines * kLineBytes, [&](Address address, std::size_t, std::size_t size) {
-    if (keeps_space(pool)) return fabric.Fabric::discard(address, size);
-    erase(pool, fabric, {address, address + size});
+    erase(pool, {address, address + size});
   });
 }
 

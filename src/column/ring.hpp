@@ -33,6 +33,8 @@ struct Ring {
   void read(Position at, std::span<std::byte> lines) const;
   // Zeroes the lines that come just before a position, and gives their space back. A fence finishes it.
   void erase_before(Pool& pool, Position end, std::uint64_t lines) const;
+  // The same for any part of its domain.
+  void erase(Pool& pool, AddressRange range) const;
   bool keeps_space(const Pool& pool) const;
 
   // These fail with Errc::corrupt if what they need is damaged.

@@ -139,11 +139,8 @@ Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOption
 
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
   CallDoubt doubt;
-  const Result<> done = with_lock(log_, deadline, [&](Holding& holding) {
-    doubt.begin();
-    Packer(source()->stored).drop_before(holding, row);
-  });
-  return doubt.ran_out(done) ? in_doubt(done.error()) : done;
+  return doubt.judge(with_lock(
+      log_, deadline, [&](Holding& holding) { Packer(source()->stored).drop_before(holding, row, doubt); }));
 }
 
 }  // namespace fablock

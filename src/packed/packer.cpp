@@ -277,7 +277,7 @@ void Packer::finish_erasure(Holding& holding) {
   erase_up_to(holding, store, heads, heads.first_block);
 }
 
-void Packer::drop_before(Holding& holding, RowNumber row) {
+void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
   Owner owner(holding);
   attempt_as_owner(owner, [&] {
     const Store store = store_of(owner);
@@ -287,6 +287,7 @@ void Packer::drop_before(Holding& holding, RowNumber row) {
       fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ",
            log.end);
     }
+    doubt.begin();
     if (row > heads.first_row) {
       heads.first_row = row;
       store.write_heads(heads);

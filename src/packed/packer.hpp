@@ -4,6 +4,7 @@
 #include "column/owner.hpp"
 #include "packed/bulk.hpp"
 #include "packed/log.hpp"
+#include "table/doubt.hpp"
 
 namespace fablock::detail {
 
@@ -49,7 +50,7 @@ class Packer {
   void require_room(Owner& owner, Position at, std::uint64_t lines) const;
   // Writes the blocks, and stores their manifest at the tail without flushing it.
   void store(Holding& holding, const Bulk& bulk);
-  void drop_before(Holding& holding, RowNumber row);
+  void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
   // Erases the blocks that a drop has left, all in this hold.
   void finish_erasure(Holding& holding);
 

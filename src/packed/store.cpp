@@ -1,6 +1,5 @@
 #include "packed/store.hpp"
 
-#include "catalogue/erase.hpp"
 #include "packed/array.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
@@ -193,13 +192,7 @@ std::vector<AddressRange> Store::ranges(Position from, Position to) const {
 }
 
 void Store::erase(Pool& pool, Position from, Position to) const {
-  for (const AddressRange range : ranges(from, to)) {
-    if (log.keeps_space(pool)) {
-      log.fabric.Fabric::discard(range.begin, range.end - range.begin);
-    } else {
-      detail::erase(pool, log.fabric, range);
-    }
-  }
+  for (const AddressRange range : ranges(from, to)) log.erase(pool, range);
   log.fabric.fence();
 }
 
