@@ -1,5 +1,6 @@
 #include "column/owner.hpp"
 
+#include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
 #include "column/cuts.hpp"
 #include "column/gaps.hpp"
@@ -147,6 +148,22 @@ void Owner::note_draft(Position end) {
   ++memory.drafts;
   memory.drafted_in = grant().epoch;
   memory.draft_end = end;
+}
+
+void Owner::give_up_draft() {
+  const std::vector<AddressRange> ranges = ring.ranges(tail(), end_of_draft());
+  note_draft(tail());
+  Pool& pool = holding_.tenure().member->pool;
+  if (ring.keeps_space(pool)) return;
+  constexpr Address kPage = Layout::kPageBytes;
+  // The refusal is the news, and the next access meets whatever else is wrong.
+  std::ignore = attempt([&] {
+    for (const auto [begin, end] : ranges) {
+      const AddressRange pages{(begin + kPage - 1) / kPage * kPage, end / kPage * kPage};
+      if (pages.begin < pages.end) erase(pool, ring.fabric, pages);
+    }
+  });
+  ring.fabric.fence();
 }
 
 void require_no_revoked_guard(std::span<const Guard> taken) {

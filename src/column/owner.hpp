@@ -57,8 +57,11 @@ class Owner {
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
-  // Says that this grant has stored rows up to there.
+  // Says that this grant will store rows up to there.
   void note_draft(Position end);
+  // For rows that a full disk has refused. It ends the draft, and frees the whole pages that it may have
+  // taken.
+  void give_up_draft();
 
   // Starts a write of the record. A `new_tail` of 0 leaves the tail as it is.
   void post_phase(Phase phase, Position new_tail = 0);

@@ -216,7 +216,13 @@ class Commit {
 
   void write() {
     Fabric& fabric = decider().holding->fabric();
-    unordered_if_it_fails(fabric, [&] { prepare(); });
+    unordered_if_it_fails(fabric, [&] {
+      const Result<> prepared = attempt([&] { prepare(); });
+      if (prepared.is(Errc::no_space) && !in_doubt_) {
+        for (const Party* column : columns_) column->owner().give_up_draft();
+      }
+      prepared.value();
+    });
     in_doubt_ = true;
     note_first_row();
     receipt_.outcome = Outcome::unknown;
@@ -244,9 +250,9 @@ class Commit {
     const bool linked = &column != &partner;
     const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
     Position end = owner.tail();
+    owner.note_draft(column.redo.bounds.tail);  // First, since a store that fails has spoilt any Draft too.
     for (const Bytes row : column.share->rows)
       end = owner.store(end, header, row, linked ? partner.redo.bounds.tail : 0);
-    owner.note_draft(end);
     owner.ring.publish(owner.tail(), end);
   }
 

@@ -126,20 +126,43 @@ TEST_F(FullServer, LargeWriteOnFullServerEndsLife) {
   EXPECT_TRUE(keeps_its_life());
 }
 
-// A known issue. The first row is stored before room for the second is asked for.
-TEST_F(FullServer, RefusedAppendAllFillsDisk) {
-  table.domain("next", kPage).value();
-  const std::array columns{Column(far), Column(table.domain("large", 100 << 20).value())};
-  const Column other(table.domains(Texts{"between", "other"}, 20 << 20)->back());
-  world.run_for(5s);
-  detail::server::MemoryDisk& disk = server(1).disk();
-  disk.set_capacity(disk.stored_bytes() + (14 << 20));
-  world.run_for(5s);
-  const std::vector row(8 << 20, std::byte{1});
+// The disk has room for one row, and the columns are on one stripe.
+class RoomForOneRow : public FullServer {
+ protected:
+  RoomForOneRow() {
+    world.run_for(5s);
+    detail::server::MemoryDisk& disk = server(1).disk();
+    disk.set_capacity(disk.stored_bytes() + (14 << 20));
+    world.run_for(5s);
+  }
+
+  const std::array<Column, 2> columns{Column(far),
+                                      Column(table.domains(Texts{"next", "large"}, 40 << 20)->back())};
+  const Column other{table.domains(Texts{"between", "other"}, 20 << 20)->back()};
+  const std::vector<std::byte> row = std::vector(8 << 20, std::byte{1});
+};
+
+TEST_F(RoomForOneRow, RefusedAppendAllFillsDisk) {
+  append_all(columns, bytes("kept")).value();
   ASSERT_TRUE(append_all(columns, row).is(Errc::no_space));
-  truncate_all(columns).value();
   world.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(other.append(row)), "other.append");
+  EXPECT_TRUE(other.append(row));
+  for (const Column& column : columns) EXPECT_THAT(rows_unlocked(column), testing::ElementsAre("kept"));
+}
+
+TEST_F(RoomForOneRow, ARefusedTransactionGivesItsPagesBack) {
+  Guard guard = columns[1].domain().lock().value();
+  ASSERT_TRUE(Transaction().append(guard, row).append(guard, row).commit().is(Errc::no_space));
+  world.run_for(5s);
+  EXPECT_TRUE(other.append(row));
+}
+
+TEST_F(RoomForOneRow, RefusedTransactionSpoilsDraft) {
+  Guard guard = columns[1].domain().lock().value();
+  Draft draft(guard, bytes("drafted"));
+  ASSERT_TRUE(Transaction().append(guard, row).append(guard, row).commit().is(Errc::no_space));
+  EXPECT_TRUE(draft.commit().is(Errc::invalid_argument));
+  EXPECT_TRUE(columns[1].read());
 }
 
 // A known issue.
