@@ -45,6 +45,32 @@ std::vector<Rows> read_wholes(std::span<const Column> columns, std::span<const B
   return read;
 }
 
+Bounds bounds_as_owner(Owner& owner, Time deadline) {
+  require_no_dataset(owner.ring.entry);
+  owner.repair(deadline);
+  owner.require_no_plain_data();
+  return without_leading_gap(owner.ring, owner.bounds());
+}
+
+// Writers wait for it, so it is only for a reader that truncations keep overtaking.
+Result<std::vector<Rows>> read_under_locks(std::span<const Column> columns, Time deadline) {
+  std::vector<Rows> read;
+  const Result<> done = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+    for (const Guard& guard : guards) {
+      Owner owner(holding_of(guard));
+      const Bounds bounds = bounds_as_owner(owner, until);
+      Rows& all = read.emplace_back(Rows{.next = bounds.head});
+      while (all.next < bounds.tail) {
+        if (holding_of(guard).peer().platform().expired(until))
+          fail(Errc::timeout, "the deadline passed during a long read");
+        add_rows(all, read_owned(owner.ring, bounds, {.from = all.next}));
+      }
+    }
+  });
+  if (!done) return done.error();
+  return read;
+}
+
 template <class RowOrRows>
 Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time until) try {
   TiedCall tied(columns);
@@ -101,10 +127,7 @@ Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline
   const Result<> looked = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
     for (const Guard& guard : guards) {
       Owner owner(holding_of(guard));
-      require_no_dataset(owner.ring.entry);
-      owner.repair(until);
-      owner.require_no_plain_data();
-      all.push_back(without_leading_gap(owner.ring, owner.bounds()));
+      all.push_back(bounds_as_owner(owner, until));
     }
   });
   if (!looked) return looked.error();
@@ -113,7 +136,8 @@ Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline
 
 Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline deadline) {
   const Time until = columns.empty() ? kNever : resolve(columns.front().domain(), deadline);
-  for (;;) {
+  constexpr int kTriesWithNoLock = 4;
+  for (int tries = 0; tries < kTriesWithNoLock; ++tries) {
     Result<std::vector<Rows>> all = attempt([&] {
       const std::vector<Bounds> bounds = bounds_all(columns, until).value();
       return read_wholes(columns, bounds, until);
@@ -121,6 +145,7 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
     if (!all.is(Errc::truncated)) return all;
     if (Access::open(columns.front().domain())->peer().platform().expired(until)) return all;
   }
+  return read_under_locks(columns, until);
 }
 
 Receipt detail::append_locked(std::span<const Column> columns, std::span<const Bytes> rows, Time deadline) {

@@ -4,6 +4,7 @@ import pytest
 from known import promised
 from links import Link
 from peers import Peer
+from scene import PATIENCE
 from servers import Server
 
 
@@ -87,3 +88,20 @@ def test_scan_hangs_without_server(scene, call):
     peer.run("events.append((bytes(1 << 20),)); snapshot = events.snapshot()")
     server.process.end()
     promised(peer.attempt(call) in ("Timeout", "Cancelled"), "it waits for the server")
+
+
+@pytest.mark.parametrize("timeout", [None, PATIENCE / 2])
+def test_truncations_starve_read_all(scene, timeout):
+    """The rows that it has seen are always gone before it could fetch them. Both columns get each row."""
+    writer, reader = near_and_far(scene, "[table.column(name) for name in 'ab']")
+    writer.run("fablock.append_all(events, [b'0', b'0'])")
+    writer.begin("""
+        for number in range(1, 1 << 60):
+            kept = [column.bounds()[1] for column in events]
+            fablock.append_all(events, [b'%d' % number] * 2)
+            fablock.truncate_all(events, kept)
+    """)
+    for _ in range(3):
+        outcome = reader.attempt(f"[list(map(int, rows)) for rows in fablock.read_all(events, {timeout})]")
+        promised(outcome == "done", outcome)
+        assert reader.value[0] == reader.value[1] and len(reader.value[0]) in (1, 2)
