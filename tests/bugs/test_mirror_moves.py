@@ -1,5 +1,5 @@
 """Mirrors move while a peer runs."""
-from known import promised
+from known import known_bug, promised
 from mirrors import Mirrors
 from peers import Peer
 from scene import PATIENCE
@@ -23,3 +23,35 @@ def test_two_moves_strand_running_peers(scene):
             peer.run("events.append(b'moved')")
     outcome = peer.attempt(f"events.append(b'after', timeout={PATIENCE / 2}), guard.check()")
     promised(outcome == "done", peer.value)
+
+
+def move(scene, mirrors, number):
+    mirrors.stop(number)
+    port = reserve_port(scene)
+    mirrors.addresses[0][number] = f"127.0.0.1:{port}"
+    mirrors.files[number] = scene.folder / f"moved{port}"
+    mirrors.start(number).settle()
+
+
+def reader_of_one_row(scene, mirrors):
+    writer, reader = Peer(scene, mirrors.url, lease=60), Peer(scene)
+    writer.run("table.column('events').append(b'row'); table.close()")
+    reader.run(f"events = fablock.ColumnReader({mirrors.url!r}, 'events')")
+    return reader
+
+
+def test_a_reader_with_no_seat_follows_its_mirrors(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    reader = reader_of_one_row(scene, mirrors)
+    for number in 0, 1, 2, 0, 1, 2:
+        move(scene, mirrors, number)
+        promised(reader.attempt("len(events.read())") == "done", reader.value)
+
+
+@known_bug
+def test_three_moves_strand_idle_reader(scene):
+    mirrors = Mirrors(scene).init().start().settle()
+    reader = reader_of_one_row(scene, mirrors)
+    for number in range(3):
+        move(scene, mirrors, number)
+    promised(reader.attempt("len(events.read())") == "done", reader.value)
