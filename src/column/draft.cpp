@@ -3,6 +3,7 @@
 
 #include "column/commit.hpp"
 #include "column/promise.hpp"
+#include "column/tied_call.hpp"
 #include "fabric/order.hpp"
 
 namespace fablock {
@@ -168,7 +169,12 @@ Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row
       write_alone(guards.front(), rows.front());
     } else {
       unordered_if_it_fails(holding_of(guards.front()).fabric(), [&] {
-        write_together(guards, [&](std::size_t i) { return rows[same_row ? 0 : i]; });
+        const auto row_for = [&](std::size_t i) { return rows[same_row ? 0 : i]; };
+        const Result<> written = attempt([&] { write_together(guards, row_for); });
+        if (written.is(Errc::no_space)) {
+          for (const Guard& guard : guards) Owner(holding_of(guard)).give_up_draft();
+        }
+        written.value();
       });
     }
     receipt_.position = Owner(holding_of(guards.front())).tail();
@@ -202,12 +208,16 @@ void Draft::decide(bool unlock) {
 
   Guard& decider = decider_of(guards_);
   receipt_.token = Owner(holding_of(decider)).token();
+  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
   const Result<> done =
       guards_.size() == 1 ? commit_draft(decider, unlock) : commit_together(guards_, decider, unlock);
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
   if (done) return;
   receipt_.error = done.error();
-  if (!done.is(Errc::revoked)) return abandon_all(guards_, decider, unlock);
+  if (!done.is(Errc::revoked)) {
+    abandon_all(guards_, decider, unlock);
+    return note_if_in_doubt(holding->peer(), receipt_);
+  }
   for (Guard& guard : guards_) {
     if (guard.held()) Access::keep_as_a_fence(guard);
   }

@@ -79,6 +79,14 @@ void TiedCall::decided() const {
   for (const auto& [column, epoch] : grants_) tie_->decided(column, epoch);
 }
 
+// After a revocation the guards are dead, and nothing more of their life lands.
+void note_if_in_doubt(const Peer& peer, const Receipt& receipt) {
+  if (receipt.outcome != Outcome::unknown || receipt.is(Errc::revoked)) return;
+  for_each_count(peer, [&](const std::shared_ptr<GuardCount>& count) {
+    count->leftovers.note_commit(receipt.token.domain, receipt.token.epoch);
+  });
+}
+
 std::shared_ptr<Tenure> tenure_of_guard(Peer& peer) {
   Result<std::shared_ptr<Tenure>> present = attempt([&] { return peer.tenure(Time::min()); });
   if (present.is(Errc::timeout)) throw guard_revoked();

@@ -44,4 +44,8 @@ std::shared_ptr<Tenure> tenure_of_guard(Peer& peer);
 // What a tied call gives in a later life than its guard's.
 Error guard_revoked();
 
+// Keeps the present caller's guards until the commit of an `unknown` row is decided, though it is tied to
+// none of them. It must be a commit of that peer's own.
+void note_if_in_doubt(const Peer& peer, const Receipt& receipt);
+
 }  // namespace fablock::detail

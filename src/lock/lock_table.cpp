@@ -224,6 +224,12 @@ Stake LockTable::stake_in(std::uint32_t stripe) {
   return stake;
 }
 
+bool LockTable::has_released(DomainIndex index, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  const auto found = locks_.find(index);
+  return found != locks_.end() && found->second.released >= epoch;
+}
+
 bool LockTable::thread_holds_any(Platform& platform) {
   return *platform.locals().get<ThreadHolds>().count != 0;
 }
@@ -238,6 +244,9 @@ void LockTable::catch_up(const LocalLock& local) const {
 void LockTable::release_with(void (DomainLock::*release)(const Grant&), const Owed& owed) {
   LocalLock& local = *owed.first;
   Passage passage(local.gate, member_.platform);
+  Fabric& fabric = member_.fabric;
+  if (local.behind != 0 && (local.behind & ~fabric.followed()) != 0)
+    fabric.follow(local.behind | fabric.followed());
   note_needs_of_release(local);
   const Result<> released = member_.or_end([&] {
     Result<> result = attempt([&] {
@@ -247,7 +256,11 @@ void LockTable::release_with(void (DomainLock::*release)(const Grant&), const Ow
     if (!result.is(Errc::timeout) || !local.lock->resumes_release()) result.value();
     return result;
   });
-  if (released) return local.needs.store(0, std::memory_order_relaxed);
+  if (released) {
+    if (release == &DomainLock::release) local.released.store(owed.second.epoch, std::memory_order_release);
+    local.behind = 0;
+    return local.needs.store(0, std::memory_order_relaxed);
+  }
   passage.stay();
   owe(owed);
   released.value();

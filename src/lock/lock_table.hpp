@@ -26,13 +26,15 @@ struct LocalLock {
   std::atomic<bool> held{false};
   std::atomic<Stripes> needs{0};  // While one of these is silent, the lock is kept though no guard wants it.
   std::atomic<Epoch> kept_out_by{0};  // The holder's epoch, if the last visit ended with no grant.
+  std::atomic<Epoch> released{0};     // The last grant whose release is known to have landed.
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
   Time granted_at{};
   Duration waited{};
   Epoch passed = 0;
-  bool owed = false;  // Its release has been put off.
+  bool owed = false;   // Its release has been put off.
+  Stripes behind = 0;  // See Hold::release_behind().
 };
 
 // A grant and the duty to give it back. If it is destroyed unreleased, it releases the domain as dirty, with
@@ -62,6 +64,8 @@ class Hold {
   bool is_only_one() const { return *local_->holds == 1; }
   // Says that its call will keep it until those stripes have answered.
   void kept_for(Stripes stripes) { local_->needs.store(stripes, std::memory_order_relaxed); }
+  // Its release will follow this life's writes to those stripes, whichever thread has made them.
+  void release_behind(Stripes stripes) { local_->behind |= stripes; }
   // It stops counting as its thread's, and will be released when some stripe is back.
   void put_off();
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
@@ -115,6 +119,9 @@ class LockTable {
   std::map<DomainIndex, Epoch> refusals();
 
   Stake stake_in(std::uint32_t stripe);
+
+  // Whether that grant, or a later one, is known to have ended. It never waits.
+  bool has_released(DomainIndex index, Epoch epoch);
 
   // Whether the calling thread has asked for a hold, of any table, that has yet to end.
   static bool thread_holds_any(Platform& platform);

@@ -65,6 +65,7 @@ std::optional<Receipt> Submitter::abandon(const Submission& submission, bool at_
   Submitter& submitter = *submission.job_->submitter;
   std::optional<Receipt> left = submitter.withdraw(*submission.job_, {}, at_any_cost);
   submitter.leave_work_to_tasks();
+  if (left && !submission.job_->may_offer) note_if_in_doubt(submitter.peer_, *left);
   return left;
 }
 

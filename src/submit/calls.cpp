@@ -102,6 +102,7 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     });
     if (job->serial == 0) return ended;
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
+    if (!job->may_offer) note_if_in_doubt(peer_of(column), ended);
     if (!ended.is(Errc::timeout)) return ended;
     const Error& error = ended.error.value();
     ended.error = until > job->queued_at ? Access::open(column.domain())->timed_out(error.what())

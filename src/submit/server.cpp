@@ -151,6 +151,8 @@ void Server::load(const pacing::Stay& stay, Time now) {
     Lock lock(submitter_.backlog);
     submitter_.backlog.counts.served += std::exchange(rows_served_, 0);
     for (auto& [index, served] : served_) {
+      // Its caller's guards are kept until this hold ends.
+      if (std::ranges::any_of(served.own, &Job::abandoned)) served.closing = true;
       submitter_.backlog.commit(lock, served.own);
       served.posted = false;
     }

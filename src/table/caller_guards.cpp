@@ -37,20 +37,24 @@ std::shared_ptr<GuardCount> count_guard(const Peer& peer, const Tenure& tenure) 
   return *found;
 }
 
-std::shared_ptr<GuardCount> earliest_guards(const Peer& peer) {
-  std::shared_ptr<GuardCount> earliest;
+void for_each_count(const Peer& peer, const std::function<void(const std::shared_ptr<GuardCount>&)>& visit) {
   const auto look_at = [&](const Caller::Pointer& caller) {
     auto& [mutex, counts] = caller->get<CallerGuards>();
     const std::lock_guard lock(mutex);
     for (const auto& count : counts) {
-      if (count->held != 0 && count->peer == &peer && !count->peer_lives.expired() &&
-          (!earliest || count->tenure < earliest->tenure))
-        earliest = count;
+      if (count->held != 0 && count->peer == &peer && !count->peer_lives.expired()) visit(count);
     }
   };
   const Caller::Pointer& caller = Caller::current(peer.platform());
   look_at(caller);
   std::ranges::for_each(caller->outer, look_at);
+}
+
+std::shared_ptr<GuardCount> earliest_guards(const Peer& peer) {
+  std::shared_ptr<GuardCount> earliest;
+  for_each_count(peer, [&](const std::shared_ptr<GuardCount>& count) {
+    if (!earliest || count->tenure < earliest->tenure) earliest = count;
+  });
   return earliest;
 }
 

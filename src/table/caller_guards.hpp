@@ -3,7 +3,7 @@
 #pragma once
 
 #include "platform/caller.hpp"
-#include "table/tenure.hpp"
+#include "table/leftovers.hpp"
 
 namespace fablock::detail {
 
@@ -21,12 +21,16 @@ struct GuardCount {
   const Life life;
   std::atomic<std::size_t> held{0};
   std::atomic<bool> told{false};  // A call of that caller or those guards has said that the life is over.
+  Leftovers leftovers;
 
   bool is_of(const Member& member) const { return seat == member.seat && life == member.life; }
 };
 
 // Counts one more guard for the present caller. It allocates only for a life's first.
 std::shared_ptr<GuardCount> count_guard(const Peer& peer, const Tenure& tenure);
+
+// Visits the counts that are not 0 of the present caller, and of those outside it, for that peer.
+void for_each_count(const Peer& peer, const std::function<void(const std::shared_ptr<GuardCount>&)>& visit);
 
 // The earliest life of that peer of which the present caller, or one outside it, has a guard. Null if none.
 std::shared_ptr<GuardCount> earliest_guards(const Peer& peer);

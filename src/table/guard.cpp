@@ -34,6 +34,15 @@ int unwindings_to_ignore(int at_lock, const Holding& holding) {
   return at_lock != 0 && holding.locked_by == std::this_thread::get_id() ? at_lock : 0;
 }
 
+void stay_behind_leftovers(Holding& holding, detail::GuardCount& lockers) try {
+  const std::uint64_t locked_at = holding.leftovers_at_lock;
+  if (detail::Leftovers::noted == locked_at) return;
+  lockers.leftovers.keep_ahead_of(holding, locked_at);
+  for (const auto& count : holding.borrowers.all()) count->leftovers.keep_ahead_of(holding, locked_at);
+} catch (const std::bad_alloc&) {
+  end_life(*holding.tenure().member);
+}
+
 }  // namespace
 
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
@@ -45,6 +54,7 @@ std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
   if (holding->peer().forked()) {
     std::ignore = new std::shared_ptr<Holding>(holding);
   } else {
+    stay_behind_leftovers(*holding, *count);
     holding->end_guard();
     holding->borrowers.clear();
   }
@@ -77,6 +87,7 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
   guard.exceptions_at_lock_ = unwindings();
   if (guard.exceptions_at_lock_ != 0) holding->locked_by = std::this_thread::get_id();
   guard.count_ = count_guard(holding->peer(), holding->tenure());
+  holding->leftovers_at_lock = Leftovers::noted;
   guard.holding_ = std::move(holding);
   return guard;
 }

@@ -77,6 +77,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   Attachment attachment;
   Borrowers borrowers;                   // Of the present guard.
+  std::uint64_t leftovers_at_lock = 0;   // Leftovers::noted, when the present guard was made.
   Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
   Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
   std::atomic<bool> seen_served{false};  // The last hold that this peer saw, or its own, was only serving.

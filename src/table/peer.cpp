@@ -144,11 +144,13 @@ std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
 // nothing that it does next needs to wait for that.
 void Peer::end_order() const {
   bool& loose_ends = has_loose_ends(platform_);
-  if (!loose_ends || forked() || LockTable::thread_holds_any(platform_) || earliest_guards(*this)) return;
-  loose_ends = false;
+  if (!loose_ends || forked()) return;
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Tenure> present = tenure_;
   lock.unlock();
+  if (present) note_unanswered_writes(*this, *present);
+  if (LockTable::thread_holds_any(platform_) || earliest_guards(*this)) return;
+  loose_ends = false;
   if (present) present->member->fabric.follow(0);
 }
 

@@ -187,26 +187,39 @@ def test_harmless_signal_fails_append(scene):
     assert appender.run("sum(row == b'mine' for row in events.read())") == 10
 
 
-def test_untied_append_lands_after_aio_unlock(scene):
-    """The end of an `async with` stays behind its thread's row, as that of a `with` does."""
+UNLOCKED_BY_ASYNCIO = """
+    import asyncio
+    from fablock import aio
+    async def main():
+        global doubt
+        async with aio.lock(leader.domain):
+            try:
+                far.append(b'in doubt', 5)
+            except fablock.UnknownOutcome as error:
+                doubt = error
+    asyncio.run(main())
+"""
+UNLOCKED_BY_A_THREAD = """
+    from concurrent.futures import ThreadPoolExecutor
+    guard = leader.domain.lock()
+    try:
+        far.append(b'in doubt', 5)
+    except fablock.UnknownOutcome as error:
+        doubt = error
+    ThreadPoolExecutor().submit(guard.unlock).result()
+"""
+
+
+@pytest.mark.parametrize("section", [UNLOCKED_BY_ASYNCIO, UNLOCKED_BY_A_THREAD], ids=["asyncio", "thread"])
+def test_untied_append_lands_after_aio_unlock(scene, section):
+    """An unlock stays behind the row of the thread that had the guard, whoever makes it."""
     first, second = serve_stripes(scene)
     link = Link(scene, second)
     leader = with_columns(Peer(scene, url_of(first, link)), ["far", "leader"])
     other = with_columns(Peer(scene, url_of(first, second)), ["far", "leader"])
     leader.run("far.append(b'first')")
     link.on_request = lambda _, data: b"in doubt" in data and link.cut()
-    leader.attempt("""
-        import asyncio
-        from fablock import aio
-        async def main():
-            global doubt
-            async with aio.lock(leader.domain):
-                try:
-                    far.append(b'in doubt', 5)
-                except fablock.UnknownOutcome as error:
-                    doubt = error
-        asyncio.run(main())
-    """)
+    leader.attempt(section)
     leader.run("doubt")
     if other.attempt("guard = table.lock('leader', 0.5)") == "done":
         before = other.run("len(far.read())")

@@ -1,8 +1,7 @@
 // A stripe falls silent at each moment of a call in turn, in the simulator. The other must stay in use.
-#include <gtest/gtest-spi.h>
-
 #include "fablock/raw.hpp"
 #include "sim/net/servers.hpp"
+#include "submit/calls.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 
@@ -141,14 +140,100 @@ TEST(Bystanders, AGuardIsKeptUntilItsThreadsWritesHaveLanded) {
   EXPECT_TRUE(trial.rival_gets(trial.near_bystander));
 }
 
-// A known issue. Order is each thread's own, and asyncio unlocks on a task.
 TEST(Bystanders, UntiedAppendLandsAfterAioUnlock) {
   Trial trial;
   Guard leading = trial.near_bystander.lock().value();
   trial.process.at_mark("submit.granted", [&] { trial.stall(1); });
   ASSERT_EQ(trial.far.append(bytes("new"), kTimeout).outcome, Outcome::unknown);
-  std::ignore = trial.process.async([&] { return leading.unlock(); }).get();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(trial.rival_gets(trial.near_bystander)), "rival_gets");
+  EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get().is(Errc::unavailable));
+  EXPECT_FALSE(trial.rival_gets(trial.near_bystander));
+  trial.world.run_for(kStall);
+  EXPECT_FALSE(trial.rival.find("near-bystander")->lock(1s).value().dirty());
+}
+
+// A leader's call meets the stall at each moment. What `look` finds must not change under the next owner,
+// whoever unlocks, and whether the stripe is back during the unlock or after it.
+void expect_nothing_lands_late(const auto& call, const auto& look) {
+  for (const auto& [elsewhere, pause] : {std::pair(true, 0s), {true, 7s}, {false, 7s}}) {
+    bool cut_short = true;
+    for (Duration before{}; cut_short && !testing::Test::HasFailure(); before += kSanitized ? 900us : 170us) {
+      SCOPED_TRACE(detail::text(elsewhere, " ", pause.count(), " after ", before.count(), " ns"));
+      Trial trial;
+      const Domain office = trial.rival.find("near-bystander").value();
+      const Column far(trial.rival.find("far").value());
+      bool began = false, ended = false;
+      auto leader = trial.process.async([&, elsewhere = elsewhere, pause = pause] {
+        Guard leading = trial.near_bystander.lock().value();
+        const detail::Time start = trial.world.now();
+        began = true;
+        call(trial);
+        ended = true;
+        trial.world.run_until(start + pause);
+        const auto unlock = [&] { return leading.unlock(); };
+        return elsewhere ? trial.process.async(unlock).get() : unlock();
+      });
+      ASSERT_TRUE(trial.world.run_until([&] { return began; }));
+      trial.world.run_for(before);
+      cut_short = !ended;
+      trial.stall(1);
+      const Guard next = office.lock(2 * kStall).value();
+      const auto found = look(far);
+      trial.world.run_for(2 * kStall);
+      EXPECT_EQ(look(far), found);
+    }
+  }
+}
+
+constexpr auto kTail = [](const Column& column) { return column.bounds().value().tail; };
+
+TEST(Bystanders, NoRowInDoubtLandsAfterItsThreadsUnlock) {
+  expect_nothing_lands_late([](Trial& trial) { std::ignore = trial.far.append(bytes("new"), kTimeout); },
+                            kTail);
+  expect_nothing_lands_late(
+      [](Trial& trial) {
+        std::ignore = append_all({&trial.far, 1}, bytes("new"), kTimeout);
+      },
+      kTail);
+  expect_nothing_lands_late(
+      [](Trial& trial) { std::ignore = append_all(trial.both, bytes("new"), kTimeout); }, kTail);
+}
+
+// As asyncio appends: a task of the library makes the commit.
+TEST(Bystanders, NoAbandonedRowLandsAfterItsThreadsUnlock) {
+  const auto append = [](Trial& trial) {
+    const Submission row = trial.far.submit(bytes("new")).value();
+    while (!row.wait(kTimeout) && !detail::abandon(row, /*at_any_cost=*/true).value()) {
+    }
+  };
+  expect_nothing_lands_late(append, kTail);
+}
+
+TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
+  expect_nothing_lands_late(
+      [](Trial& trial) { std::ignore = truncate_all(std::array{trial.far}, {}, kTimeout); },
+      [](const Column& column) { return column.bounds().value().head; });
+}
+
+TEST(Bystanders, AnUnlockWaitsForNoOtherCallersRow) {
+  Trial trial;
+  Guard leading = trial.near_bystander.lock().value();
+  trial.process.at_mark("submit.granted", [&] { trial.stall(1); });
+  const auto append = [&] { return trial.far.append(bytes("new"), kTimeout); };
+  ASSERT_EQ(trial.process.async(append).get().outcome, Outcome::unknown);
+  EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get());
+}
+
+TEST(Bystanders, AnUnlockWaitsForNoRowOfAnEarlierOutage) {
+  Trial trial;
+  Guard leading = trial.near_bystander.lock().value();
+  trial.process.at_mark("submit.granted", [&] { trial.stall(1); });
+  ASSERT_EQ(trial.far.append(bytes("new"), kTimeout).outcome, Outcome::unknown);
+  trial.world.run_for(2 * kStall);
+  leading.check().value();
+  Guard held = trial.process.async([&] { return trial.far_bystander.lock().value(); }).get();
+  trial.stall(1);
+  ASSERT_TRUE(trial.process.async([&] { return held.unlock(); }).get().is(Errc::unavailable));
+  EXPECT_TRUE(leading.unlock());
 }
 
 }  // namespace

@@ -1,0 +1,39 @@
+#include "table/leftovers.hpp"
+
+#include <bit>
+
+#include "table/open_domain.hpp"
+
+namespace fablock::detail {
+
+void Leftovers::note_writes(Fabric& fabric) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(writes_, [&](const auto& old) { return !fabric.write_unanswered(old.first); });
+  for (Stripes rest = fabric.followed(); rest != 0; rest &= rest - 1)
+    writes_[std::countr_zero(rest)] = noted++;
+}
+
+void Leftovers::note_commit(DomainIndex column, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  Commit& latest = commits_[column];
+  latest = {noted++, std::max(latest.epoch, epoch)};
+}
+
+void Leftovers::keep_ahead_of(Holding& guard, std::uint64_t locked_at) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [stripe, serial] : writes_) {
+    if (serial >= locked_at) guard.hold().release_behind(only_stripe(stripe));
+  }
+  for (const auto& [column, commit] : commits_) {
+    if (commit.serial >= locked_at && !guard.tenure().locks.has_released(column, commit.epoch))
+      guard.tie()->outlast(column, commit.epoch);
+  }
+}
+
+void note_unanswered_writes(const Peer& peer, const Tenure& present) {
+  for_each_count(peer, [&](const std::shared_ptr<GuardCount>& count) {
+    if (count->tenure == present.serial) count->leftovers.note_writes(present.member->fabric);
+  });
+}
+
+}  // namespace fablock::detail
