@@ -161,6 +161,18 @@ def test_respawning_command_is_frozen_while_the_lock_is_in_doubt(scene):
     promised(sizes[1] - sizes[0] <= 1, "the script goes on")  # A write may have been under way.
 
 
+def test_respawning_command_outruns_freeze(scene):
+    """The keeper has many other children, so a pass over them takes longer than one step lives."""
+    server = Server(scene, scene.region()).start()
+    job = Job(scene, server.url, "(for _ in $(seq 500); do sleep 600 & done); " + RESPAWNING, lease=8)
+    server.process.pause()
+    assert "frozen" in job.front.hear()
+    steps = (scene.folder / "token.step.log").stat
+    before = steps().st_size
+    # Each of the last two steps may have been in a write.
+    promised(not within(1, lambda: steps().st_size > before + 2), "the script goes on")
+
+
 def test_stopped_run_overlaps(scene):
     """With both guardians stopped, the command ends although no peer is there to end it."""
     job = Job(scene, scene.region(), lease=2)

@@ -116,8 +116,26 @@ void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   const Clock::time_point deadline = Clock::now() + patience;
   for (int round = 0; round < kMostRounds; ++round) {
     const std::size_t before = frozen_.size();
+    stop_new_children();
     for (const pid_t child : children(spared_)) stop(child);
     stop_after_their_parents(descendants(spared_), deadline);
+    if (frozen_.size() == before) return;
+  }
+}
+
+// The newest goes first, and each only once. A pass over the zombies would take longer than such a process
+// lives, and the next pass would have more of them.
+void ProcessTree::stop_new_children() {
+  constexpr int kMostLooks = 100;
+  for (int look = 0; look < kMostLooks; ++look) {
+    const std::size_t before = frozen_.size();
+    std::vector<pid_t> fresh = detail::own_children();
+    std::erase_if(fresh, [&](pid_t child) { return frozen_.contains(child) || spared_.contains(child); });
+    for (const pid_t helper : detail::children_of_later_threads()) std::erase(fresh, helper);
+    std::ranges::reverse(fresh);
+    for (const pid_t child : fresh) {
+      if (!has_helpers_mark(child)) stop(child);
+    }
     if (frozen_.size() == before) return;
   }
 }

@@ -47,6 +47,7 @@ class ProcessTree {
   using Clock = std::chrono::steady_clock;
 
   std::set<pid_t> imitators() const;
+  void stop_new_children();
   void stop(pid_t process);
   void stop_after_their_parents(std::vector<detail::Process> waiting, Clock::time_point deadline);
 
