@@ -1,6 +1,6 @@
 # damaged-name-blocks-every-backup
 
-State: open.
+State: partly fixed.
 
 Found by a model that tested the operator's tools. The release has it too.
 
@@ -8,9 +8,16 @@ Found by a model that tested the operator's tools. The release has it too.
 
 **Cause.** The backup listed the catalogue with no place for damage.
 
-**What was tried.** The backup asked the restore's own salvager where such a domain lay, and copied it whole, raw and unlocked. That passed the test, but [halved a transaction](damaged-name-halves-transaction-in-backup.md), and was undone.
-A sound way must either refuse while any record promises something, or copy the deciders raw too. A refused backup is the lesser harm.
-
+**What failed.** The backup asked the restore's own salvager where such a domain lay, and copied it whole, raw and unlocked. That passed the test, but [halved a transaction](damaged-name-halves-transaction-in-backup.md), and was undone.
 The two could not be compiled together at first, which showed that the library had two different structs called `Testimony` in one namespace. One is now `StoredBounds`.
 
-**Test.** `test_damaged_name_blocks_every_backup`, an expected failure.
+**Fix.** The mend now lies beneath the backup's reads: `MendedEntries` shows the one word put right, if the domain's record agrees. So the usual readers work out that domain's outcome, and the outcomes that it decides. Its extent is copied
+whole, and the wrong bit goes back into the copy at the end, so the restore sees what it would in the original.
+
+In 500 scenes a writer was killed among transactions or rows for three domains, and a random bit of one or two entries flipped. Each backup restored to the same as the original did.
+
+**What is left.** An entry with more damage still fails the backup. The restore guesses at such a one from the domain's own lines and rows, which a backup would have to do while they change.
+
+**Tests.** `test_damaged_name_blocks_every_backup`, which failed before, and `test_damaged_name_halves_transaction_in_backup`, which no longer accepts a refusal. `test_ruined_name_blocks_every_backup` is an expected failure.
+
+**Cost.** None for a sound catalogue.

@@ -8,7 +8,7 @@ Found by a model that tested an attempt at [damaged-name-blocks-every-backup](da
 
 **Cause.** A backup works out each domain's outcome, and then leaves the promises out. The damaged domain was copied raw, so it still needed the promise that its decider's copy no longer made.
 
-**Fix.** That attempt was undone, and such a backup is refused again.
+**Fix.** That attempt was undone. The [next one](damaged-name-blocks-every-backup.md) works out the damaged domain's outcome too.
 
 **Test.** `test_damaged_name_halves_transaction_in_backup`. It needs a kill inside a commit, so without the fix it fails only by luck.
 

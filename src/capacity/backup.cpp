@@ -3,6 +3,7 @@
 #include <set>
 
 #include "capacity/locked_domains.hpp"
+#include "capacity/mended_entries.hpp"
 #include "capacity/still.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/side_by_side.hpp"
@@ -43,12 +44,13 @@ class Backup {
         layout_(layout),
         deadline_(deadline),
         long_hold_(std::min(kLongestHold, kLeasesOfLongHold * layout.geometry().dead_after)),
-        source_(std::make_unique<Still>(observe_as_current(platform, pool), layout.stripe_bytes())),
+        still_(observe_as_current(platform, pool), layout.stripe_bytes()),
+        source_(still_, layout),
         target_(target.administer()),
-        copier_(pool, *source_, layout, target, *target_) {}
+        copier_(pool, source_, layout, target, *target_) {}
 
   BackedUp run(const std::function<Obstacle()>& round) {
-    const SeenThrough seen_through(platform_, *source_, deadline_);
+    const SeenThrough seen_through(platform_, source_, deadline_);
     for (int rounds = 1;; ++rounds) {
       const Result<Obstacle> obstacle = attempt(round);
       if (obstacle && obstacle->empty()) break;
@@ -59,6 +61,7 @@ class Backup {
       platform_.sleep_until(std::min(deadline_, platform_.now() + rounds * long_hold_ / 16));
     }
     copier_.write_locks();
+    source_.unmend(*target_);
     BackedUp done{.domains = entries_.size()};
     for (const DomainEntry* entry :
          those([&](const DomainEntry& one) { return long_held_.contains(one.index); }))
@@ -90,7 +93,7 @@ class Backup {
   }
 
   Obstacle unseated_round() {
-    const Root root = read_root(*source_, layout_);
+    const Root root = read_root(source_, layout_);
     list();
     copy_ahead({});
     const std::map<DomainIndex, Epoch> earlier = owners();
@@ -104,7 +107,7 @@ class Backup {
         return held_by_another(entry);
       long_held_.insert(entry.index);
     }
-    const bool still = copier_.copy_catalogue() && read_root(*source_, layout_).version == root.version;
+    const bool still = copier_.copy_catalogue() && read_root(source_, layout_).version == root.version;
     return still ? obstacle : kChangingCatalogue;
   }
 
@@ -142,7 +145,7 @@ class Backup {
   std::map<DomainIndex, Epoch> owners() {
     std::map<DomainIndex, Epoch> epochs;
     for (const DomainEntry& entry : entries_) {
-      const Result<Record> record = attempt([&] { return read_record(*source_, layout_, entry.index); });
+      const Result<Record> record = attempt([&] { return read_record(source_, layout_, entry.index); });
       if (!record.is(Errc::corrupt) && record->owned) epochs.emplace(entry.index, record->epoch);
     }
     return epochs;
@@ -151,17 +154,16 @@ class Backup {
   void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body) {
     const auto in_time = [&](std::size_t i) {
       if (platform_.expired(deadline_)) fail(Errc::timeout, "the deadline passed before the copy was whole");
-      const SeenThrough seen_through(platform_, *source_, deadline_);
+      const SeenThrough seen_through(platform_, source_, deadline_);
       body(*entries[i]);
     };
     const Result<> done = attempt([&] { side_by_side(platform_, pool_, entries.size(), in_time); });
-    if (done.is(Errc::timeout))
-      SilenceLimit::spend(platform_, source_->deadline());  // Its tasks have waited.
+    if (done.is(Errc::timeout)) SilenceLimit::spend(platform_, source_.deadline());  // Its tasks have waited.
     done.value();
   }
 
   void list() {
-    entries_ = list_domains(*source_, layout_);
+    entries_ = source_.list();
     copier_.track(entries_);
   }
 
@@ -264,7 +266,7 @@ class Backup {
       if (!is_plain(entry) || layout_.stripe_of(entry->index) != layout_.stripe_of(first)) return false;
       copies.emplace_back([this, entry] { copier_.copy(entry->index, {}); });
     }
-    return source_->show(layout_.stripe_of(first), copies) && std::ranges::all_of(moving, is_plain);
+    return still_.show(layout_.stripe_of(first), copies) && std::ranges::all_of(moving, is_plain);
   }
 
   // Plain bytes that have changed are copied whole, so those domains go last.
@@ -285,7 +287,8 @@ class Backup {
   const Layout& layout_;
   const Time deadline_;
   const Duration long_hold_;
-  const std::unique_ptr<Still> source_;
+  Still still_;
+  MendedEntries source_;
   const std::unique_ptr<Fabric> target_;
   Copier copier_;
   std::vector<DomainEntry> entries_;

@@ -134,6 +134,8 @@ void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant) {
   if (progress.damaged) start_again(progress);
   const Ring ring{source_, layout_, progress.entry, &pool_};
   const Result<> copied = attempt([&] {
+    // Its origin, by which its rows are found, may have been mended wrongly.
+    if (source_.is_mended(ring.entry.index)) fail(Errc::corrupt, "its entry is damaged");
     read_outcome(progress, ring);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);

@@ -10,6 +10,7 @@
 
 #include <map>
 
+#include "capacity/mended_entries.hpp"
 #include "column/redo.hpp"
 
 namespace fablock::detail {
@@ -17,7 +18,7 @@ namespace fablock::detail {
 class Copier {
  public:
   // The target has an empty table of the same layout, and zeros for data.
-  Copier(Pool& pool, Fabric& source, const Layout& layout, Pool& target_pool, Fabric& target)
+  Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target)
       : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {}
 
   // Makes ready for just these domains, and erases what was copied of any other.
@@ -85,7 +86,7 @@ class Copier {
   void start_again(Progress& progress);
 
   Pool& pool_;
-  Fabric& source_;
+  MendedEntries& source_;
   const Layout& layout_;
   Pool& target_pool_;
   Fabric& target_;

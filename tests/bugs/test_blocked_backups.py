@@ -110,9 +110,8 @@ def test_damaged_domain_blocks_backup(scene, line, options):
     assert [scene.fablock("cat", backup, name) for name in ("orders", "scratch")] == ["a row", kept]
 
 
-@known_bug
 @pytest.mark.parametrize("options", [[], ["--no-locks"]])
-@pytest.mark.parametrize("part", ["name", "state", "vacant state"])
+@pytest.mark.parametrize("part", ["name", "state", "vacant state", "origin"])
 def test_damaged_name_blocks_every_backup(scene, part, options):
     """A restore makes of the backup what it makes of the original."""
     region = scene.region("--fabric", "direct", peers=2, domains=8)
@@ -121,7 +120,7 @@ def test_damaged_name_blocks_every_backup(scene, part, options):
     [at] = find_all(region, b"unlucky-name")
     if part == "vacant state":
         scene.fablock("rm", region, "unlucky-name")
-    flip(region, at + 2 if part == "name" else at - LINE + 9, 0)
+    flip(region, at + {"name": 2, "origin": 24 - LINE}.get(part, 9 - LINE), 0)
     assert scene.attempt("check", region)[0] == 1
     backup = backs_up(scene, region, *options)
     assert scene.attempt("restore", backup)[0] == scene.attempt("restore", region)[0]
@@ -130,8 +129,20 @@ def test_damaged_name_blocks_every_backup(scene, part, options):
     assert part == "vacant state" or scene.fablock("cat", backup, "unlucky-name") == "of unlu"
 
 
-def test_damaged_name_halves_transaction_in_backup(scene):
-    """A writer is killed among its commits to two domains, and the second's name is then damaged."""
+@known_bug
+def test_ruined_name_blocks_every_backup(scene):
+    """Two bits are past mending. The restore keeps the domain under another name."""
+    region = scene.region("--fabric", "direct", peers=2, domains=8)
+    scene.fablock("append", region, "unlucky-name", stdin="a row")
+    [at] = find_all(region, b"unlucky-name")
+    flip(region, at + 2, 0)
+    flip(region, at + 3, 0)
+    backs_up(scene, region)
+
+
+@pytest.mark.parametrize("damaged", [b"first-name", b"second-name"], ids=["first", "second"])
+def test_damaged_name_halves_transaction_in_backup(scene, damaged):
+    """A writer is killed among its commits to two domains, and one's name is then damaged."""
     for number in range(20):
         region = scene.region("--fabric", "direct", name=f"region{number}", domains=4, size="4M",
                               dead_after_ms=1000)
@@ -146,10 +157,8 @@ def test_damaged_name_halves_transaction_in_backup(scene):
         """).process.expect("counting")
         time.sleep(0.002 + number / 10_000)
         writer.process.end()
-        flip(region, find_all(region, b"second-name")[0] + 2, 0)
+        flip(region, find_all(region, damaged)[0] + 2, 0)
         status, said = scene.attempt("backup", region, backup := region + ".backup")
-        if status == 65:
-            continue
         assert status == 0, said
         scene.attempt("restore", backup)
         first, second = Peer(scene, backup).run(

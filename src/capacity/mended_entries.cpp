@@ -1,0 +1,80 @@
+#include "capacity/mended_entries.hpp"
+
+#include <cstring>
+
+#include "catalogue/change.hpp"
+#include "fabric/lines.hpp"
+#include "restore/mend.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+}  // namespace
+
+std::vector<DomainEntry> MendedEntries::list() {
+  mends_.clear();
+  Result<std::vector<DomainEntry>> intact = attempt([&] { return list_domains(live_, layout_); });
+  if (!intact.is(Errc::corrupt)) return std::move(intact).value();
+  const DomainIndex highest = highest_index(live_, layout_);
+  Change found(live_, layout_);
+  found.prefetch_entries(highest);
+  for (DomainIndex index = 1; index <= highest; ++index) {
+    const Line state = found.line(state_line(layout_, index)), name = found.line(name_line(layout_, index));
+    // The first look may have caught it in a change.
+    if (is_intact([&] { decode_entry(layout_, index, state, name); }) ||
+        is_intact([&] { domain_at(live_, layout_, index); }))
+      continue;
+    mend(index, state, name);
+    domain_at(*this, layout_, index);
+  }
+  return list_domains(*this, layout_);
+}
+
+// Worse damage can pass for one bit, so the domain's record must agree.
+void MendedEntries::mend(DomainIndex index, const Line& state, const Line& name) {
+  const Cargo cargo = read_record(live_, layout_, index).cargo;
+  const auto agrees = [&](const Line& first, const Line& second) {
+    if (const auto entry = decode_entry(layout_, index, first, second)) return entry->owns(cargo);
+    const DomainEntry gone{.name = {}, .generation = decode_state(layout_, index, first).generation};
+    return cargo.stamp == gone.vacant_stamp();
+  };
+  const auto mend_line = [&](Address address, const Line& found, auto&& passes) {
+    const std::optional<Line> mended = decode_mended(
+        found, [&](const Line& line) { return passes(line) ? std::optional(line) : std::nullopt; });
+    for (std::size_t word = 0; mended && word < found.size(); ++word) {
+      if ((*mended)[word] != found[word])
+        mends_[address + word * kWordBytes] = {found[word], (*mended)[word]};
+    }
+    return mended.has_value();
+  };
+  if (!mend_line(state_line(layout_, index), state, [&](const Line& line) { return agrees(line, name); }))
+    mend_line(name_line(layout_, index), name, [&](const Line& line) { return agrees(state, line); });
+}
+
+bool MendedEntries::is_mended(DomainIndex index) const {
+  return mends_.lower_bound(layout_.entry(index)) != mends_.lower_bound(layout_.entry(index + 1));
+}
+
+void MendedEntries::unmend(Fabric& copy) const {
+  for (const auto& [address, mend] : mends_) {
+    const Address start = address - address % kLineBytes;
+    Line line = read_line(copy, start);
+    std::uint64_t& word = line[(address - start) / kWordBytes];
+    if (std::exchange(word, mend.found) == mend.mended) post_line(copy, start, line);
+  }
+  copy.complete();
+}
+
+void MendedEntries::load(Address address, std::span<std::byte> into) {
+  live_.load(address, into);
+  for (auto next = mends_.lower_bound(address);
+       next != mends_.end() && next->first + kWordBytes <= address + into.size(); ++next) {
+    std::byte* const word = into.data() + (next->first - address);
+    if (std::memcmp(word, &next->second.found, kWordBytes) == 0)
+      std::memcpy(word, &next->second.mended, kWordBytes);
+  }
+}
+
+}  // namespace fablock::detail
