@@ -139,7 +139,7 @@ def kill_a_command(history: History) -> Forgeries:
 
 def starve_a_waiter(history: History) -> Forgeries:
     """The last waiter is made to have been seen before the first grant."""
-    for look, _ in sorted(progress.waits(history), key=lambda wait: -int(wait[1]["epoch"])):
+    for look, _, _ in sorted(progress.waits(history), key=lambda wait: -wait[2]):
         yield look.client.calls[look["guard"]], {"epoch": 0}
 
 

@@ -87,14 +87,13 @@ def dirty_is_told(history: History, verdict: Verdict) -> None:
 
 
 def clean_is_told(history: History, verdict: Verdict) -> None:
-    """A false alarm comes from a repair, and a repair takes an epoch. A write in doubt is a true one."""
+    """A false alarm comes from a repair, and a repair takes an epoch."""
     for earlier, later in successions(history):
         unlock = unlock_of(earlier)
         if (
             unlock is not None
             and unlock.ok
             and not unlock["dirty"]
-            and not any(call["op"] == "write" and call["result"] == "unavailable" for call in earlier.under)
             and later["epoch"] == earlier["epoch"] + 1
         ):
             verdict.require(not later["dirty"], "a domain left clean was dirty", earlier, unlock, later)

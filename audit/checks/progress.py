@@ -15,12 +15,13 @@ LASTING_PEERS = {"c++", "c", "python", "pulse", "backup"}
 NEEDS_A_LIFE = {"joined", "lock", "read", "write", "check", "append", "pulse", "backup"}
 
 
-def waits(history: History) -> list[tuple[Call, Call]]:
-    """Each look at the queue, with a waiter's grant after it.
+def waits(history: History) -> list[tuple[Call, Call, int]]:
+    """Each look at the queue, with a waiter's call and the least epoch that its grant can have had.
 
     The waiter's call is known by the clock, so only waiters on the holder's own machine are followed. A peek
-    or a growth may be the call that waits.
+    or a growth may be the call that waits. A peek may queue more than once, and its grants are not on record.
     """
+    recorded = {grant["epoch"] for grant in history.grants()[LEDGERS[0]]}
     locks: dict[tuple[str, str, int], list[Call]] = defaultdict(list)
     for call in history.calls("lock", "peek", "grow"):
         if call["domain"] == LEDGERS[0]:
@@ -36,7 +37,10 @@ def waits(history: History) -> list[tuple[Call, Call]]:
             # A call that gave up may have been the one that was seen.
             held = look.client.calls[look["guard"]]["epoch"]
             if calls and all(call.ok and call.get("epoch", 0) > held for call in calls):
-                found.append((look, min(calls, key=itemgetter("epoch"))))
+                served = min(calls, key=itemgetter("epoch"))
+                peeks = any(call["op"] == "peek" for call in calls)
+                unrecorded = (each for each in range(held + 1, served["epoch"]) if each not in recorded)
+                found.append((look, served, next(unrecorded, served["epoch"]) if peeks else served["epoch"]))
     return found
 
 
@@ -106,9 +110,9 @@ def waiters_are_served(history: History, verdict: Verdict) -> None:
     grants = history.grants()[LEDGERS[0]]
     epochs = [grant["epoch"] for grant in grants]
     most = 0
-    for look, served in waits(history):
+    for look, served, epoch in waits(history):
         held = look.client.calls[look["guard"]]["epoch"]
-        first, end = bisect_right(epochs, held), bisect_left(epochs, served["epoch"])
+        first, end = bisect_right(epochs, held), bisect_left(epochs, epoch)
         passers = grants[first:end]
         peers = live_peers(history, look, served, passers)
         verdict.require(len(passers) <= peers, f"passed {len(passers)} times", look, served)

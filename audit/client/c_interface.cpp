@@ -55,17 +55,22 @@ void CPeer::use_ledger() const {
   if (guard == nullptr) return void(call.end(result_of(error)));
   call.end(result_of(error), {{"epoch", fablock_epoch(guard)}, {"dirty", error == EOWNERDEAD}});
 
+  bool dirty = error == EOWNERDEAD;
+  const auto write = [&](auto at, auto from) {
+    const int failure = fablock_write(guard, at, from.data(), from.size());
+    dirty |= failure != 0;
+    return result_of(failure);
+  };
   run_section(
       {.call = call.number(),
        .epoch = fablock_epoch(guard),
        .read = [&](auto at, auto to) { return result_of(fablock_read(guard, at, to.data(), to.size())); },
-       .write = [&](auto at,
-                    auto from) { return result_of(fablock_write(guard, at, from.data(), from.size())); },
+       .write = write,
        .check = [&] { return result_of(fablock_check(guard)); },
        .await_next_life = [&] { lock_once(); }});
   const bool consistent = one_in(2);
   if (consistent) fablock_consistent(guard);
-  const Call unlocking("unlock", {{"guard", call.number()}, {"dirty", error == EOWNERDEAD && !consistent}});
+  const Call unlocking("unlock", {{"guard", call.number()}, {"dirty", dirty && !consistent}});
   unlocking.end(result_of(fablock_unlock(&guard)));
 }
 
