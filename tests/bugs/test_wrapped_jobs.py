@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from known import known_bug, needs_program, promised, works
+from peers import STUCK
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
 
@@ -123,16 +124,38 @@ def test_late_thaw_revokes_commands_peer(scene):
     assert job.finish(stdin=b"\n")[0] == 0
 
 
+def job_under_script(scene):
+    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
+    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--",
+                      "script", "-qc", "echo $PPID $$; exec sleep 600", "/dev/null")
+    return relay, job, *numbers_from(job)
+
+
+def has_news_of_a_child(pid):
+    status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"^ShdPnd:\s+(\w+)", status, re.MULTILINE)[1], 16) >> signal.SIGCHLD - 1 & 1
+
+
 @needs_program("script")
 def test_thaw_leaves_script_stopped(scene):
     """script(1) finds the SIGCHLD of its child's stop after the thaw, whatever the order of the stops."""
-    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
-    job = scene.spawn("run", "--lease", 8, relay.url, "job", "--",
-                      "script", "-qc", "echo $$; exec sleep 600", "/dev/null")
-    [worker] = numbers_from(job)
+    relay, job, script, worker = job_under_script(scene)
     freeze_and_thaw(relay, [worker])
+    eventually(lambda: state_of(worker) == "S" and not has_news_of_a_child(script))
     os.kill(worker, signal.SIGKILL)
     promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
+
+
+@known_bug(steady=False)
+@needs_program("script")
+def test_script_misses_exit_at_thaw(scene):
+    """The SIGCHLD of its child's end is merged into that of the stop, which it has yet to read."""
+    relay, job, _, worker = job_under_script(scene)
+    relay.cut()
+    eventually(lambda: state_of(worker) == "T")
+    os.kill(worker, signal.SIGKILL)
+    relay.mend()
+    promised(within(STUCK, lambda: job.poll() is not None), "the job never ends")
 
 
 def test_outer_thaw_runs_inner_frozen_job(scene):
