@@ -14,8 +14,10 @@ std::vector<SeatedLife> JobEnder::clear(std::span<const SeatedLife> dead) {
   auto next_occupant = occupants.begin();
   for (const SeatedLife& who : dead) {
     Ending& ending = endings_[who.seat];
-    if (std::exchange(ending.life, who.life) != who.life) {
+    if (ending.life != who.life) {
       const std::optional<Occupant>& occupant = *next_occupant++;
+      if (ending.activity && !ending.activity->wind_down()) continue;
+      ending.life = who.life;
       ending.activity.reset();
       ending.done = false;
       if (occupant && occupant->life == who.life)

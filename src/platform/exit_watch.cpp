@@ -72,6 +72,10 @@ class ProcessWatch : public Activity {
     stopping_ = true;
     eventfd_write(stop_.get(), 1);
   }
+  bool wind_down() override {
+    stopping_ = true;
+    return !searching_;
+  }
 
  private:
   static Descriptor new_event() {
@@ -80,18 +84,21 @@ class ProcessWatch : public Activity {
     return event;
   }
 
-  void watch(const std::function<void()>& on_exit) const {
+  void watch(const std::function<void()>& on_exit) {
     std::array<pollfd, 2> events{{{process_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
     while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
     if (process_ && events[0].revents == 0) return;
     // What this process cannot end is left to the job's front, and failing that to the lease.
-    if (job_ && job_->end(kNever, stopping_) != JobFate::gone) return;
-    if (!stopping_) on_exit();
+    searching_ = job_.has_value();
+    const bool gone = !job_ || job_->end(kNever, stopping_) == JobFate::gone;
+    searching_ = false;
+    if (gone && !stopping_) on_exit();
   }
 
   const Descriptor process_;
   const std::optional<JobName> job_;
   std::atomic<bool> stopping_{false};
+  std::atomic<bool> searching_{false};
   const Descriptor stop_ = new_event();
   const std::unique_ptr<Activity> thread_;
 };

@@ -30,12 +30,18 @@ class JobEnding : public Activity {
   JobEnding(Platform& platform, JobName job, std::function<void()> on_ended)
       : thread_(platform.start_thread("fablock-job", [this, job, on_ended = std::move(on_ended)] {
           job.end(kNever, stopping_);
+          searching_ = false;
           if (!stopping_) on_ended();
         })) {}
   ~JobEnding() override { stopping_ = true; }
+  bool wind_down() override {
+    stopping_ = true;
+    return !searching_;
+  }
 
  private:
   std::atomic<bool> stopping_{false};
+  std::atomic<bool> searching_{true};
   const std::unique_ptr<Activity> thread_;
 };
 
@@ -186,7 +192,7 @@ JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
   auto pause = kFirstPause;
   int empty_scans = 0;
   for (bool overdue = false; empty_scans < 2 && !stop;) {
-    const Scan found = scan();
+    const Scan found = scan(stop);
     empty_scans = found.whole ? empty_scans + 1 : 0;
     out_of_reach = false;
     // Descendants count too, since they may have lost every mark.
@@ -217,9 +223,10 @@ JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
 // A script that starts itself again and exits has a new number every millisecond, and so would be in no
 // listing. The scan goes on through the numbers given out since it began, until it has caught up. It stops
 // what it finds at once, and kills nothing yet, which would hide the descendants.
-JobName::Scan JobName::scan() const {
+JobName::Scan JobName::scan(const std::atomic<bool>& stop) const {
   Scan found;
   const auto look_at = [&](pid_t process) {
+    if (stop && found.marked.empty()) return void(found.whole = false);  // It has left nobody stopped.
     const std::optional<std::uint64_t> limit = soft_limit_of_locks(process);
     if (!includes(process, limit)) return;
     found.marked.push_back(process);

@@ -64,7 +64,7 @@ class JobName {
   // Its ancestors aside. `limit` is its soft RLIMIT_LOCKS.
   bool includes(pid_t process, std::optional<std::uint64_t> limit) const;
   bool includes_by_its_group(pid_t process) const;
-  Scan scan() const;
+  Scan scan(const std::atomic<bool>& stop) const;
 
   std::uint64_t mark_ = 0;
   std::uint32_t lifeline_ = 0;

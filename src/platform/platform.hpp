@@ -24,6 +24,9 @@ inline constexpr Time kNever = Time::max();
 class Activity {
  public:
   virtual ~Activity() = default;
+  // For an owner that must not be held up. It may stop from now on. False while destroying it could take
+  // long.
+  virtual bool wind_down() { return true; }
 };
 
 struct ProcessId {
