@@ -62,7 +62,7 @@ The block now remembers the contexts that it was put into, and takes itself out 
 | A holder's `wait(timeout=…)` on an older writer made that writer fail | Only tasks that were started in a block are refused for their awaiters |
 | A holder that began to await later still hung | A wait asks again four times a second, while its thread has pins |
 
-Two are left. `as_completed` waits for whichever task ends first, so nothing proves a deadlock. And [a handler's row stays tied](bugs/handlers-row-lost-for-anothers-finished-block.md) after an unrelated block.
+[fences.md](fences.md) goes on from here, with the oldest handlers, their rows, and `as_completed`.
 
 ## Taking a place
 

@@ -1,6 +1,6 @@
 # aio-guard-fails-other-tasks
 
-State: fixed.
+State: partly fixed.
 
 Found by a model whose part was not recorded.
 
@@ -10,6 +10,8 @@ Found by a model whose part was not recorded.
 
 **Fix.** They are counted by task. See [asyncio-callers.md](../asyncio-callers.md).
 
-**Test.** `test_aio_guard_fails_other_tasks` in `tests/bugs/test_asyncio.py`.
+**What is left.** On a loop whose tasks the library has not seen being made, as under uvloop, a worker cannot be told from [a leader's handler](deposed-leaders-handlers-append.md), and is refused. [fences.md](../fences.md#the-oldest-handlers) has the proof.
+
+**Test.** `test_aio_guard_fails_other_tasks` in `tests/bugs/test_asyncio.py`. `test_aio_guard_fails_other_tasks_of_an_unknown_kind_of_loop` is the expected failure.
 
 **Cost.** See that page.

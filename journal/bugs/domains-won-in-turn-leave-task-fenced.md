@@ -1,6 +1,6 @@
 # domains-won-in-turn-leave-task-fenced
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the last fixes of asyncio, `run` and backups.
 
@@ -8,6 +8,9 @@ Found by a model that tried to break the last fixes of asyncio, `run` and backup
 
 **Cause.** The fix of [one-of-lock-all-frees-deposed-task](one-of-lock-all-frees-deposed-task.md) counts only the domains of one call.
 
-**What is left to try.** Count those of all the task's open blocks. No fix was tried.
+**Fix.** A task notes each of a lost block's domains that it wins, by either kind of lock, and sheds the fence when it holds them all in one life. See [fences.md](../fences.md#winning-again).
+Shedding makes it a new caller, so the pins of its `with` blocks now pass to that too.
 
-**Test.** `test_domains_won_in_turn_leave_task_fenced`, an expected failure.
+**Test.** `test_domains_won_in_turn_leave_task_fenced` and `test_domains_that_are_never_held_together_free_no_task`.
+
+**Cost.** None.

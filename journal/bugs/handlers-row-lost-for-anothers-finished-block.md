@@ -1,6 +1,6 @@
 # handlers-row-lost-for-anothers-finished-block
 
-State: open.
+State: fixed.
 
 Found by a model that tested the fixes of asyncio's fences.
 
@@ -8,9 +8,10 @@ Found by a model that tested the fixes of asyncio's fences.
 
 **Cause.** [Every block fences every handler](deposed-leaders-handlers-append.md), and a row that is sent under a fence is tied to that life.
 
-**Not fixed.** Nothing tells a leader's block from a request's, and landing a deposed leader's row is the worse mistake. Sparing the handlers the blocks that they enter themselves would unfence a leader whose campaign a callback has started.
-The row could be untied once its blocks have all unlocked. That was weighed and not built: a busy server is nearly always in some block, and a guard's count falls before its unlock's outcome is known, so a slip there lands a deposed leader's row.
+**Fix.** A row that only that rule has fenced is freed once every block that was open as it was sent has unlocked. See [fences.md](../fences.md#a-handlers-row).
 
-**Test.** `test_handlers_row_lost_for_anothers_finished_block`, an expected failure.
+It had been given up for two reasons. A busy server is nearly always in some block, but the row need not wait for later ones. And a guard's count falls before its unlock's outcome is known, so the row does not go by the count.
 
-**Cost.** The rows are reported as not committed, and can be sent again.
+**Test.** `test_handlers_row_lost_for_anothers_finished_block`, `test_a_handlers_row_outlasts_only_blocks_that_have_unlocked` and `test_blocks_fence_whom_the_manual_says`.
+
+**Cost.** An allocation for each guard of a block. A handler's row is still refused if a block that was open as it was sent is lost, since nothing tells a leader's block from a request's.

@@ -1,6 +1,6 @@
 # nested-block-hides-awaited-tasks-deadlock
 
-State: open.
+State: fixed.
 
 Found by a model that tried to break the last fixes of asyncio, `run` and backups.
 
@@ -8,6 +8,8 @@ Found by a model that tried to break the last fixes of asyncio, `run` and backup
 
 **Cause.** The fix of [older-tasks-lock-refused-by-bounded-wait](older-tasks-lock-refused-by-bounded-wait.md) refuses a task only if it is inside all of its awaiter's blocks.
 
-**What is left to try.** Ask only about the block that pins that domain. No fix was tried.
+**Fix.** Being inside one of them is enough. While the awaiter is asked, the blocks that it has entered since the task began pin nothing, so an older task still waits for those.
 
-**Test.** `test_nested_block_hides_awaited_tasks_deadlock`, an expected failure.
+**Test.** `test_nested_block_hides_awaited_tasks_deadlock`.
+
+**Cost.** None.

@@ -8,7 +8,7 @@ import functools
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from fablock import _native
 from fablock._native import Block
@@ -16,6 +16,11 @@ from fablock.errors import InvalidArgument
 
 # By the id of the task that entered them. One that it could hand on has the tasks that it has started since.
 _open: dict[int, dict[Block, weakref.WeakSet[asyncio.Future[Any]] | None]] = {}
+# Whether we have seen each of that loop's tasks being made. If not, any of them may be a server's handler.
+_watched: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, bool] = weakref.WeakKeyDictionary()
+# By a future that waits for the first of several, those of them that wait for its awaiter's lock.
+_stuck: weakref.WeakKeyDictionary[asyncio.Future[Any], weakref.WeakSet[asyncio.Future[Any]]]
+_stuck = weakref.WeakKeyDictionary()
 
 
 class _Factory:
@@ -40,11 +45,32 @@ class _Factory:
         return task
 
 
+def _watch_standard_loops() -> None:
+    """A task factory would come too late for the handlers that are older than a loop's first block."""
+    original = asyncio.BaseEventLoop.create_task
+    factory = _Factory(original)
+
+    @functools.wraps(original)
+    def create_task(loop: asyncio.AbstractEventLoop, coro: Any, **options: Any) -> asyncio.Future[Any]:
+        if loop not in _watched:
+            _watched[loop] = not asyncio.all_tasks(loop)
+        return factory(loop, coro, **options)
+
+    asyncio.BaseEventLoop.create_task = create_task  # type: ignore
+
+
+_watch_standard_loops()
+
+
+def is_watched() -> bool:
+    return _watched.get(asyncio.get_running_loop(), False)
+
+
 @contextmanager
 def inside(block: Block, portable: bool) -> Iterator[None]:
     """The present task is in that block. A `portable` one may go to any task that it starts."""
     loop, key = asyncio.get_running_loop(), id(asyncio.current_task())
-    if not isinstance(loop.get_task_factory(), _Factory):
+    if not is_watched() and not isinstance(loop.get_task_factory(), _Factory):
         loop.set_task_factory(_Factory(loop.get_task_factory()))
     block.enter()
     blocks = _open.setdefault(key, {})
@@ -58,38 +84,61 @@ def inside(block: Block, portable: bool) -> Iterator[None]:
         block.leave()
 
 
-def _held_up_by(callback: Callable[..., Any]) -> list[object]:
-    """Among these are the futures that cannot end before asyncio has called that."""
+class _Race(NamedTuple):
+    """A future that ends with the first of so many, and one of those."""
+
+    future: asyncio.Future[Any]
+    size: int
+    member: asyncio.Future[Any]
+
+    def is_stuck_with_member(self) -> bool:
+        stuck = _stuck.setdefault(self.future, weakref.WeakSet())
+        stuck.add(self.member)
+        return len(stuck) >= self.size and not any(each.done() for each in stuck)
+
+
+def _held_up_by(callback: Callable[..., Any]) -> tuple[list[object], int]:
+    """Among these are the futures that cannot end before asyncio has called that, or one of so many."""
     if isinstance(callback, functools.partial):  # wait_for()
-        return list(callback.args) if _is_asyncios(callback.func) else []
+        return list(callback.args) if _is_asyncios(callback.func) else [], 1
     if not _is_asyncios(callback):
-        return []
-    known = [getattr(getattr(callback, "__self__", None), "_on_completed_fut", None)]  # A TaskGroup
-    for cell in getattr(callback, "__closure__", None) or ():  # gather(), shield() and wait()
+        return [], 1
+    owner = getattr(callback, "__self__", None)  # A TaskGroup, or as_completed() from Python 3.13
+    known: dict[str, Any]
+    known = {key: getattr(owner, f"_{key}", None) for key in ("on_completed_fut", "todo", "done")}
+    names = getattr(getattr(callback, "__code__", None), "co_freevars", ())
+    for name, cell in zip(names, getattr(callback, "__closure__", None) or ()):  # gather(), shield(), wait()
         with suppress(ValueError):
-            known.append(cell.cell_contents)
-    return [] if any(each is asyncio.FIRST_COMPLETED for each in known) else known
+            known[name] = cell.cell_contents
+    if isinstance(todo := known["todo"], set):  # as_completed()
+        return list(getattr(known["done"], "_getters", ())), len(todo)
+    if known.get("return_when") == asyncio.FIRST_COMPLETED:
+        return [] if known.get("timeout_handle") else list(known.values()), known.get("counter", 0)
+    return list(known.values()), 1
 
 
 def _is_asyncios(function: object) -> bool:
     return getattr(function, "__module__", None) in ("asyncio.tasks", "asyncio.taskgroups")
 
 
-def _contexts_awaiting(task: object) -> Iterator[contextvars.Context]:
-    """Those of the tasks that wait for that one, however indirectly. No public call lists them."""
-    seen, futures = set(), [task]
-    while futures:
-        future = futures.pop()
-        if not asyncio.isfuture(future) or future in seen:
+def _awaiting(task: object) -> Iterator[tuple[contextvars.Context, tuple[_Race, ...]]]:
+    """The tasks that wait for that one, however indirectly, and the races between. No call lists them."""
+    seen = set()
+    paths: list[tuple[object, tuple[_Race, ...]]] = [(task, ())]
+    while paths:
+        future, races = paths.pop()
+        if not asyncio.isfuture(future) or (future, bool(races)) in seen:
             continue
-        seen.add(future)
+        seen.add((future, bool(races)))
         for callback, context in getattr(future, "_callbacks", None) or ():
             waiter = getattr(callback, "__self__", None)
             if getattr(waiter, "_fut_waiter", None) is future:
-                yield context
-                futures.append(waiter)
-            else:
-                futures += _held_up_by(callback)
+                yield context, races
+                paths.append((waiter, races))
+                continue
+            held_up, size = _held_up_by(callback)
+            for each in filter(asyncio.isfuture, held_up):
+                paths.append((each, races if size == 1 else (*races, _Race(each, size, future))))
 
 
 def _may_be_ended_by_others(task: object) -> Iterator[Block]:
@@ -110,6 +159,9 @@ def require_free_to_wait(check: Callable[[], object]) -> None:
         if not [block for block in _may_be_ended_by_others(task) if block.unpin()]:
             raise
         check()
-    for context in filter(_native.is_in_blocks_of, _contexts_awaiting(task)):
-        with suppress(RuntimeError):  # It is the present one.
-            context.run(check)
+    for context, races in _awaiting(task):
+        try:
+            _native.ask_awaiter(context, check)
+        except InvalidArgument:
+            if all(race.is_stuck_with_member() for race in races):
+                raise

@@ -183,6 +183,8 @@ class Table:
             pass  # The parent answers for them.
         except Error as error:
             warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=2)
+        del peer
+        _native.raise_pending()  # From a signal's handler, as the peer left.
 
     def __enter__(self) -> Table:
         return self

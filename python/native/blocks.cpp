@@ -20,6 +20,40 @@ Fences present_fences() {
   return known != nullptr ? *known : Fences();
 }
 
+// A domain that the task has locked, and that a block around it once held.
+struct Win {
+  std::shared_ptr<Block::Fence> fence;
+  std::string domain;
+  std::shared_ptr<detail::GuardCount> count;  // Of that guard alone.
+};
+
+const Variable<std::vector<Win>>& wins() {
+  static const Variable<std::vector<Win>> variable("fablock.wins");
+  return variable;
+}
+
+std::shared_ptr<detail::GuardCount> count_alone(const Guard& guard) {
+  const Acting witness({std::make_shared<detail::Caller>()});
+  return detail::earliest_guards(detail::Access::use(guard)->peer());
+}
+
+// While it exists, those of the present caller's pins are nobody's.
+class HiddenPins {
+ public:
+  explicit HiddenPins(std::vector<std::shared_ptr<detail::Pin>> pins) : pins_(std::move(pins)) {
+    std::erase_if(pins_, [&](const auto& pin) { return pin->caller != caller_; });
+    for (const auto& pin : pins_) pin->caller = 0;
+  }
+  HiddenPins(const HiddenPins&) = delete;
+  ~HiddenPins() {
+    for (const auto& pin : pins_) pin->caller = caller_;
+  }
+
+ private:
+  const std::uint64_t caller_ = SharedCaller::present().pointer->serial;
+  std::vector<std::shared_ptr<detail::Pin>> pins_;
+};
+
 // It does nothing in a context that is in use further up the stack, or by another thread.
 void run_in(py::handle context, const std::function<void()>& body) {
   if (context.is(present_context())) return body();
@@ -35,15 +69,8 @@ void Block::Fence::lift() {
   stands_ = false;
 }
 
-bool Block::Fence::is_among(const Domains& won) const {
-  const auto is_won = [&](const auto& domain) { return std::ranges::count(won, domain) != 0; };
-  return !domains_.empty() && std::ranges::all_of(domains_, is_won);
-}
-
-void Block::Fence::hand_pins(const detail::Caller& from, const detail::Caller& to) const {
-  for (const auto& pin : pins_) {
-    if (pin->caller == from.serial) pin->caller = to.serial;
-  }
+void Block::Fence::reprieve_strays() const {
+  std::ranges::for_each(sections_, &detail::Section::note_unlocked);
 }
 
 std::vector<detail::Caller::Pointer> Block::keepers() {
@@ -67,13 +94,20 @@ bool Block::is_inside_any() {
   return std::ranges::any_of(keepers(), [](const auto& keeper) { return keeper != keeper_of_strays(); });
 }
 
-bool Block::is_inside_those_of(py::handle context) {
-  Fences theirs;
-  run_in(context, [&] { theirs = present_fences(); });
-  std::erase_if(theirs, [](const auto& fence) { return !fence->stands_; });
+void Block::ask_awaiter(py::handle context, py::handle check) {
   const Fences own = present_fences();
-  const auto is_own = [&](const auto& fence) { return std::ranges::count(own, fence) != 0; };
-  return !theirs.empty() && std::ranges::all_of(theirs, is_own);
+  run_in(context, [&] {
+    bool is_inside = false;
+    std::vector<std::shared_ptr<detail::Pin>> later;
+    for (const auto& fence : present_fences()) {
+      const bool is_own = std::ranges::count(own, fence) != 0;
+      is_inside |= is_own && fence->stands_;
+      if (!is_own) later.insert(later.end(), fence->pins_.begin(), fence->pins_.end());
+    }
+    if (!is_inside) return;
+    const HiddenPins hidden(std::move(later));
+    call_python(check);
+  });
 }
 
 void Block::add_stray(py::handle context) {
@@ -94,49 +128,67 @@ void Block::enter() {
 }
 
 void Block::leave() {
-  shed([&](const Fence& fence) { return &fence == fence_.get(); });
+  where_entered([&] { shed([&](const Fence& fence) { return &fence == fence_.get(); }); });
   entered_in_.clear();
   fence_->open_ = false;
 }
 
-void Block::shed_here(const std::function<bool(const Fence&)>& chosen) {
+void Block::shed(const std::function<bool(const Fence&)>& chosen) {
   Fences left = present_fences();
   for (const auto& fence : left) {
     const detail::Caller::Pointer before =
         chosen(*fence) && fence->stands_ ? step_outside(fence->keeper_) : nullptr;
-    if (!before) continue;
-    for (const auto& other : left) other->hand_pins(*before, *SharedCaller::present().pointer);
+    if (before) detail::hand_pins(detail::system_platform(), *before, *SharedCaller::present().pointer);
   }
   if (std::erase_if(left, [&](const auto& fence) { return chosen(*fence); }) != 0)
     fences().set(std::move(left));
 }
 
-void Block::shed(const std::function<bool(const Fence&)>& chosen) const {
+void Block::where_entered(const std::function<void()>& body) const {
   for (const py::weakref& known : entered_in_) {
-    if (const py::object context = known(); !context.is_none()) run_in(context, [&] { shed_here(chosen); });
+    if (const py::object context = known(); !context.is_none()) run_in(context, body);
   }
+}
+
+void Block::note_win(const Guard& guard, const std::function<bool(const Fence&)>& eligible) {
+  const detail::Holding& holding = *detail::Access::holding(guard);
+  const std::pair<const detail::Peer*, std::string> domain(&holding.peer(), holding.entry().name);
+  Fences lost = present_fences();
+  std::erase_if(lost, [&](const auto& fence) {
+    return !eligible(*fence) || std::ranges::count(fence->domains_, domain) == 0;
+  });
+  if (lost.empty()) return;
+  std::vector<Win> held = wins().get() != nullptr ? *wins().get() : std::vector<Win>();
+  std::erase_if(held, [](const Win& win) { return win.count->held == 0; });
+  for (const auto& fence : lost) held.push_back({fence, domain.second, count_alone(guard)});
+  wins().set(held);
+  shed([&](const Fence& fence) {
+    const auto is_held = [&](const auto& wanted) {
+      return std::ranges::any_of(held, [&](const Win& win) {
+        return win.fence.get() == &fence && win.domain == wanted.second &&
+               win.count->tenure == holding.tenure().serial;
+      });
+    };
+    return !fence.domains_.empty() && std::ranges::all_of(fence.domains_, is_held);
+  });
 }
 
 void Block::shed_for(std::span<const Guard> won) {
   if (!present_context() || fences().get() == nullptr) return;
-  Domains domains;
-  for (const Guard& guard : won) {
-    const detail::Holding& holding = *detail::Access::holding(guard);
-    domains.emplace_back(&holding.peer(), holding.entry().name);
-  }
   // Inside the lost block itself a win may be only a probe, and its later work has won nothing.
-  shed_here([&](const Fence& fence) { return !fence.open_ && fence.is_among(domains); });
+  for (const Guard& guard : won) note_win(guard, [](const Fence& fence) { return !fence.open_; });
 }
 
 void Block::keep(Guard& guard) {
   const detail::Holding& holding = *detail::Access::holding(guard);
   fence_->domains_.emplace_back(&holding.peer(), holding.entry().name);
-  shed([&](const Fence& fence) { return &fence != fence_.get() && fence.is_among(fence_->domains_); });
+  where_entered([&] { note_win(guard, [&](const Fence& fence) { return &fence != fence_.get(); }); });
   const Acting holder;
   detail::Access::use(guard);
   fence_->pins_.push_back(detail::Access::pin_to_caller(guard));
   {
     const Acting strays({keeper_of_strays()});
+    fence_->sections_.emplace_back(holding.peer(), holding.tenure());
     detail::Access::use(guard);
   }
   const Acting keeper({fence_->keeper_});
@@ -159,7 +211,7 @@ void bind_blocks(py::module_& module) {
       .def("enter", &Block::enter)
       .def("leave", &Block::leave)
       .def("unpin", &Block::unpin);
-  module.def("is_in_blocks_of", Block::is_inside_those_of);
+  module.def("ask_awaiter", Block::ask_awaiter);
   module.def("add_stray", Block::add_stray);
   module.def("is_in_a_block", [](py::handle context) {
     bool inside = false;

@@ -14,25 +14,24 @@ namespace fablock::python {
 namespace py = pybind11;
 
 class Block {
-  using Domains = std::vector<std::pair<detail::Peer*, std::string>>;  // Only to be compared.
-
  public:
   // What the tasks inside the block have of it. They may outlive it.
   class Fence {
    public:
     // For any thread, once the guards have been unlocked. Without this it stands for good.
     void lift();
+    // The same, if each unlock was seen to succeed. Strays' rows need not end with its life any more.
+    void reprieve_strays() const;
 
    private:
     friend Block;
 
     bool may_refuse() const { return open_ || stands_; }
-    bool is_among(const Domains& won) const;
-    void hand_pins(const detail::Caller& from, const detail::Caller& to) const;
 
     const detail::Caller::Pointer keeper_ = std::make_shared<detail::Caller>();
     detail::Borrowers counts_;
-    Domains domains_;
+    std::vector<std::pair<const detail::Peer*, std::string>> domains_;  // Only to be compared.
+    std::vector<detail::Section> sections_;
     std::vector<std::shared_ptr<detail::Pin>> pins_;
     bool open_ = true;
     std::atomic<bool> stands_ = false;
@@ -45,8 +44,9 @@ class Block {
   // The callers that keep the guards of the present context's blocks.
   static std::vector<detail::Caller::Pointer> keepers();
   static bool is_inside_any();
-  // Whether that context is in a block that has its guards, and the present one is in all such.
-  static bool is_inside_those_of(py::handle context);
+  // Calls `check` for the task of that context, if the present one was started in a block of that task's. The
+  // blocks that it has entered since pin nothing meanwhile.
+  static void ask_awaiter(py::handle context, py::handle check);
   // For a blocking call's guards, as keep() does for a block's.
   static void shed_for(std::span<const Guard> won);
   // This one keeps the guards of all of this thread's blocks. It fences what no task has started, since
@@ -60,7 +60,7 @@ class Block {
   void enter();
   void leave();
 
-  // The present caller is the guard's holder, who must not wait for it. Once it has won all of a lost block's
+  // The present caller is the guard's holder, who must not wait for it. Once it holds all of a lost block's
   // domains afresh, that one fences it no more.
   void keep(Guard& guard);
   // Lets the holder wait after all, if it is the present caller. False if that changes nothing.
@@ -70,9 +70,11 @@ class Block {
 
  private:
   static const std::shared_ptr<Fence>& strays_fence();
-  static void shed_here(const std::function<bool(const Fence&)>& chosen);
+  static void shed(const std::function<bool(const Fence&)>& chosen);
+  // Sheds those of the `eligible` fences whose domains the present task now holds, with that guard.
+  static void note_win(const Guard& guard, const std::function<bool(const Fence&)>& eligible);
   // In each context that has entered this block.
-  void shed(const std::function<bool(const Fence&)>& chosen) const;
+  void where_entered(const std::function<void()>& body) const;
 
   const std::shared_ptr<Fence> fence_ = std::make_shared<Fence>();
   std::vector<py::weakref> entered_in_;

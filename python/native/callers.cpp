@@ -36,6 +36,11 @@ bool loop_is_running() {
 // Whether the running loop is in a callback, such as a protocol's.
 bool is_in_no_task() { return result_of(py::str("asyncio"), py::str("current_task")).is_none(); }
 
+// Whether it is known who has started each task of the running loop.
+bool is_loop_watched() {
+  return result_of(py::str("fablock._tasks"), py::str("is_watched")).is(py::bool_(true));
+}
+
 // Null where the thread itself is the caller.
 Caller::Pointer present_task() {
   const py::handle context = present_context();
@@ -45,7 +50,11 @@ Caller::Pointer present_task() {
   std::vector<Caller::Pointer> outer = Block::keepers();
   const bool in_loop = loop_is_running();
   if (outer.empty() && !in_loop) return nullptr;
-  if (in_loop && is_in_no_task()) outer = {Block::keeper_of_strays()};
+  if (in_loop && is_in_no_task()) {
+    outer = {Block::keeper_of_strays()};
+  } else if (in_loop && !is_loop_watched()) {
+    outer.push_back(Block::keeper_of_strays());
+  }
   outer.push_back(Caller::current(detail::system_platform()));
   auto made = std::make_shared<Caller>(std::move(outer));
   own().set({py::weakref(context), made});

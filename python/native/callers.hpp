@@ -3,7 +3,7 @@
 // that it was started in, as blocks.hpp says.
 //
 // Everything here needs the interpreter's lock to be made, and runs no Python code unless it says so. But
-// before Python 3.12, a context's first caller asks asyncio for the present task.
+// a context's first caller asks about the present task and its loop.
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -19,9 +19,11 @@ inline constexpr std::size_t kQuickBytes = 16 << 10;
 bool is_quick(const Domain& domain, std::size_t bytes = 0);
 bool is_quick(const Guard& guard, std::size_t bytes = 0);
 
-// Dropping the last handle of a peer makes it leave, which may wait for a word server.
+// Dropping the last handle of a peer makes it leave, which may wait for a word server, or watch a silent
+// holder.
 struct DeleteUnlocked {
   void operator()(const auto* handle) const {
+    const HandlersUnderALibrary handlers;
     const Unlocked unlocked;
     delete handle;
   }
@@ -112,16 +114,16 @@ class SharedGuard {
   Result<> unlock() {
     const bool was_held = get().held();
     Result<> unlocked = waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
-    lost_ |= was_held && !unlocked;
+    if (was_held) unlocked_ = bool(unlocked);
     return unlocked;
   }
-  // Whether its unlock has failed.
-  bool lost() const { return lost_; }
+  // Whether its unlock has succeeded. Empty if it is held, or if a commit has released it.
+  std::optional<bool> unlocked() const { return unlocked_; }
 
  private:
   Guard guard_;
   bool waited_;
-  bool lost_ = false;
+  std::optional<bool> unlocked_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 

@@ -135,13 +135,16 @@ Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple&
   const Acting acting(caller);
   const auto held = std::make_shared<std::vector<Guard>>();
   bool lost = false;
+  bool in_doubt = false;
   for (const py::handle each : guards) {
-    lost |= each.cast<SharedGuard&>().lost();
+    const std::optional<bool> unlocked = each.cast<SharedGuard&>().unlocked();
+    lost |= unlocked == false;
     Guard& guard = each.cast<SharedGuard&>().get();
     if (dirty) guard.mark_dirty();
     if (guard.held()) {
       held->push_back(std::move(guard));
     } else {
+      in_doubt |= unlocked != true;
       std::ignore = guard.unlock();  // One that a cut commit has emptied fences until then.
     }
   }
@@ -149,13 +152,14 @@ Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple&
   detail::Holding* const holding = held->empty() ? nullptr : detail::Access::holding(held->front());
   const detail::Stripes behind =
       holding != nullptr && !holding->peer().forked() ? holding->fabric().followed() : 0;
-  return with_no_result(caller, [held, lost, holding, behind, fence = block.fence()](Deadline) {
+  return with_no_result(caller, [held, lost, in_doubt, holding, behind, fence = block.fence()](Deadline) {
     if (behind != 0) std::ignore = detail::attempt([&] { holding->fabric().follow(behind); });
     Result<> outcome;
     for (Guard& guard : *held) {
       if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;
     }
     if (outcome && !lost) fence->lift();
+    if (outcome && !in_doubt) fence->reprieve_strays();
     return outcome;
   });
 }

@@ -188,8 +188,8 @@ SignalWatch::SignalWatch(Patience& patience, bool ends_waits) : patience_(patien
     detail::fail_errno("pipe");
   outermost_ = !displaced_descriptor;
   if (outermost_) displaced_descriptor = set_wakeup_fd(signal_pipe[1]).cast<int>();
-  // A signal that came before now has left nothing in the pipe.
-  if (PyErr_CheckSignals() != 0) {
+  // A signal that came before now has left nothing in the pipe, and its handler may have run already.
+  if (PyErr_CheckSignals() != 0 || Py_MakePendingCalls() != 0) {
     if (outermost_) stop_watching(patience_);
     throw py::error_already_set();
   }

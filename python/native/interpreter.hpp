@@ -130,8 +130,8 @@ class HandlersInPlace {
   std::optional<detail::Interruption> interruption_;
 };
 
-// The same for a wait that another library makes, on any thread and with or without the interpreter's lock.
-// That library would drop a handler's exception, so it is raised when Python next runs.
+// The same for a wait that another library or a destructor makes, on any thread and with or without the
+// interpreter's lock. Those would drop a handler's exception, so it is raised when Python next runs.
 class HandlersUnderALibrary {
  public:
   HandlersUnderALibrary();

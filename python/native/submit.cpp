@@ -59,6 +59,7 @@ void check_room(const SharedSubmission& shared) {
 
 // It raises unless the rows have their own receipt, or are being committed.
 void abandon(const SharedSubmission& shared, bool at_any_cost) {
+  const Acting acting;
   std::optional<Receipt> left =
       Stops().around([&] { return detail::abandon(shared.submission, at_any_cost); }).value();
   if (left) std::ignore = outcome_of(shared, *std::move(left));

@@ -178,6 +178,9 @@ void bind_table(py::module_& module) {
       .def("try_lock", try_lock);
   module.def("lock_all", lock_all);
   module.def("flush_every_table", flush_every_table);
+  module.def("raise_pending", [] {
+    if (Py_MakePendingCalls() != 0) throw py::error_already_set();
+  });
 
   HandleClass<Table>(module, "Peer")
       .def(py::init(&open))

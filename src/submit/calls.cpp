@@ -38,6 +38,7 @@ std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const T
   // Offered or retried, the row could land after the guard's domain has gone to another owner.
   if (const std::shared_ptr<GuardCount> guards = earliest_guards(peer_of(column))) {
     job->tied_to = life_id(guards->seat, guards->life);
+    job->reprieve = Reprieve(guards);
     job->may_offer = false;
   }
   tie_job(tied, *job);

@@ -12,6 +12,7 @@
 #include "packed/packer.hpp"
 #include "submit/losses.hpp"
 #include "submit/tries.hpp"
+#include "table/caller_guards.hpp"
 
 namespace fablock::detail {
 
@@ -40,7 +41,8 @@ struct Job {
     detail::for_each_row({rows.data(), rows.size()}, visit);
   }
   std::size_t bytes() const { return bulk ? bulk->bytes : lent ? lent->size() : rows.size(); }
-  bool may_land_in(LifeId life) const { return tied_to == 0 || tied_to == life; }
+  bool is_tied() const { return tied_to != 0 && (blocking || !reprieve.is_granted()); }
+  bool may_land_in(LifeId life) const { return tied_to == life || !is_tied(); }
   // Only a release can do that, so such a job is left for a visit.
   bool clears_notice(bool dirty) const { return dirty && part.on_dirty == OnDirty::mark_clean; }
   bool joint() const { return !other_parts.empty(); }
@@ -64,6 +66,7 @@ struct Job {
   bool blocking = false;  // Its caller waits in append().
   bool may_offer = true;
   LifeId tied_to = 0;         // It is committed in that life or never.
+  Reprieve reprieve;          // From that.
   std::stop_token unlocking;  // Of the guard that it is tied to, if it is.
   Time queued_at{};
   std::shared_ptr<Submitter> submitter;

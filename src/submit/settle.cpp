@@ -48,7 +48,7 @@ auto Submitter::through_lives(Body&& body, const std::function<bool()>& is_tied)
 void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std::optional<Token>& token,
                           const Error& error, Time now) {
   const auto may_try_again = [&](const Job& job) {
-    return error.code() == Errc::revoked ? job.tied_to == 0 : passes(error) && !job.blocking;
+    return error.code() == Errc::revoked ? !job.is_tied() : passes(error) && !job.blocking;
   };
   Jobs ended;
   for (auto next = jobs.begin(); next != jobs.end();) {
@@ -189,7 +189,7 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
     if (receipt.error && passes(*receipt.error)) receipt.value();
   };
   const Result<> ended =
-      through_lives(commit, [&] { return job->tied_to != 0 && receipt.outcome != Outcome::unknown; });
+      through_lives(commit, [&] { return job->is_tied() && receipt.outcome != Outcome::unknown; });
   if (!ended) receipt.error = ended.error();
   if (receipt.outcome == Outcome::not_committed) receipt.token = {};
   const Time now = platform_.now();

@@ -31,6 +31,7 @@ class TiedJob final : public Tie::Pending {
 void tie_job(const TiedCall& call, Job& job) {
   if (call.tie() == nullptr) return;
   const LifeId life = life_id(call.tie()->life.seat, call.tie()->life.life);
+  job.reprieve = {};
   if (!job.may_land_in(life)) throw guard_revoked();
   job.tied_to = life;
   job.may_offer = false;

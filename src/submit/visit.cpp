@@ -224,14 +224,15 @@ void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* ten
   const Time now = platform_.now();
   Lock lock(backlog);
   if (life_ended) {
-    backlog.refuse_if(lock, column, error,
-                      [&](const Job& job) { return job.tied_to == life_id(*tenure->member); });
+    backlog.refuse_if(lock, column, error, [&](const Job& job) {
+      return job.tied_to == life_id(*tenure->member) && job.is_tied();
+    });
   } else if (error.code() != Errc::timeout) {
     const bool lasts = tenure == nullptr || !passes(error);
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return lasts || job.blocking; });
   } else if (tenure == nullptr) {
     backlog.refuse_if(lock, column, revoked_error(),
-                      [&](const Job& job) { return job.tied_to != 0 && job.serial <= asked_after; });
+                      [&](const Job& job) { return job.is_tied() && job.serial <= asked_after; });
     column.tries.in_task = true;
   } else {
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return &job == leader; });

@@ -68,6 +68,36 @@ void require_no_revoked_guard(const Peer& peer, const Member& present) {
               false);
 }
 
+Section::Section(const Peer& peer, const Tenure& tenure) : count_(count_guard(peer, tenure)) {
+  --count_->held;  // The guard has its own.
+  const std::lock_guard lock(count_->sections_mutex);
+  number_ = count_->sections++;
+  count_->sections_not_unlocked.insert(number_);
+}
+
+void Section::note_unlocked() const {
+  const std::lock_guard lock(count_->sections_mutex);
+  count_->sections_not_unlocked.erase(number_);
+}
+
+Reprieve::Reprieve(const std::shared_ptr<GuardCount>& guards) {
+  {
+    const std::lock_guard lock(guards->sections_mutex);
+    sections_ = guards->sections;
+  }
+  if (sections_ == 0) return;
+  count_ = guards;
+  for_each_count(*guards->peer, [&](const std::shared_ptr<GuardCount>& count) {
+    if (count != guards) count_.reset();
+  });
+}
+
+bool Reprieve::is_granted() const {
+  if (!count_) return false;
+  const std::lock_guard lock(count_->sections_mutex);
+  return count_->sections_not_unlocked.empty() || *count_->sections_not_unlocked.begin() >= sections_;
+}
+
 void Borrowers::add_present_caller(const Peer& peer, const Tenure& tenure) {
   const std::uint64_t caller = Caller::current(peer.platform())->serial;
   const std::lock_guard lock(mutex_);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "platform/caller.hpp"
 #include "table/peer.hpp"
 
 namespace fablock::detail {
@@ -25,6 +24,12 @@ std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter 
 
 bool has_pins(Platform& platform) {
   return std::ranges::any_of(platform.locals().get<Pins>(), [](const auto& pin) { return pin->held.load(); });
+}
+
+void hand_pins(Platform& platform, const Caller& from, const Caller& to) {
+  for (const auto& pin : platform.locals().get<Pins>()) {
+    if (pin->caller == from.serial) pin->caller = to.serial;
+  }
 }
 
 void require_not_pinned(const Peer& peer, const DomainEntry& entry, Waiter waiter) {

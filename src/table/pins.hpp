@@ -2,7 +2,7 @@
 #pragma once
 
 #include "catalogue/catalogue.hpp"
-#include "platform/platform.hpp"
+#include "platform/caller.hpp"
 
 namespace fablock::detail {
 
@@ -23,6 +23,8 @@ struct Pin {
 // For the calling thread, or for its present caller alone.
 std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder = Waiter::thread);
 bool has_pins(Platform& platform);
+// For a caller of this thread that goes on as another.
+void hand_pins(Platform& platform, const Caller& from, const Caller& to);
 
 // Fails with Errc::invalid_argument if the waiter would wait for itself.
 void require_not_pinned(const Peer& peer, const DomainEntry& entry, Waiter waiter = Waiter::thread);

@@ -121,12 +121,30 @@ def test_deposed_leaders_handlers_append(table, depose, style, connected):
     promised(not run(serve_while_deposed(table, depose, style, connected)), "the deposed leader's row landed")
 
 
-@known_bug
 def test_deposed_leaders_oldest_handlers_append(table, depose):
     promised(not run(serve_while_deposed(table, depose, "streams", "first")), "its row landed")
 
 
-def test_a_block_fences_no_task_that_an_outsider_starts(table, depose):
+class UnknownLoop(asyncio.SelectorEventLoop):
+    """It makes its tasks by itself, as uvloop's does."""
+
+    def create_task(self, work, **options):
+        factory = self.get_task_factory()
+        return factory(self, work) if factory else asyncio.Task(work, loop=self, **options)
+
+    def run(self, main):
+        with contextlib.closing(self):
+            result = self.run_until_complete(asyncio.wait_for(main, PATIENCE))
+            for task in asyncio.all_tasks(self):
+                self.run_until_complete(task)
+            return result
+
+
+def test_a_block_fences_every_task_of_an_unknown_kind_of_loop(table, depose):
+    promised(not UnknownLoop().run(serve_while_deposed(table, depose, "streams", "first")), "its row landed")
+
+
+async def append_beside_a_lost_block(table, depose):
     column, held, done = table.column("clicks"), asyncio.Event(), asyncio.Event()
 
     async def hold():
@@ -134,15 +152,22 @@ def test_a_block_fences_no_task_that_an_outsider_starts(table, depose):
             held.set()
             await done.wait()
 
-    async def main():
-        holder = asyncio.ensure_future(hold())
-        await held.wait()
-        depose()
-        landed = await asyncio.ensure_future(lands(column))
-        done.set()
-        return landed, await outcome(holder)
+    holder = asyncio.ensure_future(hold())
+    await held.wait()
+    depose()
+    landed = await asyncio.ensure_future(lands(column))
+    done.set()
+    assert await outcome(holder) is fablock.Revoked
+    return landed
 
-    assert run(main()) == (True, fablock.Revoked)
+
+def test_a_block_fences_no_task_that_an_outsider_starts(table, depose):
+    assert run(append_beside_a_lost_block(table, depose))
+
+
+@known_bug
+def test_aio_guard_fails_other_tasks_of_an_unknown_kind_of_loop(table, depose):
+    promised(UnknownLoop().run(append_beside_a_lost_block(table, depose)), "an outsider's row was refused")
 
 
 def test_a_block_keeps_the_loops_task_factory(table):
@@ -378,7 +403,6 @@ def test_connection_fenced_for_good_by_flow_control(table, depose):
     promised(run(main()), "a later request was refused")
 
 
-@known_bug
 def test_handlers_row_lost_for_anothers_finished_block(region, table, depose):
     column = table.column("clicks")
 
@@ -433,7 +457,6 @@ def test_a_wait_that_its_holder_awaits_is_refused(table, through):
     assert len(column.read()) == 0
 
 
-@known_bug
 def test_as_completed_waits_for_own_lock(table):
     column = table.column("events")
 

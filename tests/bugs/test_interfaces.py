@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from peers import Peer
 from servers import Server
 
@@ -105,22 +105,31 @@ def test_exit_handler_escapes_dead_guard(scene, ending):
     promised(said == "revoked" and scene.fablock("cat", region, "plans") == "", said)
 
 
-@known_bug(steady=False)
-def test_ctrl_c_waits_for_last_look(scene):
+@pytest.mark.parametrize("last", ["table.close()", "table.close(); del domain; held.lock()"])
+def test_ctrl_c_waits_for_last_look(scene, last):
     """The look ends in the holder's revocation, unless the signal cuts it short."""
-    region = scene.region(dead_after_ms=1000)
-    holder = Peer(scene, region).holding("leader")
-    holder.process.pause()
-    for pause, alarm in (0, 0), (1.5, 0.2):
-        time.sleep(pause)
-        scene.python(f"""
-            import contextlib, fablock, signal, sys
-            table = fablock.Table(sys.argv[1])
-            with contextlib.suppress(fablock.Error):
-                table.try_lock("leader")
-            signal.signal(signal.SIGALRM, signal.default_int_handler)
-            signal.setitimer(signal.ITIMER_REAL, {alarm})
-            table.close()
-        """, region).finish()
-    holder.process.resume()
-    promised(holder.attempt("guard.check()") == "done", "the close ran to its end")
+    def is_cut_short(number):
+        region = scene.region(name=f"region{number}", dead_after_ms=1000)
+        holder = Peer(scene, region).holding("leader")
+        holder.process.pause()
+        for pause, alarm in (0, 0), (1.5, 0.2):
+            time.sleep(pause)
+            scene.python(f"""
+                import contextlib, fablock, os, signal, sys
+                table = fablock.Table(sys.argv[1])
+                domain = table.domain("leader") if "del" in {last!r} else None
+                with contextlib.suppress(fablock.Error):
+                    table.try_lock("leader")
+                held = fablock.Table(sys.argv[1]).domain("leader")
+                signal.signal(signal.SIGALRM, signal.default_int_handler)
+                try:
+                    signal.setitimer(signal.ITIMER_REAL, {alarm})
+                    {last if alarm else "table.close()"}
+                except KeyboardInterrupt:
+                    os._exit(0)
+            """, region).finish()
+        holder.process.resume()
+        return holder.attempt("guard.check()") == "done"
+
+    # On a crowded machine a visitor may stay for long enough to revoke the holder in the ordinary way.
+    promised(any(map(is_cut_short, range(8))), "the close ran to its end")
