@@ -27,7 +27,8 @@ A task factory that comes with the first `aio.lock` has not seen the older tasks
 first `aio.lock` each has one more task, with a copy of the main task's context, and asyncio keeps no record of its maker. The worker's rows [should land](bugs/aio-guard-fails-other-tasks.md), and the handler's [must not](bugs/deposed-leaders-handlers-append.md).
 No rule that begins to look then can do both.
 
-So the library looks earlier, and where it cannot, safety wins. Importing `fablock.aio` wraps `BaseEventLoop.create_task`. A loop that had no task when that first saw it is *watched*. On any other, every task counts as a handler, as in the first release.
+So the library looks earlier, and where it cannot, safety wins. Importing `fablock.aio` wraps `BaseEventLoop.create_task`. A task is an outsider only if the library saw it and all its forebears being made. Any other counts as a handler, as every task did in the first release.
+At first that was decided for a whole loop, which missed [a task that `asyncio.Task()` makes directly](bugs/aiohttp-on-uvloop-escapes-leaders-fence.md).
 
 | Option | Why not |
 |---|---|

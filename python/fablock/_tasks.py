@@ -16,8 +16,10 @@ from fablock.errors import InvalidArgument
 
 # By the id of the task that entered them. One that it could hand on has the tasks that it has started since.
 _open: dict[int, dict[Block, weakref.WeakSet[asyncio.Future[Any]] | None]] = {}
-# Whether we have seen each of that loop's tasks being made. If not, any of them may be a server's handler.
-_watched: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, bool] = weakref.WeakKeyDictionary()
+# The tasks whose contexts say whose work they do, since we saw them and their forebears being made. Any other
+# may be a server's handler.
+_placed: weakref.WeakSet[asyncio.Future[Any]] = weakref.WeakSet()
+_placing: set[int] = set()  # The ids of the loops that are making such a task. An eager one runs meanwhile.
 # By a future that waits for the first of several, those of them that wait for its awaiter's lock.
 _stuck: weakref.WeakKeyDictionary[asyncio.Future[Any], weakref.WeakSet[asyncio.Future[Any]]]
 _stuck = weakref.WeakKeyDictionary()
@@ -31,6 +33,21 @@ class _Factory:
 
     def __call__(self, loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> asyncio.Future[Any]:
         starter = asyncio.current_task(loop)
+        if starter is not None and not _is_placed(loop, starter):
+            return self._make(loop, starter, work, options)
+        is_outermost = id(loop) not in _placing
+        try:
+            _placing.add(id(loop))
+            task = self._make(loop, starter, work, options)
+        finally:
+            if is_outermost:
+                _placing.discard(id(loop))
+        _placed.add(task)
+        return task
+
+    def _make(
+        self, loop: asyncio.AbstractEventLoop, starter: object, work: Any, options: dict[str, Any]
+    ) -> asyncio.Future[Any]:
         blocks = _open.get(id(starter), {})
         if not loop.is_running() or (starter is not None and not blocks):
             return self._inner(loop, work, **options)
@@ -52,8 +69,6 @@ def _watch_standard_loops() -> None:
 
     @functools.wraps(original)
     def create_task(loop: asyncio.AbstractEventLoop, coro: Any, **options: Any) -> asyncio.Future[Any]:
-        if loop not in _watched:
-            _watched[loop] = not asyncio.all_tasks(loop)
         return factory(loop, coro, **options)
 
     asyncio.BaseEventLoop.create_task = create_task  # type: ignore
@@ -62,15 +77,19 @@ def _watch_standard_loops() -> None:
 _watch_standard_loops()
 
 
-def is_watched() -> bool:
-    return _watched.get(asyncio.get_running_loop(), False)
+def _is_placed(loop: asyncio.AbstractEventLoop, task: object) -> bool:
+    return task in _placed or id(loop) in _placing
+
+
+def is_placed() -> bool:
+    return _is_placed(asyncio.get_running_loop(), asyncio.current_task())
 
 
 @contextmanager
 def inside(block: Block, portable: bool) -> Iterator[None]:
     """The present task is in that block. A `portable` one may go to any task that it starts."""
     loop, key = asyncio.get_running_loop(), id(asyncio.current_task())
-    if not is_watched() and not isinstance(loop.get_task_factory(), _Factory):
+    if not is_placed() and not isinstance(loop.get_task_factory(), _Factory):
         loop.set_task_factory(_Factory(loop.get_task_factory()))
     block.enter()
     blocks = _open.setdefault(key, {})

@@ -36,10 +36,8 @@ bool loop_is_running() {
 // Whether the running loop is in a callback, such as a protocol's.
 bool is_in_no_task() { return result_of(py::str("asyncio"), py::str("current_task")).is_none(); }
 
-// Whether it is known who has started each task of the running loop.
-bool is_loop_watched() {
-  return result_of(py::str("fablock._tasks"), py::str("is_watched")).is(py::bool_(true));
-}
+// Whether it is known where the present task descends from.
+bool is_placed() { return result_of(py::str("fablock._tasks"), py::str("is_placed")).is(py::bool_(true)); }
 
 // Null where the thread itself is the caller.
 Caller::Pointer present_task() {
@@ -52,7 +50,7 @@ Caller::Pointer present_task() {
   if (outer.empty() && !in_loop) return nullptr;
   if (in_loop && is_in_no_task()) {
     outer = {Block::keeper_of_strays()};
-  } else if (in_loop && !is_loop_watched()) {
+  } else if (in_loop && !is_placed()) {
     outer.push_back(Block::keeper_of_strays());
   }
   outer.push_back(Caller::current(detail::system_platform()));

@@ -7,6 +7,7 @@ namespace fablock::python {
 namespace {
 
 py::handle errors_module;
+py::handle fspath;
 py::handle ctype_holds_pointers;
 
 // In the struct module's notation, where a field's name stands between colons and Z also starts a complex
@@ -100,13 +101,15 @@ Buffers::Buffers(const std::vector<py::object>& objects) : owners_(objects.begin
 }
 
 std::string path_of(py::handle path) {
+  const py::object plain = call_python(fspath, py::make_tuple(path));
   PyObject* bytes = nullptr;
-  if (PyUnicode_FSConverter(path.ptr(), static_cast<void*>(&bytes)) == 0) throw py::error_already_set();
+  if (PyUnicode_FSConverter(plain.ptr(), static_cast<void*>(&bytes)) == 0) throw py::error_already_set();
   return py::reinterpret_steal<py::bytes>(bytes);
 }
 
 void prepare_errors() {
   errors_module = py::module_::import("fablock.errors").release();
+  fspath = py::object(py::module_::import("os").attr("fspath")).release();
   ctype_holds_pointers =
       py::object(py::module_::import("fablock._ctypes_rows").attr("holds_pointers")).release();
 }
@@ -123,7 +126,8 @@ void raise(std::string_view code, const Error& error) {
 py::object exception_for(const Receipt& receipt) {
   const Error& error = receipt.error.value();
   if (receipt.outcome != Outcome::unknown) return exception_for(name(error.code()), error);
-  return error_class("unknown_outcome")(message_of(error), receipt.token.to_string());
+  return call_python(error_class("unknown_outcome"),
+                     py::make_tuple(message_of(error), receipt.token.to_string()));
 }
 
 Receipt committed(Receipt receipt) {

@@ -55,7 +55,8 @@ void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClas
   py::class_<LossWatch>(module, "LossWatch").def("wait", &LossWatch::wait);
 
   const auto on_loss = [](SharedGuard& shared, const py::function& callback) {
-    py::module_::import("fablock.leader").attr("_call_back")(LossWatch(shared), callback);
+    call_python(py::module_::import("fablock.leader").attr("_call_back"),
+                py::make_tuple(LossWatch(shared), callback));
   };
   guard.def("on_loss", on_loss, "callback"_a).def("loss_fileno", [](SharedGuard& shared) {
     const Acting acting;

@@ -146,7 +146,7 @@ void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline
 
 Schema schema_from(py::handle schema) {
   if (py::hasattr(schema, "__arrow_c_schema__")) {
-    const py::object capsule = schema.attr("__arrow_c_schema__")();
+    const py::object capsule = call_python(schema.attr("__arrow_c_schema__"));
     return import_schema(inside<ArrowSchema>(capsule, "arrow_schema")).value();
   }
   if (!py::hasattr(schema, "items"))

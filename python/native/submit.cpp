@@ -139,7 +139,9 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
       .def("wait", wait, "timeout"_a = py::none())
       .def("__await__",
            [](py::handle self) {
-             return py::module_::import("fablock.aio").attr("receipt")(self).attr("__await__")();
+             const py::object package = call_python(py::module_::import("builtins").attr("__import__"),
+                                                    py::make_tuple("fablock.aio"));
+             return package.attr("aio").attr("receipt")(self).attr("__await__")();
            })
       .def_readonly("_peer", &SharedSubmission::peer, py::return_value_policy::copy)
       .def("_abandon", abandon)

@@ -170,6 +170,27 @@ def test_aio_guard_fails_other_tasks_of_an_unknown_kind_of_loop(table, depose):
     promised(UnknownLoop().run(append_beside_a_lost_block(table, depose)), "an outsider's row was refused")
 
 
+@pytest.mark.parametrize("in_a_child", [False, True])
+def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
+    """Its handlers' tasks are made with no help from the loop."""
+    column = table.column("plans")
+
+    async def handle():
+        return await (asyncio.ensure_future(lands(column)) if in_a_child else lands(column))
+
+    async def main():
+        loop, listening = asyncio.get_running_loop(), contextvars.copy_context()
+        request = loop.create_future()
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                depose()
+                loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
+                landed = await (await request)
+        return landed
+
+    promised(not run(main()), "the deposed leader's row landed")
+
+
 def test_a_block_keeps_the_loops_task_factory(table):
     made = []
 

@@ -174,6 +174,25 @@ def test_stopped_take_reports_success(scene):
             pass
 
 
+def test_daemon_on_loss_crashes_exit(scene):
+    region = scene.region()
+    ends = [scene.python("""
+        table, working = fablock.Table(sys.argv[1]), threading.Event()
+
+        def work(name):
+            while True:
+                with table.lock(name) as guard:
+                    guard.on_loss(print)
+                    working.set()
+
+        for number in range(4):
+            threading.Thread(target=work, args=(f"{sys.argv[2]}/{number}",), daemon=True).start()
+        working.wait()
+        time.sleep(0.05)
+    """, region, run).finish()[0] for run in range(12)]
+    promised(not any(ends), f"the exit statuses were {ends}")
+
+
 def test_daemon_thread_crashes_exit(scene):
     program = scene.python("""
         import datetime
