@@ -9,7 +9,8 @@
 // unreported. A thread that has a guard of an ended life cannot append, submit, truncate or remove, even
 // under a new guard: those fail with Errc::revoked. So does its next lock(), unless it has been told already.
 // Until it is let go, a guard is had by the thread that locked it, and by every thread that has moved it or
-// made a call through it.
+// made a call through it. epoch(), dirty() and held() only look, so any thread may ask them without having
+// it.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once
@@ -100,8 +101,8 @@ class Guard {
   bool held() const noexcept { return holding_ != nullptr; }
 
   // Both take effect at unlock().
-  void mark_clean() noexcept { dirty_ = false; }
-  void mark_dirty() noexcept { dirty_ = true; }
+  void mark_clean() noexcept;
+  void mark_dirty() noexcept;
 
   // Promises that only the calling thread will unlock it. That thread's waits for the domain, which could
   // never end, then fail at once with Errc::invalid_argument. A Mutex does this.

@@ -20,6 +20,12 @@ Guard& held(SharedGuard& shared) {
   return consulted(shared);
 }
 
+template <auto kMark>
+void mark(SharedGuard& shared) {
+  const Acting acting;
+  (held(shared).*kMark)();
+}
+
 py::bytes read(SharedGuard& shared, std::uint64_t offset, std::size_t size) {
   const std::uint64_t limit = detail::Access::holding(held(shared))->entry().extent.size;
   if (size > limit) detail::fail(Errc::out_of_range, "cannot read ", size, " bytes of a domain of ", limit);
@@ -52,7 +58,7 @@ void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::
     std::ignore = shared.unlock();  // A call may have released it, and then it still fences.
     return;
   }
-  if (!exception.is_none()) shared.get().mark_dirty();
+  if (!exception.is_none()) mark<&Guard::mark_dirty>(shared);
   const Result<> unlocked = shared.unlock();
   // A failed unlock must not hide the block's own exception, and a forked child has nothing to unlock.
   if (exception.is_none() && !unlocked.is(Errc::forked)) unlocked.value();
@@ -88,8 +94,8 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
       .def_property_readonly("epoch", [](SharedGuard& shared) { return consulted(shared).epoch(); })
       .def_property_readonly("dirty", [](SharedGuard& shared) { return consulted(shared).dirty(); })
       .def_property_readonly("held", [](SharedGuard& shared) { return shared.get().held(); })
-      .def("mark_clean", [](SharedGuard& shared) { held(shared).mark_clean(); })
-      .def("mark_dirty", [](SharedGuard& shared) { held(shared).mark_dirty(); })
+      .def("mark_clean", mark<&Guard::mark_clean>)
+      .def("mark_dirty", mark<&Guard::mark_dirty>)
       .def("read", read, "offset"_a, "size"_a)
       .def("write", write, "offset"_a, "data"_a)
       .def("grow", grow, "size"_a, "timeout"_a = py::none())

@@ -151,8 +151,18 @@ Guard& Guard::operator=(Guard&& other) noexcept {
 
 Guard::~Guard() {
   if (!holding_) return;
-  if (detail::unwindings(this) > unwindings_to_ignore(exceptions_at_lock_, *holding_)) mark_dirty();
+  if (detail::unwindings(this) > unwindings_to_ignore(exceptions_at_lock_, *holding_)) dirty_ = true;
   detail::Access::release_unheard(*this);
+}
+
+void Guard::mark_clean() noexcept {
+  detail::Access::use(*this);
+  dirty_ = false;
+}
+
+void Guard::mark_dirty() noexcept {
+  detail::Access::use(*this);
+  dirty_ = true;
 }
 
 void Guard::pin() {

@@ -31,7 +31,12 @@ def test_grown_column_cannot_truncate_on_full_disk(scene):
     region = scene.region(name="disk/region", domains=16, peers=4, size="1G")
     writer, waiter = Peer(scene, region), Peer(scene, region)
     writer.run("events = fablock.Column(table.domain('events', 256 << 10))")
-    writer.run("for n in range(600): events.append(bytes(1000)), n % 100 == 49 and fablock.truncate_all([events])")
+    writer.run("""
+        for number in range(600):
+            events.append(bytes(1000))
+            if number % 100 == 49:
+                fablock.truncate_all([events])
+    """)
     scene.fablock("grow", region, "events", "4M")
     writer.run("receipts = [events.append(bytes(1000)) for _ in range(100)]")
     writer.holding("events")

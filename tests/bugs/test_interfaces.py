@@ -74,6 +74,18 @@ def test_failed_append_unfences_deposed_thread(scene, commit):
     assert scene.fablock("cat", region, "plans") == "the next leader's"
 
 
+@pytest.mark.parametrize("call", ["epoch", "dirty", "consistent", "inconsistent"])
+def test_c_guards_epoch_leaves_thread_unfenced(scene, call):
+    region = scene.region()
+    leader = scene.start(scene.program("handed_guard"), region, call)
+    leader.expect("leading")
+    scene.fablock("revoke", "--pid", leader.pid, region)
+    scene.grant(region, "office")
+    scene.fablock("append", region, "plans", stdin="new;")
+    assert leader.finish(stdin=b"\n")[0] == 0
+    promised(scene.fablock("cat", region, "plans") == "new;", "the deposed leader's row landed")
+
+
 def test_settle_refused_after_revoked_append(scene):
     region = scene.region()
     leader = Peer(scene, region).holding("journal")
