@@ -8,7 +8,7 @@ Found by a model whose part was not recorded.
 
 **Cause.** A revocation is complete only when every stripe has applied it, and stripe 0 hears last.
 
-**Why it is open.** No fix was built. To believe the domain's own stripe is not safe. The holder may be only cut off from the survivors, and may reach the stripe that they cannot. Its rows there that are [tied](../../docs/leaders.md) to the guard would then land after the
+**Why it is open.** To believe the domain's own stripe is not safe. The holder may be only cut off from the survivors, and may reach the stripe that they cannot. Its rows there that are [tied](../../docs/leaders.md) to the guard would then land after the
 next owner had entered, and so could its half of a transaction or of a commit across columns. That breaks promise 1. A dead process is no proof either, since a paused server may still have its writes in a socket.
 
 So for a hold that has written to another stripe, no fix is possible. For the rest it would take a flag in the slot before a hold's first such write, a revocation of one stripe that every mirror logs and old ones refuse, and a roster, a repair and a swept mark
@@ -21,4 +21,11 @@ Two shortcuts were weighed later, and neither was built.
 | A life says on stripe 0 which stripes it has ever used, and is revoked only on those | It would pass the test, whose holder never used stripe 1, and help no real worker. A first use of a stripe would also need stripe 0 |
 | The next owner revokes the holder on a stripe before it first uses that stripe itself | A holder that is only cut off would go on getting receipts for tied rows, which third peers could read, after its successor had begun |
 
-**Test.** `test_dead_holder_waits_for_stripe`, an expected failure.
+**What was tried.** A revocation went to stripe 0 at once, with no wait for the others. The domain was then granted, but the reported script saw the dead holder's row land on the silent stripe after that grant.
+The swarm failed at seed 110, with "promise 1: a write of seat 2 life 16 landed after its revocation". It was taken out again.
+
+**Why no survivor can do better.** Take two histories. In one the holder is dead and stripe 1 is out. In the other the holder is cut off from stripe 0, and the survivors from stripe 1. The survivors see the same in both, for as long as
+the cuts last. In the second the holder still commits rows on stripe 1, since nobody can tell that server to refuse them. So whoever grants the domain in the first history grants it in the second, and promise 1 is broken there.
+Only a holder that must ask stripe 0 before it uses another stripe, or a server that stops on a timer, would set the two apart. The first is the flag above, and the second rests safety on a clock.
+
+**Tests.** `test_dead_holder_waits_for_stripe`, an expected failure. `Bystanders.NobodySucceedsAHolderThatCanStillWriteToAnotherStripe` is the second history.

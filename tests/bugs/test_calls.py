@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from known import promised
+from known import known_bug, promised
 from peers import Peer
 from servers import Server
 
@@ -157,3 +157,15 @@ def test_exit_handlers_rows_vanish(scene):
     blocker.run("guard.unlock()")
     assert program.finish() == (0, "")
     promised(scene.fablock("cat", region, "events") == "rr", "the handler's row is missing")
+
+
+@known_bug
+def test_second_table_passes_dead_guard(scene):
+    """A thread that keeps a dead guard cannot append, whichever of its process's tables it uses."""
+    region = scene.region()
+    leader = Peer(scene, region).holding("leader")
+    leader.run(f"plans = fablock.Table({str(region)!r}).column('plans')")
+    scene.fablock("revoke", region, leader.seat)
+    Peer(scene, region).holding("leader")
+    assert leader.attempt("guard.check()") == "Revoked"
+    promised(leader.attempt("plans.append(b'old leader')") == "Revoked", "the row landed")

@@ -29,7 +29,8 @@ struct Trial {
   sim::World world{{.servers = {{}}}};
   sim::Process& process = formatted(world);
   Table table = process.open().value();
-  Table rival = world.start_process().open().value();
+  sim::Process& rivals_process = world.start_process();
+  Table rival = rivals_process.open().value();
   // The domains are dealt in turn, from stripe 1.
   Column far{table.domain("far", 16 * kPage).value()};
   Column near{table.domain("near", 16 * kPage).value()};
@@ -212,6 +213,20 @@ TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
   expect_nothing_lands_late(
       [](Trial& trial) { std::ignore = truncate_all(std::array{trial.far}, {}, kTimeout); },
       [](const Column& column) { return column.bounds().value().head; });
+}
+
+// To the rival this looks like a dead holder and a stripe that is out, which is why such a domain must wait.
+TEST(Bystanders, NobodySucceedsAHolderThatCanStillWriteToAnotherStripe) {
+  Trial trial;
+  const Domain office = trial.rival.find("near-bystander").value();
+  Guard leading = trial.near_bystander.lock().value();
+  Guard row = trial.far.domain().lock().value();
+  sim::Servers& servers = trial.world.servers();
+  servers.wires().cut(trial.process.number(), servers.server(0).machine(), 300s);
+  servers.wires().cut(servers.server(0).machine(), trial.process.number(), 300s);
+  servers.wires().cut(trial.rivals_process.number(), servers.server(1).machine(), 300s);
+  EXPECT_FALSE(office.lock(100s));
+  EXPECT_TRUE(append(row, bytes("still leading")));
 }
 
 TEST(Bystanders, AnUnlockWaitsForNoOtherCallersRow) {
