@@ -18,11 +18,11 @@ Debian 12's `su -` was run with all sixteen limits changed. It reset every one t
 | A bit of `coredump_filter` | Anybody can read it, but one bit cannot tell this job from the job that a queue runs under |
 | The tag alone, for `su -` | Twelve bits would kill a bystander now and then. Enough bits would make the command's sleeps seconds late |
 | Ignored signals, `oom_score_adj`, the I/O priority | Each changes what the command does |
-| No `PR_SET_PDEATHSIG`, so that `su` lives on as a marked ancestor | With no peer on the host, even a plain command would then run on |
+| No `PR_SET_PDEATHSIG`, so that `su` lives on as a marked ancestor | With no peer on the host, even a plain command would then run on. It is done only where the command's first word is `su` or `runuser` |
 | A third process that adopts the orphans | It would outlive `killall fablock`, but the keeper would no longer be the front's child or else the command's parent, and what kills all three leaves the same hole |
 | A cgroup or a namespace | It needs privilege, and changes what the command sees |
 
-Only the rule above was built. So [`su -` and `sudo`](bugs/su-hides-job-from-revoker.md) still hide a job.
+None of these was built. So [`su -` and `sudo`](bugs/su-hides-job-from-revoker.md) can still hide a part of a job.
 
 ## Without CAP_SYS_NICE
 

@@ -13,4 +13,4 @@ See [finding-a-job.md](../finding-a-job.md).
 
 **Tests.** `test_timeout_hides_nested_job`, `test_containers_first_process_hides_job` and `test_nested_job_outlives_lock`. Each failed before.
 
-**Cost.** The inner command's `ulimit -m` shows a huge number. Three nested runs with `env -i` inside still hide the command from the outermost, like [`su -`](su-hides-job-from-revoker.md).
+**Cost.** The inner command's `ulimit -m` shows a huge number. Three nested runs with `env -i` inside still hide the command from the outermost.

@@ -14,6 +14,7 @@ State: open.
 |---|---|
 | A program of its own | One more file to install and find |
 | The witness replaces its mappings with copies | 6 MB for every job, and executable memory, which sandboxes forbid |
+| `cat` as the witness, reading a `signalfd` | It cannot be asked, so a slow one would pass for one that had nothing, and the signal come twice. `run` would also need `cat` |
 | Passing the signal on whenever the keeper had it too | Every stop by a service manager would come twice |
 
 **Test.** `test_run_swallows_term_sent_by_fuser`, an expected failure.

@@ -153,14 +153,14 @@ void add_mirrors(Metrics& metrics, const MirrorReports& mirrors) {
   std::size_t stripe = 0;
   for (const bool up : stripes_in_service(mirrors)) served.add({{"stripe", std::to_string(stripe++)}}, up);
   Family& info = metrics.gauge("mirror_info", "The mirror's address and role.");
-  Family& up = metrics.gauge("mirror_up", "1 if the mirror answers, and has not stopped.");
+  Family& up = metrics.gauge("mirror_up", "1 if the mirror answers, and is neither starting nor stopped.");
   Family& term = metrics.gauge("mirror_term", "The mirror's term, which each election raises.");
   Family& lag = metrics.gauge("mirror_lag_entries", "Entries that the mirror has yet to store.");
   Family& copied =
       metrics.gauge("mirror_copied_bytes", "How much of a copy has arrived, while one is under way.");
   for (const MirrorReport& mirror : mirrors) {
     Labels labels{{"stripe", std::to_string(mirror.stripe)}, {"mirror", std::to_string(mirror.mirror)}};
-    up.add(labels, mirror.reachable() && mirror.role != "stopped");
+    up.add(labels, mirror.reachable() && mirror.role != "starting" && mirror.role != "stopped");
     if (mirror.reachable()) term.add(labels, mirror.term);
     if (mirror.lag) lag.add(labels, *mirror.lag);
     copied.add(labels, mirror.copied_bytes);

@@ -205,6 +205,7 @@ void require_latest_copy(const Pool& pool) {
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);
   if (mapped == nullptr || !mapped->file().visits()) return;
   if (has_unsaved_pages(mapped->file().medium())) fail_unsaved(mapped->file().medium());
+  refuse_half_restored(mapped->file().medium());
   const Result<> latest = attempt([&] { mapped->file().visits()->require_latest(); });
   // A reader need not be allowed to read the mark.
   if (!latest.is(Errc::system)) latest.value();

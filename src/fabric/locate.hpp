@@ -39,7 +39,8 @@ void create_pool(
 // must be free, only once it is whole and on disk.
 void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill);
 
-// Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes.
+// Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes, or that
+// is half restored.
 void require_latest_copy(const Pool& pool);
 
 // Fails with Errc::bad_region if the pool is a copy of a file that was in use. The processes that its seats

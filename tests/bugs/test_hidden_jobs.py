@@ -11,7 +11,8 @@ from peers import CONTAINER
 from scene import FABLOCK, eventually
 from test_wrapped_jobs import RESETS_LIMITS, WORK, family, outlives_its_lock, state_of
 
-SU = "su", "nobody", "-s", "/bin/sh", "-c", 'exec "$@"', "--", "sh"
+AS_NOBODY = "nobody", "-s", "/bin/sh", "-c", 'exec "$@"', "--", "sh"
+SU = "su", *AS_NOBODY
 AS_IN_DOCKER = "setpriv", "--bounding-set=-sys_nice"
 
 needs_sys_nice = pytest.mark.skipif(not works("cat", f"/proc/{os.getpid()}/timerslack_ns"),
@@ -39,8 +40,18 @@ def test_nested_job_outlives_lock(scene, depth, wrapper):
 @pytest.mark.skipif(not works(*SU, "true"), reason="needs su, as root")
 @pytest.mark.parametrize("depth", [0, 1])
 def test_su_command_hides_job_from_revoker(scene, depth):
-    """`su -c` resets the limits, and starts a session."""
-    promised(not outlives_its_lock(scene, *runs_within(scene, depth), *SU), "the worker runs on")
+    """`su -c` resets the limits, and starts a session. Under env(1), it dies with the keeper."""
+    promised(not outlives_its_lock(scene, *runs_within(scene, depth), "env", *SU), "the worker runs on")
+
+
+@pytest.mark.parametrize("depth", [0, 1])
+@pytest.mark.parametrize("program", ["su", "runuser"])
+def test_login_command_hides_job_from_revoker(scene, program, depth):
+    """A login clears the environment too."""
+    login = program, "-l", *AS_NOBODY
+    if os.geteuid() != 0 or not works(*login, "true"):
+        pytest.skip(f"needs {program}, as root")
+    promised(not outlives_its_lock(scene, *runs_within(scene, depth), *login), "the worker runs on")
 
 
 @needs_sys_nice

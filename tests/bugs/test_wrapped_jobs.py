@@ -34,7 +34,7 @@ def outlives_its_lock(scene, *wrapper):
     """Every `fablock` process of the job is killed at one moment, and then another job takes the lock."""
     region = scene.region()
     job = scene.spawn("run", region, "job", "--", *wrapper, *WORK)
-    worker = int(job.hear())
+    [worker] = numbers_from(job)
     own = [one for one in family(job.pid) if pathlib.Path(f"/proc/{one}/comm").read_text() == "fablock\n"]
     for process in own:
         os.kill(process, signal.SIGSTOP)
@@ -55,7 +55,7 @@ def test_killed_nested_runs_leave_job_running(scene):
 
 @known_bug
 def test_login_shell_hides_job_from_revoker(scene):
-    """`su -` and `sudo` clear the environment too."""
+    """`su -` and `sudo` clear the environment too. Here no marked process is left above the worker."""
     promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-u", "FABLOCK_JOBS"), "the worker runs on")
 
 

@@ -16,6 +16,13 @@
 namespace fablock::cli {
 namespace {
 
+// Each does its work in a child, which may lose every mark of the job. Its own death would not stop that
+// work, and would leave a revoker no ancestor to find it by.
+bool starts_a_login(std::string_view program) {
+  const std::string_view name = program.substr(program.rfind('/') + 1);
+  return name == "su" || name == "runuser";
+}
+
 [[noreturn]] void execute_when_started(int socket, std::span<char* const> words, const sigset_t& mask) {
   const pid_t keeper = getppid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -27,6 +34,7 @@ namespace {
   setenv("FABLOCK_DIRTY", std::to_string(start.dirty).c_str(), 1);
   detail::hand_down_job_lock(start.lock);
   start.job.hand_down();
+  if (starts_a_login(words[0])) prctl(PR_SET_PDEATHSIG, 0);
   execvp(words[0], words.data());
 
   const int reason = errno;

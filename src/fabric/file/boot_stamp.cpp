@@ -82,6 +82,11 @@ void fail_unsaved(const Medium& medium, Errc code) {
   fail(code, medium.path(), " may have lost writes that its disk refused: run `fablock restore` on it");
 }
 
+void refuse_half_restored(const Medium& medium) {
+  if (get(medium, kFile) != 0 && get(medium, kBoot) == kNoBoot)
+    fail(Errc::bad_region, medium.path(), " is half restored: run `fablock restore` on it");
+}
+
 void require_every_write(const Medium& medium, bool closed) {
   if (medium.is_device()) return;
   const auto refuse = [&](std::string_view why) {
@@ -94,7 +99,7 @@ void require_every_write(const Medium& medium, bool closed) {
   if (joined && !stamped) refuse(" is a copy that a backup made, and lacks later writes");
   const bool original = !is_copy(medium);
   const std::uint64_t boot = get(medium, kBoot);
-  if (stamped && boot == kNoBoot) refuse(" is half restored");
+  refuse_half_restored(medium);
   // A snapshot of a closed file is closed too, and under another boot only its volume shows it.
   if (!original || (closed && get(medium, kVolume) == medium.volume())) return;
   if (boot != boot_for(medium)) refuse(" was in use before the machine restarted, and may have lost writes");

@@ -19,6 +19,8 @@ bool is_copy(const Medium& medium);
 bool may_be_backup(const Medium& medium);
 [[noreturn]] void fail_copied(const Medium& medium, std::string_view other_remedy = "");
 [[noreturn]] void fail_unsaved(const Medium& medium, Errc code = Errc::bad_region);
+// Fails with Errc::bad_region if a restore of the file was cut short.
+void refuse_half_restored(const Medium& medium);
 
 // Fails with Errc::bad_region if it is a backup, a restore of it was cut short, its disk has refused a write,
 // or this very file was written under another boot or mounting and not `closed`, as closing.hpp has it. Ask
