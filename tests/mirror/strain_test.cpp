@@ -118,6 +118,35 @@ TEST_F(Strain, StatusPollsPassTheLeadAround) {
   EXPECT_EQ(term(), before);
 }
 
+// A client that writes nothing asks every mirror after each change of leader, until one of them serves.
+class IdleClient : public Strain {
+ protected:
+  void expect_few_elections(Duration disk_stall) {
+    begin();
+    cut_usual_clients_off();
+    const Term before = term();
+    const auto serves = [&](Number one) { return host(one).mirror->status().numbers.serving != 0; };
+    const auto ask_everybody = [&] {
+      for (const Number one : {0, 1, 2}) host(one).mirror->note_turned_away(/*stream=*/1);
+    };
+    for (int cut_off = 0; cut_off < 20; ++cut_off, world_.run_for(10ms)) ask_everybody();
+    Term known = before;
+    for (const Time until = world_.now() + 10s; world_.now() < until; world_.run_for(1ms)) {
+      const std::optional<Number> leader = stripe_->leader();
+      if (leader && term() != known) {
+        known = term();
+        for (const Number one : {0, 1, 2}) host(one).process->stall_disk(disk_stall);
+      }
+      if (!leader || !serves(*leader)) ask_everybody();
+    }
+    EXPECT_GT(known, before) << "the scene was not set";
+    EXPECT_LE(known, before + 3);
+  }
+};
+
+TEST_F(IdleClient, IdleStripeElectsForEver) { expect_few_elections(0ms); }
+TEST_F(IdleClient, IdleStripeElectsForEverOnSlowDisks) { expect_few_elections(200ms); }
+
 TEST_F(Strain, UnevenDisksHangMirrors) {
   begin({.cache_bytes = 256 << 10});
   for (const Number number : {1, 2})

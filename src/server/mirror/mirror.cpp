@@ -153,13 +153,22 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
   word::Reader::malformed("a mirror's message is of no known kind");
 }
 
+// The term of the leader that this one follows, once it has committed an entry. Otherwise 0.
+Term Mirror::serving_term() const {
+  if (!follower_) return 0;
+  const Tail& tail = replica_.tail();
+  const Term committed =
+      tail.position(std::clamp(raft_->committed(), tail.base().index, tail.last().index)).term;
+  return committed == raft_->term() ? committed : 0;
+}
+
 void Mirror::tick() {
   if (!stopped_.empty()) return;
   loop_.post_at(loop_.now() + options_.tuning.tick, [this] { guarded([this] { tick(); }); });
   announce();
   ++ticks_;
   replica_.tick();
-  seekers_.tick(ticks_);
+  seekers_.tick(ticks_, serving_term());
   if (replica_.store().crowded()) calm_at_ = ticks_ + options_.tuning.calm;
   if (replica_.disk_wait() > options_.tuning.slow_disk)
     bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);

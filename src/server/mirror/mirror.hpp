@@ -72,6 +72,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void save(Step then);
   void set_mark(Mark mark);
   void send_report();
+  Term serving_term() const;
   void tick();
   void work_soon();
   void work();

@@ -1,9 +1,11 @@
 // The clients that a mirror has lately sent to the leader. One that keeps coming back cannot use that leader.
-// Many that each come once, as commands do, show nothing.
+// Many that each come once, as commands do, show nothing. Nor do visits from before that leader could serve.
 #pragma once
 
 #include <unordered_map>
+#include <utility>
 
+#include "server/mirror/tail.hpp"
 #include "server/mirror/tuning.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -17,7 +19,9 @@ class Seekers {
     visits.last = last_ = now;
     if (now >= visits.first + tuning_.shunned) last_stuck_ = now;
   }
-  void tick(Ticks now) {
+  // `serving` is the term of a leader that has committed an entry, or else 0.
+  void tick(Ticks now, Term serving) {
+    if (std::exchange(serving_, serving) != serving || serving == 0) by_stream_.clear(), last_stuck_ = 0;
     std::erase_if(by_stream_, [&](const auto& one) { return now > one.second.last + kRemembered; });
   }
 
@@ -33,6 +37,7 @@ class Seekers {
 
   const Tuning& tuning_;
   std::unordered_map<std::uint64_t, Visits> by_stream_;
+  Term serving_ = 0;
   Ticks last_ = 0, last_stuck_ = 0;
 };
 
