@@ -15,4 +15,4 @@ server has merely started on a few times has a higher term. So an unwritten file
 
 **Test.** `test_upgrade_to_mirrors_wipes_stripe` in `tests/bugs/test_mirror_files.py`, on files that 0.1.0 saved.
 
-**Cost.** One bit in a report. Of two files that were both written, the later position still wins.
+**Cost.** One bit in a report. Two files that were both written were [a bug of their own](stale-stripe-wipes-moved-one.md).

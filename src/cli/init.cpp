@@ -50,8 +50,10 @@ int init(InitArguments& arguments) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");
   }
   formatted.value();
-  detail::NoteFiles(arguments.region).link();
+  const detail::NoteFiles notes(arguments.region);
+  notes.link();
   if (mirrored) {
+    notes.outdate(0);  // The file may be sent to the mirrors, and its note stay behind.
     const detail::Medium file(arguments.region);
     detail::Label label = detail::read_label(file);
     label.mirrored = true;

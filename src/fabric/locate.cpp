@@ -177,8 +177,10 @@ void create_backup_file(const std::string& path, const Pool& source, const std::
   delete_abandoned_drafts(std::filesystem::absolute(path).parent_path());
   const std::string draft = text(path, kDraftSuffix, std::hex, system_platform().random() | 1ULL << 63);
   const auto* const direct = dynamic_cast<const DirectPool*>(&source);
+  const auto* const served = dynamic_cast<const word::WordPool*>(&source);
   const auto stamp_and_fill = [&](Pool& pool) {
     stamp_as_backup(Medium(draft));
+    stamp_backup_of_mirrors(Medium(draft), served != nullptr && served->mirrored());
     fill(pool);
   };
   const Result<> made = attempt([&] {
@@ -245,20 +247,23 @@ bool is_half_formatted(const std::string& region) {
 RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
   const Result<std::optional<Mark>> found = attempt([&] { return read_mark(Marks::path_for(path), asker); });
   const Mark mark = found ? found->value_or(Mark{}) : Mark{};
+  bool of_mirrors = false;
   const Result<RestoredTo> file = attempt([&] {
     asker.open_companion(path, O_RDONLY);
     const Medium medium(path, Intent::read);
+    of_mirrors = is_backup_of_mirrors(medium);
     // Its disk may have gone back, with the mark beside it.
     const Result<Label> label = attempt([&] { return read_label(medium); });
     return restored_to(medium).raised_to(highest_marked_floors(medium, label ? label->spec.stripes : 0));
   });
-  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged};
+  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged, of_mirrors};
 }
 
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors) {
   const Medium medium(path);
   stamp_table_id(medium, table_id);
   stamp_restored_to(medium, floors);
+  stamp_backup_of_mirrors(medium, false);
 }
 
 void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors) {

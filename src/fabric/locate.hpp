@@ -62,6 +62,7 @@ bool is_half_formatted(const std::string& region);
 struct RestoresAt {
   RestoredTo floors;    // The highest of that file and of all that have been used there.
   bool staged = false;  // As in Mark.
+  bool backup_of_mirrors = false;
 };
 RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 // Has the file carry its table's id and its floors wherever it is moved.

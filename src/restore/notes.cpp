@@ -154,6 +154,8 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
     const bool staged = restores_at(region_of(path), access_).staged;
     if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
   }
+  // Mirrors are restored without any note's hearing of it, and outdate only those that they can find.
+  if (recalled.complete && restores_at(file_, access_).backup_of_mirrors) recalled.complete = false;
   return recalled;
 }
 

@@ -1,8 +1,10 @@
-"""Mirrors move while a peer runs."""
+"""Mirrors move to other addresses."""
+import shutil
+
 from known import known_bug, promised
 from mirrors import Mirrors
 from peers import Peer
-from scene import PATIENCE
+from scene import PATIENCE, eventually
 from servers import reserve_port
 
 
@@ -55,3 +57,16 @@ def test_three_moves_strand_idle_reader(scene):
     for number in range(3):
         move(scene, mirrors, number)
     promised(reader.attempt("len(events.read())") == "done", reader.value)
+
+
+@known_bug
+def test_old_machine_with_no_file_ousts_moved_mirror(scene):
+    old, new = Mirrors(scene).init().start().settle(), Mirrors(scene)
+    old.stop(2)
+    new.addresses = [[*old.addresses[0][:2], f"127.0.0.1:{reserve_port(scene)}"]]
+    new.files[2] = scene.folder / "moved"
+    shutil.move(old.files[2], new.files[2])
+    new.start(2, options=["--moved"]).settle()
+    old.start(2)
+    eventually(lambda: "has replaced it" in old.said(2) + new.said(2))
+    promised("has replaced it" not in new.said(2), "the moved mirror has stopped for good")

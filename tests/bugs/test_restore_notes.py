@@ -7,6 +7,7 @@ import pytest
 
 from files import copy
 from known import needs_root, promised
+from mirrors import Mirrors
 from scene import FABLOCK
 from servers import Server, url_of
 
@@ -54,6 +55,50 @@ def test_a_copy_that_was_restored_too_low_is_refused_where_it_is_put(scene):
     promised(status != 0 and "fablock restore" in said, "epochs are granted again")
     scene.fablock("restore", region)
     assert scene.grant(region, "nightly")[0] > highest
+
+
+@pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
+@pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
+def test_copy_restored_a_little_higher_repeats_epochs(scene, served, knows):
+    region, backup = scene.region(size="16M"), scene.folder / "monday"
+    scene.fablock("append", region, "events", stdin="first\n")
+    scene.fablock("backup", region, backup)
+    scene.fablock("restore", region)
+    server = Server(scene, region)
+    name = server.start().url if served else region
+    highest = max(scene.grant(name, "events")[0] for _ in range(30))
+    if served:
+        server.process.end(signal.SIGTERM)
+    Operator(scene, "visitor", "elsewhere").go_back(backup, region, highest if knows else 10)
+    if not knows:
+        if served:
+            promised(not server.try_start() and "fablock restore" in server.said(), "it is served")
+        else:
+            status, said = scene.attempt("run", region, "events", "--", "true")
+            promised(status != 0 and "fablock restore" in said, "epochs are granted again")
+        scene.fablock("restore", region)
+    assert scene.grant(server.start().url if served else region, "events")[0] > highest
+
+
+@pytest.mark.parametrize("made_for, backed_up", [(3, "mirrors"), (1, "mirrors"), (3, "file")])
+def test_note_left_by_init_vouches_for_mirrors(scene, made_for, backed_up):
+    admin, mirrors = Operator(scene, "admin", "desk"), Mirrors(scene)
+    fresh, backup = admin.copy.with_name("pool"), admin.copy.with_name("monday")
+    scene.fablock("init", fresh, "--mirrors", made_for, *SHAPE, **admin.home)
+    copy(fresh, mirrors.files[0])
+    mirrors.start().settle()
+    highest = scene.grant(mirrors.url, "job")[0]
+    scene.fablock("backup", mirrors.url if backed_up == "mirrors" else fresh, backup, **admin.home)
+    fresh.unlink()
+    scene.fablock("restore", "--above", highest + 100, mirrors.url)
+    highest = scene.grant(mirrors.url, "job")[0]
+    mirrors.stop()
+    for file in mirrors.files:
+        file.unlink()
+    mirrors.files = [scene.folder / f"new{number}" for number in range(3)]
+    admin.go_back(backup, mirrors.files[1], highest)
+    epoch = scene.grant(mirrors.start().settle().url, "job")[0]
+    promised(epoch > highest, f"epoch {epoch} follows {highest}")
 
 
 @pytest.mark.parametrize("again", [[], ["--force"]], ids=["plain", "forced"])

@@ -104,6 +104,25 @@ TEST_F(Losses, AFileThatALoneServersClientsWroteToCommitsAlone) {
   expect_recovery();
 }
 
+TEST_F(Losses, StaleStripeWipesMovedOne) {
+  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1, 2, 3, 4, 5}, /*idle=*/4);
+  stripe_->put_lone_file(1, {1, 6}, /*idle=*/0);
+  stripe_->start_all();
+  run_until([&] { return stripe_->leader().has_value(); });
+  EXPECT_EQ(stripe_->leader(), 1U);
+  expect_recovery();
+}
+
+TEST_F(Losses, FilesThatWereBothWrittenSinceTheyPartedWait) {
+  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1, 2, 3}, /*idle=*/0);
+  stripe_->put_lone_file(1, {1, 4}, /*idle=*/0);
+  stripe_->start_all();
+  EXPECT_FALSE(writes_within(4s));
+  EXPECT_THAT(host(0).mirror->status().note, HasSubstr("Choose one"));
+  restart_empty(0);
+  expect_recovery();
+}
+
 TEST_F(Losses, OldMirrorUndoesBackupRestore) {
   stripe_.emplace(world_, search::Setup{});
   keep_clients_away();
@@ -246,6 +265,29 @@ TEST_F(Losses, OldMachineOustsMovedMirror) {
     EXPECT_EQ(stripe.last_replaced().report().standing, Standing::stopped) << trial;
     EXPECT_TRUE(stripe.host(2).whole()) << trial;
   }
+}
+
+TEST_F(Losses, UnfilledOldMachineOustsMovedMirror) {
+  begin(slow_first_copy());
+  restart_empty(2);
+  run_until([&] { return host(2).report().standing == Standing::copying; });
+  stripe_->kill(2);
+  stripe_->replace(2);
+  stripe_->await_progress("after the move");
+  stripe_->restart_replaced(2);
+  world_.run_for(4s);
+  EXPECT_EQ(stripe_->last_replaced().report().standing, Standing::stopped);
+  EXPECT_TRUE(host(2).whole());
+}
+
+TEST(History, AFileThatHasForgottenItsLastWriteOutranksNoOther) {
+  mirror::History live{.last_write = 5}, stale;
+  for (mirror::History* history : {&live, &stale}) history->lineage.open(2, 1);
+  live.lineage.open(4, 2);
+  Index last = 3;
+  for (int start = 0; start < 300; ++start) stale.lineage.open(++last, 10 + start);
+  stale.last_write = stale.lineage.before_idle_terms(last);
+  EXPECT_FALSE(stale.has_writes_of(live));
 }
 
 // Only the one that has not heard of the founding may lead, and nobody would vote for its log.

@@ -43,6 +43,8 @@ REMOVALS = {
     "refilling only a third copy": ("ever_matched", "matched"),
     "a forgotten start": ("lost_ = true", ""),
     "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
+    "the file with every write": ("lacks_writes_of(other)", "false"),
+    "files that have parted": ("parted_from() != kNobody", "false"),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
 }
 

@@ -27,6 +27,7 @@ enum Word : std::uint8_t {
   kTableId,
   kMounting,  // It is written before kBoot.
   kWarnings,
+  kOfMirrors,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -129,6 +130,10 @@ void stamp_once(const Medium& medium) {
 void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
 
 void stamp_as_backup(const Medium& medium) { put(medium, kJoined, 1); }
+
+bool is_backup_of_mirrors(const Medium& medium) { return get(medium, kOfMirrors) != 0; }
+
+void stamp_backup_of_mirrors(const Medium& medium, bool is) { put(medium, kOfMirrors, is ? 1 : 0); }
 
 void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
 

@@ -51,6 +51,13 @@ std::vector<Testimony> hear_all(const Medium& medium, std::uint32_t stripes) {
   return all;
 }
 
+// A mark knows where its place's epochs began, and not how far they went. But positions rise in whole steps,
+// one for each restore that is below the epoch. So a restore that knew of the last one here is above in both.
+bool repeats(const RestoredTo& file, const RestoredTo& place) {
+  return file.epoch != 0 &&
+         (file.epoch <= place.epoch || (place.position != 0 && file.position <= place.position));
+}
+
 }  // namespace
 
 bool Claim::includes(const Mark& mark) const {
@@ -72,8 +79,7 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
     if (!file.includes(mark)) return Doubt{parted, its_path};
   }
   // A restore elsewhere gets a later number whether or not it knew of those that were made here.
-  if (beside && beside->rank.restore < file.rank.restore && file.floor != 0 &&
-      file.floor <= beside->floors.epoch)
+  if (beside && beside->rank.restore < file.rank.restore && repeats(file.floors, beside->floors))
     return Doubt{repeating, path};
   if (this->damaged) return Doubt{Doubt::Kind::damaged, path};
   if (!beside && file.marked_at != 0 && file.marked_at == place) return Doubt{unmarked, path};

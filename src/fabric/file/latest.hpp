@@ -50,7 +50,7 @@ struct Claim {
   std::uint64_t marked_at = 0;      // The Marks::place() where it last made its mark, or 0.
   std::uint64_t entry = 0;          // A server's last, which is what its marks counted in format 2.
   std::span<const Stint> stints{};  // Its latest, oldest first.
-  std::uint64_t floor = 0;          // The epoch to which it was last restored, if it knows.
+  RestoredTo floors{};              // Of its last restore, if it knows.
 
   // Whether the file has the mark's last write. True if that is too long ago to tell.
   bool includes(const Mark& mark) const;

@@ -28,14 +28,15 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
   Testimony said = marks_.read(reach);
   const Rank rank{restore_number(medium_), true_count()};
-  const std::uint64_t floor = restored_to(medium_).epoch;
+  const RestoredTo floors = restored_to(medium_);
   const std::array stints{Stint{stamped_identity(medium_)}};
-  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floor})) refuse(*doubt);
+  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors})) refuse(*doubt);
   if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
   const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
   if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.twin_path});
   // The restores of format 2 took no number.
-  if (rank.restore == 0 && floor < said.floors.epoch) refuse({Doubt::Kind::outranked, said.floors_mark});
+  if (rank.restore == 0 && floors.epoch < said.floors.epoch)
+    refuse({Doubt::Kind::outranked, said.floors_mark});
   return said;
 }
 
@@ -45,7 +46,7 @@ bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& pa
 }
 
 void Visits::require_never_served() const {
-  const Claim file{.rank = {restore_number(medium_)}, .floor = restored_to(medium_).epoch};
+  const Claim file{.rank = {restore_number(medium_)}, .floors = restored_to(medium_)};
   for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
     const Result<Testimony> said = attempt([&] { return Marks(medium_, label_.id, stripe).read(); });
     const std::optional<Doubt> doubt = said ? said->doubt(file) : std::nullopt;

@@ -33,6 +33,7 @@ class WordPool : public Pool {
   std::unique_ptr<Fabric> administer() override;
   AddressRange next_written(AddressRange within) override;
   std::vector<DiskUse> disk_use();
+  bool mirrored() const { return links_[0]->welcome().from_mirror(); }
   std::vector<Bytes> ask_note_keepers(View request);
   void revoke(Seat seat, Revocation revocation) override;
   void post_revocation(Seat seat, Revocation revocation) override { start_revoking(seat, revocation); }

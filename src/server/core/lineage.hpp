@@ -20,6 +20,12 @@ class Lineage {
   // Whether the stripe can have been at that index in the term of that name. True if it is too long ago.
   bool includes(Index index, std::uint64_t name) const;
 
+  // Of the term that has that entry. 0 if it is before all that are remembered.
+  std::uint64_t name_at(Index index) const;
+  bool may_have_forgotten() const { return terms_.size() >= kMaxTerms; }
+  // The last entry up to that one which opens no term that is remembered.
+  Index before_idle_terms(Index last) const;
+
   void save(Bytes& state) const;
   static Lineage load(word::Reader& state);
 

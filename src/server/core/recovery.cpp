@@ -69,7 +69,7 @@ std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions&
                     options.moved ? 0 : ledger.marked_at,
                     (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
                     ledger.named_stints(),
-                    options.witness->restored_epoch()};
+                    options.witness->floors()};
   const std::optional<Doubt> doubt = options.witness->testimony().doubt(claim);
   if (!doubt) return std::nullopt;
   switch (doubt->kind) {

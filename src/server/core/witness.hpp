@@ -15,8 +15,8 @@ class Witness {
   virtual const Testimony& testimony() const = 0;
   // Whether a client had written to any stripe of this file by then.
   virtual bool file_had_writes() const = 0;
-  // As Claim::floor.
-  virtual std::uint64_t restored_epoch() const = 0;
+  // As Claim::floors.
+  virtual RestoredTo floors() const = 0;
   // The name of the Stint that this start of the server begins.
   virtual std::uint64_t stint() const = 0;
   // One that is above `highest` and the marks'.

@@ -14,7 +14,7 @@ ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std
       stint_(system_platform().random() | 1),
       mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
 
-std::uint64_t ServerMark::restored_epoch() const { return restored_to(medium_).epoch; }
+RestoredTo ServerMark::floors() const { return restored_to(medium_); }
 
 std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
@@ -38,11 +38,11 @@ LastWrite ServerMark::last_write_at(Rank rank) const {
 
 void ServerMark::note_floors() {
   const std::lock_guard lock(mutex_);
-  if (open_.beside && restored_epoch() > mark_.floors.epoch) write();
+  if (open_.beside && floors().epoch > mark_.floors.epoch) write();
 }
 
 void ServerMark::write() {
-  mark_.floors = mark_.floors.raised_to(restored_to(medium_));
+  mark_.floors = mark_.floors.raised_to(floors());
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
 }

@@ -15,7 +15,7 @@ class ServerMark final : public Witness {
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
-  std::uint64_t restored_epoch() const override;
+  RestoredTo floors() const override;
   std::uint64_t stint() const override { return stint_; }
   std::uint64_t next_restore(std::uint64_t highest) override;
   void save(Rank rank) override;

@@ -2,12 +2,13 @@
 //
 //   1. Lost.     A mirror that may have acknowledged what it no longer has says so, until it is whole again.
 //                While two are lost, nobody campaigns or votes, and only a restore goes on.
-//   2. Founded.  A mirror writes down that the stripe is founded before it takes anything from a leader, and
-//   a
-//                leader once another has its log. No client is served until all three have. So a mirror that
-//                has not knows that the others never served without it, and may lead although both are empty.
+//   2. Founded.  A mirror writes down that the stripe is founded before it takes anything from a leader,
+//                and a leader once another has its log. No client is served until all three have. So a mirror
+//                that has not knows that the others never served without it, and may lead although both are
+//                empty.
 //   3. Written.  Before that, files have no common log. One that a lone server's clients wrote to is the
-//                stripe, and only such a file commits alone.
+//                stripe, and only such a file commits alone. Of several, it is one that has the writes of
+//                all. If none has, they wait until the operator has taken one away.
 #pragma once
 
 #include "server/mirror/messages.hpp"

@@ -82,9 +82,10 @@ struct Report {
   std::uint16_t unfounded : 1 =
       0;                          // It has not written down that the stripe is founded, and has lost nothing.
   std::uint16_t written : 1 = 0;  // It has not either, and a lone server's clients wrote to its file.
-  std::uint16_t restoring : 1 = 0;  // It has salvaged what remains, for a restore.
-  std::uint16_t mapped : 1 = 0;     // As `written`, for peers that opened its file by path.
-  std::uint16_t reserved : 11 = 0;
+  std::uint16_t restoring : 1 = 0;    // It has salvaged what remains, for a restore.
+  std::uint16_t mapped : 1 = 0;       // As `written`, for peers that opened its file by path.
+  std::uint16_t has_history : 1 = 0;  // Its History comes before the address, since another is written too.
+  std::uint16_t reserved : 10 = 0;
 };
 
 struct VoteRequest {

@@ -92,7 +92,16 @@ void Mirror::note_founded() {
     });
 }
 
-void Mirror::send_report() { links_.broadcast(report(), std::as_bytes(std::span(addresses_[self_]))); }
+void Mirror::send_report() {
+  Report own = report();
+  const Census all = startup_.census(own);
+  own.has_history = own.written &&
+                    std::ranges::any_of(others(self_), [&](Number other) { return all[other].written != 0; });
+  Bytes body;
+  if (own.has_history) replica_.history().save(body);
+  word::put_bytes(body, std::as_bytes(std::span(addresses_[self_])));
+  links_.broadcast(own, body);
+}
 
 void Mirror::on_route(Number mirror) {
   if (leader_) leader_->feed(mirror).restart();

@@ -84,13 +84,15 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void lead();
 
   // starting.cpp
-  void on_report(ConnectionId connection, const Report& report, View address) override;
+  void on_report(ConnectionId connection, const Report& report, View body) override;
   void on_fault(const Fault& fault) override;
   void ask();
   void stand_aside();
   void retire(std::string why);
   bool outranked(const Report& by);
   bool of_an_earlier_era(const Report& report) const;
+  bool lacks_writes_of(Number other) const;
+  Number parted_from() const;
   void begin_if_answered();
 
   // elections.cpp
@@ -130,6 +132,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   Roster roster_;
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;
+  std::array<std::optional<History>, kMirrors> histories_;  // As in each one's last report.
   ElectionTimer timer_;
 
   std::optional<Raft> raft_;  // From when both others have answered.

@@ -84,6 +84,11 @@ std::string Mirror::waiting_for() const {
                 replica_.copied_bytes() >> 20, " MiB so far");
   }
   if (restorer() != kNobody) return why_no_service();
+  if (const Number other = parted_from(); other != kNobody) {
+    return text(
+        "the files of ", name(self_), " and ", name(other), " are copies that clients have both written ",
+        "to since they parted. Choose one: start the other mirror of this stripe again, with no file");
+  }
   std::string absent;
   for (const Number other : others(self_)) {
     if (roster_.started() ? links_.reaches(other) && startup_.report(other) : roster_.consulted(other))

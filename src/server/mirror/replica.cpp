@@ -15,7 +15,12 @@ constexpr Ticks kTicksBetweenCounts = 50;
 
 Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
     : store_(loop, disk, options, *this), listener_(listener), tail_(store_.applied()) {
-  for (Entry& entry : store_.take_unapplied()) tail_.put(std::move(entry));
+  const Lineage& lineage = store_.machine().state().lineage;
+  history_ = {lineage, lineage.before_idle_terms(store_.applied().index)};
+  for (Entry& entry : store_.take_unapplied()) {
+    history_.add(entry);
+    tail_.put(std::move(entry));
+  }
   stored_ = tail_.last();
   saving_ = saved_ = read_hard_state();
   if (store_.fault()) drop_log(State::faulty);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/core/store.hpp"
+#include "server/mirror/history.hpp"
 #include "server/mirror/messages.hpp"
 #include "server/mirror/tail.hpp"
 #include "server/mirror/tuning.hpp"
@@ -60,6 +61,7 @@ class Replica : private Store::Listener {
   Index applied() const { return state_ == State::intact ? store_.applied().index : tail_.base().index; }
   Position remains() const { return has_log() ? tail_.last() : remains_; }
   bool damaged() const { return store_.fault() && store_.fault()->kind == Fault::Kind::damaged; }
+  const History& history() const { return history_; }
 
   const HardState& saved() const { return saved_; }
   // Calls `then` once this state is on disk, which may be at once.
@@ -121,6 +123,7 @@ class Replica : private Store::Listener {
   Listener& listener_;
   State state_ = State::intact;
   Tail tail_;
+  History history_;
   Position stored_, remains_;
   std::deque<Pending> pending_;
   HardState saved_, saving_;

@@ -13,11 +13,14 @@ namespace fablock::detail::server::mirror {
 class Roster {
  public:
   Roster(Number self, std::uint64_t place, const Starts& saved)
-      : self_(self), place_(place), starts_(saved) {}
+      : self_(self), place_(place), starts_(saved), began_here_(saved[self].place == place) {}
 
   const Starts& starts() const { return starts_; }
   // Between starts, this is the last.
   const Start& own() const { return starts_[self_]; }
+
+  // Its disk came with a start at this place, so it is no newcomer, even if it was never filled.
+  bool began_here() const { return began_here_; }
 
   bool started() const { return consulted(others(self_)[0]) && consulted(others(self_)[1]); }
   bool consulted(Number other) const { return consulted_[other]; }
@@ -48,6 +51,7 @@ class Roster {
   Number self_;
   std::uint64_t place_;
   Starts starts_;
+  bool began_here_;
   std::array<bool, kMirrors> consulted_{};
 };
 

@@ -44,7 +44,8 @@ bool Mirror::of_an_earlier_era(const Report& report) const {
 bool Mirror::outranked(const Report& by) {
   const Start& known = by.starts[self_];
   if (!of_an_earlier_era(by)) {
-    if (roster_.replaced_by(known) && (raft_ || replica_.remains().term >= kFirstMirroredTerm)) {
+    const bool took_part = raft_ || roster_.began_here() || replica_.remains().term >= kFirstMirroredTerm;
+    if (roster_.replaced_by(known) && took_part) {
       retire("a server at another address has replaced it. To take the number back, remove its file");
       return false;
     }
@@ -56,7 +57,10 @@ bool Mirror::outranked(const Report& by) {
   return false;
 }
 
-void Mirror::on_report(ConnectionId connection, const Report& report, View address) {
+void Mirror::on_report(ConnectionId connection, const Report& report, View body) {
+  word::Reader reader(body);
+  std::optional<History> history = report.has_history ? std::optional(History::load(reader)) : std::nullopt;
+  const View address = reader.rest();
   const StoreOptions& store = replica_.store().options();
   if (report.region != store.label.id || report.stripe != store.stripe || report.mirror >= kMirrors ||
       report.mirror == self_) {
@@ -86,16 +90,37 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View addre
   if (std::ranges::any_of(others(self_), disputed)) return;
   addresses_[report.mirror] = word::printable(address);
   startup_.hear(report);
+  histories_[report.mirror] = std::move(history);
   heard_at_[report.mirror] = ticks_;
   if (raft_) in_term(report.term);
   work_soon();
+}
+
+bool Mirror::lacks_writes_of(Number other) const {
+  return report().unfounded && histories_[other] && !replica_.history().has_writes_of(*histories_[other]);
+}
+
+// The mirror whose file has writes that this one lacks, and lacks some that this one has. Or kNobody.
+Number Mirror::parted_from() const {
+  if (raft_ || !startup_.answered()) return kNobody;
+  for (const Number other : others(self_)) {
+    if (lacks_writes_of(other) && !histories_[other]->has_writes_of(replica_.history())) return other;
+  }
+  return kNobody;
 }
 
 void Mirror::begin_if_answered() {
   const bool on_disk = replica_.stored() == replica_.tail().last();
   if (raft_ || !stopped_.empty() || salvaging_ || !startup_.answered() || !on_disk) return;
   refused_.clear();
-  if (replica_.has_log() && census().unused(self_)) replica_.disown();
+  const Census all = census();
+  bool outdone = all.unused(self_);
+  for (const Number other : others(self_)) {
+    if (all[self_].unfounded && all[self_].written && all[other].written && !histories_[other]) return;
+    outdone |= lacks_writes_of(other);  // rule: the file with every write
+  }
+  if (parted_from() != kNobody) return;  // rule: files that have parted
+  if (outdone && (replica_.has_log() || all[self_].written)) replica_.disown();
   // A file that was restored by its path outranks the disks of the stripe that it replaces.
   const std::chrono::nanoseconds restore(
       founded_ || lost() ? 0 : replica_.store().machine().state().access.restore);

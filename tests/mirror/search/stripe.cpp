@@ -141,6 +141,16 @@ void Stripe::put_backup(Number number, std::uint64_t restore) {
   format_with_pages(host(number), state, /*entries=*/0);
 }
 
+void Stripe::put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle) {
+  State state = blank_state(kLabel);
+  Index last = kFirstPosition.index;
+  for (std::size_t term = 0; term < terms.size(); ++term) {
+    state.lineage.open(++last, terms[term]);
+    if (term + idle < terms.size()) ++last;
+  }
+  format_with_pages(host(number), state, last - kFirstPosition.index);
+}
+
 void Stripe::damage_disk(Number number) {
   MemoryDisk& disk = host(number).disk;
   const Area area(kLabel, 0);

@@ -55,6 +55,8 @@ class Stripe {
   void empty_disk(Number number);
   // A backup that has been restored by its path, under that restore number.
   void put_backup(Number number, std::uint64_t restore);
+  // A lone server's file, after terms of those names. It was written to in all but the last `idle`.
+  void put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle);
   void damage_disk(Number number);
   // Starts an empty one on a new machine, and leaves the old one running.
   void replace(Number number);
