@@ -45,6 +45,7 @@ REMOVALS = {
     "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
     "the file with every write": ("lacks_writes_of(other)", "false"),
     "files that have parted": ("parted_from() != kNobody", "false"),
+    "giving way unfilled": (" || roster_.began_here()", ""),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
 }
 

@@ -44,8 +44,8 @@ bool Mirror::of_an_earlier_era(const Report& report) const {
 bool Mirror::outranked(const Report& by) {
   const Start& known = by.starts[self_];
   if (!of_an_earlier_era(by)) {
-    const bool took_part = raft_ || roster_.began_here() || replica_.remains().term >= kFirstMirroredTerm;
-    if (roster_.replaced_by(known) && took_part) {
+    const bool took_part = raft_ || replica_.remains().term >= kFirstMirroredTerm;
+    if (roster_.replaced_by(known) && (took_part || roster_.began_here())) {  // rule: giving way unfilled
       retire("a server at another address has replaced it. To take the number back, remove its file");
       return false;
     }
