@@ -152,10 +152,11 @@ std::unique_ptr<Activity> TaskLoop::start(Kind kind, std::function<void()> body)
   fail(Errc::system, "cannot start a task: ", error.what());
 }
 
-TaskLoop::TaskLoop(Kind kind)
-    : kind_(kind),
-      thread_(system_platform().start_thread(kind == urgent ? "fablock-urgent" : "fablock-tasks",
-                                             [this] { run(); })) {}
+TaskLoop::TaskLoop(Kind kind) : kind_(kind) {
+  make_timer();
+  thread_ =
+      system_platform().start_thread(kind == urgent ? "fablock-urgent" : "fablock-tasks", [this] { run(); });
+}
 
 TaskLoop::~TaskLoop() {
   const NoCancel no_cancel;
@@ -225,19 +226,28 @@ void TaskLoop::ring_alarms(Time now) {
   }
 }
 
+// Only the timer needs descriptors, and tasks must run while the process has none to spare.
+bool TaskLoop::make_timer() try {
+  if (!timer_) timer_.emplace(io_);
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 // Most deadlines never come, so the timer is only ever moved earlier, and may ring for nobody.
 // But the urgent loop is all that an idle peer runs, and there a needless wake-up is dear. So it times its
 // long sleeps with no timer, to the millisecond.
 void TaskLoop::idle() {
   const Time next = alarms_.empty() ? kNever : alarms_.begin()->deadline_;
   const bool sleeps_long = kind_ == urgent && next != kNever && next > now() + kLongSleep;
-  if (!sleeps_long && next < timer_set_for_) {
-    timer_.expires_at(timer_set_for_ = next);
-    timer_.async_wait([this](const std::error_code& moved) {
+  const bool untimed = sleeps_long || (next != kNever && !make_timer());
+  if (!untimed && next < timer_set_for_) {
+    timer_->expires_at(timer_set_for_ = next);
+    timer_->async_wait([this](const std::error_code& moved) {
       if (!moved) timer_set_for_ = kNever;
     });
   }
-  sleeps_long ? io_.run_one_until(next) : io_.run_one();
+  untimed ? io_.run_one_until(next) : io_.run_one();
   const std::lock_guard lock(mutex_);
   idle_ = false;
 }

@@ -6,6 +6,7 @@
 #include <asio/steady_timer.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
+#include <optional>
 
 #include "platform/fiber.hpp"
 #include "platform/platform.hpp"
@@ -80,12 +81,13 @@ class TaskLoop {
   void run();
   void run_ready();
   void ring_alarms(Time now);
+  bool make_timer();  // Whether it now has one.
   void idle();
 
   const Kind kind_;
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{io_.get_executor()};
-  asio::steady_timer timer_{io_};
+  std::optional<asio::steady_timer> timer_;
   Time timer_set_for_ = kNever;
   Stacks stacks_;
   Fiber* home_ = nullptr;

@@ -70,3 +70,34 @@ def test_open_calls_passing_errors_lasting(scene):
     seated[0].run("table.close()")
     late.run(f"fablock.Table({region!r}).close()")
     promised(late.run("refusal.transient"), "it is called lasting, though the same call has succeeded")
+
+
+def submit_with_no_descriptors(scene, call):
+    """The row must wait for a holder, so it needs the library's own tasks. Gives both peers."""
+    region = scene.region()
+    sender, holder = Peer(scene, region), Peer(scene, region).holding("events")
+    sender.run(f"""
+        import contextlib, resource
+        events, other, files = table.column("events"), table.column("other"), []
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+        with contextlib.suppress(OSError):
+            while True:
+                files.append(os.dup(0))
+        submission = {call}
+        time.sleep(0.5)
+        for file in files:
+            os.close(file)
+    """)
+    holder.run("guard.unlock()")
+    return sender, holder
+
+
+def test_descriptor_shortage_strands_submitted_row(scene):
+    _, reader = submit_with_no_descriptors(scene, "events.submit(b'row')")
+    landed = within(PATIENCE, lambda: reader.run("len(table.column('events').read())"))
+    promised(landed, "the row waits for its sender's next call")
+
+
+def test_descriptor_shortage_drops_joint_row(scene):
+    sender, _ = submit_with_no_descriptors(scene, "fablock.submit_all([events, other], [b'row', b'row'])")
+    promised(sender.attempt("submission.wait()") == "done", sender.value)
