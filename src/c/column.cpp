@@ -100,7 +100,8 @@ int fablock_column_read_range(const fablock_column* column, const fablock_range*
                               fablock_rows** rows) {
   return boundary([&] {
     *required(rows, "rows") = nullptr;
-    return read_into(rows, required(range, "range")->from, range->max_bytes, [&](Range wanted) {
+    required(range, "range");
+    return read_into(rows, range->from, range->max_bytes, [&](Range wanted) {
       if (range->to != FABLOCK_TAIL) wanted.to = range->to;
       wanted.skip_damage = range->skip_damage;
       return required(column, "column")->read(wanted, after(timeout));

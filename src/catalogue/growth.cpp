@@ -58,7 +58,7 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
   if (!address) {
     fail(Errc::pool_full, "cannot grow '", entry.name,
          "': ", member.layout.geometry().stripes == 1 ? "the pool" : "its stripe", " has no free extent of ",
-         growth.size, " bytes");
+         growth.size, growth.size == member.layout.stripe_bytes() ? " bytes or more" : " bytes");
   }
   DomainEntry grown = entry;
   grown.extent = {*address, growth.size};

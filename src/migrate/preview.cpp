@@ -14,7 +14,7 @@ namespace {
 
 [[noreturn]] void fail_being_migrated(Format format) {
   fail(Errc::unavailable, "the region is being migrated from format version ", version_of(format),
-       "; try again shortly");
+       "; try again shortly. If its migrator has died, the next peer that joins finishes the work");
 }
 
 // The migration's steps have run on it, and it has kept what they stored. It shows that over the region,

@@ -241,6 +241,11 @@ TEST_P(CTest, AnAppendThatARevocationCutsShortIsInProgressUntilItIsSettled) {
   EXPECT_THAT(take_texts(rows), testing::Contains(row).Times(committed ? 1 : 0));
 }
 
+TEST_P(CTest, NullRangeCrashesCRead) {
+  EXPECT_EQ(fablock_column_read_range(column_a, nullptr, kLong, &rows), EINVAL);
+  EXPECT_THAT(fablock_error_message(), testing::HasSubstr("range"));
+}
+
 TEST_P(CTest, SubmittedRowsWaitForAHolderAndThenLandInOrder) {
   const Table other = open();
   Guard held = other.domain("a")->lock().value();
