@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "platform/system.hpp"
 #include "tests/fabric/pool_in_file.hpp"
 
 namespace {
@@ -299,7 +300,9 @@ TEST_P(FileIdentity, DamageNeverUndoesARevocation) {
   int changed = 0;
   for (std::size_t index = 0; index < words.size(); ++index) {
     const std::uint64_t sound = after[index];
-    if (sound == before[index]) continue;
+    // On `direct` a thread beats the host's pulse meanwhile, which begins with the boot.
+    const bool is_pulse = static_cast<std::uint32_t>(sound) == static_cast<std::uint32_t>(this_boot());
+    if (sound == before[index] || is_pulse) continue;
     ++changed;
     for (int bit = 0; bit <= 64; ++bit) {
       words[index] = bit == 64 ? 0 : sound ^ std::uint64_t{1} << bit;
