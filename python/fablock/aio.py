@@ -80,14 +80,14 @@ async def receipt(submission: Submission) -> Receipt:
     return submission.wait()
 
 
-def _cancel_later(task: asyncio.Task[Any]) -> None:
+def _cancel_later(task: asyncio.Task[Any], cancellation: BaseException) -> None:
     """Has a cancellation come again at the task's next wait, unless it has left its timeout by then."""
     def again() -> None:
         if sys.version_info >= (3, 11):
             if not task.cancelling():
                 return
             task.uncancel()
-        task.cancel()
+        task.cancel(*cancellation.args[:1])  # AnyIO knows its own by their message.
 
     task.get_loop().call_soon(again)
 
@@ -108,7 +108,7 @@ async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Gua
             return submission  # Room has come after all.
         if task is None:
             raise
-        _cancel_later(task)  # It came too late to take the rows back, and the caller must learn that.
+        _cancel_later(task, interruption)  # Too late to take the rows back, and the caller must learn that.
     submission._stop_waiting_for_room()
     return submission
 

@@ -25,6 +25,19 @@ class Finally {
   Function function_;
 };
 
+// The lives whose catalogue's lock this thread holds or waits for. Python runs signal handlers meanwhile.
+struct Entered : std::vector<const LockTable*> {};
+
+Entered& entered_by_thread(const LockTable& locks) { return locks.member().platform.locals().get<Entered>(); }
+
+void require_no_wait_for_self(const LockTable& locks, Time deadline) {
+  if (std::ranges::count(entered_by_thread(locks), &locks) == 0 || locks.member().platform.expired(deadline))
+    return;
+  fail(Errc::invalid_argument,
+       "this thread has interrupted a call that needs the catalogue, so it would wait for itself: make this "
+       "call outside the signal handler");
+}
+
 }  // namespace
 
 Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
@@ -36,6 +49,10 @@ Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
 
 // The root says whether a change was cut short, so the dirty notice is not needed.
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
+  require_no_wait_for_self(locks, deadline);
+  Entered& entered = entered_by_thread(locks);
+  entered.push_back(&locks);
+  const Finally leave([&] { entered.pop_back(); });
   Hold hold = acquire_for_catalogue(locks, kCatalogueIndex, deadline);
   hold.kept_for(kEveryStripe);
   const SeenThrough seen_through(locks.member().platform, locks.member().fabric, deadline);
@@ -58,6 +75,7 @@ void CatalogueWriter::remove(std::span<Deletion> deletions, Time deadline) {
 template <class Item, class Apply>
 void CatalogueWriter::share_grant(Queue<Item>& queue, std::span<Item> items, Time deadline, Apply&& apply) {
   if (items.empty()) return;
+  require_no_wait_for_self(locks_, deadline);
   const auto me = std::make_shared<Caller<Item>>();
   me->items.assign(items.begin(), items.end());
   me->deadline = deadline;

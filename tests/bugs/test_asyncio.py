@@ -604,6 +604,28 @@ def test_a_cancelled_submit_takes_nothing_or_gives_its_submission(table, other):
     assert [row[-1] for row in column.read()] == [0, ord("t")]
 
 
+def test_late_cancel_escapes_anyio_scope(table, other):
+    """A scope of AnyIO lets a cancellation through unless it has the scope's message."""
+    column = table.column("events", 32 << 20)
+
+    async def work():
+        await aio.submit(column, LARGE)
+        try:
+            await asyncio.sleep(PATIENCE)
+        except asyncio.CancelledError as cancellation:
+            return cancellation.args
+
+    async def main():
+        with other.lock("events"):
+            await aio.submit(column, LARGE * 4)
+            task = await started(work())
+        table.flush(PATIENCE)
+        task.cancel("the scope's")
+        return await task
+
+    promised(run(main()) == ("the scope's",), "the cancellation lost its message")
+
+
 def test_failed_async_append_still_lands(scene, region, table):
     with table.lock("events"):
         program = scene.python("""

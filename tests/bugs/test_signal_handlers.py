@@ -5,6 +5,8 @@ import time
 import pytest
 
 from known import promised
+from links import Link
+from scene import PATIENCE, within
 from servers import Server
 
 COUNTER = """
@@ -44,3 +46,31 @@ def count_once(scene, handler):
 def test_signal_handler_spoils_guards_read(scene, handler):
     status, said = count_once(scene, handler)
     promised((status, said) == (0, "42\n"), f"41 + 1 gave {said!r}, with status {status}")
+
+
+@pytest.mark.parametrize("wanted", ['table.column(f"{next(numbers)}", 4096)', "other.grow(other.size + 64)"])
+def test_signal_handler_in_growth_keeps_catalogue(scene, wanted):
+    """A timer's handler wants the catalogue, again and again, until it has met a growth that has it."""
+    server = Server(scene, scene.region(domains=1024), "--memory").start()
+    grower = scene.python(f"""
+        import itertools
+        table, numbers, refused = fablock.Table(sys.argv[1]), itertools.count(), []
+        index, other = table.domain("index", 4096), table.domain("other", 4096)
+
+        def handler(*_):
+            try:
+                {wanted}
+                signal.setitimer(signal.ITIMER_REAL, 0.02)
+            except fablock.errors.InvalidArgument as error:
+                refused.append(error)
+
+        signal.signal(signal.SIGALRM, handler)
+        with index.lock() as guard:
+            signal.setitimer(signal.ITIMER_REAL, 0.02)
+            while not refused:
+                guard.grow(index.size + 64)
+        {wanted}
+        print("catalogue" in str(refused[0]))
+    """, Link(scene, server, round_trip=0.02).url)
+    promised(within(PATIENCE, lambda: grower.poll() is not None), "the handler waits for its own thread")
+    grower.expect("True")
