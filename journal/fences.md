@@ -38,6 +38,9 @@ At first that was decided for a whole loop, which missed [a task that `asyncio.T
 
 Changing a class of the standard library is rude. It does survive a program's own `set_task_factory()`, which used to unhook the library in the middle of a term.
 
+A server may also accept in a task, so that its handlers descend from an outsider. `socket.accept` is wrapped too, and marks the task that calls it. That is as far as marking can go. A task that takes
+requests from a queue, and starts a task for each, is the same program as a worker that starts a helper, and one must be refused where the other must not. Such a server needs `under=guard`.
+
 ## Winning again
 
 A task of a lost block is freed when it holds all that block's domains at once, in one life. Each win is noted in its context, with a count that falls when that guard goes.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextvars
 import functools
+import socket
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -74,7 +75,22 @@ def _watch_standard_loops() -> None:
     asyncio.BaseEventLoop.create_task = create_task  # type: ignore
 
 
+def _watch_accepts() -> None:
+    """Where a task accepts, as in AnyIO, nothing else tells its handlers from a worker's helpers."""
+    original = socket.socket.accept
+
+    @functools.wraps(original)
+    def accept(listener: socket.socket) -> tuple[socket.socket, Any]:
+        with suppress(RuntimeError):  # No loop is running.
+            if asyncio.current_task() is not None:
+                _native.add_server()
+        return original(listener)
+
+    socket.socket.accept = accept  # type: ignore
+
+
 _watch_standard_loops()
+_watch_accepts()
 
 
 def _is_placed(loop: asyncio.AbstractEventLoop, task: object) -> bool:

@@ -119,6 +119,13 @@ void Block::add_stray(py::handle context) {
   });
 }
 
+void Block::add_server() {
+  Fences joined = present_fences();
+  if (std::ranges::count(joined, strays_fence()) != 0) return;
+  joined.push_back(strays_fence());
+  fences().set(std::move(joined));
+}
+
 void Block::enter() {
   Fences joined = present_fences();
   std::erase_if(joined, [&](const auto& other) { return other == fence_ || !other->may_refuse(); });
@@ -213,6 +220,7 @@ void bind_blocks(py::module_& module) {
       .def("unpin", &Block::unpin);
   module.def("ask_awaiter", Block::ask_awaiter);
   module.def("add_stray", Block::add_stray);
+  module.def("add_server", Block::add_server);
   module.def("is_in_a_block", [](py::handle context) {
     bool inside = false;
     run_in(context, [&] { inside = Block::is_inside_any(); });

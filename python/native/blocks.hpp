@@ -55,6 +55,8 @@ class Block {
   // From now on it fences the tasks of that context, and no block that has ended does. A callback's context
   // is only from where it was last set up, which may have been in anybody's block.
   static void add_stray(py::handle context);
+  // It also fences what the present task starts from now on.
+  static void add_server();
 
   // Tasks that the present one starts are inside the block, from now until leave().
   void enter();

@@ -47,7 +47,9 @@ void grow(SharedGuard& shared, std::uint64_t size, Timeout timeout) {
   shared.use([&](Guard& guard) { return guard.grow(size, deadline); }).value();
 }
 
+// The block fences its whole thread, even if another has locked the guard for it.
 py::handle enter(py::handle self) {
+  detail::Access::use(self.cast<SharedGuard&>().get());
   const Acting acting;
   held(self.cast<SharedGuard&>()).pin();
   return self;

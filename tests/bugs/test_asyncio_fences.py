@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import contextvars
+import socket
 import sys
 
 import fablock
@@ -186,6 +187,54 @@ def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
                 depose()
                 loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
                 landed = await (await request)
+        return landed
+
+    promised(not run(main()), "the deposed leader's row landed")
+
+
+@pytest.mark.parametrize("style", ["sock_accept", "accept", pytest.param("datagram", marks=known_bug())])
+def test_accept_loops_handlers_escape_fence(scene, table, depose, style):
+    column, door = table.column("plans"), str(scene.folder / "door")
+    kind = socket.SOCK_DGRAM if style == "datagram" else socket.SOCK_STREAM
+    listener, client = (scene.enter_context(socket.socket(socket.AF_UNIX, kind)) for _ in range(2))
+    listener.bind(door)
+    listener.setblocking(False)
+    if style != "datagram":
+        listener.listen()
+
+    async def serve(loop, knocked):
+        if style == "datagram":
+            await loop.sock_recv(listener, 1)
+        elif style == "accept":
+            await knocked.wait()
+            scene.enter_context(listener.accept()[0])
+        else:
+            scene.enter_context((await loop.sock_accept(listener))[0])
+        return await asyncio.ensure_future(lands(column))
+
+    async def main():
+        knocked = asyncio.Event()
+        server = asyncio.ensure_future(serve(asyncio.get_running_loop(), knocked))
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                depose()
+                client.connect(door)
+                client.send(b"!")
+                knocked.set()
+                await server
+        return server.result()
+
+    promised(not run(main()), "the deposed leader's row landed")
+
+
+def test_threaded_lock_leaves_child_tasks_unfenced(table, depose):
+    column = table.column("plans")
+
+    async def main():
+        with pytest.raises(fablock.Revoked), await asyncio.to_thread(table.lock, "leader"):
+            depose()
+            landed = await asyncio.ensure_future(lands(column))
+        assert await asyncio.ensure_future(lands(column)), "the loop stayed fenced"
         return landed
 
     promised(not run(main()), "the deposed leader's row landed")
