@@ -32,6 +32,10 @@ class _Factory:
     def __init__(self, inner: Callable[..., asyncio.Future[Any]] | None) -> None:
         self._inner = inner or (lambda loop, work, **options: asyncio.Task(work, loop=loop, **options))
 
+    def __getattr__(self, name: str) -> Any:
+        """AnyIO knows an eager factory by its code."""
+        return getattr(object.__getattribute__(self, "_inner"), name)
+
     def __call__(self, loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> asyncio.Future[Any]:
         starter = asyncio.current_task(loop)
         if starter is not None and not _is_placed(loop, starter):
@@ -105,7 +109,8 @@ def is_placed() -> bool:
 def inside(block: Block, portable: bool) -> Iterator[None]:
     """The present task is in that block. A `portable` one may go to any task that it starts."""
     loop, key = asyncio.get_running_loop(), id(asyncio.current_task())
-    if not is_placed() and not isinstance(loop.get_task_factory(), _Factory):
+    is_standard = type(loop).create_task is asyncio.BaseEventLoop.create_task
+    if not is_standard and not isinstance(loop.get_task_factory(), _Factory):
         loop.set_task_factory(_Factory(loop.get_task_factory()))
     block.enter()
     blocks = _open.setdefault(key, {})

@@ -240,6 +240,23 @@ def test_threaded_lock_leaves_child_tasks_unfenced(table, depose):
     promised(not run(main()), "the deposed leader's row landed")
 
 
+@pytest.mark.parametrize("kind", [asyncio.SelectorEventLoop, UnknownLoop])
+def test_aio_lock_breaks_anyio_on_eager_loop(table, kind):
+    """AnyIO looks at the code of the loop's task factory."""
+    def factory(loop, work, **options):
+        return asyncio.Task(work, loop=loop, **options)
+
+    async def main():
+        async with aio.lock(table.domain("leader")):
+            return loop.get_task_factory()
+
+    with contextlib.closing(kind()) as loop:
+        loop.set_task_factory(factory)
+        found = loop.run_until_complete(main())
+    promised(getattr(found, "__code__", None) is factory.__code__, "the factory is hidden")
+    assert found is factory or kind is UnknownLoop
+
+
 def test_a_block_keeps_the_loops_task_factory(table):
     made = []
 
