@@ -199,6 +199,20 @@ UNLOCKED_BY_ASYNCIO = """
                 doubt = error
     asyncio.run(main())
 """
+COMMITTED_BY_A_TASK = """
+    import asyncio
+    from fablock import aio
+    async def main():
+        global doubt
+        async with aio.lock(leader.domain):
+            try:
+                with fablock.Stop() as stop:
+                    asyncio.get_running_loop().call_later(5, stop.request)
+                    await aio.append(far, b'in doubt')
+            except fablock.UnknownOutcome as error:
+                doubt = error
+    asyncio.run(main())
+"""
 UNLOCKED_BY_A_THREAD = """
     from concurrent.futures import ThreadPoolExecutor
     guard = leader.domain.lock()
@@ -210,7 +224,8 @@ UNLOCKED_BY_A_THREAD = """
 """
 
 
-@pytest.mark.parametrize("section", [UNLOCKED_BY_ASYNCIO, UNLOCKED_BY_A_THREAD], ids=["asyncio", "thread"])
+@pytest.mark.parametrize("section", [UNLOCKED_BY_ASYNCIO, COMMITTED_BY_A_TASK, UNLOCKED_BY_A_THREAD],
+                         ids=["asyncio", "task", "thread"])
 def test_untied_append_lands_after_aio_unlock(scene, section):
     """An unlock stays behind the row of the thread that had the guard, whoever makes it."""
     first, second = serve_stripes(scene)

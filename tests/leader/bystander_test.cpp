@@ -215,6 +215,29 @@ TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
       [](const Column& column) { return column.bounds().value().head; });
 }
 
+// It would go on serving for as long as rows came.
+TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
+  Trial trial;
+  const Column busy(trial.table.domains(Texts{"busy", "other"}, 256 * kPage)->front());
+  bool serving = false, ended = false;
+  trial.process.at_mark("offer.serving", [&] { serving = true; });
+  const auto keep_busy = [&](const Column& column, const bool& enough) {
+    for (; !enough; trial.world.run_for(2ms)) std::ignore = column.submit(bytes("row"));
+  };
+  auto own = trial.process.async([&] { keep_busy(busy, ended); });
+  auto rivals =
+      trial.rivals_process.async([&] { keep_busy(Column(trial.rival.find("busy").value()), serving); });
+  ASSERT_TRUE(trial.world.run_until([&] { return serving; }));
+  Guard leading = trial.near_bystander.lock().value();
+  trial.world.run_for(5ms);
+  sim::Servers& servers = trial.world.servers();
+  servers.wires().cut(trial.process.number(), servers.server(1).machine(), 3s);
+  ASSERT_EQ(busy.append(bytes("new"), kTimeout).outcome, Outcome::unknown);
+  EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get(3s));
+  ended = true;
+  own.get();
+}
+
 // To the rival this looks like a dead holder and a stripe that is out, which is why such a domain must wait.
 TEST(Bystanders, NobodySucceedsAHolderThatCanStillWriteToAnotherStripe) {
   Trial trial;
