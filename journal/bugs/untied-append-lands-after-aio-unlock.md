@@ -22,7 +22,7 @@ in one outage does not wait for a row of the last.
 
 Making every unlock wait for all of the life's writes would have brought back [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md).
 
-**Tests.** `test_untied_append_lands_after_aio_unlock`, with its unlock by asyncio and by another thread, and `Bystanders.UntiedAppendLandsAfterAioUnlock`. `Bystanders.No*LandsAfterItsThreadsUnlock` stall the stripe at each moment of five calls.
-Without the first kind of note the truncation's fails, and without the second the abandoned row's. `Bystanders.AnUnlockWaitsForNo*` show that others' rows and old ones hold up nothing.
+**Tests.** `test_untied_append_lands_after_aio_unlock`, with its unlock by asyncio and by another thread, and its commit by a task, and `Bystanders.UntiedAppendLandsAfterAioUnlock`. `Bystanders.No*LandsAfterItsThreadsUnlock` stall the stripe at each moment of five calls.
+Without the first kind of note the truncation's fails, and without the second the abandoned row's. `Bystanders.AnUnlockWaitsForNo*` show that others' rows and old ones hold up nothing. `Bystanders.AServingHolderEndsTheGrantThatAnUnlockWaitsFor` fails if the holder stays.
 
 **Cost.** Two loads for each guard. Such an unlock now gives `unavailable` after 2 s and keeps the domain until the stripe is back, as the thread's own unlock did.

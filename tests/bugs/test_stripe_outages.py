@@ -1,5 +1,6 @@
 """One stripe's server is down, cut off or far away, and the others are well."""
 import json
+import resource
 import signal
 import subprocess
 
@@ -81,3 +82,27 @@ def test_far_stripe_backup_names_free_domains(scene):
     url = url_of(near, Link(scene, far, round_trip=0.3))
     held = json.loads(scene.fablock("backup", "--json", url, scene.folder / "copy"))["held"]
     promised(held == [], f"it names {held}")
+
+
+def test_failed_stripe_stops_the_others(scene):
+    """A stripe whose disk has refused a write is out like any other, and a restart brings it back."""
+    servers = serve_stripes(scene)
+    url = url_of(*servers)
+    writer, leader = Peer(scene, url, lease=60), Peer(scene, url, lease=60)
+    writer.run("table.domains(['one', 'zero', 'three', 'leader']); one = table.column('one')")
+    leader.run("table.column('one').append(b'earlier')")
+    leader.holding("leader")
+    resource.prlimit(servers[1].process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    writer.run("waiting = one.submit(b'later')")
+    eventually(lambda: writer.attempt("one.bounds(timeout=0.2)") != "done" and "restarted" in writer.value)
+
+    outcomes = {"the leader's guard": leader.attempt("guard.check()"),
+                "an append": writer.attempt("table.column('zero').append(b'row')"),
+                "a newcomer": Peer(scene).attempt(f"fablock.Table({url!r}).column('zero').append(b'row')"),
+                "cat": scene.attempt("cat", url, "zero")[0] or "done"}
+    promised(set(outcomes.values()) == {"done"}, outcomes)
+    servers[1].process.end()
+    servers[1].start()
+    writer.run("waiting.wait()")
+    leader.run("guard.check()")
+    assert scene.fablock("cat", url, "one") == "earlierlater"

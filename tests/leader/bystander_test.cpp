@@ -222,7 +222,9 @@ TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
   bool serving = false, ended = false;
   trial.process.at_mark("offer.serving", [&] { serving = true; });
   const auto keep_busy = [&](const Column& column, const bool& enough) {
-    for (; !enough; trial.world.run_for(2ms)) std::ignore = column.submit(bytes("row"));
+    do {
+      std::ignore = column.submit(bytes("row"));
+    } while (!trial.world.run_until([&] { return enough; }, 2ms));
   };
   auto own = trial.process.async([&] { keep_busy(busy, ended); });
   auto rivals =

@@ -243,7 +243,7 @@ TEST(Checkpoint, ThatIsSlowAndThenFailsKeepsTheLogFromBeingReused) {
   ASSERT_GT(acknowledged, 800);
   rig.disk.fail_after(3);
   rig.loop().run_until_idle();
-  EXPECT_THAT(rig.read(kData, 8), Says(Status::refused, "disk has failed"));
+  EXPECT_THAT(rig.read(kData, 8), Says(Status::redirect, "disk has failed"));
   EXPECT_FALSE(rig.stop());
   rig.lose_power();
   rig.restart();

@@ -92,7 +92,11 @@ std::string Lone::explanation() const {
   return refusal;
 }
 
+// A refusal ends a peer's life on every stripe. So a stripe that the others can do without, and that only
+// needs a restart, is out as if its server had died.
 Bytes Lone::turn_away() const {
+  if (fault_ && fault_->kind == Kind::disk_failed && store_.options().stripe != 0)
+    return word::Redirect{last_.term, "", explanation()}.reply();
   if (fault_) return word::refusal({Errc::refused, explanation()});
   return word::Redirect{last_.term, "", stopped_ ? "it is stopping" : "it is starting"}.reply();
 }
