@@ -52,6 +52,10 @@ bool is_bare(std::uint64_t word) { return word <= low_bits(kPositionBits); }
 // Version 1 erased no dropped row, and logged no cut.
 void convert_column(Change& change, const DomainEntry& entry, Epoch horizon) {
   const Layout& layout = change.layout();
+  // Before a restore its stripe may be newer than this one, and long since converted.
+  if (decode_extent_copy(layout, entry.index, entry.generation,
+                         change.line(delivery_line(layout, entry.index))))
+    return;
   Line& head = change.edit_line(head_line(layout, entry.index));
   const std::uint64_t old_head = head[0];
   head = encode_head_line(layout, entry, {.head = old_head, .erasing = old_head != 0, .horizon = horizon});
@@ -157,9 +161,14 @@ void migrate_catalogue(Fabric& fabric, const Layout& layout) {
                    record ? std::min(record->epoch + 1, low_bits(kEpochBits)) : low_bits(kEpochBits));
   }
   change.write();
-  post_no_offer_space(fabric, layout);
   write_root(fabric, layout, root);
+}
 
+void arrange_space(Fabric& fabric, const Layout& layout) {
+  Change change(fabric, layout);
+  const DomainIndex highest = old_highest_index(change);
+  post_no_offer_space(fabric, layout);
+  fabric.fence();
   // With a damaged entry there can be no chains, and look-ups read every entry until a restore.
   const Result<> built = attempt([&] {
     rebuild_catalogue(fabric, layout, highest);

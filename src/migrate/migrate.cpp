@@ -63,8 +63,8 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
   pool.persist();
 }
 
-void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from) {
-  run_steps(fabric, layout, from, [&](Format next) { change_header(pool, fabric, layout, next); });
+void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from, Space space) {
+  run_steps(fabric, layout, from, space, [&](Format next) { change_header(pool, fabric, layout, next); });
 }
 
 class Migration {
@@ -179,7 +179,7 @@ class Migration {
     }
     member.fabric.complete();  // Had this life been fenced before that reading, those could be peers' lives.
     revoke(others);
-    convert(pool_, member.fabric, layout_, format);
+    convert(pool_, member.fabric, layout_, format, Space::arranged);
   }
 
   // Returns once every revocation is complete.
@@ -215,7 +215,7 @@ void migrate_alone(Pool& pool) {
   const Header header = read_header(*fabric, pool.spec());
   if (header.format == Format::current) return;
   change_header(pool, *fabric, header.layout, leaving(header.format));
-  convert(pool, *fabric, header.layout, header.format);
+  convert(pool, *fabric, header.layout, header.format, Space::left_to_restore);
 }
 
 }  // namespace fablock::detail

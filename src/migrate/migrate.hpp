@@ -11,7 +11,7 @@ namespace fablock::detail {
 void migrate(Platform& platform, Pool& pool, const Occupant& me, std::chrono::milliseconds lease,
              Time deadline);
 
-// The same, for a caller that has already shut every peer out, as a restore has.
+// The same for a restore, which has already shut every peer out, and goes on to rebuild the catalogue.
 void migrate_alone(Pool& pool);
 
 }  // namespace fablock::detail

@@ -26,7 +26,7 @@ class Preview final : public Fabric {
         spec_(spec),
         layout_(header.layout),
         bell_(read_word(*region_, Layout::roster_bell())) {
-    run_steps(*this, layout_, header.format,
+    run_steps(*this, layout_, header.format, Space::arranged,
               [&](Format next) { write_header(*this, layout_.geometry(), next); });
     remember_unread_lines();
     ready_ = true;

@@ -15,6 +15,7 @@ using Step = void (*)(Fabric&, const Layout&);
 // From version 1.
 void migrate_seats(Fabric& fabric, const Layout& layout);
 void migrate_catalogue(Fabric& fabric, const Layout& layout);
+void arrange_space(Fabric& fabric, const Layout& layout);
 // From version 2.
 void copy_extents(Fabric& fabric, const Layout& layout);
 void clear_mailboxes(Fabric& fabric, const Layout& layout);
@@ -22,8 +23,13 @@ void clear_mailboxes(Fabric& fabric, const Layout& layout);
 // The header under which an older region's migration begins, or goes on.
 Format leaving(Format format);
 
+// Before a restore, the catalogue may not know of every domain, and so not which space is free. The restore
+// arranges that once it has found them.
+enum class Space : std::uint8_t { arranged, left_to_restore };
+
 // Runs the steps of each version from `from`, and calls `reached` for the header that follows each version's.
 // A region never has a plain version in between, which that version's programs would open.
-void run_steps(Fabric& fabric, const Layout& layout, Format from, const std::function<void(Format)>& reached);
+void run_steps(Fabric& fabric, const Layout& layout, Format from, Space space,
+               const std::function<void(Format)>& reached);
 
 }  // namespace fablock::detail

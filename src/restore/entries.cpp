@@ -70,6 +70,7 @@ class Salvager {
     drop_conflicts();
     keep_sound_offers();
     spare_reused_pages();
+    name_unread_stripes();
     return std::move(found_);
   }
 
@@ -248,6 +249,17 @@ class Salvager {
       if (!state.erasing) continue;
       const auto gone = decode_name(layout_, index, state.generation, view_.line(name_line(layout_, index)));
       if (gone && !take_pages(gone->extent, layout_.stripe_of(index))) state.erasing = false;
+    }
+  }
+
+  // A stripe's first domain has the stripe's number for its index.
+  void name_unread_stripes() {
+    if (found_.highest != 0) return;
+    for (const std::uint32_t stripe : found_.stripes_without_offers) {
+      if (stripe == 0 || stripe > layout_.geometry().domains ||
+          view_.line(layout_.domain(stripe).record()) == Line{})
+        continue;
+      losses_.name({}, "stripe ", stripe, " has domains of another table or an older format, which are lost");
     }
   }
 

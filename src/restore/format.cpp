@@ -6,6 +6,7 @@
 #include "packed/upkeep.hpp"
 #include "platform/system.hpp"
 #include "region/header.hpp"
+#include "restore/deeds.hpp"
 #include "restore/margins.hpp"
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
@@ -136,6 +137,10 @@ void format_region(const std::string& region, const FormatOptions& options,
     if (is_url(region)) erase_data(pool, layout);
     note_table_in(pool, layout.salt());
     format_table(pool, layout, default_protocol(), floors);
+    if (!is_url(region)) return;
+    const std::unique_ptr<Fabric> fabric = pool.administer();
+    post_deeds(*fabric, layout, floors.epoch);
+    fabric->complete();
   };
   create_pool(region, pool_spec(layout, options), options.overwrite, fill, options.hosts, look, end_jobs);
 }

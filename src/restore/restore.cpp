@@ -21,6 +21,7 @@
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
+#include "restore/deeds.hpp"
 #include "restore/entries.hpp"
 #include "restore/margins.hpp"
 #include "restore/mend.hpp"
@@ -53,6 +54,15 @@ void mend_header(Pool& pool) {
       found, [](const Line& line) { return table_id_in(line) != 0 ? std::optional(line) : std::nullopt; });
   if (!mended || *mended == found) return;
   post_line(*fabric, Layout::header(), *mended);
+  make_durable(pool, *fabric);
+}
+
+// To the later table, all else on stripe 0 is damage, and the other stripes' domains have lost their names.
+void adopt_later_table(Pool& pool) {
+  const std::unique_ptr<Fabric> fabric = pool.administer();
+  const std::optional<Geometry> later = later_table(*fabric, pool.spec());
+  if (!later) return;
+  write_header(*fabric, *later);
   make_durable(pool, *fabric);
 }
 
@@ -141,6 +151,7 @@ class Restorer {
     Root root = salvage_.root.value_or(Root{.position_floor = floors_.position});
     root.epoch_floor = floors_.epoch;
     write_root(*fabric_, layout_, root);
+    post_deeds(*fabric_, layout_, floors_.epoch);
     recover_catalogue(pool_, *fabric_, layout_, salvage_.highest);
     reserve_offer_space(*fabric_, layout_);
     for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
@@ -201,6 +212,7 @@ void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, con
 
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
   mend_header(pool);
+  adopt_later_table(pool);
   migrate_alone(pool);
   return Restorer(platform, pool, options).run(notes);
 }

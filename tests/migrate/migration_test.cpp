@@ -9,6 +9,7 @@
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
+#include "lock/protocol.hpp"
 #include "membership/check.hpp"
 #include "membership/join.hpp"
 #include "membership/seats.hpp"
@@ -391,6 +392,47 @@ TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
       EXPECT_FALSE(Column(table.find(name).value()).read()->rows.empty());
     }
   }
+}
+
+class LostFirstStripe : public testing::Test {
+ protected:
+  std::vector<std::size_t> open_and_count_rows_of_later_stripes() {
+    const Table table = world.start_process().open().value();
+    std::vector<std::size_t> counts;
+    for (const DomainEntry& entry : list_domains(world.memory(), world.old)) {
+      if (world.old.stripe_of(entry.index) == 0) continue;
+      const Result<Rows> read = Column(table.find(entry.name).value()).read();
+      counts.push_back(read ? read->rows.size() : 0);
+    }
+    return counts;
+  }
+
+  // Another machine's file has stripe 0 as version 1 made it, with no domain.
+  Restored replace_and_restore() {
+    for (Seat seat = 0; seat < world.old.seats(); ++seat)
+      world.revoke(seat, next_life(world.revoked_through(seat)).value());
+    world.run_for(1ms);
+    world.memory().store(0, std::vector<std::byte>(world.old.table_bytes()));
+    world.memory().store(0, std::span(image.bytes).first(world.old.bucket(0)));
+    default_protocol().post_new_domain(world.memory(), world.old, kCatalogueIndex, {});
+    NoNotes notes;
+    return restore_table(world.onlooker.platform(), *world.onlooker.pool(), notes, {});
+  }
+
+  const Image image{"v1-striped"};
+  OldWorld world{image, 1};
+};
+
+TEST_F(LostFirstStripe, RestoreMigratesAgainOverSoundStripe) {
+  const std::vector<std::size_t> before = open_and_count_rows_of_later_stripes();
+  ASSERT_THAT(before, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(0))));
+  replace_and_restore();
+  EXPECT_EQ(open_and_count_rows_of_later_stripes(), before);
+}
+
+TEST_F(LostFirstStripe, IsNamedIfTheOthersWereNeverMigrated) {
+  EXPECT_THAT(replace_and_restore().losses,
+              testing::Contains(testing::Field(&Loss::what, HasSubstr("stripe 1 has domains"))));
 }
 
 INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped", "v2", "v2-striped"));

@@ -1,0 +1,68 @@
+#include "restore/deeds.hpp"
+
+#include <bit>
+
+#include "catalogue/lines.hpp"
+#include "platform/hash.hpp"
+#include "region/header.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// The rest of a table's geometry is its pool's.
+struct Deed {
+  std::uint64_t table_id;
+  std::uint64_t domains;
+  std::uint64_t spare_lines;
+  std::uint64_t size;
+  Duration::rep dead_after;
+  Epoch floor;
+  std::uint64_t unused = 0;
+  std::uint64_t checksum = 0;
+};
+
+Address deed_line(const Layout& layout, std::uint32_t stripe) {
+  return stripe * layout.stripe_bytes() + Layout::catalogue(35);
+}
+
+// No table's id is in the seed, since the reader may have another's.
+std::uint64_t checksum_of(Deed deed, Address address) {
+  deed.checksum = 0;
+  return hash(std::span(&deed, 1), address);
+}
+
+}  // namespace
+
+void post_deeds(Fabric& fabric, const Layout& layout, Epoch floor) {
+  const Geometry& table = layout.geometry();
+  for (std::uint32_t stripe = 1; stripe < table.stripes; ++stripe) {
+    Deed deed{table.table_id, table.domains, table.spare_lines, table.size, table.dead_after.count(), floor};
+    deed.checksum = checksum_of(deed, deed_line(layout, stripe));
+    post_line(fabric, deed_line(layout, stripe), std::bit_cast<Line>(deed));
+  }
+}
+
+// It is as usual for a later stripe to have the older table, so nothing is concluded from a damaged root.
+// Format 1 had no such root, and is older than any deed.
+std::optional<Geometry> later_table(Fabric& fabric, const PoolSpec& spec) {
+  const Header header = read_header(fabric, spec);
+  const Layout& layout = header.layout;
+  const Result<Root> root =
+      attempt([&] { return version_of(header.format) == 1 ? Root{} : read_root(fabric, layout); });
+  if (root.is(Errc::corrupt)) return {};
+  Geometry latest = layout.geometry();
+  Epoch highest = root->epoch_floor;
+  for (std::uint32_t stripe = 1; stripe < latest.stripes; ++stripe) {
+    const auto deed = std::bit_cast<Deed>(read_line(fabric, deed_line(layout, stripe)));
+    if (deed.checksum != checksum_of(deed, deed_line(layout, stripe)) || deed.floor <= highest) continue;
+    highest = deed.floor;
+    latest.table_id = deed.table_id;
+    latest.domains = static_cast<std::uint32_t>(deed.domains);
+    latest.spare_lines = static_cast<std::uint32_t>(deed.spare_lines);
+    latest.size = deed.size;
+    latest.dead_after = Duration(deed.dead_after);
+  }
+  return latest.table_id != layout.salt() ? std::optional(latest) : std::nullopt;
+}
+
+}  // namespace fablock::detail
