@@ -11,6 +11,6 @@ Found by a model that followed the operator's recipes.
 **Fix.** A restore's migration only converts lines. The restore already arranges the space itself, once it has found the domains, and keeps a sound stripe's where it is. The same mistake rewrote a sound stripe's heads and deliveries
 for the domains that the old catalogue did know, so those that have a copy of their extent are now left alone.
 
-**Test.** `LostFirstStripe.RestoreMigratesAgainOverSoundStripe`, which fails without the fix. The finder's script, with the real 0.1.0, passes.
+**Test.** `LostFirstStripe.RestoreMigratesAgainOverSoundStripe`, which fails without the fix. Our first try passed without it too, since the saved regions were too small to have offers. The finder's script, with the real 0.1.0, passes.
 
 **What is left.** Stripes that were never upgraded do not say where their domains lie, so those go with stripe 0. The restore now says so.

@@ -419,7 +419,7 @@ class LostFirstStripe : public testing::Test {
     return restore_table(world.onlooker.platform(), *world.onlooker.pool(), notes, {});
   }
 
-  const Image image{"v1-striped"};
+  const Image image{"v1-striped-roomy"};
   OldWorld world{image, 1};
 };
 
