@@ -31,6 +31,8 @@
 
 namespace fablock {
 
+class Guard;
+
 namespace detail {
 struct Access;
 class Holding;
@@ -40,6 +42,8 @@ struct GuardCount;
 struct Pin;
 // The end of a wait that has no deadline. Inside a StopScope it is far off, and not for ever.
 std::chrono::steady_clock::time_point no_deadline();
+// Counts the calling thread among those that have the guard.
+void rely_on(const Guard& guard) noexcept;
 }  // namespace detail
 
 // When a call gives up: a duration from the start of the call, or a point on the steady clock. It bounds

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "c/boundary.hpp"
-#include "table/open_domain.hpp"
 
 using namespace fablock;
 using namespace fablock::c;
@@ -11,7 +10,7 @@ namespace {
 
 // C cannot move a guard, so whoever consults one is taken to rely on it.
 const Guard& consulted(const fablock_guard& guard) {
-  detail::Access::use(guard);
+  detail::rely_on(guard);
   return guard;
 }
 

@@ -103,6 +103,8 @@ Holding* detail::Access::use(const Guard& guard) {
   return holding;
 }
 
+void detail::rely_on(const Guard& guard) noexcept { Access::use(guard); }
+
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
   if (!guard.holding_) return not_held();
   const std::shared_ptr<Holding> holding = take(guard);
