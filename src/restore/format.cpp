@@ -1,6 +1,7 @@
 #include "restore/format.hpp"
 
 #include "catalogue/erase.hpp"
+#include "column/gaps.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
 #include "packed/upkeep.hpp"
@@ -135,7 +136,10 @@ void format_region(const std::string& region, const FormatOptions& options,
     notes.begin(layout.salt(), floors);
     // A file is replaced whole.
     if (is_url(region)) erase_data(pool, layout);
-    note_table_in(pool, layout.salt());
+    // A new file has new marks, which must still know of the restores that are below its epochs.
+    const bool past_a_restore = floors.epoch >= kLeastRestoredEpoch;
+    note_table_in(pool, layout.salt(),
+                  past_a_restore ? RestoredTo{floors.epoch, floors.position} : RestoredTo{});
     format_table(pool, layout, default_protocol(), floors);
     if (!is_url(region)) return;
     const std::unique_ptr<Fabric> fabric = pool.administer();

@@ -8,7 +8,7 @@ import pytest
 from files import copy
 from known import needs_root, promised
 from mirrors import Mirrors
-from scene import FABLOCK
+from scene import FABLOCK, eventually
 from servers import Server, url_of
 
 SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
@@ -78,6 +78,41 @@ def test_copy_restored_a_little_higher_repeats_epochs(scene, served, knows):
             promised(status != 0 and "fablock restore" in said, "epochs are granted again")
         scene.fablock("restore", region)
     assert scene.grant(server.start().url if served else region, "events")[0] > highest
+
+
+@pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
+def test_a_forced_format_does_not_forget_the_restores_of_its_place(scene, knows):
+    region, backup = scene.region(size="16M"), scene.folder / "monday"
+    scene.fablock("backup", region, backup)
+    scene.fablock("restore", region)
+    scene.fablock("init", "--force", region, *SHAPE)
+    highest = scene.grant(region, "nightly")[0]
+    Operator(scene, "visitor", "elsewhere").go_back(backup, region, highest if knows else 10)
+    if not knows:
+        status, said = scene.attempt("run", region, "nightly", "--", "true")
+        promised(status != 0 and "fablock restore" in said, "epochs fall")
+        scene.fablock("restore", "--above", 10, region)
+    assert scene.grant(region, "nightly")[0] > highest
+
+
+@pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
+def test_a_mirror_remembers_a_restore_that_another_led(scene, knows):
+    mirrors, backup = Mirrors(scene).init().start().settle(), scene.folder / "monday"
+    scene.fablock("backup", mirrors.url, backup)
+    scene.fablock("restore", "--above", 10, mirrors.url)
+    mirrors.stop()
+    highest = scene.grant(mirrors.start().settle().url, "job")[0]  # By now each has heard the others.
+    mirrors.stop()
+    for file in mirrors.files:
+        file.unlink()
+    Operator(scene, "visitor", "elsewhere").go_back(backup, mirrors.files[2], highest if knows else 20)
+    mirrors.start()
+    if not knows:
+        eventually(lambda: all("fablock restore" in mirrors.said(number) for number in range(3))
+                   or mirrors.settled())
+        promised("restored elsewhere" in mirrors.said(2), "epochs are granted again")
+        scene.fablock("restore", "--above", 20, mirrors.url)
+    assert scene.grant(mirrors.settle().url, "job")[0] > highest
 
 
 @pytest.mark.parametrize("made_for, backed_up", [(3, "mirrors"), (1, "mirrors"), (3, "file")])

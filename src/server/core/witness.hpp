@@ -6,7 +6,7 @@
 
 namespace fablock::detail::server {
 
-// Every call blocks, and may throw. Any thread may make one.
+// A call may block and throw. Any thread may make one.
 class Witness {
  public:
   virtual ~Witness() = default;
@@ -21,6 +21,11 @@ class Witness {
   virtual std::uint64_t stint() const = 0;
   // One that is above `highest` and the marks'.
   virtual std::uint64_t next_restore(std::uint64_t highest) = 0;
+
+  // Only the leader sees a restore's floors, so the mirrors tell each other. The marks get them with the next
+  // flush or save(). Neither of these blocks.
+  virtual void hear_floors(const RestoredTo& floors) = 0;
+  virtual RestoredTo known_floors() const = 0;
 
   // Raises the marks durably, and makes them if need be.
   virtual void save(Rank rank) = 0;

@@ -20,6 +20,16 @@ std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
 }
 
+void ServerMark::hear_floors(const RestoredTo& floors) {
+  const std::lock_guard lock(known_mutex_);
+  known_floors_ = known_floors_.raised_to(floors);
+}
+
+RestoredTo ServerMark::known_floors() const {
+  const std::lock_guard lock(known_mutex_);
+  return known_floors_;
+}
+
 void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
   if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
@@ -42,7 +52,8 @@ void ServerMark::note_floors() {
 }
 
 void ServerMark::write() {
-  mark_.floors = mark_.floors.raised_to(floors());
+  hear_floors(floors());
+  mark_.floors = mark_.floors.raised_to(known_floors());
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
 }
@@ -55,6 +66,7 @@ void ServerMark::note_flush(std::uint64_t end, bool writes) {
     writes_stamped_ = true;
   }
   mark_.rank.count = std::max(mark_.rank.count, end);
+  mark_.floors = mark_.floors.raised_to(known_floors());
   if (writes) mark_.written = {stint_, end};
   if (!open_.put(mark_)) fail_errno(marks_.path());
 }

@@ -18,6 +18,8 @@ class ServerMark final : public Witness {
   RestoredTo floors() const override;
   std::uint64_t stint() const override { return stint_; }
   std::uint64_t next_restore(std::uint64_t highest) override;
+  void hear_floors(const RestoredTo& floors) override;
+  RestoredTo known_floors() const override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
 
@@ -34,6 +36,9 @@ class ServerMark final : public Witness {
   Testimony testimony_;
   const bool file_had_writes_;
   const std::uint64_t stint_;
+
+  mutable std::mutex known_mutex_;  // It is never held over I/O.
+  RestoredTo known_floors_;
 
   std::mutex mutex_;
   Mark mark_;

@@ -85,7 +85,8 @@ struct Report {
   std::uint16_t restoring : 1 = 0;    // It has salvaged what remains, for a restore.
   std::uint16_t mapped : 1 = 0;       // As `written`, for peers that opened its file by path.
   std::uint16_t has_history : 1 = 0;  // Its History comes before the address, since another is written too.
-  std::uint16_t reserved : 10 = 0;
+  std::uint16_t has_floors : 1 = 0;   // Those of the last restore that it knows come first of all.
+  std::uint16_t reserved : 9 = 0;
 };
 
 struct VoteRequest {

@@ -1,6 +1,7 @@
 #include "server/mirror/mirror.hpp"
 
 #include "platform/hash.hpp"
+#include "server/core/witness.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -97,7 +98,11 @@ void Mirror::send_report() {
   const Census all = startup_.census(own);
   own.has_history = own.written &&
                     std::ranges::any_of(others(self_), [&](Number other) { return all[other].written != 0; });
+  const Witness* const witness = replica_.store().options().witness;
+  const RestoredTo floors = witness != nullptr ? witness->known_floors() : RestoredTo{};
+  own.has_floors = floors.epoch != 0;
   Bytes body;
+  if (own.has_floors) word::put(body, floors);
   if (own.has_history) replica_.history().save(body);
   word::put_bytes(body, std::as_bytes(std::span(addresses_[self_])));
   links_.broadcast(own, body);

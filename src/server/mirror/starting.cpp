@@ -2,6 +2,7 @@
 #include "server/mirror/mirror.hpp"
 
 #include "server/core/state_machine.hpp"
+#include "server/core/witness.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -59,6 +60,7 @@ bool Mirror::outranked(const Report& by) {
 
 void Mirror::on_report(ConnectionId connection, const Report& report, View body) {
   word::Reader reader(body);
+  const RestoredTo floors = report.has_floors ? reader.take<RestoredTo>() : RestoredTo{};
   std::optional<History> history = report.has_history ? std::optional(History::load(reader)) : std::nullopt;
   const View address = reader.rest();
   const StoreOptions& store = replica_.store().options();
@@ -69,6 +71,7 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
     links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
     fail(Errc::refused, refused_);
   }
+  if (store.witness != nullptr) store.witness->hear_floors(floors);
   const Start& sender = report.starts[report.mirror];
   bool news = false;
   for (const Number other : others(self_)) {
