@@ -70,3 +70,14 @@ def test_old_machine_with_no_file_ousts_moved_mirror(scene):
     old.start(2)
     eventually(lambda: "has replaced it" in old.said(2) + new.said(2))
     promised("has replaced it" not in new.said(2), "the moved mirror has stopped for good")
+
+
+def test_twins_oust_each_other(scene):
+    """The new one has the same URL, as when a name is pointed at another machine."""
+    old, new = Mirrors(scene).init().start().settle(), Mirrors(scene)
+    new.addresses, new.files[2] = old.addresses, scene.folder / "twin"
+    new.start(2, options=["--listen", f"127.0.0.1:{reserve_port(scene)}"])
+    eventually(lambda: "has replaced it" in old.said(2))
+    scene.fablock("append", old.url, "events", stdin="row")
+    eventually(lambda: "follows" in new.said(2))
+    assert "has replaced it" not in new.said(2)

@@ -78,7 +78,7 @@ bool await_file(const word::ServerOptions& options, const Place& place,
       create_blank_file(options, label, std::max(answers.front().table_id, answers.back().table_id));
       return true;
     }
-    if (!answers.empty()) news += "; the other two hold different regions";
+    if (!answers.empty()) news += "; the other two hold different regions, or only one has a backup";
     if (news != std::exchange(said, news)) options.report(news);
     if (give_up()) return false;
   }

@@ -50,6 +50,13 @@ bool Mirror::outranked(const Report& by) {
       retire("a server at another address has replaced it. To take the number back, remove its file");
       return false;
     }
+    // Both others have heard this start, so a later one is another process's. To ask again would oust that.
+    if (raft_ && known.rank() > roster_.own().rank()) {
+      retire(
+          "another process at this address has replaced it. To take the number back, stop that, and restart "
+          "this");
+      return false;
+    }
     lost_ = true;  // rule: a forgotten start
   }
   roster_.hear(self_, known);
@@ -66,8 +73,11 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   const StoreOptions& store = replica_.store().options();
   if (report.region != store.label.id || report.stripe != store.stripe || report.mirror >= kMirrors ||
       report.mirror == self_) {
-    refused_ = text("the server at ", word::printable(address), " is mirror ", report.mirror, " of stripe ",
-                    report.stripe, report.region != store.label.id ? " of another region" : "");
+    refused_ =
+        text("the server at ", word::printable(address), " is mirror ", report.mirror, " of stripe ",
+             report.stripe,
+             report.region != store.label.id ? " of another region, or only one of the two files is a backup"
+                                             : "");
     links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
     fail(Errc::refused, refused_);
   }
