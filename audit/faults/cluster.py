@@ -1,7 +1,7 @@
 """The three mirrors of one stripe. The peers and the other mirrors reach each through a proxy."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
@@ -12,17 +12,23 @@ from audit.record import Fields
 from audit.workload import run_command
 
 
+def url_at(ports: Iterable[int]) -> str:
+    return "tcp://" + "+".join(f"127.0.0.1:{port}" for port in ports)
+
+
 def url_through(links: list[Link]) -> str:
-    return "tcp://" + "+".join(f"127.0.0.1:{link.ports[0]}" for link in links)
+    return url_at(link.ports[0] for link in links)
 
 
 class Cluster:
-    def __init__(self, formatted: Path, round_trip: float, stack: ExitStack) -> None:
+    def __init__(self, formatted: Path, round_trip: float, stack: ExitStack, *, proxied: bool = True) -> None:
+        """With no proxies it can be neither cut nor moved, but a busy interpreter does not silence it."""
         disks = [formatted.with_name(f"mirror-{index}.disk") for index in range(3)]
         copy_disk(formatted, disks[0])
         self.mirrors = [stack.enter_context(closing(Server(disk))) for disk in disks]
-        self.links = [stack.enter_context(closing(Link([each.port], round_trip))) for each in self.mirrors]
-        self.url = url_through(self.links)
+        ports = [each.port for each in self.mirrors]
+        self.links = [stack.enter_context(closing(Link([port], round_trip))) for port in ports if proxied]
+        self.url = url_through(self.links) if proxied else url_at(ports)
         self._round_trip = round_trip
         for index, mirror in enumerate(self.mirrors):
             mirror.options = ("--mirror", index, "--cluster", self.url)
