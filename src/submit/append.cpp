@@ -77,9 +77,16 @@ std::optional<Receipt> Submitter::withdraw(Job& job, const std::string& trouble,
   const Time now = platform_.now();
   Lock lock(backlog);
   if (job.state == Job::kDone) return std::nullopt;
-  if (job.place == Job::Place::written && (!at_any_cost || !job.stored)) return std::nullopt;
+  if (job.place == Job::Place::written) {
+    if (!at_any_cost) return std::nullopt;
+    // Its writer may be waiting for a silent server with no deadline, before it has come to this job.
+    if (!job.joint() && !job.bulk) job.seal(Job::Fate::left_out);
+    if (job.fate == Job::Fate::open) return std::nullopt;
+  }
   job.abandoned = true;
   job.withdrawn = !job.blocking;
+  if (job.fate == Job::Fate::left_out)
+    return Receipt{.error = timeout("an earlier commit to domain '", column.entry().name, "' is under way")};
   if (job.place == Job::Place::written) {
     Receipt receipt = job.receipt;
     receipt.outcome = Outcome::unknown;

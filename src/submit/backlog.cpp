@@ -64,7 +64,7 @@ void Backlog::charge(const Lock& /*lock*/, Job& job) {
 void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
   for (const auto& job : jobs) {
     job->place = Job::Place::queued;
-    job->stored.store(false, std::memory_order_relaxed);
+    job->fate.store(Job::Fate::open, std::memory_order_relaxed);
   }
   const bool abandoned = std::ranges::any_of(jobs, &Job::abandoned);
   column.waiting.splice(column.waiting.begin(), jobs);

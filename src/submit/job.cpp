@@ -66,12 +66,15 @@ Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
     }
     job->receipt.token = token_at(token, at);
     job->receipt.position = at;
+    if (!job->seal(Job::Fate::stored)) {
+      job->receipt = {.error = Error(Errc::timeout, "the caller has left")};
+      continue;
+    }
     if (job->bulk) {
       at += job->lines;
     } else {
       job->for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
     }
-    job->stored.store(true, std::memory_order_release);
   }
   return at;
 }

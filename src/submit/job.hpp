@@ -26,6 +26,8 @@ inline LifeId life_id(const Member& member) { return life_id(member.seat, member
 struct Job {
   enum State : std::uint32_t { kWaiting, kLeading, kDone };
   enum class Place : std::uint8_t { queued, written, offered };
+  // Of one that has been taken to be written. Whoever comes first decides: its writer, or its caller.
+  enum class Fate : std::uint8_t { open, stored, left_out };
   struct Part {
     ColumnQueue* column;
     OnDirty on_dirty;
@@ -45,6 +47,11 @@ struct Job {
   bool may_land_in(LifeId life) const { return tied_to == life || !is_tied(); }
   // Only a release can do that, so such a job is left for a visit.
   bool clears_notice(bool dirty) const { return dirty && part.on_dirty == OnDirty::mark_clean; }
+  // False if the other has come first.
+  bool seal(Fate wanted) {
+    Fate found = Fate::open;
+    return fate.compare_exchange_strong(found, wanted);
+  }
   bool joint() const { return !other_parts.empty(); }
   template <class Visit>
   void for_each_part(Visit&& visit) const {
@@ -87,8 +94,8 @@ struct Job {
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
   Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.
-  std::atomic<bool> admitted{false};  // It has had room in the queue, or has ended with no need of any.
-  std::atomic<bool> stored{false};    // `receipt` has the token of a commit of this peer's own.
+  std::atomic<bool> admitted{false};   // It has had room in the queue, or has ended with no need of any.
+  std::atomic<Fate> fate{Fate::open};  // If it is stored, `receipt` has the token of this peer's own commit.
   std::atomic<std::uint32_t> state{kWaiting};
 };
 

@@ -254,6 +254,34 @@ TEST(Bystanders, NobodySucceedsAHolderThatCanStillWriteToAnotherStripe) {
   EXPECT_TRUE(append(row, bytes("still leading")));
 }
 
+// A task, which has no deadline, takes both rows. The column has come round, so it must read the head.
+TEST(Bystanders, AppendInATasksBatchOutwaitsSilentServer) {
+  const std::vector row(6 * kPage, std::byte{1});
+  bool cut_short = true;
+  for (Duration before{}; cut_short && !HasFailure(); before += kSanitized ? 300us : 100us) {
+    SCOPED_TRACE(detail::text("after ", before.count(), " ns"));
+    Trial trial;
+    const Column theirs(trial.rival.find("far").value());
+    for (int rows = 0; rows < 2; ++rows) theirs.append(row).value();
+    truncate_all(theirs);
+    const detail::Time start = trial.world.now();
+    auto caller = trial.process.async([&] {
+      trial.far.submit(bytes("ahead")).value();
+      Receipt receipt = trial.far.append(row, kTimeout);
+      EXPECT_LE(trial.world.now() - start, kTimeout + 2500ms);
+      return receipt;
+    });
+    trial.world.run_for(before);
+    cut_short = !caller.done();
+    trial.stall(1);
+    const Receipt receipt = caller.get(2 * kStall);
+    trial.world.run_for(2 * kStall);
+    const Outcome outcome =
+        receipt.outcome == Outcome::unknown ? settle(trial.table, receipt.token).value() : receipt.outcome;
+    EXPECT_EQ(rows_unlocked(theirs).size(), outcome == Outcome::committed ? 2 : 1);
+  }
+}
+
 TEST(Bystanders, AnUnlockWaitsForNoOtherCallersRow) {
   Trial trial;
   Guard leading = trial.near_bystander.lock().value();
