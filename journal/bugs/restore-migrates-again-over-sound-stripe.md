@@ -8,7 +8,7 @@ Found by a model that followed the operator's recipes.
 
 **Cause.** That file still had stripe 0 as 0.1.0 made it, with an empty catalogue. So the restore migrated again before it salvaged, and the migration set space aside for offers at the start of every stripe, which seemed free.
 
-**Fix.** A restore's migration only converts lines. The restore already arranges the space itself, once it has found the domains, and keeps a sound stripe's where it is. The same mistake rewrote a sound stripe's heads and deliveries
+**Fix.** A restore's migration only converts lines. The restore already arranges the space itself, once it has found the domains, and keeps a sound stripe's where it is, with its redo areas. The same mistake rewrote a sound stripe's heads and deliveries
 for the domains that the old catalogue did know, so those that have a copy of their extent are now left alone.
 
 **Test.** `LostFirstStripe.RestoreMigratesAgainOverSoundStripe`, which fails without the fix. Our first try passed without it too, since the saved regions were too small to have offers. The finder's script, with the real 0.1.0, passes.

@@ -1,5 +1,6 @@
 #include "restore/extents.hpp"
 
+#include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "restore/blocks.hpp"
 #include "restore/mend.hpp"
@@ -21,6 +22,16 @@ bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
     left.begin = written.begin + bytes.size();
   }
   return true;
+}
+
+// Lines of format 2 tell only that its bytes were written to another extent, and not where that lay. A growth
+// that went well leaves them so too, but then the bytes are in this one.
+bool has_left_its_bytes_behind(Pool& pool, Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  const Line line = read_line(fabric, delivery_line(layout, entry.index));
+  const auto written = attempt([&] { return decode_blank_start(layout, entry, line).value_or(0); });
+  const bool is_its_own = is_intact([&] { decode_deliveries(layout, entry, line); });
+  return is_its_own && written && *written != 0 && !has_fingerprint(layout, entry, line) &&
+         is_erased(pool, fabric, entry.extent);
 }
 
 // The frames and a dataset's blocks that lie where they should, if this is the extent.
@@ -114,6 +125,9 @@ void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<
   std::vector<Outgrown> outgrown;
   for (SalvagedDomain& domain : domains) {
     DomainEntry& entry = domain.entry;
+    if (!domain.copied && has_left_its_bytes_behind(pool, fabric, layout, entry))
+      losses.name(entry.name,
+                  "its own lines are from before it grew, and do not say where it lay, so it is empty");
     if (!domain.copied || domain.copied == entry.extent) continue;
     // Extents only grow, so the larger is the newer.
     const bool newer = domain.copied->size > entry.extent.size;

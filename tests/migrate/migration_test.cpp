@@ -5,6 +5,7 @@
 #include "catalogue/catalogue.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/redo_space.hpp"
 #include "column/scan.hpp"
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
@@ -426,7 +427,11 @@ class LostFirstStripe : public testing::Test {
 TEST_F(LostFirstStripe, RestoreMigratesAgainOverSoundStripe) {
   const std::vector<std::size_t> before = open_and_count_rows_of_later_stripes();
   ASSERT_THAT(before, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(0))));
+  const Extent redo = redo_area(world.memory(), world.old, 1);
+  write_word(world.memory(), redo.address, 7);  // For a transaction that was cut short.
   replace_and_restore();
+  EXPECT_EQ(redo_area(world.memory(), world.old, 1), redo);
+  EXPECT_EQ(read_word(world.memory(), redo.address), 7U);
   EXPECT_EQ(open_and_count_rows_of_later_stripes(), before);
 }
 
