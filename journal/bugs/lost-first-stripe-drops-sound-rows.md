@@ -8,7 +8,7 @@ Found by a model that followed the operator's recipes.
 
 **Cause.** That file still had the first table's header on stripe 0. Every checksum is salted with the table's id, so the sound stripe looked unused.
 
-**Fix.** A format through a URL, and every restore, now writes a *deed* on each later stripe: the table's id, its shape, and its floor of epochs. If a deed is of another table and has a higher floor than stripe 0's root, the restore writes that
+**Fix.** A format through a URL, and every restore, now writes a *deed* on each later stripe: the table's id, its shape, and its floor of epochs. If a deed is of another table and has a higher floor than stripe 0's root, and [that table has a domain](later-deed-drops-restored-stripe-silently.md), the restore writes that
 table's header. The rest of stripe 0 is then ordinary damage.
 
 The opposite mix is as usual, and there stripe 0 must win. So the floors decide, and with a damaged root nothing is adopted. The servers' restore numbers would order the two as well, but the id is what is missing, and no checksum gives it back.

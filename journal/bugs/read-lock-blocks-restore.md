@@ -11,7 +11,10 @@ Found by the model that fixed [read-lock-blocks-server-start](read-lock-blocks-s
 **Not fixed.** [A first start](read-lock-blocks-first-start.md) goes by the lives in the control plane. A restore cannot: it is for files whose control plane is old or damaged, and whose lives nobody has revoked. An upgrade cannot, since
 old programs note nothing. The way on is to end the reader, or to restore a copy that it may not read and move that into place.
 
-Three more ways were weighed later, and none built. A wrong "nobody" would let a restore rewrite a file under live peers, which is far worse than a refusal.
+**What was tried.** A restore that was denied the lock took a shared one, and went on if every noted life was revoked, as a first start does. That passed the test. But nothing then kept two restores apart: one was paused at its seventh sync, a second
+finished, a row was confirmed, and the first erased it when it resumed. It was undone. A sound way needs a claim in the file that every joiner, server and restore heeds, and that a killed restore gives up in any container.
+
+Three more ways were weighed, and none built. A wrong "nobody" would let a restore rewrite a file under live peers, which is far worse than a refusal.
 
 | Option | Why not |
 |---|---|

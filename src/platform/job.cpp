@@ -159,8 +159,12 @@ bool JobName::includes_by_its_group(pid_t process) const {
 void JobName::hand_down() const {
   const auto slack_ns = static_cast<std::uint64_t>(std::max(prctl(PR_GET_TIMERSLACK), 0));
   const std::vector<Listed> outer = parse_jobs(listed_in(kMarksVariable));
-  if (outer.empty() || !Heritage{soft_limit_of_locks(getppid()), slack_ns}.is_of(outer.back().mark))
-    unsetenv(kMarksVariable);
+  const Heritage heritage{soft_limit_of_locks(getppid()), slack_ns};
+  const auto is_in = [&](const Listed& job) {
+    return heritage.is_of_a_job() ? heritage.is_of(job.mark)
+                                  : !heritage.is_of_no_job() && job.group == getpgrp();
+  };
+  if (outer.empty() || !is_in(outer.back())) unsetenv(kMarksVariable);
   add_to_list(kMarksVariable, {mark_, static_cast<std::uint64_t>(getpgrp())});
   prctl(PR_SET_TIMERSLACK, slack_ns - slack_ns % kSlackStepNs + tag_of(mark_));
 }

@@ -58,12 +58,17 @@ void mend_header(Pool& pool) {
 }
 
 // To the later table, all else on stripe 0 is damage, and the other stripes' domains have lost their names.
-void adopt_later_table(Pool& pool) {
+// If it has none, nothing is gained for that.
+std::optional<Loss> adopt_later_table(Pool& pool, const RestoreOptions& options) {
   const std::unique_ptr<Fabric> fabric = pool.administer();
   const std::optional<Geometry> later = later_table(*fabric, pool.spec());
-  if (!later) return;
+  if (!later || salvage_highest_index(*fabric, Layout(*later)) == 0) return {};
+  const Loss loss{
+      {}, "stripe 0 had an earlier table, from before an `init --force`, so all its domains are dropped"};
+  if (options.note) options.note(later->table_id, std::span(&loss, 1));
   write_header(*fabric, *later);
   make_durable(pool, *fabric);
+  return loss;
 }
 
 class Restorer {
@@ -212,9 +217,11 @@ void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, con
 
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options) {
   mend_header(pool);
-  adopt_later_table(pool);
+  const std::optional<Loss> earlier_table = adopt_later_table(pool, options);
   migrate_alone(pool);
-  return Restorer(platform, pool, options).run(notes);
+  Restored restored = Restorer(platform, pool, options).run(notes);
+  if (earlier_table) restored.losses.insert(restored.losses.begin(), *earlier_table);
+  return restored;
 }
 
 }  // namespace fablock::detail

@@ -60,6 +60,13 @@ def test_run_under_su_hides_outer_job(scene):
              "the worker runs on")
 
 
+@pytest.mark.skipif(not works("chrt", "-f", "1", "true"), reason="needs a real-time priority")
+def test_real_time_nested_run_drops_outer_job(scene):
+    """Such a process has no timer slack."""
+    promised(not outlives_its_lock(scene, "chrt", "-f", 1, *RESETS_LIMITS, *runs_within(scene, 1)),
+             "the worker runs on")
+
+
 def outlives_its_lock_in_a_container(scene, inner, confinement=()):
     """A container's script starts the job. So the orphans' new parent is in their process group."""
     region = scene.region()

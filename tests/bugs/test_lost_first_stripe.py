@@ -75,3 +75,25 @@ def test_a_later_stripe_of_an_earlier_table_does_not_replace_the_first(scene):
     scene.fablock("append", machines.url, NAMES[0], stdin="after the restore")
     machines.lose(0)
     assert machines.rows() == ["after the restore"]
+
+
+@pytest.mark.parametrize("used_since", [False, True], ids=["empty", "used"])
+def test_later_deed_drops_restored_stripe_silently(scene, used_since):
+    """After a format, only stripe 0 is put back from a snapshot."""
+    machines = Machines(scene, 2)
+    machines.format_and_fill()
+    first = machines.servers[0]
+    first.process.end(signal.SIGTERM)
+    copy(first.path, snapshot := scene.folder / "snapshot")
+    first.start()
+    scene.fablock("init", "--force", machines.url, *machines.shape, "--dead-after-ms", 100_000)
+    if used_since:
+        scene.fablock("append", machines.url, "new", stdin="confirmed")
+    first.process.end(signal.SIGTERM)
+    copy(snapshot, first.path)
+    first.start()
+    said = scene.fablock("restore", "--above", 1 << 40, machines.url)
+    if used_since:
+        promised(machines.rows() == ["confirmed"] and "an earlier table" in said, said)
+    else:
+        promised([scene.fablock("cat", machines.url, name) for name in NAMES[1::2]] == NAMES[1::2], said)
