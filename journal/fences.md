@@ -48,5 +48,5 @@ Freeing it once it has won each at some time would be simpler, but a worker that
 
 ## Waiting for the first of several
 
-`as_completed` and `wait(FIRST_COMPLETED)` deadlock only if every task that is left waits for the holder. Each wait that finds so for itself marks the future that the holder sleeps on, and the one that completes the set is refused.
-Treating them as `gather` would refuse a holder that takes the first result and unlocks. A `wait` for the first that has a timeout is left alone, as before.
+`as_completed` and `wait(FIRST_COMPLETED)` deadlock only if every task that is left waits for the holder. Each wait that finds so for itself notes that for as long as it lasts, and the one that completes the set is refused. At first the notes [outlived their waits](bugs/race-refuses-for-a-waiter-that-left.md).
+Treating them as `gather` would refuse a holder that takes the first result and unlocks. A race that has a timeout, or is inside another, is left alone as before. The last task of an `as_completed` is in no race.

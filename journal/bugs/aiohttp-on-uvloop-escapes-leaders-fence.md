@@ -12,4 +12,4 @@ Found by a model that tested the interfaces. The release refuses the row.
 
 **Test.** `test_aiohttp_on_uvloop_escapes_leaders_fence`, which needs neither package.
 
-**Cost.** A worker that was made in that way is refused while a lost block is open. Such a handler's `to_thread` calls are fenced only by the blocks that it was started in, since its context has no mark.
+**Cost.** A worker that was made in that way is refused while a lost block is open. Such a handler's `to_thread` calls are [not always fenced](unseen-handlers-threads-escape-fence.md).

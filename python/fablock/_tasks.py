@@ -21,9 +21,14 @@ _open: dict[int, dict[Block, weakref.WeakSet[asyncio.Future[Any]] | None]] = {}
 # may be a server's handler.
 _placed: weakref.WeakSet[asyncio.Future[Any]] = weakref.WeakSet()
 _placing: set[int] = set()  # The ids of the loops that are making such a task. An eager one runs meanwhile.
-# By a future that waits for the first of several, those of them that wait for its awaiter's lock.
-_stuck: weakref.WeakKeyDictionary[asyncio.Future[Any], weakref.WeakSet[asyncio.Future[Any]]]
-_stuck = weakref.WeakKeyDictionary()
+# By the id of a task that is in one of our waits. Only that wait keeps it, so an abandoned task can be freed.
+_waits: weakref.WeakValueDictionary[int, _Wait] = weakref.WeakValueDictionary()
+
+
+class _Wait:
+    def __init__(self) -> None:
+        self.task = asyncio.current_task()
+        self.races: set[_Race] = set()  # In which it has found that it waits for the holder.
 
 
 class _Factory:
@@ -98,7 +103,11 @@ _watch_accepts()
 
 
 def _is_placed(loop: asyncio.AbstractEventLoop, task: object) -> bool:
-    return task in _placed or id(loop) in _placing
+    """If not, it is marked, so that its descendants and their threads are fenced too."""
+    if task in _placed or id(loop) in _placing:
+        return True
+    _native.add_server()
+    return False
 
 
 def is_placed() -> bool:
@@ -131,10 +140,31 @@ class _Race(NamedTuple):
     size: int
     member: asyncio.Future[Any]
 
-    def is_stuck_with_member(self) -> bool:
-        stuck = _stuck.setdefault(self.future, weakref.WeakSet())
-        stuck.add(self.member)
-        return len(stuck) >= self.size and not any(each.done() for each in stuck)
+    def is_stuck(self, task: object) -> bool:
+        """That task holds its member up, and waits for the holder. Is it so with all the others?"""
+        if id(task) in _waits:
+            _waits[id(task)].races.add(self)
+        if len(_waits) + 1 < self.size:
+            return False
+        waits = [known() for known in _waits.valuerefs()]  # Other loops' threads may change it.
+        others = [(wait.task, race) for wait in waits if wait for race in tuple(wait.races)
+                  if race.future is self.future and race.member is not self.member]
+        return len(others) + 1 >= self.size and self.size <= 1 + len({
+            race.member for other, race in others if any(path == (race,) for _, path in _awaiting(other))})
+
+
+@contextmanager
+def waiting() -> Iterator[None]:
+    """The present task is in one wait, of which it asks require_free_to_wait() again and again."""
+    wait = _Wait()
+    _waits[id(wait.task)] = wait
+    try:
+        yield
+    finally:
+        _waits.pop(id(wait.task), None)
+
+
+_ATTRIBUTES = "on_completed_fut", "todo", "done", "timeout_handle"
 
 
 def _held_up_by(callback: Callable[..., Any]) -> tuple[list[object], int]:
@@ -145,15 +175,16 @@ def _held_up_by(callback: Callable[..., Any]) -> tuple[list[object], int]:
         return [], 1
     owner = getattr(callback, "__self__", None)  # A TaskGroup, or as_completed() from Python 3.13
     known: dict[str, Any]
-    known = {key: getattr(owner, f"_{key}", None) for key in ("on_completed_fut", "todo", "done")}
+    known = {key: getattr(owner, f"_{key}", None) for key in _ATTRIBUTES}
     names = getattr(getattr(callback, "__code__", None), "co_freevars", ())
     for name, cell in zip(names, getattr(callback, "__closure__", None) or ()):  # gather(), shield(), wait()
         with suppress(ValueError):
             known[name] = cell.cell_contents
     if isinstance(todo := known["todo"], set):  # as_completed()
-        return list(getattr(known["done"], "_getters", ())), len(todo)
+        is_bounded = known["timeout_handle"] and len(todo) > 1
+        return [] if is_bounded else list(getattr(known["done"], "_getters", ())), len(todo)
     if known.get("return_when") == asyncio.FIRST_COMPLETED:
-        return [] if known.get("timeout_handle") else list(known.values()), known.get("counter", 0)
+        return [] if known["timeout_handle"] else list(known.values()), known.get("counter", 0)
     return list(known.values()), 1
 
 
@@ -203,5 +234,5 @@ def require_free_to_wait(check: Callable[[], object]) -> None:
         try:
             _native.ask_awaiter(context, check)
         except InvalidArgument:
-            if all(race.is_stuck_with_member() for race in races):
+            if not races or (len(races) == 1 and races[0].is_stuck(task)):
                 raise

@@ -20,7 +20,7 @@ from fablock._listener import Listener, listening
 from fablock._native import (
     Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
 )
-from fablock._tasks import inside, require_free_to_wait
+from fablock._tasks import inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
 from fablock.table import Table
 
@@ -52,13 +52,14 @@ async def _until(
     done: Callable[[], bool], event: asyncio.Event, check: _Check | None, stoppable: bool = False
 ) -> None:
     """The lock's holder may begin to await this task at any time, so `check` is asked again and again."""
-    while True:
-        period = _LOOK_FOR_A_DEADLOCK_EVERY if check is not None and _native.has_pins() else None
-        await _until_set(event, _LOOK_FOR_A_STOP_EVERY if stoppable and _native.stops.get() else period)
-        if done() or (stoppable and _stopped()):
-            return
-        if check is not None:
-            require_free_to_wait(check)
+    with waiting():
+        while True:
+            period = _LOOK_FOR_A_DEADLOCK_EVERY if check is not None and _native.has_pins() else None
+            await _until_set(event, _LOOK_FOR_A_STOP_EVERY if stoppable and _native.stops.get() else period)
+            if done() or (stoppable and _stopped()):
+                return
+            if check is not None:
+                require_free_to_wait(check)
 
 
 async def _until_done(submission: Submission, listener: Listener[Receipts], check: _Check) -> None:

@@ -171,6 +171,31 @@ def test_aio_guard_fails_other_tasks_of_an_unknown_kind_of_loop(table, depose):
     promised(UnknownLoop().run(append_beside_a_lost_block(table, depose)), "an outsider's row was refused")
 
 
+@known_bug
+def test_uvloop_refuses_a_fresh_winners_rows(table, depose):
+    column = table.column("plans")
+
+    async def win(turn):
+        await turn.wait()
+        for _ in range(5):
+            with contextlib.suppress(fablock.Revoked):
+                async with aio.lock(column.domain) as guard:
+                    return guard.append(b"row")
+
+    async def main():
+        turn = asyncio.Event()
+        winner = asyncio.ensure_future(win(turn))
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                depose()
+                turn.set()
+                await winner
+        return winner.result()
+
+    assert run(main())
+    promised(UnknownLoop().run(main()), "a row through a sound guard was refused")
+
+
 @pytest.mark.parametrize("in_a_child", [False, True])
 def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
     """Its handlers' tasks are made with no help from the loop."""
@@ -190,6 +215,35 @@ def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
         return landed
 
     promised(not run(main()), "the deposed leader's row landed")
+
+
+@pytest.mark.parametrize("first", ["the server calls", "it starts a task",
+                                   pytest.param("nothing", marks=known_bug())])
+def test_unseen_handlers_threads_escape_fence(table, depose, first):
+    column = table.column("plans")
+
+    def store():
+        for _ in range(3):
+            with contextlib.suppress(fablock.Revoked):
+                return column.append(b"row", PATIENCE)
+
+    async def handle():
+        storing = asyncio.to_thread(store)
+        return await (asyncio.ensure_future(storing) if first == "it starts a task" else storing)
+
+    async def main():
+        if first == "the server calls":
+            table.column("plans")
+        loop, listening = asyncio.get_running_loop(), contextvars.copy_context()
+        request = loop.create_future()
+        with pytest.raises(fablock.Revoked):
+            async with aio.lock(table.domain("leader")):
+                depose()
+                loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
+                landed = await (await request)
+        return landed
+
+    promised(not UnknownLoop().run(main()), "the deposed leader's row landed")
 
 
 @pytest.mark.parametrize("style", ["sock_accept", "accept", pytest.param("datagram", marks=known_bug())])

@@ -191,3 +191,46 @@ def test_a_race_is_refused_only_if_all_of_it_waits_for_the_holder(scene, first_o
 
     with fablock.Table(scene.region()) as table:
         assert (asyncio.run(asyncio.wait_for(main(table.column("events")), PATIENCE)) == 3) == way_out
+
+
+@pytest.mark.parametrize("first_of", [first_as_completed, first_of_wait])
+@pytest.mark.parametrize("shielded", [False, True])
+def test_race_refuses_for_a_waiter_that_left(scene, first_of, shielded):
+    """One of the two gives up its wait for the holder, and only then does the other begin its own."""
+    async def main(column):
+        gave_up, attempts = asyncio.Event(), []
+
+        async def impatient():
+            attempts.append(asyncio.ensure_future(aio.append(column, b"early")))
+            attempt = asyncio.shield(attempts[0]) if shielded else attempts[0]
+            asyncio.get_running_loop().call_later(0.3, attempt.cancel)
+            with contextlib.suppress(asyncio.CancelledError):
+                await attempt
+            gave_up.set()
+            await asyncio.sleep(0.3)
+
+        async def patient():
+            await gave_up.wait()
+            await aio.append(column, b"late")
+
+        async with aio.lock(column.domain):
+            tasks = [asyncio.ensure_future(work()) for work in (impatient, patient)]
+            with contextlib.suppress(fablock.errors.InvalidArgument):
+                await first_of(tasks)
+        await asyncio.wait(attempts)
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    with fablock.Table(scene.region()) as table:
+        promised(asyncio.run(main(table.column("events"))) == [None, None], "the other was refused")
+
+
+def test_a_race_that_has_a_timeout_is_left_alone(scene):
+    async def main(column):
+        async with aio.lock(column.domain):
+            tasks = [asyncio.ensure_future(aio.append(column, b"row")) for _ in range(2)]
+            with pytest.raises(asyncio.TimeoutError):
+                await next(asyncio.as_completed(tasks, timeout=0.6))
+        await asyncio.gather(*tasks)
+
+    with fablock.Table(scene.region()) as table:
+        asyncio.run(main(table.column("events")))
