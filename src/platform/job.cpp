@@ -183,12 +183,21 @@ bool JobName::includes_this_process() const {
   return process > 0;
 }
 
+JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
+  for (;; std::this_thread::sleep_for(kLongestPause)) {
+    const unsigned before = looks_that_fell_short();
+    const JobFate fate = end_what_shows(deadline, stop);
+    if (looks_that_fell_short() == before) return fate;
+    if (stop || Time::clock::now() >= deadline) return JobFate::lingers;
+  }
+}
+
 // A scan can miss a process that is being forked, so it takes two in a row that find nobody.
 //
 // Several of the job's own processes may be ending it. Two that stopped each other would stay so, and two
 // that killed each other would leave the rest. So each changes its mark first, and those are never stopped,
 // and killed last.
-JobFate JobName::end(Time deadline, const std::atomic<bool>& stop) const {
+JobFate JobName::end_what_shows(Time deadline, const std::atomic<bool>& stop) const {
   if (!has_own_proc()) return JobFate::unknown;
   if (includes(getpid(), soft_limit_of_locks(getpid()))) set_mark(getpid(), enders_mark());
   bool inside = false;

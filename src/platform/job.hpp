@@ -25,6 +25,7 @@ enum class JobFate : std::uint8_t {
   gone,
   unknown,  // This user may not be allowed to signal all of it, or to see it.
   lingers,  // SIGKILL has not ended some of it yet, as in a frozen cgroup or a write to a stalled disk.
+            // Or this process has had no descriptor to look with.
 };
 
 class JobName {
@@ -64,6 +65,7 @@ class JobName {
   // Its ancestors aside. `limit` is its soft RLIMIT_LOCKS.
   bool includes(pid_t process, std::optional<std::uint64_t> limit) const;
   bool includes_by_its_group(pid_t process) const;
+  JobFate end_what_shows(Time deadline, const std::atomic<bool>& stop) const;
   Scan scan(const std::atomic<bool>& stop) const;
 
   std::uint64_t mark_ = 0;

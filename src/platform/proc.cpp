@@ -19,6 +19,12 @@
 namespace fablock::detail {
 namespace {
 
+thread_local unsigned shortages = 0;
+
+void note_if_shortage(int error) {
+  if (error == EMFILE || error == ENFILE || error == ENOMEM) ++shortages;
+}
+
 // The entries of a folder that are numbers.
 std::vector<pid_t> numbers_in(const std::string& folder) {
   std::vector<pid_t> all;
@@ -28,6 +34,7 @@ std::vector<pid_t> numbers_in(const std::string& folder) {
     if (pid_t id = 0; std::from_chars(name.data(), name.data() + name.size(), id).ec == std::errc())
       all.push_back(id);
   }
+  note_if_shortage(error.value());
   return all;
 }
 
@@ -85,6 +92,8 @@ std::optional<std::uint64_t> soft_limit(pid_t process, decltype(RLIMIT_LOCKS) re
 
 }  // namespace
 
+unsigned looks_that_fell_short() { return shortages; }
+
 // NSpid has a number for each namespace, from that of /proc inward.
 bool has_own_proc() {
   return file_contents("/proc/self/status").find("\nNSpid:\t" + std::to_string(getpid()) + "\n") !=
@@ -102,6 +111,7 @@ void require_own_proc(std::string_view who) {
 
 std::string file_contents(const std::string& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) note_if_shortage(errno);
   std::string all;
   std::array<char, 1024> piece{};
   for (ssize_t size = 0; file && (size = read(file.get(), piece.data(), piece.size())) > 0;)

@@ -11,6 +11,9 @@
 
 namespace fablock::detail {
 
+// How often this thread has lacked a descriptor or memory for a look at /proc, and so found nothing there.
+unsigned looks_that_fell_short();
+
 // Whether /proc numbers processes as this one does.
 bool has_own_proc();
 // Whether it is also mounted without hidepid, or this process is exempt.

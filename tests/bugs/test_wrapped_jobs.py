@@ -30,16 +30,20 @@ def family(pid):
             yield from family(int(child))
 
 
-def outlives_its_lock(scene, *wrapper):
-    """Every `fablock` process of the job is killed at one moment, and then another job takes the lock."""
-    region = scene.region()
-    job = scene.spawn("run", region, "job", "--", *wrapper, *WORK)
-    [worker] = numbers_from(job)
+def kill_every_fablock_of(job):
     own = [one for one in family(job.pid) if pathlib.Path(f"/proc/{one}/comm").read_text() == "fablock\n"]
     for process in own:
         os.kill(process, signal.SIGSTOP)
     for process in reversed(own):
         os.kill(process, signal.SIGKILL)
+
+
+def outlives_its_lock(scene, *wrapper):
+    """Every `fablock` process of the job is killed at one moment, and then another job takes the lock."""
+    region = scene.region()
+    job = scene.spawn("run", region, "job", "--", *wrapper, *WORK)
+    [worker] = numbers_from(job)
+    kill_every_fablock_of(job)
     scene.grant(region, "job")
     return state_of(worker) not in "XZ"
 

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -16,11 +17,17 @@
 namespace fablock::cli {
 namespace {
 
-// Each does its work in a child, which may lose every mark of the job. Its own death would not stop that
-// work, and would leave a revoker no ancestor to find it by.
-bool starts_a_login(std::string_view program) {
-  const std::string_view name = program.substr(program.rfind('/') + 1);
-  return name == "su" || name == "runuser";
+bool asks_for_a_terminal(std::string_view word) {
+  if (word.starts_with("--")) return word == "--pty" || word == "--pt";
+  return word.starts_with('-') && word.find('P') != std::string_view::npos;
+}
+
+// Each does its work in a child, which may lose every mark of the job. Its own death would leave a revoker no
+// ancestor to find that work by, and would not stop it unless it hangs up a terminal.
+bool starts_a_login(std::span<char* const> words) {
+  const std::string_view program = words[0], name = program.substr(program.rfind('/') + 1);
+  const auto dashes = std::ranges::find(words, std::string_view("--"));
+  return (name == "su" || name == "runuser") && std::none_of(words.begin(), dashes, asks_for_a_terminal);
 }
 
 [[noreturn]] void execute_when_started(int socket, std::span<char* const> words, const sigset_t& mask) {
@@ -34,7 +41,7 @@ bool starts_a_login(std::string_view program) {
   setenv("FABLOCK_DIRTY", std::to_string(start.dirty).c_str(), 1);
   detail::hand_down_job_lock(start.lock);
   start.job.hand_down();
-  if (starts_a_login(words[0])) prctl(PR_SET_PDEATHSIG, 0);
+  if (starts_a_login(words)) prctl(PR_SET_PDEATHSIG, 0);
   execvp(words[0], words.data());
 
   const int reason = errno;
