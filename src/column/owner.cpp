@@ -23,6 +23,25 @@ bool settles_tokens(const Ring& ring, const Bounds& bounds) {
   return header && !end_of_hold(ring, ring.read_head_line(), header->epoch, bounds.tail).sure;
 }
 
+namespace {
+
+// The whole ones, of rows past the tail.
+void free_refused_pages(const Holding& holding, const Ring& ring, Position from, Position to) {
+  Pool& pool = holding.tenure().member->pool;
+  if (ring.keeps_space(pool)) return;
+  constexpr Address kPage = Layout::kPageBytes;
+  // The refusal is the news, and the next access meets whatever else is wrong.
+  std::ignore = attempt([&] {
+    for (const auto [begin, end] : ring.ranges(from, to)) {
+      const AddressRange pages{(begin + kPage - 1) / kPage * kPage, end / kPage * kPage};
+      if (pages.begin < pages.end) erase(pool, ring.fabric, pages);
+    }
+  });
+  ring.fabric.fence();
+}
+
+}  // namespace
+
 Holding& holding_of(const Guard& guard) {
   Holding* const holding = Access::use(guard);
   if (holding == nullptr) fail(Errc::not_held, "the guard holds no lock");
@@ -136,10 +155,14 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
   header.epoch = grant().epoch;
   try {
     return store_frame(ring, at, header, contents, link);
-  } catch (const Error&) {
+  } catch (const Error& error) {
     // Such as a full disk. Lines left in the cache could land later, on another owner's rows.
     const Position first = at - (at - tail()) % ring.capacity();  // The tail, or its place past a gap.
-    ring.publish(first, at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
+    const Position end = at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0));
+    ring.publish(first, end);
+    // A word server is asked for a row's room beforehand.
+    if (error.code() == Errc::no_space && !ring.pool->costs().network)
+      free_refused_pages(holding_, ring, at, end);
     throw;
   }
 }
@@ -151,19 +174,9 @@ void Owner::note_draft(Position end) {
 }
 
 void Owner::give_up_draft() {
-  const std::vector<AddressRange> ranges = ring.ranges(tail(), end_of_draft());
+  const Position end = end_of_draft();
   note_draft(tail());
-  Pool& pool = holding_.tenure().member->pool;
-  if (ring.keeps_space(pool)) return;
-  constexpr Address kPage = Layout::kPageBytes;
-  // The refusal is the news, and the next access meets whatever else is wrong.
-  std::ignore = attempt([&] {
-    for (const auto [begin, end] : ranges) {
-      const AddressRange pages{(begin + kPage - 1) / kPage * kPage, end / kPage * kPage};
-      if (pages.begin < pages.end) erase(pool, ring.fabric, pages);
-    }
-  });
-  ring.fabric.fence();
+  free_refused_pages(holding_, ring, tail(), end);
 }
 
 void require_no_revoked_guard(std::span<const Guard> taken) {

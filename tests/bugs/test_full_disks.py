@@ -190,3 +190,17 @@ def test_stripes_overfill_shared_disk(scene):
         scene.attempt("truncate", "-w", 1, url, name, seconds=2)
     append, row = ("append", "-w", 2, url, "a"), "x" * (4 << 20)
     promised(within(STUCK, lambda: scene.attempt(*append, stdin=row, seconds=3)[0] == 0), "no row fits")
+
+
+@pytest.mark.parametrize("fabric", ["shim", "direct"])
+@pytest.mark.parametrize("call", ["big.append(row)", "big.submit(row).wait()", "big.domain.lock().append(row)"],
+                         ids=["append", "submit", "guard"])
+def test_refused_append_fills_mapped_disk(scene, fabric, call):
+    """One row that is larger than the free space gives its pages back, and only its own."""
+    small_disk(scene, "24M")
+    writer = Peer(scene, scene.region("--fabric", fabric, name="disk/region", domains=16, peers=4, size="1G"))
+    writer.run("big, other = (fablock.Column(table.domain(name, 100 << 20)) for name in ('big', 'other'))")
+    writer.run("big.append(b'kept' * 3000); other.append(b'first'); row = bytes(50 << 20)")
+    assert writer.attempt(call) == "NoSpace"
+    promised(writer.attempt("other.append(bytes(10 << 20))") == "done", writer.value)
+    assert writer.run("list(map(bytes, big.read())) == [b'kept' * 3000]")
