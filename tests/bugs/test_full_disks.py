@@ -193,8 +193,8 @@ def test_stripes_overfill_shared_disk(scene):
 
 
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
-@pytest.mark.parametrize("call", ["big.append(row)", "big.submit(row).wait()", "big.domain.lock().append(row)"],
-                         ids=["append", "submit", "guard"])
+@pytest.mark.parametrize("call", ["big.append(row)", "big.submit(row).wait()",
+                                  "big.domain.lock().append(row)"], ids=["append", "submit", "guard"])
 def test_refused_append_fills_mapped_disk(scene, fabric, call):
     """One row that is larger than the free space gives its pages back, and only its own."""
     small_disk(scene, "24M")

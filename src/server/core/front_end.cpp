@@ -180,7 +180,7 @@ void FrontEnd::on_deposed() {
   store_ = nullptr;
   proposer_.reset();
   ++depositions_;
-  urgent_line_ = ordinary_line_ = authors_ = {};
+  urgent_line_ = ordinary_line_ = awaiting_space_ = authors_ = {};
   awaiting_round_ = awaiting_commands_ = {};
   readers_line_.clear();
   readers_weight_ = 0;
@@ -236,6 +236,8 @@ void FrontEnd::turn() {
     for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) fill_entry(*line);
     return;
   }
+  for (; !awaiting_space_.empty(); awaiting_space_.pop_back())
+    ordinary_line_.push_front(awaiting_space_.back());
   if (const std::optional<Error> full = store_->lack_of_space(); full && !consensus_.gives_way())
     refuse_for_space(*full);
   while (consensus_.wants_entry() && !store_->fault()) {
@@ -257,6 +259,11 @@ void FrontEnd::fill_entry(std::deque<ConnectionId>& line) {
     line.pop_front();
     if (!waits) continue;
     const Pending& next = client->pending[client->judged];
+    if (proposer_ && &line == &ordinary_line_ && proposer_->should_await_space(next.request)) {
+      awaiting_space_.push_back(client->id);
+      store_->hurry_checkpoint();
+      continue;
+    }
     next.request.verb == Verb::begin_restore && !next.prepared ? prepare_restore(*client) : judge(*client);
   }
 }

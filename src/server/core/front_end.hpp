@@ -111,7 +111,9 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   std::vector<std::string> mirrors_;  // As its welcomes give them.
   Time settled_at_{};                 // By then the clients of the last leader have found this one.
   std::deque<ConnectionId> urgent_line_, ordinary_line_;  // They have requests to log.
-  std::deque<ConnectionId> authors_;                      // Of the commands that are not applied yet.
+  std::deque<ConnectionId>
+      awaiting_space_;                // They have stepped out of the ordinary line until the next turn.
+  std::deque<ConnectionId> authors_;  // Of the commands that are not applied yet.
   std::vector<ConnectionId> awaiting_round_, awaiting_commands_;
   std::deque<std::pair<ConnectionId, Bytes>> readers_line_;
   std::size_t readers_weight_ = 0;  // Of what they have asked since the last confirmation.

@@ -93,14 +93,23 @@ std::uint32_t Proposer::new_pages_in(AddressRange range) const {
   return pages;
 }
 
-void Proposer::promise_space(View accesses) {
+std::optional<std::uint64_t> Proposer::pages_to_promise(View accesses) {
   const Room room = update_room();
   const std::uint64_t pages = room.pages < Room::kPlenty ? count_new_pages(accesses) : 0;
-  if (pages == 0) return;
-  if (kept_pages_ + promised_pages_ + std::max(pages, Room::kFew) > room.pages)
-    fail(Errc::no_space, "the server's disk is full: no space is left for another page");
-  promises_.push_back({proposed_ + 1, pages});
-  store_.promise_pages(promised_pages_ += pages);
+  if (pages != 0 && kept_pages_ + promised_pages_ + std::max(pages, Room::kFew) > room.pages) return {};
+  return pages;
+}
+
+bool Proposer::should_await_space(const Request& request) {
+  return store_.checkpoint_is_going_on() && !request.control && !pages_to_promise(request.recorded);
+}
+
+void Proposer::promise_space(View accesses) {
+  const std::optional<std::uint64_t> pages = pages_to_promise(accesses);
+  if (!pages) fail(Errc::no_space, "the server's disk is full: no space is left for another page");
+  if (*pages == 0) return;
+  promises_.push_back({proposed_ + 1, *pages});
+  store_.promise_pages(promised_pages_ += *pages);
 }
 
 Bytes Proposer::take_payload() {

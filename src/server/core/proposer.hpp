@@ -32,6 +32,8 @@ class Proposer {
   bool has_room(const Request& request) const {
     return payload_.size() + kMaxCommandHeadBytes + request.recorded.size() <= kMaxPayloadBytes;
   }
+  // Whether it lacks space that may only seem to be taken. Its client may have been offered that space.
+  bool should_await_space(const Request& request);
   // For a request that may need logging. If it does, it joins the next entry.
   Verdict judge(word::Attach& client, const Request& request);
   // Empty if nothing has joined it.
@@ -67,6 +69,8 @@ class Proposer {
   bool is_new(const Command& command) const;
   std::uint64_t count_new_pages(View accesses) const;
   Room update_room();
+  // Empty if there are not so many.
+  std::optional<std::uint64_t> pages_to_promise(View accesses);
   void promise_space(View accesses);
 
   Store& store_;

@@ -85,7 +85,9 @@ class Store::Parts : public Log::Listener {
   void write_piece();
   void end_piece(const Result<>& outcome);
   void retry_piece();
-  bool in_a_hurry() const { return under_way->done || !awaiting_quiet.empty() || filling || cramped; }
+  bool in_a_hurry() const {
+    return under_way->done || under_way->awaited || !awaiting_quiet.empty() || filling || cramped;
+  }
   void end_checkpoint();
   void go_on();
 
@@ -127,7 +129,8 @@ class Store::Parts : public Log::Listener {
     Step done;
     Pace pace;
     bool awaits_log = true;
-    bool paused = false;  // Between two pieces.
+    bool paused = false;   // Between two pieces.
+    bool awaited = false;  // By a write that lacks room.
     Result<> outcome{};
   };
   std::unique_ptr<UnderWay> under_way;
@@ -667,6 +670,13 @@ void Store::measure(std::function<void(std::optional<Size>)> done) {
 }
 
 Room Store::room() { return {parts_->pages_left(), applied().index}; }
+
+bool Store::checkpoint_is_going_on() const { return parts_->under_way && !parts_->checkpoint_trouble; }
+
+void Store::hurry_checkpoint() {
+  parts_->under_way->awaited = true;
+  if (parts_->under_way->paused) parts_->write_piece();
+}
 
 void Store::promise_pages(std::uint64_t pages) { parts_->promised = pages; }
 

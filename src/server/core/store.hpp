@@ -178,6 +178,9 @@ class Store {
   // How many of those the entries need that a leader has yet to apply. The file's other stripes hear of it.
   void promise_pages(std::uint64_t pages);
   bool short_of_space() { return room().pages < Room::kFew; }
+  // Until such a checkpoint ends, room() counts the pages that it has written twice.
+  bool checkpoint_is_going_on() const;
+  void hurry_checkpoint();
   DiskUse disk_use() const;
   // Then it stores nothing more, a truncation included, until there is room or it is wiped.
   bool checkpoint_lacks_space() const;
