@@ -199,6 +199,7 @@ void Block::keep(Guard& guard) {
     detail::Access::use(guard);
   }
   const Acting keeper({fence_->keeper_});
+  detail::Access::use(guard);  // So the unlock hears of what the block's tasks leave in doubt.
   fence_->counts_.add_present_caller(holding.peer(), holding.tenure());
   fence_->stands_ = true;
 }

@@ -202,6 +202,8 @@ UNLOCKED_BY_ASYNCIO = """
 COMMITTED_BY_A_TASK = """
     import asyncio
     from fablock import aio
+    async def send():
+        await aio.append(far, b"in doubt")
     async def main():
         global doubt
         async with aio.lock(leader.domain):
@@ -213,6 +215,8 @@ COMMITTED_BY_A_TASK = """
                 doubt = error
     asyncio.run(main())
 """
+SENT_THROUGH_A_THREAD = UNLOCKED_BY_ASYNCIO.replace("far.append(", "await asyncio.to_thread(far.append, ")
+SENT_BY_A_CHILD = COMMITTED_BY_A_TASK.replace("aio.append(far, b'in doubt')", "asyncio.create_task(send())")
 UNLOCKED_BY_A_THREAD = """
     from concurrent.futures import ThreadPoolExecutor
     guard = leader.domain.lock()
@@ -224,8 +228,9 @@ UNLOCKED_BY_A_THREAD = """
 """
 
 
-@pytest.mark.parametrize("section", [UNLOCKED_BY_ASYNCIO, COMMITTED_BY_A_TASK, UNLOCKED_BY_A_THREAD],
-                         ids=["asyncio", "task", "thread"])
+@pytest.mark.parametrize("section", [
+    UNLOCKED_BY_ASYNCIO, COMMITTED_BY_A_TASK, SENT_THROUGH_A_THREAD, SENT_BY_A_CHILD, UNLOCKED_BY_A_THREAD,
+], ids=["asyncio", "task", "to-thread", "child", "thread"])
 def test_untied_append_lands_after_aio_unlock(scene, section):
     """An unlock stays behind the row of the thread that had the guard, whoever makes it."""
     first, second = serve_stripes(scene)
