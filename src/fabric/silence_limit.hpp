@@ -41,6 +41,8 @@ class SilenceLimit : OwnDeadline {
   }
 
  private:
+  friend class Overtime;
+
   struct Limit {
     Time deadline = kNever;
     Duration if_interrupted{};
@@ -73,6 +75,20 @@ class SeenThrough : SilenceLimit {
  private:
   // So a wait for a further lock, which has the call's own deadline, hides this scope.
   static constexpr std::chrono::milliseconds kGrace{1};
+};
+
+// An OwnDeadline that takes the innermost limit with it, where a plain one would hide that.
+class Overtime : OwnDeadline {
+ public:
+  Overtime(Platform& platform, Fabric& fabric, Time deadline)
+      : OwnDeadline(fabric, deadline), limit_(SilenceLimit::innermost(platform).deadline), before_(limit_) {
+    if (before_ != kNever && deadline != kNever) limit_ = deadline;
+  }
+  ~Overtime() { limit_ = before_; }
+
+ private:
+  Time& limit_;
+  const Time before_;
 };
 
 }  // namespace fablock::detail

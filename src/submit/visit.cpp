@@ -188,10 +188,10 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
     token = owner.token();
     column.last_sight.tail = end;
     // Past this, the release is still on its way, and the rows are in doubt.
-    const OwnDeadline bounded(holding.fabric(),
-                              over_network_ && deadline != kNever
-                                  ? std::max(deadline, platform_.now() + pacing::kCommitAfterDeadline)
-                                  : kNever);
+    const Overtime bounded(platform_, holding.fabric(),
+                           over_network_ && deadline != kNever
+                               ? std::max(deadline, platform_.now() + pacing::kCommitAfterDeadline)
+                               : kNever);
     release(holding, {owner.grant().epoch, owner.grant().dirty && !cleans, owner.cargo_with(end)});
   });
   if (!committed && !token) std::ignore = attempt([&] { holding.give_back(kNever); });

@@ -74,3 +74,37 @@ def test_signal_handler_in_growth_keeps_catalogue(scene, wanted):
     """, Link(scene, server, round_trip=0.02).url)
     promised(within(PATIENCE, lambda: grower.poll() is not None), "the handler waits for its own thread")
     grower.expect("True")
+
+
+@pytest.mark.parametrize("timeout", [None, 2])
+def test_harmless_signal_leaves_append_unknown(scene, timeout):
+    """The link falls silent for a moment at the row's store, and then at each request after it in turn."""
+    link = Link(scene, Server(scene, scene.region(), "--memory").start())
+    appender = scene.python(f"""
+        column = fablock.Table(sys.argv[1]).column("events")
+        column.append(b"first")
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        print("ready")
+        for _ in sys.stdin:
+            try:
+                column.append(b"a marked row", {timeout})
+                print("committed")
+            except fablock.Error as error:
+                print(type(error).__name__)
+    """, link.url)
+    appender.expect("ready")
+
+    for later in range(3):
+        def cut(connection, data, later=later):
+            if b"a marked row" in data:
+                link.cut_after(later - 1, connection) if later else link.cut()
+
+        link.on_request, began = cut, time.monotonic()
+        appender.say()
+        within(1, lambda: link.is_cut)
+        link.on_request = lambda *_: None
+        appender.send_signal(signal.SIGUSR1)
+        time.sleep(0.5)
+        link.mend()
+        # On a crowded machine the moment may last for the 2 s after which a signal does end the call.
+        promised(appender.hear() == "committed" or time.monotonic() - began > 1.5, "the signal ended it")
