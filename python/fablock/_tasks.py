@@ -180,6 +180,7 @@ def _held_up_by(callback: Callable[..., Any]) -> tuple[list[object], int]:
     for name, cell in zip(names, getattr(callback, "__closure__", None) or ()):  # gather(), shield(), wait()
         with suppress(ValueError):
             known[name] = cell.cell_contents
+    known.pop("cur_task", None)  # Python 3.14's awaiter, which may have stopped waiting for this.
     if isinstance(todo := known["todo"], set):  # as_completed()
         is_bounded = known["timeout_handle"] and len(todo) > 1
         return [] if is_bounded else list(getattr(known["done"], "_getters", ())), len(todo)

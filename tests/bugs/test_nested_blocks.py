@@ -234,3 +234,25 @@ def test_a_race_that_has_a_timeout_is_left_alone(scene):
 
     with fablock.Table(scene.region()) as table:
         asyncio.run(main(table.column("events")))
+
+
+def test_finished_race_refuses_its_loser(scene):
+    """The loser asks for the lock in the turn in which the winner ends. It takes Python 3.14 to show."""
+    async def append(column, first):
+        await first
+        await aio.append(column, b"row")
+
+    async def race(column):
+        first = asyncio.get_running_loop().create_future()
+        second = asyncio.ensure_future(append(column, first))
+        asyncio.get_running_loop().call_soon(first.set_result, None)
+        await asyncio.wait([first, second], return_when=asyncio.FIRST_COMPLETED)
+        return [second]
+
+    async def main(column):
+        async with aio.lock(column.domain):
+            losers = await asyncio.ensure_future(race(column))
+        return await asyncio.gather(*losers, return_exceptions=True)
+
+    with fablock.Table(scene.region()) as table:
+        promised(asyncio.run(main(table.column("events"))) == [None], "the loser was refused")
