@@ -11,7 +11,7 @@ refused with `system`.
 
 **Fix.** The thread runs without the timer until it can have one, and meanwhile sleeps on a condition variable. Keeping the thread for as long as a table is open would have cost every idle process a thread and three descriptors.
 
-**What is left.** By reading, a process that may start no more threads fails in the same way. Nobody has shown that.
+**What is left.** A process that may start no more threads [fails in the same way](thread-shortage-strands-submitted-row.md).
 
 **Tests.** `test_descriptor_shortage_strands_submitted_row` and `test_descriptor_shortage_drops_joint_row`, which fail without the fix.
 

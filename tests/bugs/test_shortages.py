@@ -3,8 +3,8 @@ import time
 
 import pytest
 
-from known import needs_namespaces, promised
-from peers import Peer
+from known import known_bug, needs_namespaces, promised
+from peers import STUCK, Peer
 from scene import PATIENCE, eventually, within
 from servers import Server
 from volumes import fill, small_disk
@@ -101,3 +101,26 @@ def test_descriptor_shortage_strands_submitted_row(scene):
 def test_descriptor_shortage_drops_joint_row(scene):
     sender, _ = submit_with_no_descriptors(scene, "fablock.submit_all([events, other], [b'row', b'row'])")
     promised(sender.attempt("submission.wait()") == "done", sender.value)
+
+
+@known_bug(steady=False)
+def test_thread_shortage_strands_submitted_row(scene):
+    """A submitted row needs no further call, though no thread could start when it was sent."""
+    region = scene.region()
+    sender, holder = Peer(scene, region), Peer(scene, region).holding("events")
+    sender.run("""
+        import contextlib, resource
+        events = table.column("events")
+        table.column("other").submit(b"row").wait()
+        time.sleep(0.3)
+        in_use = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        before = resource.getrlimit(resource.RLIMIT_AS)
+        resource.setrlimit(resource.RLIMIT_AS, (in_use + (30 << 20), before[1]))
+        with contextlib.suppress(RuntimeError):
+            while True:
+                threading.Thread(target=threading.Event().wait, daemon=True).start()
+        events.submit(b"row")
+        resource.setrlimit(resource.RLIMIT_AS, before)
+    """)
+    holder.run("guard.unlock()")
+    promised(within(STUCK, lambda: holder.run("len(table.column('events').read())")), "the row still waits")
