@@ -100,6 +100,11 @@ std::uint64_t table_id_in(const Line& header) {
   return attempt([&] { return format_of(header); }) ? header[kTableId] : 0;
 }
 
+Layout layout_in(const Line& header) {
+  if (version_of(format_of(header)) == 1) fail(Errc::bad_region, "the region has format version 1");
+  return Layout(decode(header));
+}
+
 bool is_of_format_3(const Line& header) { return table_id_in(header) != 0 && low(header[kVersion]) == 3; }
 
 void erase_header(Fabric& fabric) {

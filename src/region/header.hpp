@@ -26,6 +26,8 @@ Layout read_layout(Fabric& fabric, const PoolSpec& spec);
 
 // From the header's line alone, for whoever has no pool. 0 if that is no whole header.
 std::uint64_t table_id_in(const Line& header);
+// The same for its layout. It fails unless the table is whole, and past format 1.
+Layout layout_in(const Line& header);
 // Whether it is a whole one that programs of format 2 refuse.
 bool is_of_format_3(const Line& header);
 

@@ -73,6 +73,7 @@ class Server::Parts {
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
     store.witness = &mark_.emplace(*file_, options_.stripe, options_.mirror);
+    if (options_.floors_in) hear_tables_floors();
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -110,6 +111,12 @@ class Server::Parts {
   const std::string& address() const { return address_; }
 
  private:
+  void hear_tables_floors() {
+    const auto read = [this](Address address) { return file_->stored_line(address); };
+    if (const auto floors = attempt([&] { return options_.floors_in(read); }))
+      mark_->hear_floors({(*floors)[0], (*floors)[1]});
+  }
+
   std::function<Bytes(View)> note_keeper() {
     if (!options_.note_keeper) return nullptr;
     return [this](View request) {

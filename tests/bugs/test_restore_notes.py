@@ -1,12 +1,14 @@
 """A restore or a format goes above every epoch that was granted, whoever raised them and however it ended."""
 import json
 import os
+import pathlib
 import signal
+import subprocess
 
 import pytest
 
 from files import copy
-from known import needs_root, promised
+from known import known_bug, needs_root, promised
 from mirrors import Mirrors
 from scene import FABLOCK, eventually
 from servers import Server, url_of
@@ -113,6 +115,44 @@ def test_a_mirror_remembers_a_restore_that_another_led(scene, knows):
         promised("restored elsewhere" in mirrors.said(2), "epochs are granted again")
         scene.fablock("restore", "--above", 20, mirrors.url)
     assert scene.grant(mirrors.settle().url, "job")[0] > highest
+
+
+def restored_by_format_2(scene):
+    """Gives that file, and a copy from before its restore."""
+    archive = pathlib.Path(__file__).parents[1] / "server/version2/restored.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
+    return scene.folder / "restored/region", scene.folder / "original/region"
+
+
+@pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
+def test_upgraded_place_forgets_its_restore(scene, knows):
+    region, backup = restored_by_format_2(scene)
+    server = Server(scene, region).start()
+    highest = max(scene.grant(server.url, "a")[0] for _ in range(30))
+    server.process.end(signal.SIGTERM)
+    Operator(scene, "visitor", "elsewhere").go_back(backup, region, highest if knows else 10)
+    server.start()
+    if not knows:
+        promised("restored elsewhere" in scene.attempt("ls", server.url)[1], "it is served")
+        scene.fablock("restore", "--above", 10, server.url)
+    assert scene.grant(server.url, "a")[0] > highest
+
+
+@known_bug
+def test_upgraded_mirrors_forget_their_restore(scene):
+    mirrors = Mirrors(scene)
+    mirrors.files[0], backup = restored_by_format_2(scene)
+    mirrors.start().settle()
+    highest = max(scene.grant(mirrors.url, "a")[0] for _ in range(30))
+    mirrors.stop()
+    for file in mirrors.files:
+        file.unlink()
+    Operator(scene, "visitor", "elsewhere").go_back(backup, mirrors.files[0], 10)
+    mirrors.start(0)
+    eventually(lambda: "waits for" in mirrors.said(0))
+    if "restored elsewhere" not in mirrors.said(0):
+        epoch = scene.grant(mirrors.start(1, 2).settle().url, "a")[0]
+        promised(epoch > highest, f"epoch {epoch} follows {highest}")
 
 
 @pytest.mark.parametrize("made_for, backed_up", [(3, "mirrors"), (1, "mirrors"), (3, "file")])

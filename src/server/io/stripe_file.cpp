@@ -102,12 +102,17 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   sync_folder_of(path);
 }
 
+Line StripeFile::stored_line(Address address) {
+  Line line{};
+  const std::span bytes = std::as_writable_bytes(std::span(line));
+  disk_.read(kRegionOffset + address, bytes);
+  toggle_masks(label_, 0, address, bytes);
+  return line;
+}
+
 void StripeFile::note_table(const std::function<std::uint64_t(const Line&)>& table_id_in) {
-  Line header{};
-  const std::span bytes = std::as_writable_bytes(std::span(header));
-  if (!attempt([&] { disk_.read(kRegionOffset, bytes); })) return;
-  toggle_masks(label_, 0, 0, bytes);
-  const std::uint64_t id = table_id_in(header);
+  const Result<Line> header = attempt([&] { return stored_line(0); });
+  const std::uint64_t id = header ? table_id_in(*header) : 0;
   if (id != 0 && id != stamped_table_id(medium_)) stamp_table_id(medium_, id);
 }
 

@@ -27,6 +27,8 @@ class StripeFile {
   const Label& label() const { return label_; }
   Disk& disk() { return disk_; }
   StoreOptions store_options() const { return store_options(stripe_); }
+  // Of stripe 0, as the last checkpoint left it.
+  Line stored_line(Address address);
   // The path's mark goes by the table, and a file that was upgraded or formatted through its server has not
   // heard which that is.
   void note_table(const std::function<std::uint64_t(const Line&)>& table_id_in);
