@@ -92,328 +92,357 @@ Many new C++ tests of stages 2 and 3 were not run against their bugs. Nobody has
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 121 | 6 | 1 |
-| wrong | 98 | 3 | 3 |
+| loss | 128 | 9 | 1 |
+| wrong | 115 | 4 | 2 |
 | security | 24 | 0 | 1 |
-| late | 56 | 12 | 4 |
-| stuck | 184 | 3 | 5 |
-| minor | 39 | 0 | 3 |
+| late | 58 | 12 | 4 |
+| stuck | 195 | 6 | 5 |
+| minor | 46 | 0 | 2 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
 | Bug | Harm | Trigger | State |
 |---|---|---|---|
+| [backup-during-growth-loses-rows](backup-during-growth-loses-rows.md) | loss | plain | fixed |
+| [backup-tears-transaction](backup-tears-transaction.md) | loss | plain | fixed |
+| [cancelled-thread-leaves-clean](cancelled-thread-leaves-clean.md) | loss | plain | fixed |
 | [child-flush-eats-parents-loss](child-flush-eats-parents-loss.md) | loss | plain | fixed |
+| [deposed-leader-drops-rows](deposed-leader-drops-rows.md) | loss | plain | fixed |
+| [deposed-thread-appends-through-new-guard](deposed-thread-appends-through-new-guard.md) | loss | plain | fixed |
+| [exit-drops-submitted-rows](exit-drops-submitted-rows.md) | loss | plain | fixed |
 | [exit-handlers-rows-vanish](exit-handlers-rows-vanish.md) | loss | plain | fixed |
 | [exit-under-static-guard-leaves-clean](exit-under-static-guard-leaves-clean.md) | loss | plain | fixed |
+| [exit-under-static-mutex-leaves-clean](exit-under-static-mutex-leaves-clean.md) | loss | plain | fixed |
 | [failed-append-unfences-deposed-thread](failed-append-unfences-deposed-thread.md) | loss | plain | fixed |
+| [first-leader-empties-all-mirrors](first-leader-empties-all-mirrors.md) | loss | plain | fixed |
+| [flush-confirms-lost-rows](flush-confirms-lost-rows.md) | loss | plain | fixed |
 | [forced-init-misses-other-stripes](forced-init-misses-other-stripes.md) | loss | plain | fixed |
+| [forked-worker-signal-damages-region](forked-worker-signal-damages-region.md) | loss | plain | fixed |
+| [fuse-grow-loses-data](fuse-grow-loses-data.md) | loss | plain | fixed |
+| [killed-forced-init-repeats-epochs](killed-forced-init-repeats-epochs.md) | loss | plain | fixed |
+| [killed-restore-drops-promised-row](killed-restore-drops-promised-row.md) | loss | plain | fixed |
+| [killed-restore-loses-rows](killed-restore-loses-rows.md) | loss | plain | fixed |
+| [ledger-takes-logs-write-error](ledger-takes-logs-write-error.md) | loss | plain | fixed |
 | [moved-servers-old-disk-returns](moved-servers-old-disk-returns.md) | loss | plain | fixed |
+| [note-left-by-init-vouches-for-mirrors](note-left-by-init-vouches-for-mirrors.md) | loss | plain | fixed |
+| [null-rows-overflow-block](null-rows-overflow-block.md) | loss | plain | fixed |
+| [old-verdict-passes-for-new](old-verdict-passes-for-new.md) | loss | plain | fixed |
+| [other-threads-flush-hides-lost-row](other-threads-flush-hides-lost-row.md) | loss | plain | fixed |
+| [power-loss-in-restore-erases-bytes](power-loss-in-restore-erases-bytes.md) | loss | plain | fixed |
 | [racing-forced-inits-repeat-epochs](racing-forced-inits-repeat-epochs.md) | loss | plain | fixed |
+| [refused-append-clears-dirty](refused-append-clears-dirty.md) | loss | plain | fixed |
+| [remade-dataset-reuses-row-numbers](remade-dataset-reuses-row-numbers.md) | loss | plain | fixed |
+| [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
+| [restart-forgets-old-disk](restart-forgets-old-disk.md) | loss | plain | fixed |
+| [restore-erases-rows-behind-lost-page](restore-erases-rows-behind-lost-page.md) | loss | plain | fixed |
 | [restore-of-one-stripes-file-drops-rows](restore-of-one-stripes-file-drops-rows.md) | loss | plain | fixed |
+| [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
 | [retried-relation-commits-nothing](retried-relation-commits-nothing.md) | loss | plain | fixed |
+| [retried-stream-commits-nothing](retried-stream-commits-nothing.md) | loss | plain | fixed |
 | [settling-storm-loses-rows-at-close](settling-storm-loses-rows-at-close.md) | loss | plain | fixed |
+| [signal-handler-spoils-guards-read](signal-handler-spoils-guards-read.md) | loss | plain | fixed |
 | [threaded-submit-hides-lost-row](threaded-submit-hides-lost-row.md) | loss | plain | fixed |
+| [timed-out-awaits-use-up-descriptors](timed-out-awaits-use-up-descriptors.md) | loss | plain | fixed |
 | [timed-out-threaded-flush-eats-loss](timed-out-threaded-flush-eats-loss.md) | loss | plain | fixed |
 | [to-thread-flush-confirms-lost-row](to-thread-flush-confirms-lost-row.md) | loss | plain | fixed |
 | [truncating-tails-splits-joint-row](truncating-tails-splits-joint-row.md) | loss | plain | fixed |
-| [wait-for-helper-hides-lost-row](wait-for-helper-hides-lost-row.md) | loss | plain | fixed |
 | [upgrade-to-mirrors-wipes-stripe](upgrade-to-mirrors-wipes-stripe.md) | loss | plain | fixed |
-| [restored-backup-commits-alone](restored-backup-commits-alone.md) | loss | plain | fixed |
-| [first-leader-empties-all-mirrors](first-leader-empties-all-mirrors.md) | loss | plain | fixed |
-| [ledger-takes-logs-write-error](ledger-takes-logs-write-error.md) | loss | plain | fixed |
-| [restart-forgets-old-disk](restart-forgets-old-disk.md) | loss | plain | fixed |
-| [killed-forced-init-repeats-epochs](killed-forced-init-repeats-epochs.md) | loss | plain | fixed |
-| [fuse-grow-loses-data](fuse-grow-loses-data.md) | loss | plain | fixed |
-| [killed-restore-loses-rows](killed-restore-loses-rows.md) | loss | plain | fixed |
-| [killed-restore-drops-promised-row](killed-restore-drops-promised-row.md) | loss | plain | fixed |
-| [power-loss-in-restore-erases-bytes](power-loss-in-restore-erases-bytes.md) | loss | plain | fixed |
-| [restore-erases-rows-behind-lost-page](restore-erases-rows-behind-lost-page.md) | loss | plain | fixed |
-| [backup-tears-transaction](backup-tears-transaction.md) | loss | plain | fixed |
-| [backup-during-growth-loses-rows](backup-during-growth-loses-rows.md) | loss | plain | fixed |
-| [null-rows-overflow-block](null-rows-overflow-block.md) | loss | plain | fixed |
-| [remade-dataset-reuses-row-numbers](remade-dataset-reuses-row-numbers.md) | loss | plain | fixed |
-| [retried-stream-commits-nothing](retried-stream-commits-nothing.md) | loss | plain | fixed |
-| [flush-confirms-lost-rows](flush-confirms-lost-rows.md) | loss | plain | fixed |
-| [other-threads-flush-hides-lost-row](other-threads-flush-hides-lost-row.md) | loss | plain | fixed |
-| [exit-drops-submitted-rows](exit-drops-submitted-rows.md) | loss | plain | fixed |
-| [old-verdict-passes-for-new](old-verdict-passes-for-new.md) | loss | plain | fixed |
-| [deposed-leader-drops-rows](deposed-leader-drops-rows.md) | loss | plain | fixed |
-| [deposed-thread-appends-through-new-guard](deposed-thread-appends-through-new-guard.md) | loss | plain | fixed |
-| [forked-worker-signal-damages-region](forked-worker-signal-damages-region.md) | loss | plain | fixed |
-| [timed-out-awaits-use-up-descriptors](timed-out-awaits-use-up-descriptors.md) | loss | plain | fixed |
-| [exit-under-static-mutex-leaves-clean](exit-under-static-mutex-leaves-clean.md) | loss | plain | fixed |
-| [cancelled-thread-leaves-clean](cancelled-thread-leaves-clean.md) | loss | plain | fixed |
-| [refused-append-clears-dirty](refused-append-clears-dirty.md) | loss | plain | fixed |
-| [remade-dataset-skips-rows](remade-dataset-skips-rows.md) | loss | plain | fixed |
+| [wait-for-helper-hides-lost-row](wait-for-helper-hides-lost-row.md) | loss | plain | fixed |
 | [closing-before-unlock-drops-rows](closing-before-unlock-drops-rows.md) | loss | rare | fixed |
 | [copy-from-before-old-server-opens](copy-from-before-old-server-opens.md) | loss | rare | fixed |
+| [copy-restored-a-little-higher-repeats-epochs](copy-restored-a-little-higher-repeats-epochs.md) | loss | rare | fixed |
 | [damaged-name-halves-transaction-in-backup](damaged-name-halves-transaction-in-backup.md) | loss | rare | fixed |
+| [damaged-promised-row-vanishes](damaged-promised-row-vanishes.md) | loss | rare | fixed |
 | [damaged-record-halves-transaction-in-backup](damaged-record-halves-transaction-in-backup.md) | loss | rare | fixed |
+| [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
+| [disk-snapshot-repeats-epochs](disk-snapshot-repeats-epochs.md) | loss | rare | partly fixed |
 | [exit-leaves-late-guard-clean](exit-leaves-late-guard-clean.md) | loss | rare | fixed |
+| [failed-write-back-loses-writes](failed-write-back-loses-writes.md) | loss | rare | partly fixed |
 | [filled-mirrors-set-aside-folders-serve](filled-mirrors-set-aside-folders-serve.md) | loss | rare | fixed |
 | [first-releases-copy-outranks-marks](first-releases-copy-outranks-marks.md) | loss | rare | fixed |
+| [flipped-bit-drops-committed-row](flipped-bit-drops-committed-row.md) | loss | rare | fixed |
 | [forced-init-reuses-row-numbers](forced-init-reuses-row-numbers.md) | loss | rare | fixed |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
 | [growth-in-place-evicts-neighbour](growth-in-place-evicts-neighbour.md) | loss | rare | fixed |
 | [half-written-back-disk-repeats-epochs](half-written-back-disk-repeats-epochs.md) | loss | rare | fixed |
+| [idle-founder-serves-empty-stripe](idle-founder-serves-empty-stripe.md) | loss | rare | fixed |
+| [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
 | [inspected-old-copy-outcounts-live-file](inspected-old-copy-outcounts-live-file.md) | loss | rare | fixed |
 | [killed-restore-trusts-staging-note](killed-restore-trusts-staging-note.md) | loss | rare | fixed |
+| [later-deed-drops-restored-stripe-silently](later-deed-drops-restored-stripe-silently.md) | loss | rare | fixed |
 | [long-number-wipes-compactors-totals](long-number-wipes-compactors-totals.md) | loss | rare | fixed |
 | [looked-at-old-copy-outranks-live-file](looked-at-old-copy-outranks-live-file.md) | loss | rare | fixed |
+| [lost-first-stripe-drops-sound-rows](lost-first-stripe-drops-sound-rows.md) | loss | rare | partly fixed |
+| [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
 | [machine-snapshot-repeats-epochs](machine-snapshot-repeats-epochs.md) | loss | rare | open |
+| [memory-server-forgets-lost-disk](memory-server-forgets-lost-disk.md) | loss | rare | fixed |
+| [mended-record-drops-transaction](mended-record-drops-transaction.md) | loss | rare | fixed |
+| [mirror-ignores-lone-mark](mirror-ignores-lone-mark.md) | loss | rare | fixed |
 | [mirrors-accept-outdated-restored-backup](mirrors-accept-outdated-restored-backup.md) | loss | rare | fixed |
+| [moved-serves-unrestored-backup](moved-serves-unrestored-backup.md) | loss | rare | fixed |
 | [moved-stripes-old-file-restores-by-path](moved-stripes-old-file-restores-by-path.md) | loss | rare | fixed |
+| [old-copy-passes-without-mark](old-copy-passes-without-mark.md) | loss | rare | fixed |
+| [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
+| [old-snapshot-loses-grown-domain](old-snapshot-loses-grown-domain.md) | loss | rare | partly fixed |
+| [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
 | [other-programs-sync-hides-failed-write-back](other-programs-sync-hides-failed-write-back.md) | loss | rare | partly fixed |
 | [other-region-forgets-set-aside-folder](other-region-forgets-set-aside-folder.md) | loss | rare | fixed |
 | [paused-peer-lets-refused-write-pass](paused-peer-lets-refused-write-pass.md) | loss | rare | fixed |
 | [peer-without-sysfs-hides-remount](peer-without-sysfs-hides-remount.md) | loss | rare | fixed |
+| [recent-copy-repeats-epochs](recent-copy-repeats-epochs.md) | loss | rare | fixed |
 | [refill-wipes-second-copy-of-acknowledged-rows](refill-wipes-second-copy-of-acknowledged-rows.md) | loss | rare | fixed |
 | [reformatted-servers-set-aside-folder-serves](reformatted-servers-set-aside-folder-serves.md) | loss | rare | fixed |
+| [refused-transaction-spoils-draft](refused-transaction-spoils-draft.md) | loss | rare | fixed |
+| [remounted-disk-repeats-epochs](remounted-disk-repeats-epochs.md) | loss | rare | partly fixed |
+| [restore-blanks-grown-domain](restore-blanks-grown-domain.md) | loss | rare | fixed |
+| [restore-drops-domain-for-its-name](restore-drops-domain-for-its-name.md) | loss | rare | fixed |
+| [restore-drops-full-datasets-rows](restore-drops-full-datasets-rows.md) | loss | rare | fixed |
 | [restore-drops-grown-columns-rows](restore-drops-grown-columns-rows.md) | loss | rare | fixed |
 | [restore-evicts-grown-domain](restore-evicts-grown-domain.md) | loss | rare | fixed |
+| [restore-ignores-better-disks-rows](restore-ignores-better-disks-rows.md) | loss | rare | fixed |
+| [restore-loses-rows-across-gap](restore-loses-rows-across-gap.md) | loss | rare | fixed |
+| [restore-mends-head-wrongly](restore-mends-head-wrongly.md) | loss | rare | fixed |
+| [restore-migrates-again-over-sound-stripe](restore-migrates-again-over-sound-stripe.md) | loss | rare | fixed |
+| [restore-misplaces-grown-domain](restore-misplaces-grown-domain.md) | loss | rare | fixed |
 | [restore-misses-rows-of-lost-growth](restore-misses-rows-of-lost-growth.md) | loss | rare | fixed |
+| [restore-prefers-damaged-mirror](restore-prefers-damaged-mirror.md) | loss | rare | fixed |
 | [restore-regrows-wrapped-dataset](restore-regrows-wrapped-dataset.md) | loss | rare | fixed |
 | [restore-through-sound-server-takes-no-number](restore-through-sound-server-takes-no-number.md) | loss | rare | fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
 | [second-exception-leaves-clean](second-exception-leaves-clean.md) | loss | rare | partly fixed |
+| [second-operator-restore-repeats-epochs](second-operator-restore-repeats-epochs.md) | loss | rare | fixed |
+| [second-restore-erases-sound-stripe](second-restore-erases-sound-stripe.md) | loss | rare | fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
+| [second-serve-forgets-failed-sync](second-serve-forgets-failed-sync.md) | loss | rare | fixed |
 | [served-place-forgets-its-epochs](served-place-forgets-its-epochs.md) | loss | rare | fixed |
+| [set-aside-file-lowers-epochs](set-aside-file-lowers-epochs.md) | loss | rare | fixed |
 | [set-aside-folder-lowers-epochs](set-aside-folder-lowers-epochs.md) | loss | rare | fixed |
 | [set-aside-older-file-grants-once](set-aside-older-file-grants-once.md) | loss | rare | fixed |
+| [shared-file-misses-old-copy](shared-file-misses-old-copy.md) | loss | rare | fixed |
 | [snapshot-before-replacement-lowers-epochs](snapshot-before-replacement-lowers-epochs.md) | loss | rare | fixed |
 | [snapshot-restore-ignores-second-mark](snapshot-restore-ignores-second-mark.md) | loss | rare | fixed |
+| [stale-stripe-wipes-moved-one](stale-stripe-wipes-moved-one.md) | loss | rare | fixed |
 | [static-program-cancel-leaves-clean](static-program-cancel-leaves-clean.md) | loss | rare | fixed |
+| [stray-server-splits-clients](stray-server-splits-clients.md) | loss | rare | fixed |
+| [swapped-stripe-files-serve-blank](swapped-stripe-files-serve-blank.md) | loss | rare | fixed |
 | [thread-pool-flush-eats-loss](thread-pool-flush-eats-loss.md) | loss | rare | fixed |
 | [timed-out-threaded-flush-silences-close](timed-out-threaded-flush-silences-close.md) | loss | rare | fixed |
 | [twin-outcounts-live-file](twin-outcounts-live-file.md) | loss | rare | fixed |
+| [two-old-mirror-disks-lose-rows](two-old-mirror-disks-lose-rows.md) | loss | rare | partly fixed |
+| [two-old-mirror-files-lose-rows](two-old-mirror-files-lose-rows.md) | loss | rare | fixed |
 | [unit-restart-deletes-shm-regions](unit-restart-deletes-shm-regions.md) | loss | rare | fixed |
 | [unused-copies-wipe-first-releases-file](unused-copies-wipe-first-releases-file.md) | loss | rare | fixed |
 | [unused-copy-wipes-path-rows](unused-copy-wipes-path-rows.md) | loss | rare | fixed |
+| [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
 | [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | fixed |
+| [upgrade-hides-flipped-bit](upgrade-hides-flipped-bit.md) | loss | rare | fixed |
 | [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | fixed |
+| [upgraded-place-forgets-its-restore](upgraded-place-forgets-its-restore.md) | loss | rare | partly fixed |
 | [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
 | [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | fixed |
-| [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
-| [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
-| [unused-mirror-wipes-lost-two](unused-mirror-wipes-lost-two.md) | loss | rare | fixed |
-| [idle-founder-serves-empty-stripe](idle-founder-serves-empty-stripe.md) | loss | rare | fixed |
-| [restore-prefers-damaged-mirror](restore-prefers-damaged-mirror.md) | loss | rare | fixed |
-| [stray-server-splits-clients](stray-server-splits-clients.md) | loss | rare | fixed |
-| [two-old-mirror-disks-lose-rows](two-old-mirror-disks-lose-rows.md) | loss | rare | partly fixed |
-| [two-old-mirror-files-lose-rows](two-old-mirror-files-lose-rows.md) | loss | rare | fixed |
-| [mirror-ignores-lone-mark](mirror-ignores-lone-mark.md) | loss | rare | fixed |
-| [recent-copy-repeats-epochs](recent-copy-repeats-epochs.md) | loss | rare | fixed |
-| [old-copy-passes-without-mark](old-copy-passes-without-mark.md) | loss | rare | fixed |
-| [moved-serves-unrestored-backup](moved-serves-unrestored-backup.md) | loss | rare | fixed |
-| [set-aside-file-lowers-epochs](set-aside-file-lowers-epochs.md) | loss | rare | fixed |
-| [second-operator-restore-repeats-epochs](second-operator-restore-repeats-epochs.md) | loss | rare | fixed |
-| [shared-file-misses-old-copy](shared-file-misses-old-copy.md) | loss | rare | fixed |
-| [swapped-stripe-files-serve-blank](swapped-stripe-files-serve-blank.md) | loss | rare | fixed |
-| [memory-server-forgets-lost-disk](memory-server-forgets-lost-disk.md) | loss | rare | fixed |
-| [remounted-disk-repeats-epochs](remounted-disk-repeats-epochs.md) | loss | rare | partly fixed |
-| [failed-write-back-loses-writes](failed-write-back-loses-writes.md) | loss | rare | partly fixed |
-| [second-serve-forgets-failed-sync](second-serve-forgets-failed-sync.md) | loss | rare | fixed |
-| [disk-snapshot-repeats-epochs](disk-snapshot-repeats-epochs.md) | loss | rare | partly fixed |
-| [second-restore-erases-sound-stripe](second-restore-erases-sound-stripe.md) | loss | rare | fixed |
-| [restore-misplaces-grown-domain](restore-misplaces-grown-domain.md) | loss | rare | fixed |
-| [restore-blanks-grown-domain](restore-blanks-grown-domain.md) | loss | rare | fixed |
-| [restore-ignores-better-disks-rows](restore-ignores-better-disks-rows.md) | loss | rare | fixed |
-| [restore-loses-rows-across-gap](restore-loses-rows-across-gap.md) | loss | rare | fixed |
-| [restore-mends-head-wrongly](restore-mends-head-wrongly.md) | loss | rare | fixed |
-| [restore-drops-domain-for-its-name](restore-drops-domain-for-its-name.md) | loss | rare | fixed |
-| [restore-drops-full-datasets-rows](restore-drops-full-datasets-rows.md) | loss | rare | fixed |
-| [mended-record-drops-transaction](mended-record-drops-transaction.md) | loss | rare | fixed |
-| [upgrade-hides-flipped-bit](upgrade-hides-flipped-bit.md) | loss | rare | fixed |
-| [flipped-bit-drops-committed-row](flipped-bit-drops-committed-row.md) | loss | rare | fixed |
-| [damaged-promised-row-vanishes](damaged-promised-row-vanishes.md) | loss | rare | fixed |
-| [direct-cloned-child-writes-late](direct-cloned-child-writes-late.md) | loss | rare | fixed |
-| [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
-| [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
+| [accept-loops-handlers-escape-fence](accept-loops-handlers-escape-fence.md) | wrong | plain | partly fixed |
+| [aio-submit-reorders-rows](aio-submit-reorders-rows.md) | wrong | plain | fixed |
+| [aiohttp-on-uvloop-escapes-leaders-fence](aiohttp-on-uvloop-escapes-leaders-fence.md) | wrong | plain | fixed |
+| [append-all-overtakes-submit](append-all-overtakes-submit.md) | wrong | plain | fixed |
+| [append-prints-position-zero](append-prints-position-zero.md) | wrong | plain | fixed |
+| [c-guards-epoch-leaves-thread-unfenced](c-guards-epoch-leaves-thread-unfenced.md) | wrong | plain | fixed |
 | [compactor-miscounts-saved-file](compactor-miscounts-saved-file.md) | wrong | plain | fixed |
+| [csv-hides-blank-rows](csv-hides-blank-rows.md) | wrong | plain | fixed |
+| [csv-hides-null-rows](csv-hides-null-rows.md) | wrong | plain | fixed |
+| [dataset-changes-numpy-values](dataset-changes-numpy-values.md) | wrong | plain | fixed |
 | [deposed-blocks-tasks-outlive-fence](deposed-blocks-tasks-outlive-fence.md) | wrong | plain | fixed |
-| [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md) | wrong | plain | partly fixed |
+| [deposed-leaders-handlers-append](deposed-leaders-handlers-append.md) | wrong | plain | fixed |
 | [distant-mirrors-reported-down](distant-mirrors-reported-down.md) | wrong | plain | fixed |
+| [empty-column-cursor-refused-after-restore](empty-column-cursor-refused-after-restore.md) | wrong | plain | fixed |
 | [exit-handler-escapes-dead-guard](exit-handler-escapes-dead-guard.md) | wrong | plain | fixed |
+| [failed-async-append-still-lands](failed-async-append-still-lands.md) | wrong | plain | fixed |
+| [failed-drop-drops-rows](failed-drop-drops-rows.md) | wrong | plain | fixed |
 | [failed-query-retry-stores-nothing](failed-query-retry-stores-nothing.md) | wrong | plain | fixed |
 | [far-stripe-backup-names-free-domains](far-stripe-backup-names-free-domains.md) | wrong | plain | fixed |
 | [far-stripe-refuses-tries](far-stripe-refuses-tries.md) | wrong | plain | fixed |
+| [fenced-transaction-lands-under-next-leader](fenced-transaction-lands-under-next-leader.md) | wrong | plain | fixed |
+| [finished-race-refuses-its-loser](finished-race-refuses-its-loser.md) | wrong | plain | fixed |
 | [finished-run-kills-queued-job](finished-run-kills-queued-job.md) | wrong | plain | fixed |
+| [forced-format-overlaps-commands](forced-format-overlaps-commands.md) | wrong | plain | fixed |
 | [forced-init-spares-named-hosts](forced-init-spares-named-hosts.md) | wrong | plain | fixed |
-| [handlers-row-lost-for-anothers-finished-block](handlers-row-lost-for-anothers-finished-block.md) | wrong | plain | open |
+| [grown-dataset-cannot-drop-on-full-disk](grown-dataset-cannot-drop-on-full-disk.md) | wrong | plain | fixed |
+| [handlers-row-lost-for-anothers-finished-block](handlers-row-lost-for-anothers-finished-block.md) | wrong | plain | fixed |
+| [harmless-signal-leaves-append-unknown](harmless-signal-leaves-append-unknown.md) | wrong | plain | fixed |
+| [idle-dataset-cursor-called-lost](idle-dataset-cursor-called-lost.md) | wrong | plain | fixed |
+| [killed-creation-listed-but-not-found](killed-creation-listed-but-not-found.md) | wrong | plain | fixed |
+| [killed-restore-settles-lost-row](killed-restore-settles-lost-row.md) | wrong | plain | fixed |
 | [leaders-own-server-appends-after-deposal](leaders-own-server-appends-after-deposal.md) | wrong | plain | fixed |
 | [loss-callback-starts-after-unlock](loss-callback-starts-after-unlock.md) | wrong | plain | fixed |
+| [loss-notice-spent-by-pause](loss-notice-spent-by-pause.md) | wrong | plain | fixed |
 | [lost-stripe-overlaps-run-command](lost-stripe-overlaps-run-command.md) | wrong | plain | fixed |
-| [neighbours-move-unfences-leader](neighbours-move-unfences-leader.md) | wrong | plain | fixed |
-| [older-tasks-lock-refused-by-bounded-wait](older-tasks-lock-refused-by-bounded-wait.md) | wrong | plain | fixed |
-| [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
-| [restore-calls-kept-rows-lost](restore-calls-kept-rows-lost.md) | wrong | plain | fixed |
-| [revoked-call-says-not-transient](revoked-call-says-not-transient.md) | wrong | plain | fixed |
-| [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
-| [silent-server-unfences-deposed-holder](silent-server-unfences-deposed-holder.md) | wrong | plain | fixed |
-| [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
-| [try-lock-busy-before-hearing](try-lock-busy-before-hearing.md) | wrong | plain | fixed |
-| [uneven-disk-refuses-free-domain](uneven-disk-refuses-free-domain.md) | wrong | plain | fixed |
-| [unlock-leaves-hole-in-tied-rows](unlock-leaves-hole-in-tied-rows.md) | wrong | plain | fixed |
+| [masked-values-stored-as-numbers](masked-values-stored-as-numbers.md) | wrong | plain | fixed |
+| [metrics-miss-dead-stripe](metrics-miss-dead-stripe.md) | wrong | plain | fixed |
 | [moved-guard-rows-land-late](moved-guard-rows-land-late.md) | wrong | plain | fixed |
-| [second-tie-drops-the-first](second-tie-drops-the-first.md) | wrong | plain | fixed |
-| [fenced-transaction-lands-under-next-leader](fenced-transaction-lands-under-next-leader.md) | wrong | plain | fixed |
-| [revoked-truncate-reports-success](revoked-truncate-reports-success.md) | wrong | plain | fixed |
-| [second-revoke-misses-offered-row](second-revoke-misses-offered-row.md) | wrong | plain | fixed |
+| [neighbours-move-unfences-leader](neighbours-move-unfences-leader.md) | wrong | plain | fixed |
 | [new-lifes-row-refused-as-revoked](new-lifes-row-refused-as-revoked.md) | wrong | plain | fixed |
-| [append-all-overtakes-submit](append-all-overtakes-submit.md) | wrong | plain | fixed |
+| [next-snapshot-claims-lost-rows](next-snapshot-claims-lost-rows.md) | wrong | plain | fixed |
+| [offer-in-doubt-settles-as-corrupt](offer-in-doubt-settles-as-corrupt.md) | wrong | plain | fixed |
+| [older-tasks-lock-refused-by-bounded-wait](older-tasks-lock-refused-by-bounded-wait.md) | wrong | plain | fixed |
+| [one-pause-leaves-submission-unknown](one-pause-leaves-submission-unknown.md) | wrong | plain | fixed |
+| [open-calls-passing-errors-lasting](open-calls-passing-errors-lasting.md) | wrong | plain | fixed |
 | [oversized-row-says-full](oversized-row-says-full.md) | wrong | plain | fixed |
-| [settle-names-another-row](settle-names-another-row.md) | wrong | plain | fixed |
-| [append-prints-position-zero](append-prints-position-zero.md) | wrong | plain | fixed |
+| [plain-values-change-silently](plain-values-change-silently.md) | wrong | plain | fixed |
+| [power-loss-in-restore-commits-draft](power-loss-in-restore-commits-draft.md) | wrong | plain | fixed |
+| [race-refuses-for-a-waiter-that-left](race-refuses-for-a-waiter-that-left.md) | wrong | plain | fixed |
+| [refused-write-all-lands](refused-write-all-lands.md) | wrong | plain | fixed |
+| [reopened-table-doubles-async-rows](reopened-table-doubles-async-rows.md) | wrong | plain | fixed |
+| [respawning-command-survives-revoke](respawning-command-survives-revoke.md) | wrong | plain | fixed |
+| [restore-calls-kept-rows-lost](restore-calls-kept-rows-lost.md) | wrong | plain | fixed |
+| [restore-leaves-command-running](restore-leaves-command-running.md) | wrong | plain | fixed |
+| [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
+| [revoked-call-says-not-transient](revoked-call-says-not-transient.md) | wrong | plain | fixed |
+| [revoked-truncate-reports-success](revoked-truncate-reports-success.md) | wrong | plain | fixed |
+| [run-fails-after-server-pause](run-fails-after-server-pause.md) | wrong | plain | fixed |
+| [second-revoke-misses-offered-row](second-revoke-misses-offered-row.md) | wrong | plain | fixed |
+| [second-tie-drops-the-first](second-tie-drops-the-first.md) | wrong | plain | fixed |
+| [server-pause-kills-nested-run](server-pause-kills-nested-run.md) | wrong | plain | fixed |
 | [settle-after-restore-guesses](settle-after-restore-guesses.md) | wrong | plain | fixed |
 | [settle-calls-restored-column-corrupt](settle-calls-restored-column-corrupt.md) | wrong | plain | fixed |
-| [killed-restore-settles-lost-row](killed-restore-settles-lost-row.md) | wrong | plain | fixed |
-| [power-loss-in-restore-commits-draft](power-loss-in-restore-commits-draft.md) | wrong | plain | fixed |
-| [submitted-row-ends-unknown](submitted-row-ends-unknown.md) | wrong | plain | fixed |
-| [one-pause-leaves-submission-unknown](one-pause-leaves-submission-unknown.md) | wrong | plain | fixed |
-| [submit-unknown-after-server-pause](submit-unknown-after-server-pause.md) | wrong | plain | fixed |
-| [offer-in-doubt-settles-as-corrupt](offer-in-doubt-settles-as-corrupt.md) | wrong | plain | fixed |
-| [timed-out-append-never-settles](timed-out-append-never-settles.md) | wrong | plain | fixed |
-| [token-lost-after-truncation](token-lost-after-truncation.md) | wrong | plain | fixed |
-| [upgrade-loses-tokens](upgrade-loses-tokens.md) | wrong | plain | fixed |
-| [aio-submit-reorders-rows](aio-submit-reorders-rows.md) | wrong | plain | fixed |
-| [failed-async-append-still-lands](failed-async-append-still-lands.md) | wrong | plain | fixed |
-| [reopened-table-doubles-async-rows](reopened-table-doubles-async-rows.md) | wrong | plain | fixed |
-| [masked-values-stored-as-numbers](masked-values-stored-as-numbers.md) | wrong | plain | fixed |
-| [plain-values-change-silently](plain-values-change-silently.md) | wrong | plain | fixed |
-| [dataset-changes-numpy-values](dataset-changes-numpy-values.md) | wrong | plain | fixed |
-| [failed-drop-drops-rows](failed-drop-drops-rows.md) | wrong | plain | fixed |
-| [next-snapshot-claims-lost-rows](next-snapshot-claims-lost-rows.md) | wrong | plain | fixed |
-| [idle-dataset-cursor-called-lost](idle-dataset-cursor-called-lost.md) | wrong | plain | fixed |
-| [csv-hides-null-rows](csv-hides-null-rows.md) | wrong | plain | fixed |
-| [csv-hides-blank-rows](csv-hides-blank-rows.md) | wrong | plain | fixed |
-| [empty-column-cursor-refused-after-restore](empty-column-cursor-refused-after-restore.md) | wrong | plain | fixed |
-| [killed-creation-listed-but-not-found](killed-creation-listed-but-not-found.md) | wrong | plain | fixed |
-| [metrics-miss-dead-stripe](metrics-miss-dead-stripe.md) | wrong | plain | fixed |
-| [try-lock-refuses-everybody](try-lock-refuses-everybody.md) | wrong | plain | fixed |
-| [torn-release-stays-corrupt](torn-release-stays-corrupt.md) | wrong | plain | fixed |
-| [loss-notice-spent-by-pause](loss-notice-spent-by-pause.md) | wrong | plain | fixed |
-| [run-fails-after-server-pause](run-fails-after-server-pause.md) | wrong | plain | fixed |
-| [restore-leaves-command-running](restore-leaves-command-running.md) | wrong | plain | fixed |
-| [forced-format-overlaps-commands](forced-format-overlaps-commands.md) | wrong | plain | fixed |
-| [respawning-command-survives-revoke](respawning-command-survives-revoke.md) | wrong | plain | fixed |
+| [settle-names-another-row](settle-names-another-row.md) | wrong | plain | fixed |
+| [silent-server-unfences-deposed-holder](silent-server-unfences-deposed-holder.md) | wrong | plain | fixed |
+| [slow-disk-refuses-tries](slow-disk-refuses-tries.md) | wrong | plain | fixed |
 | [stopped-run-overlaps](stopped-run-overlaps.md) | wrong | plain | fixed |
-| [revoke-on-copy-kills-command](revoke-on-copy-kills-command.md) | wrong | plain | fixed |
+| [submit-unknown-after-server-pause](submit-unknown-after-server-pause.md) | wrong | plain | fixed |
+| [submitted-row-ends-unknown](submitted-row-ends-unknown.md) | wrong | plain | fixed |
+| [threaded-lock-leaves-child-tasks-unfenced](threaded-lock-leaves-child-tasks-unfenced.md) | wrong | plain | fixed |
+| [timed-out-append-never-settles](timed-out-append-never-settles.md) | wrong | plain | fixed |
+| [to-thread-append-lands-after-aio-unlock](to-thread-append-lands-after-aio-unlock.md) | wrong | plain | fixed |
+| [token-lost-after-truncation](token-lost-after-truncation.md) | wrong | plain | fixed |
+| [torn-release-stays-corrupt](torn-release-stays-corrupt.md) | wrong | plain | fixed |
+| [try-lock-busy-before-hearing](try-lock-busy-before-hearing.md) | wrong | plain | fixed |
+| [try-lock-refuses-everybody](try-lock-refuses-everybody.md) | wrong | plain | fixed |
+| [uneven-disk-refuses-free-domain](uneven-disk-refuses-free-domain.md) | wrong | plain | fixed |
+| [unlock-leaves-hole-in-tied-rows](unlock-leaves-hole-in-tied-rows.md) | wrong | plain | fixed |
+| [unseen-handlers-threads-escape-fence](unseen-handlers-threads-escape-fence.md) | wrong | plain | partly fixed |
+| [upgrade-loses-tokens](upgrade-loses-tokens.md) | wrong | plain | fixed |
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
 | [batch-overflows-decimal-column](batch-overflows-decimal-column.md) | wrong | rare | fixed |
+| [check-misses-damaged-promises](check-misses-damaged-promises.md) | wrong | rare | fixed |
 | [copy-fences-originals-host](copy-fences-originals-host.md) | wrong | rare | fixed |
 | [cut-commit-unfences-other-holders](cut-commit-unfences-other-holders.md) | wrong | rare | fixed |
+| [damaged-record-hides-row-from-readers](damaged-record-hides-row-from-readers.md) | wrong | rare | fixed |
 | [damaged-verdict-looks-like-none](damaged-verdict-looks-like-none.md) | wrong | rare | fixed |
+| [descriptor-shortage-spares-job](descriptor-shortage-spares-job.md) | wrong | rare | fixed |
 | [direct-reexec-killed-for-old-life](direct-reexec-killed-for-old-life.md) | wrong | rare | fixed |
 | [failed-stream-retry-stores-nothing](failed-stream-retry-stores-nothing.md) | wrong | rare | fixed |
 | [inner-keeper-thaws-frozen-job](inner-keeper-thaws-frozen-job.md) | wrong | rare | fixed |
+| [killed-keeper-overlaps-other-user](killed-keeper-overlaps-other-user.md) | wrong | rare | fixed |
 | [killed-nested-runs-leave-job-running](killed-nested-runs-leave-job-running.md) | wrong | rare | fixed |
+| [locale-hides-host-from-revoke](locale-hides-host-from-revoke.md) | wrong | rare | fixed |
 | login-shell-hides-job-from-revoker | wrong | rare | open; found by tester |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
-| [nested-job-outlives-lock](nested-job-outlives-lock.md) | wrong | rare | open |
+| [nested-job-outlives-lock](nested-job-outlives-lock.md) | wrong | rare | fixed |
 | [nested-jobs-children-outlive-lock](nested-jobs-children-outlive-lock.md) | wrong | rare | fixed |
 | [one-of-lock-all-frees-deposed-task](one-of-lock-all-frees-deposed-task.md) | wrong | rare | fixed |
 | [outer-thaw-runs-inner-frozen-job](outer-thaw-runs-inner-frozen-job.md) | wrong | rare | fixed |
 | [packed-structure-stores-pointers](packed-structure-stores-pointers.md) | wrong | rare | fixed |
 | [peek-names-an-owner-that-has-not-written](peek-names-an-owner-that-has-not-written.md) | wrong | rare | fixed |
+| [plain-domain-passes-for-empty-column](plain-domain-passes-for-empty-column.md) | wrong | rare | fixed |
 | [probe-unfences-lost-blocks-work](probe-unfences-lost-blocks-work.md) | wrong | rare | fixed |
+| [pty-login-outlives-killed-run](pty-login-outlives-killed-run.md) | wrong | rare | fixed |
+| [reader-misses-paused-old-peer](reader-misses-paused-old-peer.md) | wrong | rare | fixed |
+| [real-time-nested-run-drops-outer-job](real-time-nested-run-drops-outer-job.md) | wrong | rare | fixed |
 | [relocatable-install-doubles-signals](relocatable-install-doubles-signals.md) | wrong | rare | fixed |
+| [respawning-command-outruns-freeze](respawning-command-outruns-freeze.md) | wrong | rare | fixed |
 | [restored-empty-domain-shows-deleted-bytes](restored-empty-domain-shows-deleted-bytes.md) | wrong | rare | fixed |
+| [revoker-kills-orphaned-queued-work](revoker-kills-orphaned-queued-work.md) | wrong | rare | partly fixed |
+| [run-outlives-lock-in-other-group](run-outlives-lock-in-other-group.md) | wrong | rare | fixed |
+| [second-table-passes-dead-guard](second-table-passes-dead-guard.md) | wrong | rare | open |
 | [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
 | [su-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | partly fixed |
 | [submit-refused-for-others-full-queue](submit-refused-for-others-full-queue.md) | wrong | rare | fixed |
 | [thread-exit-handler-escapes-dead-guard](thread-exit-handler-escapes-dead-guard.md) | wrong | rare | fixed |
 | [timed-out-dataset-is-created](timed-out-dataset-is-created.md) | wrong | rare | fixed |
-| [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) | wrong | rare | partly fixed |
+| [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) | wrong | rare | fixed |
 | [upgrade-leaves-job-running](upgrade-leaves-job-running.md) | wrong | rare | fixed |
-| [damaged-record-hides-row-from-readers](damaged-record-hides-row-from-readers.md) | wrong | rare | fixed |
-| [reader-misses-paused-old-peer](reader-misses-paused-old-peer.md) | wrong | rare | fixed |
-| [plain-domain-passes-for-empty-column](plain-domain-passes-for-empty-column.md) | wrong | rare | fixed |
-| [check-misses-damaged-promises](check-misses-damaged-promises.md) | wrong | rare | fixed |
-| [run-outlives-lock-in-other-group](run-outlives-lock-in-other-group.md) | wrong | rare | fixed |
-| [killed-keeper-overlaps-other-user](killed-keeper-overlaps-other-user.md) | wrong | rare | fixed |
-| [locale-hides-host-from-revoke](locale-hides-host-from-revoke.md) | wrong | rare | fixed |
-| [refused-append-keeps-dropped-rows](refused-append-keeps-dropped-rows.md) | security | plain | fixed |
 | [acl-mask-admits-group](acl-mask-admits-group.md) | security | plain | fixed |
 | [busy-log-keeps-deleted-rows](busy-log-keeps-deleted-rows.md) | security | plain | fixed |
 | [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
 | [forced-format-keeps-old-rows](forced-format-keeps-old-rows.md) | security | plain | fixed |
+| [refused-append-keeps-dropped-rows](refused-append-keeps-dropped-rows.md) | security | plain | fixed |
 | [rm-leaves-killed-writers-bytes](rm-leaves-killed-writers-bytes.md) | security | plain | fixed |
 | [truncation-leaves-dropped-bytes](truncation-leaves-dropped-bytes.md) | security | plain | fixed |
+| [busy-reader-shuts-out-operators](busy-reader-shuts-out-operators.md) | security | rare | fixed |
+| [direct-seat-names-any-process](direct-seat-names-any-process.md) | security | rare | fixed |
+| [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
+| [init-adopts-other-users-file](init-adopts-other-users-file.md) | security | rare | fixed |
+| [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
+| [mirror-dials-other-user](mirror-dials-other-user.md) | security | rare | fixed |
+| [mirror-fill-follows-link](mirror-fill-follows-link.md) | security | rare | fixed |
+| [mirror-message-crashes-server](mirror-message-crashes-server.md) | security | rare | fixed |
 | [read-lock-blocks-first-start](read-lock-blocks-first-start.md) | security | rare | fixed |
+| [read-lock-blocks-joins-and-restore](read-lock-blocks-joins-and-restore.md) | security | rare | fixed |
+| [read-lock-blocks-reclaim](read-lock-blocks-reclaim.md) | security | rare | fixed |
 | [read-lock-blocks-restore](read-lock-blocks-restore.md) | security | rare | open |
 | [read-lock-blocks-server-start](read-lock-blocks-server-start.md) | security | rare | fixed |
-| [seat-names-another-regions-job](seat-names-another-regions-job.md) | security | rare | fixed |
 | [read-only-user-voids-writes](read-only-user-voids-writes.md) | security | rare | fixed |
-| [mirror-dials-other-user](mirror-dials-other-user.md) | security | rare | fixed |
-| [mirror-message-crashes-server](mirror-message-crashes-server.md) | security | rare | fixed |
-| [seat-entry-kills-bystanders](seat-entry-kills-bystanders.md) | security | rare | fixed |
-| [direct-seat-names-any-process](direct-seat-names-any-process.md) | security | rare | fixed |
-| [init-adopts-other-users-file](init-adopts-other-users-file.md) | security | rare | fixed |
-| [mirror-fill-follows-link](mirror-fill-follows-link.md) | security | rare | fixed |
 | [restore-follows-taken-rows-link](restore-follows-taken-rows-link.md) | security | rare | fixed |
+| [seat-entry-kills-bystanders](seat-entry-kills-bystanders.md) | security | rare | fixed |
+| [seat-names-another-regions-job](seat-names-another-regions-job.md) | security | rare | fixed |
 | [stray-note-blocks-restore](stray-note-blocks-restore.md) | security | rare | fixed |
-| [read-lock-blocks-reclaim](read-lock-blocks-reclaim.md) | security | rare | fixed |
-| [read-lock-blocks-joins-and-restore](read-lock-blocks-joins-and-restore.md) | security | rare | fixed |
-| [busy-reader-shuts-out-operators](busy-reader-shuts-out-operators.md) | security | rare | fixed |
-| [idle-readers-use-up-descriptors](idle-readers-use-up-descriptors.md) | security | rare | fixed |
-| [ls-prints-stored-escapes](ls-prints-stored-escapes.md) | security | rare | fixed |
-| [blank-verdicts-start-settling-storm](blank-verdicts-start-settling-storm.md) | late | plain | fixed |
-| [cancelled-waiter-costs-peers-locks](cancelled-waiter-costs-peers-locks.md) | late | plain | fixed |
-| [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
-| [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | fixed |
-| [joint-row-deadlocks-other-order](joint-row-deadlocks-other-order.md) | late | plain | fixed |
-| [late-thaw-revokes-commands-peer](late-thaw-revokes-commands-peer.md) | late | plain | fixed |
-| [one-crash-slows-every-short-program](one-crash-slows-every-short-program.md) | late | plain | fixed |
-| [one-try-on-lost-stripe-costs-other-locks](one-try-on-lost-stripe-costs-other-locks.md) | late | plain | fixed |
-| [paused-sweeper-blocks-free-domain](paused-sweeper-blocks-free-domain.md) | late | plain | fixed |
-| [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | partly fixed |
-| [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
-| [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
-| [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
-| [short-lived-programs-never-free-silent-holder](short-lived-programs-never-free-silent-holder.md) | late | plain | fixed |
-| [staggered-restart-revokes-holders](staggered-restart-revokes-holders.md) | late | plain | fixed |
-| [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md) | late | plain | fixed |
-| [timed-out-appends-starve-submission](timed-out-appends-starve-submission.md) | late | plain | fixed |
-| [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
-| [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
-| [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | fixed |
-| [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md) | late | plain | partly fixed |
-| [healthy-peer-revoked](healthy-peer-revoked.md) | late | plain | fixed |
-| [repair-lives-run-out](repair-lives-run-out.md) | late | plain | fixed |
-| [busy-cores-reclaim-late](busy-cores-reclaim-late.md) | late | plain | fixed |
-| [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md) | late | plain | partly fixed |
-| [killed-standby-never-swept](killed-standby-never-swept.md) | late | plain | fixed |
-| [unrung-revocation-reclaims-late](unrung-revocation-reclaims-late.md) | late | plain | fixed |
-| [paused-waiter-blocks-torn-reclaim](paused-waiter-blocks-torn-reclaim.md) | late | plain | partly fixed |
-| [direct-paused-repairer-holds-domain](direct-paused-repairer-holds-domain.md) | late | plain | partly fixed |
-| [paused-neighbour-hides-crash](paused-neighbour-hides-crash.md) | late | plain | fixed |
-| [pause-within-lease-revokes](pause-within-lease-revokes.md) | late | plain | fixed |
+| [abandoned-revoke-strands-domain](abandoned-revoke-strands-domain.md) | late | plain | fixed |
 | [append-passed-more-than-n-times](append-passed-more-than-n-times.md) | late | plain | partly fixed |
-| [search-passes-waiter-17-times](search-passes-waiter-17-times.md) | late | plain | fixed |
+| [blank-verdicts-start-settling-storm](blank-verdicts-start-settling-storm.md) | late | plain | fixed |
+| [busy-cores-reclaim-late](busy-cores-reclaim-late.md) | late | plain | fixed |
+| [cancelled-waiter-costs-peers-locks](cancelled-waiter-costs-peers-locks.md) | late | plain | fixed |
+| [close-revokes-held-guard](close-revokes-held-guard.md) | late | plain | fixed |
+| [confined-survivor-never-revokes](confined-survivor-never-revokes.md) | late | plain | partly fixed |
 | [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | fixed |
-| [run-n-leaves-dead-neighbours-lock](run-n-leaves-dead-neighbours-lock.md) | late | plain | fixed |
+| [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md) | late | plain | open |
 | [direct-container-restart-locked-out](direct-container-restart-locked-out.md) | late | plain | partly fixed |
 | [direct-debugged-holder-keeps-lock](direct-debugged-holder-keeps-lock.md) | late | plain | fixed |
-| [confined-survivor-never-revokes](confined-survivor-never-revokes.md) | late | plain | partly fixed |
-| [stopped-job-keeps-lock](stopped-job-keeps-lock.md) | late | plain | fixed |
-| [direct-writers-starve-heartbeat](direct-writers-starve-heartbeat.md) | late | plain | fixed |
 | [direct-large-crash-fences-host](direct-large-crash-fences-host.md) | late | plain | fixed |
 | [direct-migrator-killed-within-lease](direct-migrator-killed-within-lease.md) | late | plain | fixed |
-| [abandoned-revoke-strands-domain](abandoned-revoke-strands-domain.md) | late | plain | fixed |
-| [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md) | late | plain | open |
-| [loss-notice-misses-stripe](loss-notice-misses-stripe.md) | late | plain | fixed |
-| [pause-within-lease-costs-the-lock](pause-within-lease-costs-the-lock.md) | late | plain | fixed |
-| [long-write-revoked-by-short-pause](long-write-revoked-by-short-pause.md) | late | plain | fixed |
-| [timed-out-reads-cost-the-locks](timed-out-reads-cost-the-locks.md) | late | plain | fixed |
-| [unlock-after-tied-commit-ends-life](unlock-after-tied-commit-ends-life.md) | late | plain | fixed |
-| [signal-in-server-pause-costs-locks](signal-in-server-pause-costs-locks.md) | late | plain | fixed |
-| [close-revokes-held-guard](close-revokes-held-guard.md) | late | plain | fixed |
-| [lost-replies-stall-stripe](lost-replies-stall-stripe.md) | late | plain | fixed |
+| [direct-paused-repairer-holds-domain](direct-paused-repairer-holds-domain.md) | late | plain | partly fixed |
+| [direct-writers-starve-heartbeat](direct-writers-starve-heartbeat.md) | late | plain | fixed |
+| [frozen-state-disk-revokes-peers](frozen-state-disk-revokes-peers.md) | late | plain | fixed |
+| [growth-sync-stalls-catalogue](growth-sync-stalls-catalogue.md) | late | plain | fixed |
+| [healthy-peer-revoked](healthy-peer-revoked.md) | late | plain | fixed |
+| [joint-row-deadlocks-other-order](joint-row-deadlocks-other-order.md) | late | plain | fixed |
+| [killed-standby-never-swept](killed-standby-never-swept.md) | late | plain | fixed |
+| [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md) | late | plain | partly fixed |
+| [late-thaw-revokes-commands-peer](late-thaw-revokes-commands-peer.md) | late | plain | fixed |
 | [local-reader-keeps-cut-off-leader](local-reader-keeps-cut-off-leader.md) | late | plain | fixed |
+| [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md) | late | plain | partly fixed |
+| [long-write-revoked-by-short-pause](long-write-revoked-by-short-pause.md) | late | plain | fixed |
+| [loss-notice-misses-stripe](loss-notice-misses-stripe.md) | late | plain | fixed |
+| [lost-replies-stall-stripe](lost-replies-stall-stripe.md) | late | plain | fixed |
+| [one-crash-slows-every-short-program](one-crash-slows-every-short-program.md) | late | plain | fixed |
+| [one-try-on-lost-stripe-costs-other-locks](one-try-on-lost-stripe-costs-other-locks.md) | late | plain | fixed |
+| [pause-within-lease-costs-the-lock](pause-within-lease-costs-the-lock.md) | late | plain | fixed |
+| [pause-within-lease-revokes](pause-within-lease-revokes.md) | late | plain | fixed |
+| [paused-neighbour-hides-crash](paused-neighbour-hides-crash.md) | late | plain | fixed |
+| [paused-sweeper-blocks-free-domain](paused-sweeper-blocks-free-domain.md) | late | plain | fixed |
+| [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md) | late | plain | partly fixed |
+| [paused-waiter-blocks-torn-reclaim](paused-waiter-blocks-torn-reclaim.md) | late | plain | partly fixed |
+| [peek-waits-for-other-stripe](peek-waits-for-other-stripe.md) | late | plain | fixed |
+| [reclaim-late-after-mass-death](reclaim-late-after-mass-death.md) | late | plain | fixed |
+| [reclaim-late-after-one-death](reclaim-late-after-one-death.md) | late | plain | partly fixed |
+| [refused-append-all-ends-lone-writers-life](refused-append-all-ends-lone-writers-life.md) | late | plain | fixed |
+| [repair-lives-run-out](repair-lives-run-out.md) | late | plain | fixed |
+| [run-kills-its-fence-command](run-kills-its-fence-command.md) | late | plain | fixed |
+| [run-n-leaves-dead-neighbours-lock](run-n-leaves-dead-neighbours-lock.md) | late | plain | fixed |
+| [run-n-waits-three-seconds-for-stranger](run-n-waits-three-seconds-for-stranger.md) | late | plain | fixed |
+| [search-for-job-silences-neighbour](search-for-job-silences-neighbour.md) | late | plain | fixed |
+| [search-passes-waiter-17-times](search-passes-waiter-17-times.md) | late | plain | fixed |
+| [short-lived-programs-never-free-silent-holder](short-lived-programs-never-free-silent-holder.md) | late | plain | fixed |
+| [signal-in-server-pause-costs-locks](signal-in-server-pause-costs-locks.md) | late | plain | fixed |
 | [slow-name-blocks-other-mirrors](slow-name-blocks-other-mirrors.md) | late | plain | fixed |
+| [staggered-restart-revokes-holders](staggered-restart-revokes-holders.md) | late | plain | fixed |
+| [stateless-tries-never-free-silent-holder](stateless-tries-never-free-silent-holder.md) | late | plain | fixed |
+| [stopped-job-keeps-lock](stopped-job-keeps-lock.md) | late | plain | fixed |
+| [timed-out-appends-starve-submission](timed-out-appends-starve-submission.md) | late | plain | fixed |
+| [timed-out-reads-cost-the-locks](timed-out-reads-cost-the-locks.md) | late | plain | fixed |
+| [two-deaths-strand-a-grant](two-deaths-strand-a-grant.md) | late | plain | fixed |
+| [unlock-after-tied-commit-ends-life](unlock-after-tied-commit-ends-life.md) | late | plain | fixed |
+| [unrung-revocation-reclaims-late](unrung-revocation-reclaims-late.md) | late | plain | fixed |
 | [close-revokes-holder-after-outage](close-revokes-holder-after-outage.md) | late | rare | fixed |
 | confined-survivor-waits-for-busy-processor | late | rare | open; found by a model that fixed the host's bugs |
 | [confined-survivor-waits-for-paused-holder](confined-survivor-waits-for-paused-holder.md) | late | rare | partly fixed |
@@ -421,75 +450,142 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [dead-growers-sync-outruns-deadline](dead-growers-sync-outruns-deadline.md) | late | rare | fixed |
 | direct-container-restart-on-a-new-mount-locked-out | late | rare | open; found by tester |
 | [direct-exec-keeps-lock](direct-exec-keeps-lock.md) | late | rare | fixed |
+| [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
+| [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
 | [failed-fence-revokes-leader](failed-fence-revokes-leader.md) | late | rare | fixed |
 | [hangup-kills-frozen-nohup-job](hangup-kills-frozen-nohup-job.md) | late | rare | fixed |
+| [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
 | real-time-thread-delays-unprivileged-takeover | late | rare | open; found by a model that tried the documented limits |
+| [real-time-thread-stalls-revoker](real-time-thread-stalls-revoker.md) | late | rare | partly fixed |
 | [repairer-with-no-life-left-holds-domain](repairer-with-no-life-left-holds-domain.md) | late | rare | partly fixed |
 | [reused-time-namespace-revokes-holder](reused-time-namespace-revokes-holder.md) | late | rare | fixed |
 | [short-pause-after-outage-revokes-holder](short-pause-after-outage-revokes-holder.md) | late | rare | fixed |
 | [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | fixed |
-| [direct-fence-needs-stderr](direct-fence-needs-stderr.md) | late | rare | fixed |
-| [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
-| [real-time-thread-stalls-revoker](real-time-thread-stalls-revoker.md) | late | rare | partly fixed |
-| [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
+| [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) | stuck | plain | partly fixed |
+| [append-deadlocks-behind-joint-row](append-deadlocks-behind-joint-row.md) | stuck | plain | fixed |
+| [append-in-a-tasks-batch-outwaits-silent-server](append-in-a-tasks-batch-outwaits-silent-server.md) | stuck | plain | fixed |
+| [append-outwaits-silent-server](append-outwaits-silent-server.md) | stuck | plain | fixed |
+| [async-waiters-use-up-descriptors](async-waiters-use-up-descriptors.md) | stuck | plain | fixed |
+| [backup-blocks-its-own-obstacle](backup-blocks-its-own-obstacle.md) | stuck | plain | fixed |
 | [backup-forgets-hosts](backup-forgets-hosts.md) | stuck | plain | fixed |
+| [backup-ignores-deadline](backup-ignores-deadline.md) | stuck | plain | fixed |
+| [backup-under-run-is-refused](backup-under-run-is-refused.md) | stuck | plain | fixed |
 | [batch-window-starves-distant-reader](batch-window-starves-distant-reader.md) | stuck | plain | fixed |
 | [blocked-log-stalls-mirror](blocked-log-stalls-mirror.md) | stuck | plain | fixed |
+| [busy-dataset-starves-distant-reader](busy-dataset-starves-distant-reader.md) | stuck | plain | fixed |
 | [cancel-in-unlock-aborts](cancel-in-unlock-aborts.md) | stuck | plain | fixed |
 | [cancelled-append-wedges-column](cancelled-append-wedges-column.md) | stuck | plain | fixed |
 | [cancelled-block-keeps-lock](cancelled-block-keeps-lock.md) | stuck | plain | fixed |
+| [cancelled-row-strands-the-next](cancelled-row-strands-the-next.md) | stuck | plain | fixed |
+| [clean-restart-refuses-region](clean-restart-refuses-region.md) | stuck | plain | fixed |
+| [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
 | [compactor-cannot-finish-dead-leaders-work](compactor-cannot-finish-dead-leaders-work.md) | stuck | plain | fixed |
+| [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
 | [compactor-stuck-after-operators-truncate](compactor-stuck-after-operators-truncate.md) | stuck | plain | fixed |
 | [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md) | stuck | plain | fixed |
+| [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | fixed |
+| [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
 | [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | fixed |
+| [cut-file-crashes-peers](cut-file-crashes-peers.md) | stuck | plain | fixed |
 | [cut-off-call-keeps-healthy-lock](cut-off-call-keeps-healthy-lock.md) | stuck | plain | fixed |
 | [cut-off-neighbours-keep-lock](cut-off-neighbours-keep-lock.md) | stuck | plain | fixed |
 | [cut-off-unlock-keeps-domain](cut-off-unlock-keeps-domain.md) | stuck | plain | fixed |
+| [daemon-thread-crashes-exit](daemon-thread-crashes-exit.md) | stuck | plain | fixed |
+| [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md) | stuck | plain | fixed |
+| [dead-stripe-stops-others](dead-stripe-stops-others.md) | stuck | plain | fixed |
+| [deadlines-ignored-by-begun-calls](deadlines-ignored-by-begun-calls.md) | stuck | plain | fixed |
+| [deleted-name-waits-for-stranger](deleted-name-waits-for-stranger.md) | stuck | plain | fixed |
 | [deleted-regions-mark-blocks-init](deleted-regions-mark-blocks-init.md) | stuck | plain | fixed |
+| [descriptor-shortage-kills-table](descriptor-shortage-kills-table.md) | stuck | plain | fixed |
+| [descriptor-shortage-strands-submitted-row](descriptor-shortage-strands-submitted-row.md) | stuck | plain | fixed |
+| [direct-close-waits-for-other-region](direct-close-waits-for-other-region.md) | stuck | plain | fixed |
 | [dirty-domain-needs-stripe-zero](dirty-domain-needs-stripe-zero.md) | stuck | plain | fixed |
+| [empty-peek-freezes-interpreter](empty-peek-freezes-interpreter.md) | stuck | plain | fixed |
 | [exit-stack-holder-waits-for-own-lock](exit-stack-holder-waits-for-own-lock.md) | stuck | plain | fixed |
+| [failed-mirror-start-spoils-file](failed-mirror-start-spoils-file.md) | stuck | plain | fixed |
 | [failed-restore-closes-healthy-stripe](failed-restore-closes-healthy-stripe.md) | stuck | plain | fixed |
 | [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
+| [failed-stripe-stops-the-others](failed-stripe-stops-the-others.md) | stuck | plain | fixed |
+| [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
+| [flush-waits-for-own-lock](flush-waits-for-own-lock.md) | stuck | plain | fixed |
+| [full-btrfs-kills-idle-peers](full-btrfs-kills-idle-peers.md) | stuck | plain | fixed |
+| [full-column-keeps-lock](full-column-keeps-lock.md) | stuck | plain | fixed |
+| [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | fixed |
 | [full-disk-blocks-transaction-truncate](full-disk-blocks-transaction-truncate.md) | stuck | plain | fixed |
+| [full-disk-ends-serving-leader](full-disk-ends-serving-leader.md) | stuck | plain | fixed |
 | [full-disk-grow-never-ends](full-disk-grow-never-ends.md) | stuck | plain | fixed |
+| [full-disk-kills-table-for-good](full-disk-kills-table-for-good.md) | stuck | plain | fixed |
+| [full-disk-transaction-blocks-domain](full-disk-transaction-blocks-domain.md) | stuck | plain | fixed |
 | [full-server-counts-kill-every-life](full-server-counts-kill-every-life.md) | stuck | plain | fixed |
 | [full-server-grow-never-ends](full-server-grow-never-ends.md) | stuck | plain | fixed |
 | [full-server-submit-kills-every-life](full-server-submit-kills-every-life.md) | stuck | plain | fixed |
+| [full-tmpfs-blocks-reads](full-tmpfs-blocks-reads.md) | stuck | plain | fixed |
+| [full-tmpfs-revokes-survivors](full-tmpfs-revokes-survivors.md) | stuck | plain | fixed |
 | [gather-waits-for-own-lock](gather-waits-for-own-lock.md) | stuck | plain | fixed |
 | [gathered-submissions-wait-for-own-lock](gathered-submissions-wait-for-own-lock.md) | stuck | plain | fixed |
 | [grow-refuses-free-space-behind](grow-refuses-free-space-behind.md) | stuck | plain | fixed |
+| [guards-repair-ignores-stop-and-deadline](guards-repair-ignores-stop-and-deadline.md) | stuck | plain | fixed |
 | [hand-over-needs-stripe-zero](hand-over-needs-stripe-zero.md) | stuck | plain | fixed |
 | [idle-start-at-old-place-bars-move-back](idle-start-at-old-place-bars-move-back.md) | stuck | plain | fixed |
+| [idle-stripe-elects-for-ever](idle-stripe-elects-for-ever.md) | stuck | plain | fixed |
+| [joint-rows-deadlock-two-peers](joint-rows-deadlock-two-peers.md) | stuck | plain | fixed |
+| [killed-peeker-dirties-domain](killed-peeker-dirties-domain.md) | stuck | plain | partly fixed |
+| [large-submit-starves](large-submit-starves.md) | stuck | plain | fixed |
 | [large-write-on-full-server-ends-life](large-write-on-full-server-ends-life.md) | stuck | plain | fixed |
+| [leader-blocks-every-backup](leader-blocks-every-backup.md) | stuck | plain | fixed |
+| [lock-forgets-deadline-after-repair](lock-forgets-deadline-after-repair.md) | stuck | plain | fixed |
+| [locked-reads-outwait-silent-server](locked-reads-outwait-silent-server.md) | stuck | plain | fixed |
 | [long-write-in-outage-ends-life](long-write-in-outage-ends-life.md) | stuck | plain | fixed |
 | [loss-callbacks-unlock-crashes-owner](loss-callbacks-unlock-crashes-owner.md) | stuck | plain | fixed |
-| [nested-block-hides-awaited-tasks-deadlock](nested-block-hides-awaited-tasks-deadlock.md) | stuck | plain | open |
+| [memory-shortage-keeps-lock](memory-shortage-keeps-lock.md) | stuck | plain | fixed |
+| [migrated-column-cannot-grow](migrated-column-cannot-grow.md) | stuck | plain | fixed |
+| [nested-block-hides-awaited-tasks-deadlock](nested-block-hides-awaited-tasks-deadlock.md) | stuck | plain | fixed |
 | [new-container-misses-its-mark](new-container-misses-its-mark.md) | stuck | plain | fixed |
+| [old-client-closes-restored-stripe](old-client-closes-restored-stripe.md) | stuck | plain | fixed |
 | [old-crash-ties-column-to-every-stripe](old-crash-ties-column-to-every-stripe.md) | stuck | plain | fixed |
+| [old-machine-ousts-moved-mirror](old-machine-ousts-moved-mirror.md) | stuck | plain | fixed |
 | [one-loss-fails-a-pools-flushes-for-good](one-loss-fails-a-pools-flushes-for-good.md) | stuck | plain | fixed |
 | [overwrites-make-other-stripe-refuse-rows](overwrites-make-other-stripe-refuse-rows.md) | stuck | plain | fixed |
+| [paused-waiter-blocks-all-creations](paused-waiter-blocks-all-creations.md) | stuck | plain | fixed |
 | [pool-worker-flush-fails-for-ever](pool-worker-flush-fails-for-ever.md) | stuck | plain | fixed |
+| [reader-sigbus-on-full-tmpfs](reader-sigbus-on-full-tmpfs.md) | stuck | plain | fixed |
+| [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
 | [reelected-leader-can-never-append](reelected-leader-can-never-append.md) | stuck | plain | fixed |
+| [refused-append-fills-mapped-disk](refused-append-fills-mapped-disk.md) | stuck | plain | fixed |
 | [refused-append-poisons-every-flush](refused-append-poisons-every-flush.md) | stuck | plain | fixed |
 | [refused-append-wedges-small-dataset](refused-append-wedges-small-dataset.md) | stuck | plain | fixed |
+| [refused-run-waits-for-ever](refused-run-waits-for-ever.md) | stuck | plain | fixed |
 | [refused-upgrade-locks-out-release](refused-upgrade-locks-out-release.md) | stuck | plain | fixed |
 | [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | partly fixed |
 | [replaced-mirror-forgets-file-mode](replaced-mirror-forgets-file-mode.md) | stuck | plain | fixed |
 | [restarted-mirror-overflows-buffer](restarted-mirror-overflows-buffer.md) | stuck | plain | fixed |
+| [restore-fills-the-disk](restore-fills-the-disk.md) | stuck | plain | fixed |
 | [restore-turns-grown-column-plain](restore-turns-grown-column-plain.md) | stuck | plain | fixed |
 | [restored-mirror-refuses-next-client](restored-mirror-refuses-next-client.md) | stuck | plain | fixed |
+| [restores-use-up-seats](restores-use-up-seats.md) | stuck | plain | fixed |
+| [returning-follower-fills-memory](returning-follower-fills-memory.md) | stuck | plain | fixed |
 | [revoked-lock-all-outwaits-cut](revoked-lock-all-outwaits-cut.md) | stuck | plain | fixed |
+| [revoked-peer-hangs-after-move](revoked-peer-hangs-after-move.md) | stuck | plain | fixed |
 | [run-ignores-signals-while-releasing](run-ignores-signals-while-releasing.md) | stuck | plain | fixed |
+| [run-never-exits-under-kill-loop](run-never-exits-under-kill-loop.md) | stuck | plain | fixed |
 | [run-swallows-term-sent-by-program-path](run-swallows-term-sent-by-program-path.md) | stuck | plain | fixed |
+| [scan-hangs-without-server](scan-hangs-without-server.md) | stuck | plain | fixed |
+| [second-return-to-backup-refused](second-return-to-backup-refused.md) | stuck | plain | fixed |
+| [settle-keeps-lock](settle-keeps-lock.md) | stuck | plain | fixed |
 | [settle-refused-after-revoked-append](settle-refused-after-revoked-append.md) | stuck | plain | fixed |
 | [slow-disk-hides-dead-holder](slow-disk-hides-dead-holder.md) | stuck | plain | fixed |
 | [slow-disk-shuts-out-joiners](slow-disk-shuts-out-joiners.md) | stuck | plain | fixed |
+| [slow-scan-blocks-restore](slow-scan-blocks-restore.md) | stuck | plain | fixed |
 | [slow-stripe-hangs-tied-unlock](slow-stripe-hangs-tied-unlock.md) | stuck | plain | fixed |
 | [slow-stripe-keeps-timed-out-lock](slow-stripe-keeps-timed-out-lock.md) | stuck | plain | fixed |
 | [smallest-mirror-stays-full-for-good](smallest-mirror-stays-full-for-good.md) | stuck | plain | fixed |
+| [stop-misses-asyncio-waits](stop-misses-asyncio-waits.md) | stuck | plain | fixed |
 | [stop-swallows-task-cancel](stop-swallows-task-cancel.md) | stuck | plain | fixed |
+| [stopped-take-reports-success](stopped-take-reports-success.md) | stuck | plain | fixed |
+| [stripes-overfill-shared-disk](stripes-overfill-shared-disk.md) | stuck | plain | fixed |
+| [submit-waits-for-catalogue](submit-waits-for-catalogue.md) | stuck | plain | fixed |
 | [submit-waits-for-own-lock](submit-waits-for-own-lock.md) | stuck | plain | fixed |
-| [task-group-still-waits-for-own-lock](task-group-still-waits-for-own-lock.md) | stuck | plain | partly fixed |
+| [task-group-still-waits-for-own-lock](task-group-still-waits-for-own-lock.md) | stuck | plain | fixed |
 | [task-waits-for-own-lock](task-waits-for-own-lock.md) | stuck | plain | fixed |
 | [thaw-leaves-script-stopped](thaw-leaves-script-stopped.md) | stuck | plain | fixed |
 | [thaw-leaves-su-stopped](thaw-leaves-su-stopped.md) | stuck | plain | fixed |
@@ -497,99 +593,50 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [tied-rows-behind-queued-row-outlive-life](tied-rows-behind-queued-row-outlive-life.md) | stuck | plain | fixed |
 | [tied-unlock-in-outage-ends-life](tied-unlock-in-outage-ends-life.md) | stuck | plain | fixed |
 | [timed-out-creation-keeps-catalogue](timed-out-creation-keeps-catalogue.md) | stuck | plain | fixed |
+| [timer-delays-termination-handler](timer-delays-termination-handler.md) | stuck | plain | fixed |
+| [truncations-hang-distant-reader](truncations-hang-distant-reader.md) | stuck | plain | fixed |
+| [truncations-starve-read-all](truncations-starve-read-all.md) | stuck | plain | fixed |
 | [two-moves-strand-running-peers](two-moves-strand-running-peers.md) | stuck | plain | fixed |
+| [uneven-disks-hang-mirrors](uneven-disks-hang-mirrors.md) | stuck | plain | fixed |
+| [unfilled-old-machine-ousts-moved-mirror](unfilled-old-machine-ousts-moved-mirror.md) | stuck | plain | partly fixed |
 | [unlock-hangs-behind-tied-append-all](unlock-hangs-behind-tied-append-all.md) | stuck | plain | fixed |
 | [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md) | stuck | plain | fixed |
-| [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
-| [uneven-disks-hang-mirrors](uneven-disks-hang-mirrors.md) | stuck | plain | fixed |
-| [cluster-retires-old-mirror](cluster-retires-old-mirror.md) | stuck | plain | fixed |
-| [old-machine-ousts-moved-mirror](old-machine-ousts-moved-mirror.md) | stuck | plain | fixed |
-| [revoked-peer-hangs-after-move](revoked-peer-hangs-after-move.md) | stuck | plain | fixed |
-| [failed-mirror-start-spoils-file](failed-mirror-start-spoils-file.md) | stuck | plain | fixed |
-| [old-client-closes-restored-stripe](old-client-closes-restored-stripe.md) | stuck | plain | fixed |
-| [returning-follower-fills-memory](returning-follower-fills-memory.md) | stuck | plain | fixed |
-| [second-return-to-backup-refused](second-return-to-backup-refused.md) | stuck | plain | fixed |
-| [stripes-overfill-shared-disk](stripes-overfill-shared-disk.md) | stuck | plain | fixed |
-| [slow-scan-blocks-restore](slow-scan-blocks-restore.md) | stuck | plain | fixed |
-| [clean-restart-refuses-region](clean-restart-refuses-region.md) | stuck | plain | fixed |
 | [upgrade-refuses-torn-ledger](upgrade-refuses-torn-ledger.md) | stuck | plain | fixed |
-| [restore-fills-the-disk](restore-fills-the-disk.md) | stuck | plain | fixed |
-| [restores-use-up-seats](restores-use-up-seats.md) | stuck | plain | fixed |
-| [migrated-column-cannot-grow](migrated-column-cannot-grow.md) | stuck | plain | fixed |
-| [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
-| [leader-blocks-every-backup](leader-blocks-every-backup.md) | stuck | plain | fixed |
-| [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
-| [backup-blocks-its-own-obstacle](backup-blocks-its-own-obstacle.md) | stuck | plain | fixed |
-| [backup-under-run-is-refused](backup-under-run-is-refused.md) | stuck | plain | fixed |
-| [backup-ignores-deadline](backup-ignores-deadline.md) | stuck | plain | fixed |
-| [paused-waiter-blocks-all-creations](paused-waiter-blocks-all-creations.md) | stuck | plain | fixed |
-| [deleted-name-waits-for-stranger](deleted-name-waits-for-stranger.md) | stuck | plain | fixed |
-| [append-deadlocks-behind-joint-row](append-deadlocks-behind-joint-row.md) | stuck | plain | fixed |
-| [joint-rows-deadlock-two-peers](joint-rows-deadlock-two-peers.md) | stuck | plain | fixed |
-| [flush-waits-for-own-lock](flush-waits-for-own-lock.md) | stuck | plain | fixed |
-| [cancelled-row-strands-the-next](cancelled-row-strands-the-next.md) | stuck | plain | fixed |
-| [large-submit-starves](large-submit-starves.md) | stuck | plain | fixed |
-| [full-column-keeps-lock](full-column-keeps-lock.md) | stuck | plain | fixed |
-| [settle-keeps-lock](settle-keeps-lock.md) | stuck | plain | fixed |
-| [submit-waits-for-catalogue](submit-waits-for-catalogue.md) | stuck | plain | fixed |
-| [memory-shortage-keeps-lock](memory-shortage-keeps-lock.md) | stuck | plain | fixed |
-| [truncations-hang-distant-reader](truncations-hang-distant-reader.md) | stuck | plain | fixed |
-| [full-disk-ends-serving-leader](full-disk-ends-serving-leader.md) | stuck | plain | fixed |
-| [busy-dataset-starves-distant-reader](busy-dataset-starves-distant-reader.md) | stuck | plain | fixed |
-| [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | fixed |
-| [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
-| [scan-hangs-without-server](scan-hangs-without-server.md) | stuck | plain | fixed |
-| [append-outwaits-silent-server](append-outwaits-silent-server.md) | stuck | plain | fixed |
-| [locked-reads-outwait-silent-server](locked-reads-outwait-silent-server.md) | stuck | plain | fixed |
-| [lock-forgets-deadline-after-repair](lock-forgets-deadline-after-repair.md) | stuck | plain | fixed |
-| [guards-repair-ignores-stop-and-deadline](guards-repair-ignores-stop-and-deadline.md) | stuck | plain | fixed |
-| [deadlines-ignored-by-begun-calls](deadlines-ignored-by-begun-calls.md) | stuck | plain | fixed |
-| [dead-stripe-stops-others](dead-stripe-stops-others.md) | stuck | plain | fixed |
-| [dead-stripe-shuts-out-newcomers](dead-stripe-shuts-out-newcomers.md) | stuck | plain | fixed |
-| [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | fixed |
-| [killed-peeker-dirties-domain](killed-peeker-dirties-domain.md) | stuck | plain | partly fixed |
-| [full-disk-transaction-blocks-domain](full-disk-transaction-blocks-domain.md) | stuck | plain | fixed |
-| [full-disk-kills-table-for-good](full-disk-kills-table-for-good.md) | stuck | plain | fixed |
-| [descriptor-shortage-kills-table](descriptor-shortage-kills-table.md) | stuck | plain | fixed |
-| [full-tmpfs-blocks-reads](full-tmpfs-blocks-reads.md) | stuck | plain | fixed |
-| [full-tmpfs-revokes-survivors](full-tmpfs-revokes-survivors.md) | stuck | plain | fixed |
-| [reader-sigbus-on-full-tmpfs](reader-sigbus-on-full-tmpfs.md) | stuck | plain | fixed |
-| [full-btrfs-kills-idle-peers](full-btrfs-kills-idle-peers.md) | stuck | plain | fixed |
-| [cut-file-crashes-peers](cut-file-crashes-peers.md) | stuck | plain | fixed |
-| [direct-close-waits-for-other-region](direct-close-waits-for-other-region.md) | stuck | plain | fixed |
-| [run-never-exits-under-kill-loop](run-never-exits-under-kill-loop.md) | stuck | plain | fixed |
-| [refused-run-waits-for-ever](refused-run-waits-for-ever.md) | stuck | plain | fixed |
-| [daemon-thread-crashes-exit](daemon-thread-crashes-exit.md) | stuck | plain | fixed |
-| [empty-peek-freezes-interpreter](empty-peek-freezes-interpreter.md) | stuck | plain | fixed |
-| [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) | stuck | plain | fixed |
-| [stop-misses-asyncio-waits](stop-misses-asyncio-waits.md) | stuck | plain | fixed |
-| [stopped-take-reports-success](stopped-take-reports-success.md) | stuck | plain | fixed |
-| [timer-delays-termination-handler](timer-delays-termination-handler.md) | stuck | plain | fixed |
-| [async-waiters-use-up-descriptors](async-waiters-use-up-descriptors.md) | stuck | plain | fixed |
+| [uvloop-refuses-a-fresh-winners-rows](uvloop-refuses-a-fresh-winners-rows.md) | stuck | plain | open |
 | [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
+| [backup-needs-hard-links](backup-needs-hard-links.md) | stuck | rare | fixed |
+| [bad-sector-blocks-start-and-restore](bad-sector-blocks-start-and-restore.md) | stuck | rare | fixed |
 | [cut-file-crashes-limited-program](cut-file-crashes-limited-program.md) | stuck | rare | fixed |
 | [cut-file-crashes-program-with-little-address-space](cut-file-crashes-program-with-little-address-space.md) | stuck | rare | fixed |
 | [cut-off-waiter-keeps-grant](cut-off-waiter-keeps-grant.md) | stuck | rare | fixed |
 | [cut-short-writes-corrupt-slot](cut-short-writes-corrupt-slot.md) | stuck | rare | fixed |
 | [damaged-domain-blocks-backup](damaged-domain-blocks-backup.md) | stuck | rare | fixed |
-| [damaged-name-blocks-every-backup](damaged-name-blocks-every-backup.md) | stuck | rare | open |
+| [damaged-name-blocks-every-backup](damaged-name-blocks-every-backup.md) | stuck | rare | partly fixed |
+| [damaged-record-strands-offer](damaged-record-strands-offer.md) | stuck | rare | fixed |
+| [damaged-seat-closes-region](damaged-seat-closes-region.md) | stuck | rare | fixed |
 | [direct-admits-twin-containers](direct-admits-twin-containers.md) | stuck | rare | fixed |
 | [direct-container-killed-joining-loses-seat](direct-container-killed-joining-loses-seat.md) | stuck | rare | fixed |
-| [domains-won-in-turn-leave-task-fenced](domains-won-in-turn-leave-task-fenced.md) | stuck | rare | open |
+| [domains-won-in-turn-leave-task-fenced](domains-won-in-turn-leave-task-fenced.md) | stuck | rare | fixed |
 | [emptied-aio-guard-fences-after-block](emptied-aio-guard-fences-after-block.md) | stuck | rare | fixed |
 | [exit-from-handler-keeps-locks](exit-from-handler-keeps-locks.md) | stuck | rare | fixed |
 | [failed-first-start-ends-joining-peer](failed-first-start-ends-joining-peer.md) | stuck | rare | fixed |
 | [failed-forced-init-closes-served-region](failed-forced-init-closes-served-region.md) | stuck | rare | fixed |
+| [flipped-label-bit-keeps-mirror-down](flipped-label-bit-keeps-mirror-down.md) | stuck | rare | fixed |
 | [forgotten-hole-refuses-sound-file](forgotten-hole-refuses-sound-file.md) | stuck | rare | fixed |
 | [format-under-run-kills-itself](format-under-run-kills-itself.md) | stuck | rare | fixed |
 | [frozen-state-folder-blocks-joins](frozen-state-folder-blocks-joins.md) | stuck | rare | open |
 | [full-btrfs-ends-table](full-btrfs-ends-table.md) | stuck | rare | fixed |
 | [full-follower-of-two-stripes-never-refilled](full-follower-of-two-stripes-never-refilled.md) | stuck | rare | fixed |
+| [full-logs-deadlock-after-restart](full-logs-deadlock-after-restart.md) | stuck | rare | fixed |
 | [full-stderr-keeps-killed-jobs-lock](full-stderr-keeps-killed-jobs-lock.md) | stuck | rare | fixed |
+| [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
+| [job-search-reads-strangers-environment](job-search-reads-strangers-environment.md) | stuck | rare | partly fixed |
 | [large-sectors-make-mirrors-damaged](large-sectors-make-mirrors-damaged.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
+| [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
 | [lone-bom-stops-every-compactor](lone-bom-stops-every-compactor.md) | stuck | rare | fixed |
 | [mirrors-on-one-path-outrank-each-other](mirrors-on-one-path-outrank-each-other.md) | stuck | rare | fixed |
+| [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
 | [moved-file-misses-its-mark-after-power-loss](moved-file-misses-its-mark-after-power-loss.md) | stuck | rare | fixed |
 | [newcomer-keeps-stripes-refusal](newcomer-keeps-stripes-refusal.md) | stuck | rare | fixed |
 | [old-restore-closes-upgraded-region](old-restore-closes-upgraded-region.md) | stuck | rare | fixed |
@@ -599,56 +646,57 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [raft-assertion-aborts-mirror](raft-assertion-aborts-mirror.md) | stuck | rare | fixed |
 | [reelected-by-blocking-lock-stays-fenced](reelected-by-blocking-lock-stays-fenced.md) | stuck | rare | fixed |
 | [reelected-task-waits-for-own-lock](reelected-task-waits-for-own-lock.md) | stuck | rare | fixed |
-| [refused-append-all-fills-disk](refused-append-all-fills-disk.md) | stuck | rare | open |
+| [refused-append-all-fills-disk](refused-append-all-fills-disk.md) | stuck | rare | fixed |
 | [refused-restore-closes-older-region](refused-restore-closes-older-region.md) | stuck | rare | fixed |
 | [restore-after-killed-one-is-refused](restore-after-killed-one-is-refused.md) | stuck | rare | fixed |
 | [restore-refuses-flipped-header](restore-refuses-flipped-header.md) | stuck | rare | fixed |
 | [restore-under-run-kills-itself](restore-under-run-kills-itself.md) | stuck | rare | fixed |
 | [revoked-peers-keep-newcomers-out](revoked-peers-keep-newcomers-out.md) | stuck | rare | fixed |
+| [run-misses-hidden-processes](run-misses-hidden-processes.md) | stuck | rare | fixed |
+| [script-misses-exit-at-thaw](script-misses-exit-at-thaw.md) | stuck | rare | open |
 | [seatless-leaders-tied-call-waits](seatless-leaders-tied-call-waits.md) | stuck | rare | fixed |
+| [signal-handler-in-growth-keeps-catalogue](signal-handler-in-growth-keeps-catalogue.md) | stuck | rare | fixed |
 | [stripe-servers-race-over-damaged-file](stripe-servers-race-over-damaged-file.md) | stuck | rare | fixed |
+| [subinterpreter-hangs](subinterpreter-hangs.md) | stuck | rare | fixed |
+| [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md) | stuck | rare | open |
+| [three-moves-strand-idle-reader](three-moves-strand-idle-reader.md) | stuck | rare | open |
 | [timed-out-append-all-keeps-lock](timed-out-append-all-keeps-lock.md) | stuck | rare | fixed |
 | [try-hangs-behind-frozen-job](try-hangs-behind-frozen-job.md) | stuck | rare | fixed |
+| [twins-oust-each-other](twins-oust-each-other.md) | stuck | rare | fixed |
 | [two-losses-in-founding-elect-nobody](two-losses-in-founding-elect-nobody.md) | stuck | rare | fixed |
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
 | [unused-file-makes-peer-close-right-one](unused-file-makes-peer-close-right-one.md) | stuck | rare | fixed |
 | [waiter-cut-from-two-stripes-keeps-grant](waiter-cut-from-two-stripes-keeps-grant.md) | stuck | rare | fixed |
-| [full-logs-deadlock-after-restart](full-logs-deadlock-after-restart.md) | stuck | rare | fixed |
-| [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
-| [misplaced-mirror-stops-stripe](misplaced-mirror-stops-stripe.md) | stuck | rare | fixed |
-| [flipped-label-bit-keeps-mirror-down](flipped-label-bit-keeps-mirror-down.md) | stuck | rare | fixed |
-| [bad-sector-blocks-start-and-restore](bad-sector-blocks-start-and-restore.md) | stuck | rare | fixed |
-| [backup-needs-hard-links](backup-needs-hard-links.md) | stuck | rare | fixed |
-| [damaged-record-strands-offer](damaged-record-strands-offer.md) | stuck | rare | fixed |
-| [damaged-seat-closes-region](damaged-seat-closes-region.md) | stuck | rare | fixed |
-| [run-misses-hidden-processes](run-misses-hidden-processes.md) | stuck | rare | fixed |
-| [subinterpreter-hangs](subinterpreter-hangs.md) | stuck | rare | fixed |
-| [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
+| [aio-lock-breaks-anyio-on-eager-loop](aio-lock-breaks-anyio-on-eager-loop.md) | minor | plain | fixed |
 | [blank-slots-slow-submit](blank-slots-slow-submit.md) | minor | plain | fixed |
+| [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
+| [daemon-on-loss-crashes-exit](daemon-on-loss-crashes-exit.md) | minor | plain | fixed |
+| [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
+| [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
+| [failing-call-outwaits-deadline](failing-call-outwaits-deadline.md) | minor | plain | fixed |
 | [harmless-signal-fails-append](harmless-signal-fails-append.md) | minor | plain | fixed |
 | [holders-bounded-wait-kills-background-writer](holders-bounded-wait-kills-background-writer.md) | minor | plain | fixed |
+| [idle-column-refuses-tries](idle-column-refuses-tries.md) | minor | plain | fixed |
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
 | [killed-backup-leaves-draft](killed-backup-leaves-draft.md) | minor | plain | fixed |
+| [killed-joiner-leaks-segment](killed-joiner-leaks-segment.md) | minor | plain | fixed |
+| [late-cancel-escapes-anyio-scope](late-cancel-escapes-anyio-scope.md) | minor | plain | fixed |
 | [lock-decorator-works-once](lock-decorator-works-once.md) | minor | plain | fixed |
+| [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
 | [long-read-ignores-ctrl-c](long-read-ignores-ctrl-c.md) | minor | plain | fixed |
 | [marks-pile-up-in-memory](marks-pile-up-in-memory.md) | minor | plain | fixed |
+| [null-range-crashes-c-read](null-range-crashes-c-read.md) | minor | plain | fixed |
 | [python-exit-with-daemon-thread-leaves-file-open](python-exit-with-daemon-thread-leaves-file-open.md) | minor | plain | fixed |
-| [stalled-disk-outlasts-deadline](stalled-disk-outlasts-deadline.md) | minor | plain | fixed |
-| [status-polls-pass-the-lead-around](status-polls-pass-the-lead-around.md) | minor | plain | fixed |
-| [try-lock-busy-during-large-sweep](try-lock-busy-during-large-sweep.md) | minor | plain | fixed |
-| [examples-misread-typed-rows](examples-misread-typed-rows.md) | minor | plain | fixed |
-| [stream-swallows-ctrl-c](stream-swallows-ctrl-c.md) | minor | plain | fixed |
-| [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
-| [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
-| [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
 | [seatless-reads-ignore-deadline-and-stop](seatless-reads-ignore-deadline-and-stop.md) | minor | plain | fixed |
-| [failing-call-outwaits-deadline](failing-call-outwaits-deadline.md) | minor | plain | fixed |
-| [idle-column-refuses-tries](idle-column-refuses-tries.md) | minor | plain | fixed |
-| [standby-of-many-takes-over-late](standby-of-many-takes-over-late.md) | minor | plain | fixed |
 | [slow-follower-takes-the-lead](slow-follower-takes-the-lead.md) | minor | plain | fixed |
-| [dataset-drops-keep-pages](dataset-drops-keep-pages.md) | minor | plain | fixed |
-| [killed-joiner-leaks-segment](killed-joiner-leaks-segment.md) | minor | plain | fixed |
-| [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md) | minor | rare | open |
+| [stalled-disk-outlasts-deadline](stalled-disk-outlasts-deadline.md) | minor | plain | fixed |
+| [standby-of-many-takes-over-late](standby-of-many-takes-over-late.md) | minor | plain | fixed |
+| [status-polls-pass-the-lead-around](status-polls-pass-the-lead-around.md) | minor | plain | fixed |
+| [stream-swallows-ctrl-c](stream-swallows-ctrl-c.md) | minor | plain | fixed |
+| [truncate-all-refuses-tail](truncate-all-refuses-tail.md) | minor | plain | fixed |
+| [try-lock-busy-during-large-sweep](try-lock-busy-during-large-sweep.md) | minor | plain | fixed |
+| [check-passes-half-restored-file](check-passes-half-restored-file.md) | minor | rare | fixed |
+| [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md) | minor | rare | fixed |
 | [damaged-seat-keeps-lock-silently](damaged-seat-keeps-lock-silently.md) | minor | rare | fixed |
 | [dead-senders-shorten-token-horizon](dead-senders-shorten-token-horizon.md) | minor | rare | fixed |
 | [direct-kills-closed-program-after-full-btrfs](direct-kills-closed-program-after-full-btrfs.md) | minor | rare | fixed |
@@ -662,6 +710,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [mutex-relock-in-stop-scope-times-out](mutex-relock-in-stop-scope-times-out.md) | minor | rare | fixed |
 | [run-swallows-term-sent-by-fuser](run-swallows-term-sent-by-fuser.md) | minor | rare | open |
 | [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | fixed |
+| [starting-mirror-reported-up](starting-mirror-reported-up.md) | minor | rare | fixed |
 | [status-overstates-times](status-overstates-times.md) | minor | rare | fixed |
 | [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | fixed |
 | [two-stalls-double-the-grace](two-stalls-double-the-grace.md) | minor | rare | open |
