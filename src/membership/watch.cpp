@@ -199,7 +199,6 @@ void ExitWatch::look(const std::vector<Seat>& late) {
     });
     spread_revocations(member_, {target.who});
   }
-  drop_former_targets();
   const std::uint32_t ticket = member_.roster.changed.ticket();
   if (ticket == roster_ticket_ && late == late_) return;
   choose_targets(late);
@@ -239,20 +238,14 @@ void ExitWatch::choose_targets(const std::vector<Seat>& late) {
     chosen.push_back({seat, neighbour.life});
     if (std::ranges::find(late, seat) == late.end()) break;
   }
-  for (auto next = targets_.begin(); next != targets_.end();) {
-    const auto target = next++;
-    if (std::ranges::find(chosen, target->who) == chosen.end())
-      former_.splice(former_.end(), targets_, target);
-  }
-  drop_former_targets();
+  // One that is searching for a job stays. This thread must go on beating, and a joiner would start afresh.
+  targets_.remove_if([&](const Target& target) {
+    return std::ranges::find(chosen, target.who) == chosen.end() &&
+           (!target.watching || target.watching->wind_down());
+  });
   for (const SeatedLife& who : chosen) {
     if (std::ranges::find(targets_, who, &Target::who) == targets_.end()) add_target(who);
   }
-}
-
-// A watch may be searching every process for a job, and this thread must go on beating.
-void ExitWatch::drop_former_targets() {
-  former_.remove_if([](const Target& target) { return !target.watching || target.watching->wind_down(); });
 }
 
 void ExitWatch::add_target(SeatedLife who) {

@@ -71,7 +71,6 @@ class ExitWatch {
   bool is_stranger(Seat seat) const;
   void meet_strangers(Seat first);
   void choose_targets(const std::vector<Seat>& late);
-  void drop_former_targets();
   void add_target(SeatedLife who);
 
   Member& member_;
@@ -81,7 +80,6 @@ class ExitWatch {
   std::optional<std::uint32_t> roster_ticket_;
   std::vector<Seat> late_;
   std::list<Target> targets_;
-  std::list<Target> former_;
 };
 
 }  // namespace fablock::detail

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <mutex>
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
@@ -72,8 +73,10 @@ class ProcessWatch : public Activity {
     stopping_ = true;
     eventfd_write(stop_.get(), 1);
   }
+  // A search that has begun goes on to its end, and reports.
   bool wind_down() override {
-    stopping_ = true;
+    const std::lock_guard lock(mutex_);
+    if (!searching_) stopping_ = true;
     return !searching_;
   }
 
@@ -89,15 +92,16 @@ class ProcessWatch : public Activity {
     while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
     if (process_ && events[0].revents == 0) return;
     // What this process cannot end is left to the job's front, and failing that to the lease.
-    searching_ = job_.has_value();
+    if (const std::lock_guard lock(mutex_); !stopping_) searching_ = job_.has_value();
     const bool gone = !job_ || job_->end(kNever, stopping_) == JobFate::gone;
-    searching_ = false;
     if (gone && !stopping_) on_exit();
+    searching_ = false;
   }
 
   const Descriptor process_;
   const std::optional<JobName> job_;
   std::atomic<bool> stopping_{false};
+  std::mutex mutex_;  // A search begins either before wind_down(), or not at all.
   std::atomic<bool> searching_{false};
   const Descriptor stop_ = new_event();
   const std::unique_ptr<Activity> thread_;

@@ -1,6 +1,7 @@
 // Regions that versions 1 and 2 wrote, copied into the simulator. tests/cli/regions/make says what is in
 // them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "catalogue/catalogue.hpp"
 #include "catalogue/lines.hpp"
@@ -438,6 +439,12 @@ TEST_F(LostFirstStripe, RestoreMigratesAgainOverSoundStripe) {
 TEST_F(LostFirstStripe, IsNamedIfTheOthersWereNeverMigrated) {
   EXPECT_THAT(replace_and_restore().losses,
               testing::Contains(testing::Field(&Loss::what, HasSubstr("stripe 1 has domains"))));
+}
+
+TEST_F(LostFirstStripe, DropsSoundRowsIfTheOthersWereNeverMigrated) {
+  replace_and_restore();
+  const bool keeps_them = !world.start_process().open().value().list().value().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_them), "keeps_them");
 }
 
 INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped", "v2", "v2-striped"));

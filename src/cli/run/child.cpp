@@ -19,7 +19,9 @@ namespace {
 
 bool asks_for_a_terminal(std::string_view word) {
   if (word.starts_with("--")) return word == "--pty" || word == "--pt";
-  return word.starts_with('-') && word.find('P') != std::string_view::npos;
+  // What follows one of the other letters is that option's value.
+  const std::size_t at = word.find_first_of("PcgGsuw");
+  return word.starts_with('-') && at != std::string_view::npos && word[at] == 'P';
 }
 
 // Each does its work in a child, which may lose every mark of the job. Its own death would leave a revoker no
