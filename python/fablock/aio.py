@@ -96,9 +96,11 @@ def _cancel_later(task: asyncio.Task[Any], cancellation: BaseException) -> None:
 async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Submission:
     submission = column._place(caller, row, under)
     try:
-        while not submission._has_room() and not _stopped():
-            require_free_to_wait(submission._check_room)
-            await asyncio.sleep(_LOOK_AGAIN_EVERY)
+        if not submission._has_room():
+            with waiting():
+                while not submission._has_room() and not _stopped():
+                    require_free_to_wait(submission._check_room)
+                    await asyncio.sleep(_LOOK_AGAIN_EVERY)
     except BaseException as interruption:
         task = asyncio.current_task() if isinstance(interruption, asyncio.CancelledError) else None
         try:

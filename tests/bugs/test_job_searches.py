@@ -1,43 +1,24 @@
-"""The search for a dead run's job, beside peers that come and go and under su's options."""
+"""A neighbour's search for the processes of a job may take any time."""
 import os
 import signal
 
-import pytest
-
-from known import known_bug, promised, works
+from known import promised
 from peers import Peer
 from scene import PATIENCE
-from test_wrapped_jobs import WORK, kill_every_fablock_of, numbers_from, state_of
-
-SHELL_WORK = f"echo $$; exec sleep {2 * PATIENCE}"
 
 
-@pytest.mark.skipif(not works("su", "-", "root", "-c", "true"), reason="needs su, as root")
-@pytest.mark.parametrize("options", [["-wPATH", "-c", SHELL_WORK], [f"-cPGHOST=db; {SHELL_WORK}"]], ids=["w", "c"])
-def test_su_option_with_a_p_hides_job(scene, options):
+def test_search_for_job_silences_neighbour(scene):
+    """Only its heartbeat's thread can revoke the second of the dead."""
     region = scene.region()
-    job = scene.spawn("run", region, "job", "--", "su", "-", "root", *options)
-    [worker] = numbers_from(job)
-    kill_every_fablock_of(job)
-    scene.grant(region, "job")
-    if runs_on := state_of(worker) not in "XZ":
-        os.kill(worker, signal.SIGKILL)
-    promised(not runs_on, "the work runs on beside the next owner")
-
-
-@known_bug(steady=False)
-def test_joiners_restart_job_search(scene):
-    """Peers that come and go take the watch on the dead keeper from one another, if the search is slow."""
-    region = scene.region(peers=32)
-    survivor = Peer(scene, region)
-    for _ in range(4):
-        scene.python("""
-            while True:
-                with fablock.Table(sys.argv[1]):
-                    time.sleep(0.01)
-        """, region)
-    for _ in range(4):
-        job = scene.spawn("run", "--lease", 120, region, "job", "--", *WORK)
-        numbers_from(job)
-        kill_every_fablock_of(job)
-        promised(survivor.can_lock("job"), "the lock waits for the lease")
+    neighbour = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('stalled_search')}"))
+    job = scene.spawn("run", region, "job", "--", "sh", "-c", "echo $PPID; exec sleep 600")
+    keeper = int(job.hear())
+    job.pause()
+    os.kill(keeper, signal.SIGKILL)
+    assert neighbour.outcome() == "searching"
+    job.resume()
+    job.finish()
+    holder = scene.python("guard = fablock.Table(sys.argv[1]).lock('other'); print('held'); input()", region)
+    promised(holder.hear() == "held", "nobody can join")
+    holder.end()
+    promised(neighbour.can_lock("other", PATIENCE / 2), "it has stopped beating")

@@ -230,7 +230,8 @@ TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
   const auto fabric = pool->attach(0, 1);
   create(kSpec, true);
   EXPECT_THAT(attempt([&] { fabric->complete(); }), FailsWith(Errc::revoked));
-  EXPECT_EQ(pool->revoked_through(kWestSeat), ~Life{0});
+  // The format waits only so long for another host's answer.
+  EXPECT_TRUE(eventually([&] { return pool->revoked_through(kWestSeat) == ~Life{0}; }));
   EXPECT_EQ(open()->spec().backend, Backend::shim);
 }
 
