@@ -1,4 +1,4 @@
-"""The mirrors' disks have long been nearly full and there is one writer, so a refusal must cost it no lock."""
+"""The mirrors' disks have long been nearly full, so a refusal must cost their one writer no lock."""
 import os
 
 from known import known_bug, needs_namespaces, promised

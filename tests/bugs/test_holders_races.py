@@ -1,6 +1,4 @@
 """A holder awaits the first of several tasks, which all wait for its lock."""
-import pytest
-
 from known import known_bug, promised
 from peers import STUCK, Peer
 from scene import PATIENCE
