@@ -10,6 +10,7 @@ Copies of one test on two or three cores find more than the same number spread o
 | `test_thaw_leaves_script_stopped` | 9 in 48 | It ended the child before `script` had read of its stop, and the kernel merged the two signals | `script` | It waits for that read, and passed 96 of 96. The race has a test of its own, as [an open bug](bugs/script-misses-exit-at-thaw.md) |
 | `test_loss_callbacks_unlock_crashes_owner` | 12 in 48 | It watched a descriptor's number, which was reused | The test | [It watches a flag](bugs/loss-callbacks-unlock-crashes-owner.md) |
 | `FileIdentity.DamageNeverUndoesARevocation/direct` | 29 in 1,200 | It damages each word that changes during a revocation. Now and then the host's pulse was one | The test | It passes over the pulse, and still demands two words. 1,200 of 1,200 passed |
+| `Check.NamesEveryFlippedBitOfASlotOrARecord` | 6 in 473, on any machine | Only a salted link of 16 bits covers the half of a cell that is not current, and the test flips 672 such bits. So `check` misses one such flip in 65,536, which changes no value that is read | The test asks more than the format gives | It works out the link, and passes over just the flips that leave it the same. 462 of 462 passed |
 | The audit's `fairness` | 1 in 78, on `direct` | A peek queued twice. It was served after 5 grants, but judged by the epoch of its answer, after 10 | The check | A peek's grants are not on record, so its wait ends at the first epoch that the record lacks. Other waits are judged as before |
 | The drill `two_lost_mirrors_need_a_restore` | 1 in 11 audits | The mirrors spoke through proxies that shared an interpreter with every drill, so they kept losing each other, and the restore found no leader for 3 s | The harness | No drill cuts a mirror, so they have no proxies. The drills' two clusters now elect 3 leaders, not 22 to 25 |
 

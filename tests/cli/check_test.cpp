@@ -5,6 +5,7 @@
 #include "catalogue/lines.hpp"
 #include "column/ring.hpp"
 #include "inspect/watch.hpp"
+#include "platform/hash.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::inspect {
@@ -74,10 +75,26 @@ TEST_F(Check, NamesEachDamagedRecordAndSlot) {
                           fault("lock", "second", "slot of seat 3")));
 }
 
+// Only 16 bits of a salted hash cover the half of a cell that is not current. So in one region of a hundred,
+// some flip there leaves them as they were.
+bool keeps_the_link(const Line& whole, unsigned bit, std::uint64_t seed) {
+  constexpr unsigned kBodyBits = 56;
+  const std::uint64_t tag = whole[0] >> kBodyBits;
+  const std::size_t first = tag % 2 == 0 ? 4 : 0;
+  if (bit / 256 != first / 4 || bit % 64 >= kBodyBits) return false;
+  std::array<std::uint64_t, 4> old{};
+  for (std::size_t i = 0; i < old.size(); ++i) old[i] = whole[first + i] & low_bits(kBodyBits);
+  const auto link = [&] { return hash(std::span(old), seed + tag) & low_bits(16); };
+  const std::uint64_t before = link();
+  old[bit / 64 - first] ^= 1ULL << bit % 64;
+  return link() == before;
+}
+
 TEST_F(Check, NamesEveryFlippedBitOfASlotOrARecord) {
   for (const Address address : {lines("first").record(), lines("first").slot(0), lines("first").slot(3)}) {
     const Line whole = read_line(*region.fabric, address);
     for (unsigned bit = 0; bit < 8 * kLineBytes; ++bit) {
+      if (keeps_the_link(whole, bit, layout.salt() + address)) continue;
       Line damaged = whole;
       damaged.at(bit / 64) ^= 1ULL << bit % 64;
       overwrite(address, damaged);
