@@ -16,4 +16,4 @@ unless it has found and stopped some of the job. The thread is not detached, sin
 
 **Test.** `test_search_for_job_silences_neighbour`, whose search never ends. It fails without the fix.
 
-**Cost.** None. Closing a table, and the start of the next life, still wait for a read that blocks.
+**Cost.** It made [joiners-restart-job-search](joiners-restart-job-search.md) worse, until that was partly fixed. Otherwise none. Closing a table, and the start of the next life, still wait for a read that blocks.

@@ -128,7 +128,9 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   const SeenThrough seen_through = holding->see_through(until);
   const Result<> done = as_owner(
       *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until);
-  if (doubt.ran_out(done)) Access::release_under_caller(std::array{this});
+  // It may have moved, and then this guard must not write to the old extent.
+  if (doubt.ran_out(done) || (doubt.begun() && done.is(Errc::corrupt)))
+    Access::release_under_caller(std::array{this});
   return doubt.judge(done);
 }
 
