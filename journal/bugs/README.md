@@ -1,14 +1,15 @@
 # Bugs
 
-The work has four stages. Stages 1 to 3 are done, and **stage 4 comes next.** It is the last, and ends with the check of every promise on the final code. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md).
+The work had four stages, and **all four are done.** [The last check](../last-check.md) ended it. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md), and stage 3 for
+[a race in one test](../flaky-tests.md). Every tester up to the very last found a new bug, so more remain than are known.
 
-## What comes next
+## What is left
 
-1. The open and partly fixed bugs below, worst first. These wrong answers have had no attempt: [nested-job-outlives-lock](nested-job-outlives-lock.md), and the rest of
-   [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) and of [su-hides-job-from-revoker](su-hides-job-from-revoker.md).
-2. These come from this work's own fixes: [handlers-row-lost-for-anothers-finished-block](handlers-row-lost-for-anothers-finished-block.md), [domains-won-in-turn-leave-task-fenced](domains-won-in-turn-leave-task-fenced.md) and
-   [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md). Each of three testers in a row broke the fences of asyncio, which need a simpler rule more than another case.
-3. The removal tests that [went unnoticed or were not tried](../long-runs-format-3.md#the-removal-tests), and the two longest searches.
+1. The open and partly fixed bugs below, worst first. Attempts failed at [second-table-passes-dead-guard](second-table-passes-dead-guard.md), [read-lock-blocks-restore](read-lock-blocks-restore.md) and
+   [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md). Those that were found in the last half hour have had none, and their files say so.
+2. These come from this work's own fixes: [uvloop-refuses-a-fresh-winners-rows](uvloop-refuses-a-fresh-winners-rows.md), the rest of [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) and of
+   [race-of-submitters-hangs-holder](race-of-submitters-hangs-holder.md), which are all as in the release again, and [old-mirror-reads-floors-as-address](old-mirror-reads-floors-as-address.md).
+3. The removal tests that [went unnoticed or were not tried](../long-runs-format-3.md#the-removal-tests), and the two longest searches. `orders --peers 3` was stopped unfinished after over three CPU-hours, with no violation until then.
 4. The checkers. The search's 250 ms start at the last fault, and it accepts `unavailable` from any change that has a deadline, though only 2 s of silence should explain it. The audit has no power loss of a server, and its N counts every command that
    overlaps a wait, not those alive at once. `tests/ubsan.supp` stays; [sanitizers.md](../sanitizers.md) weighs the ways to be rid of it.
 5. Limits that stand by argument alone: see those of the [lock](../limits-lock.md), [rows](../limits-rows.md), [calls](../limits-calls.md), [disks](../limits-disks.md) and [hosts](../limits-hosts.md). Several fixed bugs' files end with a remnant that has no test.
@@ -23,24 +24,27 @@ Each is in the manual, and in the changelog where it needs a step.
 | A peer's rows keep the order of their calls | An append under a guard passes another thread's `submit_all` | [The two would deadlock](append-deadlocks-behind-joint-row.md) |
 | A thread hears of each lost row once | A new thread, task or pool's job hears of it until its sender has | [Nothing says whom it flushes for](../flush-and-order.md) |
 | A pause shorter than the lease costs nothing | On `direct`, off x86-64, a repairer that pauses inside a store is killed | Promise 4 won. It is a known issue |
+| A guard fences each thread that makes a call through it | In C++, `epoch()`, `dirty()` and `held()` do not count, as they never did | [They must stay safe beside an unlock](c-guards-epoch-leaves-thread-unfenced.md) |
 | A file is refused after any restart | Not if its last peer closed it. A snapshot of a closed file is then caught only by the state folder | [A clean restart needed a restore](clean-restart-refuses-region.md) |
 
 ## Leads with no test
 
-- **The audit can fail on a crowded machine.** At a load over 120, a healthy peer on `direct` with a lease of 200 ms was killed with no stall on record: once in a whole audit, and in 1 of 124 runs of that scenario alone. Both came within 300 ms of another
-  peer's death. A heartbeat that waits at batch priority on a crowded core would explain it, but the cause is not known.
+- **The audit can fail on a machine that is far overloaded.** Its `reconnect` and `failover` did. The second showed a dirty column just after a `fablock append` had exited, which may be a real false notice.
+- `swarm/servers/5126/4/1000` gives up a call too late, and did not before stage 4. It looks like [two-stalls-double-the-grace](two-stalls-double-the-grace.md), but nobody has shown that.
+- `status --all --json` printed nothing three times, just after a server's pause. Its error was not kept, and 424 more tries did not show it.
+- A restore prints no line for rows that a stand-in stripe's file lacks, and can bring back a removed dataset's name as damage. A backup of mirrors can be served alone. The manual now says so, and nothing else was done.
+- By reading: a stale file can still win the founding of mirrors if both restart at one moment of it, and a note that `init` left on another machine still vouches for a lone server's backup on a new one.
+- After 260 idle starts the founding of mirrors wrongly says that two files have parted, and waits. The integer 2**53+1 is rounded into a `float64` column.
+- By reading: a user who is not root, with `sudo` as the command, may take the job for gone. A signal handler that needs the catalogue through a second `Table` waits for its own thread.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
 - The case `revoked-peer-hangs-after-move` once waited 15 s in vain for mirror 0 to lead, on a busy machine. It passed when run again.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
-- A dead guard does not fence appends through a second `Table` of the same process, nor those in `run_in_executor`. Each was seen once.
-- A `ColumnReader` was stranded by a fourth move of its mirrors, since only peers hear of new addresses. `read_all` once seemed starved for 20 s by constant truncation.
-- `check` says ok of some half-restored files that refuse every join. `fablock_mirror_up` may stay 1 for a mirror that is stuck in `starting`.
-- The search for a job reads every process's environment, and may hang on a stranger's. A queue in `run`'s own process group may still have its work killed.
+- A dead guard did not fence an append in `run_in_executor`, once.
 - A thread with a stack of 16 KiB crashes over TLS, and `chroot` after opening by path gives `bad_region`.
 
 ## The testers
 
-All were models, and each was new to the code. Most of stage 2's stopped after 10 to 50 minutes. Stage 3's first three worked for 45 to 52, and the others for 10 to 35. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
+All were models, and each was new to the code. Most of stage 2's stopped after 10 to 50 minutes. Stage 3's first three worked for 45 to 52, and the others for 10 to 35. Stage 4's first three worked for 55, and the others for about 30. [costs-of-format-3.md](../costs-of-format-3.md) has what the fixes cost.
 
 | Stage | What it tested | Finds | What held |
 |---|---|---|---|
@@ -73,6 +77,14 @@ All were models, and each was new to the code. Most of stage 2's stopped after 1
 | 3 | Those of backups, `run` and the sweep | 7 | 550 backups; 700,000 peeks across 1,554 kills |
 | 3 | The fixes of those finds | 8 | 25,178 leaders' rows in 77 terms; 505 starts of copied files |
 | 3 | And the fixes of those | 6 | 27 double cuts of nested jobs; 29,428 rows through the compactors |
+| 4 | The core on every back end, with a record | 4 | 762 scenes, 5.1 M grants, 47.6 M rows and 41,600 faults, with 27 forgeries rejected |
+| 4 | Every interface, and the release's programs | 10 | 1.05 M calls under 1,363 faults; 192 M rows of datasets; all of the release's examples |
+| 4 | Every recipe in the manual | 7, and 15 slips of the manual | 1,190 recipes of mirrors under 1,269 faults; 500 killed formats and restores |
+| 4 | The fixes of mirrors and restores | 2 | 760 foundings; 376 lost disks; 260 killed restores |
+| 4 | Those of calls and jobs | 8 | 116 scenes with 6,694 faults; 366 chains of wrappers, with no bystander killed |
+| 4 | Those of Python | 5 | The earlier finds' tests on uvloop, aiohttp and AnyIO; 1,285 of CPython's tests of asyncio |
+| 4 | The fixes of those finds | 7 | 300,000 calls; 476 killed runs; 1,100 restores, formats and restarts |
+| 4 | The last check, by two models | LASTFINDS | [Its own entry](../last-check.md) |
 
 They, and one reviewer, also judged the tests that the fixes changed. Several had been weakened, and were put back. These are still weaker than what they replaced, or than their case:
 
@@ -84,20 +96,21 @@ They, and one reviewer, also judged the tests that the fixes changed. Several ha
 - `test_returning_follower_fills_memory` allows 900 MiB under 2.3 times the load, where it allowed 384, and `test_full_logs_deadlock_after_restart` has larger disks.
 - `test_confined_survivor_waits_for_paused_holder` was never seen to fail without its fix, and `ManyDeaths.LargeClusterStallsAfterDeaths` passes without one.
 - `test_full_disk_blocks_drop_at_first` now waits until the server knows that it is full, and `TwoStripes.TwoStallsDoubleTheGrace` no longer covers a single `lock()`.
+- [Some that failed by luck](../flaky-tests.md): the audit's `fairness` ends a peek's wait at the first epoch that its record lacks, and `Direct.OverwritingShutsOutTheOldPeersOfEveryHost` waits for the other host's answer. Nobody else has checked the latter.
 
-Many new C++ tests of stages 2 and 3 were not run against their bugs. Nobody has checked one late change: the audit now lets a write that gave `unavailable` explain a dirty domain, as the manual says that it does.
+Many new C++ tests of stages 2 and 3 were not run against their bugs.
 
 
 ## Every bug
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 128 | 9 | 1 |
-| wrong | 115 | 4 | 2 |
+| loss | 129 | 9 | 1 |
+| wrong | 116 | 4 | 2 |
 | security | 24 | 0 | 1 |
-| late | 58 | 12 | 4 |
-| stuck | 195 | 6 | 5 |
-| minor | 46 | 0 | 2 |
+| late | 58 | 13 | 4 |
+| stuck | 195 | 7 | 8 |
+| minor | 46 | 0 | 5 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -164,6 +177,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [forced-init-reuses-row-numbers](forced-init-reuses-row-numbers.md) | loss | rare | fixed |
 | [forced-init-skips-damaged-record](forced-init-skips-damaged-record.md) | loss | rare | fixed |
 | [growth-in-place-evicts-neighbour](growth-in-place-evicts-neighbour.md) | loss | rare | fixed |
+| [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md) | loss | rare | fixed |
 | [half-written-back-disk-repeats-epochs](half-written-back-disk-repeats-epochs.md) | loss | rare | fixed |
 | [idle-founder-serves-empty-stripe](idle-founder-serves-empty-stripe.md) | loss | rare | fixed |
 | [inherited-receipts-close-childs-file](inherited-receipts-close-childs-file.md) | loss | rare | fixed |
@@ -357,6 +371,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
 | [su-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | partly fixed |
+| [su-option-with-a-p-hides-job](su-option-with-a-p-hides-job.md) | wrong | rare | fixed |
 | [submit-refused-for-others-full-queue](submit-refused-for-others-full-queue.md) | wrong | rare | fixed |
 | [thread-exit-handler-escapes-dead-guard](thread-exit-handler-escapes-dead-guard.md) | wrong | rare | fixed |
 | [timed-out-dataset-is-created](timed-out-dataset-is-created.md) | wrong | rare | fixed |
@@ -454,6 +469,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
 | [failed-fence-revokes-leader](failed-fence-revokes-leader.md) | late | rare | fixed |
 | [hangup-kills-frozen-nohup-job](hangup-kills-frozen-nohup-job.md) | late | rare | fixed |
+| [joiners-restart-job-search](joiners-restart-job-search.md) | late | rare | partly fixed |
 | [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
 | real-time-thread-delays-unprivileged-takeover | late | rare | open; found by a model that tried the documented limits |
 | [real-time-thread-stalls-revoker](real-time-thread-stalls-revoker.md) | late | rare | partly fixed |
@@ -502,12 +518,14 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [dirty-domain-needs-stripe-zero](dirty-domain-needs-stripe-zero.md) | stuck | plain | fixed |
 | [empty-peek-freezes-interpreter](empty-peek-freezes-interpreter.md) | stuck | plain | fixed |
 | [exit-stack-holder-waits-for-own-lock](exit-stack-holder-waits-for-own-lock.md) | stuck | plain | fixed |
+| [failed-disk-strands-readers](failed-disk-strands-readers.md) | stuck | plain | open |
 | [failed-mirror-start-spoils-file](failed-mirror-start-spoils-file.md) | stuck | plain | fixed |
 | [failed-restore-closes-healthy-stripe](failed-restore-closes-healthy-stripe.md) | stuck | plain | fixed |
 | [failed-state-disk-kills-peers](failed-state-disk-kills-peers.md) | stuck | plain | fixed |
 | [failed-stripe-stops-the-others](failed-stripe-stops-the-others.md) | stuck | plain | fixed |
 | [filter-kills-peer-on-busy-core](filter-kills-peer-on-busy-core.md) | stuck | plain | fixed |
 | [flush-waits-for-own-lock](flush-waits-for-own-lock.md) | stuck | plain | fixed |
+| [followers-checkpoint-ends-lone-writers-life](followers-checkpoint-ends-lone-writers-life.md) | stuck | plain | open |
 | [full-btrfs-kills-idle-peers](full-btrfs-kills-idle-peers.md) | stuck | plain | fixed |
 | [full-column-keeps-lock](full-column-keeps-lock.md) | stuck | plain | fixed |
 | [full-disk-blocks-drop](full-disk-blocks-drop.md) | stuck | plain | fixed |
@@ -548,6 +566,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [overwrites-make-other-stripe-refuse-rows](overwrites-make-other-stripe-refuse-rows.md) | stuck | plain | fixed |
 | [paused-waiter-blocks-all-creations](paused-waiter-blocks-all-creations.md) | stuck | plain | fixed |
 | [pool-worker-flush-fails-for-ever](pool-worker-flush-fails-for-ever.md) | stuck | plain | fixed |
+| [race-of-submitters-hangs-holder](race-of-submitters-hangs-holder.md) | stuck | plain | partly fixed |
 | [reader-sigbus-on-full-tmpfs](reader-sigbus-on-full-tmpfs.md) | stuck | plain | fixed |
 | [reads-after-restore-fill-tmpfs](reads-after-restore-fill-tmpfs.md) | stuck | plain | fixed |
 | [reelected-leader-can-never-append](reelected-leader-can-never-append.md) | stuck | plain | fixed |
@@ -555,6 +574,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [refused-append-poisons-every-flush](refused-append-poisons-every-flush.md) | stuck | plain | fixed |
 | [refused-append-wedges-small-dataset](refused-append-wedges-small-dataset.md) | stuck | plain | fixed |
 | [refused-run-waits-for-ever](refused-run-waits-for-ever.md) | stuck | plain | fixed |
+| [refused-submit-many-fills-disk](refused-submit-many-fills-disk.md) | stuck | plain | open |
 | [refused-upgrade-locks-out-release](refused-upgrade-locks-out-release.md) | stuck | plain | fixed |
 | [refused-write-ends-served-life](refused-write-ends-served-life.md) | stuck | plain | partly fixed |
 | [replaced-mirror-forgets-file-mode](replaced-mirror-forgets-file-mode.md) | stuck | plain | fixed |
@@ -680,6 +700,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [join-times-out-early](join-times-out-early.md) | minor | plain | fixed |
 | [killed-backup-leaves-draft](killed-backup-leaves-draft.md) | minor | plain | fixed |
 | [killed-joiner-leaks-segment](killed-joiner-leaks-segment.md) | minor | plain | fixed |
+| [large-append-outwaits-silent-server](large-append-outwaits-silent-server.md) | minor | plain | open |
 | [late-cancel-escapes-anyio-scope](late-cancel-escapes-anyio-scope.md) | minor | plain | fixed |
 | [lock-decorator-works-once](lock-decorator-works-once.md) | minor | plain | fixed |
 | [lock-names-leak-memory](lock-names-leak-memory.md) | minor | plain | fixed |
@@ -708,6 +729,8 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [killed-backup-leaves-empty-file](killed-backup-leaves-empty-file.md) | minor | rare | fixed |
 | [marks-thread-reads-environment](marks-thread-reads-environment.md) | minor | rare | fixed |
 | [mutex-relock-in-stop-scope-times-out](mutex-relock-in-stop-scope-times-out.md) | minor | rare | fixed |
+| [old-mirror-reads-floors-as-address](old-mirror-reads-floors-as-address.md) | minor | rare | open |
+| [refused-unused-file-is-changed](refused-unused-file-is-changed.md) | minor | rare | open |
 | [run-swallows-term-sent-by-fuser](run-swallows-term-sent-by-fuser.md) | minor | rare | open |
 | [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | fixed |
 | [starting-mirror-reported-up](starting-mirror-reported-up.md) | minor | rare | fixed |

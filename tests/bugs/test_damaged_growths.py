@@ -1,4 +1,4 @@
-"""One flipped bit in a column's catalogue entry costs no confirmed row, even if its holder tries to grow it."""
+"""A flipped bit in a column's entry costs no confirmed row, even if its holder tries to grow it."""
 import pytest
 
 from known import promised

@@ -17,4 +17,4 @@ def test_refused_unused_file_is_changed(scene):
     subprocess.run(["cp", "--sparse=always", unused, region], check=True)
     server.start()
     assert "old disk" in str(scene.attempt("append", server.url, "events", stdin="another"))
-    promised(os.path.getsize(region) == os.path.getsize(unused), "the refused file was given a server's areas")
+    promised(os.path.getsize(region) == os.path.getsize(unused), "the refused file has grown")
