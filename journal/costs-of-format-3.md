@@ -1,8 +1,23 @@
 # What the fixes of format 3 cost
 
+## At the end
+
+[The manual](../docs/performance.md#format-3) has the ranges, with their method. These are the runs, in order. `lock`, the highest rate and the first three of `append` are of a3e95add, and the rest of d4e0a38c.
+
+| Load | 75ab827 | Now |
+|---|---|---|
+| `lock`, p99 in µs | 122, 110, 101 | 788, 193, 200 |
+| `submit`, p99 in µs | 369, 334, 343 | 300, 384, 423 |
+| `submit`, 2.8 M/s offered, held in M/s | 2.71, 2.73, 2.74 | 2.63, 2.57, 2.62 |
+| `append`, p99 in ms | 52, 0.46, 37, 51, 0.45, 44 | 2.0, 1,116, 0.20, 7.1, 0.21, 0.16 |
+| Mirrored `submit`, p99 in ms | 40, 55, 40 | 71, 79, 80 |
+
+The run in which `append` fell behind waited 4 s for its processors, and the others at most 2.2. That fits the older finding below, that queueing at once costs much when cores are taken away. The mirrored tail is now clearly worse than the release's,
+which the noisier runs of stage 3 did not show. Its cause was not looked for.
+
 ## After stage 3
 
-[The manual](../docs/performance.md#format-3) has the ranges of 2affcd3 against 75ab827, with their method. These are the runs, in order.
+These are the runs of 2affcd3, made in the same way.
 
 | Load | 75ab827 | 2affcd3 |
 |---|---|---|

@@ -84,7 +84,7 @@ All were models, and each was new to the code. Most of stage 2's stopped after 1
 | 4 | Those of calls and jobs | 8 | 116 scenes with 6,694 faults; 366 chains of wrappers, with no bystander killed |
 | 4 | Those of Python | 5 | The earlier finds' tests on uvloop, aiohttp and AnyIO; 1,285 of CPython's tests of asyncio |
 | 4 | The fixes of those finds | 7 | 300,000 calls; 476 killed runs; 1,100 restores, formats and restarts |
-| 4 | The last check, by two models | LASTFINDS | [Its own entry](../last-check.md) |
+| 4 | The last check, by two models | 4 | [Its own entry](../last-check.md) |
 
 They, and one reviewer, also judged the tests that the fixes changed. Several had been weakened, and were put back. These are still weaker than what they replaced, or than their case:
 
@@ -110,7 +110,7 @@ Many new C++ tests of stages 2 and 3 were not run against their bugs.
 | security | 24 | 0 | 1 |
 | late | 58 | 13 | 4 |
 | stuck | 195 | 7 | 8 |
-| minor | 46 | 0 | 5 |
+| minor | 46 | 0 | 6 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -718,6 +718,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [try-lock-busy-during-large-sweep](try-lock-busy-during-large-sweep.md) | minor | plain | fixed |
 | [check-passes-half-restored-file](check-passes-half-restored-file.md) | minor | rare | fixed |
 | [ctrl-c-waits-for-last-look](ctrl-c-waits-for-last-look.md) | minor | rare | fixed |
+| [damage-reported-as-unavailable](damage-reported-as-unavailable.md) | minor | rare | open |
 | [damaged-seat-keeps-lock-silently](damaged-seat-keeps-lock-silently.md) | minor | rare | fixed |
 | [dead-senders-shorten-token-horizon](dead-senders-shorten-token-horizon.md) | minor | rare | fixed |
 | [direct-kills-closed-program-after-full-btrfs](direct-kills-closed-program-after-full-btrfs.md) | minor | rare | fixed |

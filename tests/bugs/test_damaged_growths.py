@@ -1,7 +1,7 @@
 """A flipped bit in a column's entry costs no confirmed row, even if its holder tries to grow it."""
 import pytest
 
-from known import promised
+from known import known_bug, promised
 
 HOLDER = """
 import contextlib, fablock, mmap, sys
@@ -42,3 +42,18 @@ def test_growth_past_flipped_name_loses_row(scene, grows):
     rows = scene.attempt("cat", region, "invoices")
     promised(rows == (0, "first,second," if confirmed else "first,"), rows)
     promised(scene.attempt("check", region)[0] == 0, "the restore has left damage")
+
+
+GROWER = HOLDER[:HOLDER.index('    if sys.argv[2]')] + """
+    try:
+        guard.grow(131072)
+    except fablock.Error as error:
+        open(sys.argv[1] + ".error", "w").write(f"{error.transient} {error!r}")
+"""
+
+
+@known_bug(steady=False)
+def test_damage_reported_as_unavailable(scene):
+    scene.python(GROWER, scene.region(peers=4, domains=16, size="64M")).finish()
+    error = (scene.folder / "region.error").read_text()
+    promised(error.startswith("False Corrupt"), error)
