@@ -52,4 +52,7 @@ The others in that column of the manual held in the record, but have a known iss
 
 ## On the final code
 
-CASES
+At d4e0a38, after which only tests and documents changed, the lead ran the rig again: 11 scenes on its six back ends, and none failed.
+
+298 of the 300 reported cases pass, with the timed ones on a quiet machine. [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) fails, and stop-misses-asyncio-waits cannot set its scene, which
+[relies on a bug that is fixed](bugs/stopped-async-append-still-lands.md). The case large-cluster-stalls-after-deaths passes by its own limit, but its `lock()` took up to 350 ms. The cases' controls were not run.
