@@ -8,8 +8,8 @@
 #include <filesystem>
 #include <thread>
 
-#include "fabric/word/url.hpp"
 #include "server/mirror/status.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::bench {
 namespace {

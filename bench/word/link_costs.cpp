@@ -5,11 +5,11 @@
 #include <filesystem>
 
 #include "fablock/fablock.hpp"
-#include "fabric/word/url.hpp"
 #include "server/server.hpp"
 #include "sim/world.hpp"
 #include "tests/server/proxy.hpp"
 #include "tests/support/temporary.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::bench {
 namespace {

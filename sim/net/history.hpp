@@ -8,9 +8,9 @@
 #include <deque>
 #include <map>
 
-#include "fabric/word/framing.hpp"
 #include "server/core/commands.hpp"
 #include "sim/memory.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::sim {
 

@@ -1,9 +1,9 @@
 // The loop and the network of one run of a word server, in virtual time. It has one core.
 #pragma once
 
-#include "fabric/word/framing.hpp"
 #include "server/core/entry.hpp"
 #include "sim/net/wires.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::sim {
 

@@ -1,6 +1,5 @@
 #include "sim/net/servers.hpp"
 
-#include "fabric/word/url.hpp"
 #include "server/core/area.hpp"
 #include "server/core/commands.hpp"
 #include "server/core/lone.hpp"
@@ -8,6 +7,7 @@
 #include "server/mirror/mirror.hpp"
 #include "sim/device.hpp"
 #include "sim/process.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::sim {
 namespace {

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "fabric/word/bytes.hpp"
 #include "sim/core.hpp"
+#include "wire/bytes.hpp"
 
 namespace fablock::sim {
 

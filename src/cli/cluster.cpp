@@ -14,13 +14,13 @@
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
 #include "fabric/file/boot_stamp.hpp"
-#include "fabric/word/url.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
 #include "region/header.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <future>
 
-#include "fabric/word/url.hpp"
 #include "server/mirror/status.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {

@@ -14,12 +14,12 @@
 #include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
-#include "fabric/word/url.hpp"
 #include "platform/system.hpp"
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/server.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {

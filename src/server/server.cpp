@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "fabric/file/boot_stamp.hpp"
-#include "fabric/word/url.hpp"
 #include "platform/system.hpp"
 #include "server/core/front_end.hpp"
 #include "server/core/lone.hpp"
@@ -13,6 +12,7 @@
 #include "server/io/sockets.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/io/warm_memory.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::word {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "fabric/word/url.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::test {
 namespace {

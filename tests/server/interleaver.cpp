@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "fabric/word/url.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::test {
 

@@ -9,9 +9,9 @@
 #include <deque>
 #include <future>
 
-#include "fabric/word/url.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::test {
 

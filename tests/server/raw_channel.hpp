@@ -3,8 +3,8 @@
 
 #include <asio/write.hpp>
 
-#include "fabric/word/framing.hpp"
 #include "server/io/sockets.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::test {
 

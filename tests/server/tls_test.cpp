@@ -1,5 +1,5 @@
 // Only a holder of the secret gets through a handshake, whatever else it has.
-#include "fabric/word/tls.hpp"
+#include "wire/tls.hpp"
 
 #include <openssl/ssl.h>
 

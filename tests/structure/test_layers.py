@@ -10,9 +10,11 @@ LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "cat
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],
-    "server": ["platform", "fabric"],
+    "wire": ["platform"],
+    "fabric": ["platform", "wire"],
+    "server": ["platform", "wire", "fabric"],
     "inspect": LIBRARY,
-    "cli": [*LIBRARY, "server", "inspect"],
+    "cli": [*LIBRARY, "wire", "server", "inspect"],
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
@@ -33,6 +35,8 @@ def allowed(layer, header):
     folder, _, name = header.partition("/")
     if folder == "fablock":
         return layer in ("c", "cli") or PUBLIC[name] in (layer, *BELOW[layer])
+    if (layer, header) == ("wire", "fabric/fabric.hpp"):  # Messages carry its addresses, seats and lives.
+        return True
     return folder in (layer, *BELOW[layer])
 
 

@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "fabric/word/secret.hpp"
-#include "fabric/word/url.hpp"
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
+#include "wire/secret.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::word {
 

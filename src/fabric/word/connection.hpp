@@ -1,8 +1,8 @@
 // Messages to and from one server. It belongs to the task that made it, as its socket does.
 #pragma once
 
-#include "fabric/word/framing.hpp"
-#include "fabric/word/url.hpp"
+#include "wire/framing.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::word {
 

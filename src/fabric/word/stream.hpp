@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
 
 namespace fablock::detail::word {
 

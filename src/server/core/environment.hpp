@@ -7,8 +7,8 @@
 
 #include <functional>
 
-#include "fabric/word/wire.hpp"
 #include "platform/disk_use.hpp"
+#include "wire/messages.hpp"
 
 namespace fablock::detail::server {
 

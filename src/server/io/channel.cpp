@@ -7,8 +7,8 @@
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 
-#include "fabric/word/url.hpp"
 #include "platform/names.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::server {
 namespace {

@@ -6,10 +6,10 @@
 #include <asio/ip/tcp.hpp>
 #include <mutex>
 
-#include "fabric/word/framing.hpp"
 #include "server/core/environment.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/message_queue.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::detail::server {
 

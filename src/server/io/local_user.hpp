@@ -4,7 +4,7 @@
 #include <asio/ip/tcp.hpp>
 
 #include "fabric/file/medium.hpp"
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
 
 namespace fablock::detail::server {
 

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "fabric/word/bytes.hpp"
+#include "wire/bytes.hpp"
 
 namespace fablock::detail::server {
 

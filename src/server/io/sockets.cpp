@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "fabric/word/url.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::server {
 namespace {

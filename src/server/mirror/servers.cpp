@@ -6,9 +6,9 @@
 #include <random>
 #include <set>
 
-#include "fabric/word/url.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/mirror.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::server::mirror {
 namespace {

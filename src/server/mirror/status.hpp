@@ -2,8 +2,8 @@
 #pragma once
 
 #include "fabric/file/label.hpp"
-#include "fabric/word/secret.hpp"
 #include "server/mirror/messages.hpp"
+#include "wire/secret.hpp"
 
 namespace fablock::detail::server::mirror {
 

@@ -112,7 +112,8 @@ def in_layer(path: Path, layer: str) -> bool:
 
 
 def findings(interface: Path, library: list[Path], planted: list[Path]) -> Iterator[str]:
-    back_ends = set().union(*(strong_symbols(path) for path in library if in_layer(path, "fabric")))
+    lower = [path for path in library if in_layer(path, "fabric") or in_layer(path, "wire")]
+    back_ends = set().union(*map(strong_symbols, lower))
     yield from (f"{interface.name} {fault}" for fault in bad_results(interface))
     for layer in UPPER_LAYERS:
         if not any(in_layer(path, layer) and any(instructions(path)) for path in library):

@@ -1,6 +1,6 @@
 #include "tests/server/fuzz/feed.hpp"
 
-#include "fabric/word/framing.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::test {
 

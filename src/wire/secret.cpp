@@ -1,8 +1,8 @@
-#include "fabric/word/secret.hpp"
+#include "wire/secret.hpp"
 
 #include <fstream>
 
-#include "fabric/word/tls.hpp"
+#include "wire/tls.hpp"
 
 namespace fablock::detail::word {
 namespace {

@@ -1,4 +1,4 @@
-#include "fabric/word/bytes.hpp"
+#include "wire/bytes.hpp"
 
 namespace fablock::detail::word {
 

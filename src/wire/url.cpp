@@ -1,9 +1,9 @@
-#include "fabric/word/url.hpp"
+#include "wire/url.hpp"
 
 #include <algorithm>
 #include <charconv>
 
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
 
 namespace fablock::detail::word {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "fabric/word/bytes.hpp"
-#include "fabric/word/secret.hpp"
+#include "wire/bytes.hpp"
+#include "wire/secret.hpp"
 
 struct ssl_st;
 

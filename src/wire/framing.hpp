@@ -2,8 +2,8 @@
 // serves clients, servers and mirrors alike. Not thread-safe.
 #pragma once
 
-#include "fabric/word/tls.hpp"
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
+#include "wire/tls.hpp"
 
 namespace fablock::detail::word {
 

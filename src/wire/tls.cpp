@@ -1,4 +1,4 @@
-#include "fabric/word/tls.hpp"
+#include "wire/tls.hpp"
 
 #include <openssl/err.h>
 #include <openssl/hmac.h>

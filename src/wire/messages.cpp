@@ -1,4 +1,4 @@
-#include "fabric/word/wire.hpp"
+#include "wire/messages.hpp"
 
 namespace fablock::detail::word {
 namespace {

@@ -1,4 +1,4 @@
-#include "fabric/word/framing.hpp"
+#include "wire/framing.hpp"
 
 #include <utility>
 

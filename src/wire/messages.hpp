@@ -12,7 +12,7 @@
 #pragma once
 
 #include "fabric/fabric.hpp"
-#include "fabric/word/bytes.hpp"
+#include "wire/bytes.hpp"
 
 namespace fablock::detail::word {
 
