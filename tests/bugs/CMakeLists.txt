@@ -20,7 +20,7 @@ foreach(source IN LISTS programs)
 endforeach()
 
 add_executable(bug_static_cut_section programs/cut_section.cpp)
-target_link_libraries(bug_static_cut_section PRIVATE fablock_internal -static -Wl,--no-warnings)  # Of look-ups that it never makes.
+target_link_libraries(bug_static_cut_section PRIVATE fablock_internal -static -fuse-ld=bfd -Wl,--no-warnings)  # Of look-ups that it never makes.
 set_target_properties(bug_static_cut_section PROPERTIES OUTPUT_NAME static_cut_section
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/programs)
 add_dependencies(bug_programs bug_static_cut_section)
