@@ -6,7 +6,7 @@ set(config_dir ${CMAKE_INSTALL_LIBDIR}/cmake/fablock)
 install(TARGETS fablock EXPORT fablock INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/fablock TYPE INCLUDE)
 install(EXPORT fablock NAMESPACE fablock:: FILE fablock-targets.cmake DESTINATION ${config_dir})
-write_basic_package_version_file(fablock-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fablock-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/fablock-config.cmake ${PROJECT_BINARY_DIR}/fablock-config-version.cmake
         DESTINATION ${config_dir})
 

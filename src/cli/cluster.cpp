@@ -123,8 +123,7 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
                                    .memory = arguments.memory,
                                    .stripe = stripe,
                                    .note_keeper = detail::lone_note_keeper(arguments.region),
-                                   .table_id_in = detail::table_id_in,
-                                   .is_of_format_3 = detail::is_of_format_3});
+                                   .table_id_in = detail::table_id_in});
     });
     const std::string address = url.substr(detail::word::kScheme.size());
     fmt::print("server {} is process {}, at {}\n", stripe, process, address);
@@ -154,7 +153,6 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     }
     options.note_keeper = detail::mirror_note_keeper(options.region);
     options.table_id_in = detail::table_id_in;
-    options.is_of_format_3 = detail::is_of_format_3;
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process = start_server(servers, stripe, [&] {
                               return mirror::Servers(options, {url, number, stripe, /*passing_ports=*/true});

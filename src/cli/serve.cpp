@@ -111,7 +111,6 @@ int serve(ServeArguments& arguments) {
     return EX_OK;
   };
   options.table_id_in = detail::table_id_in;
-  options.is_of_format_3 = detail::is_of_format_3;
   if (arguments.mirror) {
     if (!arguments.listen_given) options.listen.clear();
     const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};

@@ -118,9 +118,9 @@ class Migration {
     platform_.sleep_until(platform_.now() + length);
   }
 
-  // As high as format 2's restores have left them. Zeros if that cannot be told.
+  // As high as the restores of earlier formats have left them. Zeros if that cannot be told.
   RestoredTo floors() const {
-    if (version_of(read_header(*observer_, pool_.spec()).format) != 2) return {};
+    if (version_of(read_header(*observer_, pool_.spec()).format) == 1) return {};
     const Result<Root> root = attempt([&] { return read_root(*observer_, layout_); });
     return root.is(Errc::corrupt) ? RestoredTo{} : RestoredTo{root->epoch_floor, root->position_floor};
   }
@@ -170,7 +170,8 @@ class Migration {
 
   void lead(Member& member) {
     const Format format = read_header(member.fabric, pool_.spec()).format;
-    change_header(pool_, member.fabric, layout_, leaving(format));
+    if (format == Format::current) return;  // This one has stalled, and another has done the work.
+    change_header(pool_, member.fabric, layout_, leaving(version_of(format)));
     const std::vector<Revocation> revocations = read_seats_in_use(member.fabric, pool_, layout_).revocations;
     std::vector<SeatedLife> others;
     for (Seat seat = 0; seat < layout_.seats(); ++seat) {
@@ -214,7 +215,7 @@ void migrate_alone(Pool& pool) {
   const std::unique_ptr<Fabric> fabric = pool.administer();
   const Header header = read_header(*fabric, pool.spec());
   if (header.format == Format::current) return;
-  change_header(pool, *fabric, header.layout, leaving(header.format));
+  change_header(pool, *fabric, header.layout, leaving(version_of(header.format)));
   convert(pool, *fabric, header.layout, header.format, Space::left_to_restore);
 }
 

@@ -106,7 +106,7 @@ class Preview final : public Fabric {
     const Format format = read_header(*region_, spec_).format;
     if (format == Format::current) {
       outdated_ = true;
-    } else if (changed && format == leaving(format)) {
+    } else if (changed && format == leaving(version_of(format))) {
       fail_being_migrated(format);
     } else if (changed) {
       fail(Errc::bad_region, "the region has format version ", version_of(format),

@@ -3,25 +3,35 @@
 #include "reclaim/baton.hpp"
 
 namespace fablock::detail {
+namespace {
 
-Format leaving(Format format) { return version_of(format) == 1 ? Format::leaving_1 : Format::leaving_2; }
+struct Conversion {
+  std::uint32_t from;  // The version whose lines it converts.
+  Step step;
+};
+
+// Each version's steps run in this order.
+constexpr auto kConversions = std::to_array<Conversion>({
+    {1, migrate_seats},
+    {1, post_new_baton},
+    {1, migrate_catalogue},
+    {1, arrange_space},
+    {2, copy_extents},
+    {2, clear_mailboxes},
+});
+
+}  // namespace
 
 void run_steps(Fabric& fabric, const Layout& layout, Format from, Space space,
                const std::function<void(Format)>& reached) {
-  const auto run = [&](std::initializer_list<Step> steps) {
-    for (const Step step : steps) {
-      step(fabric, layout);
+  for (std::uint32_t version = version_of(from); version < kFormatVersion; ++version) {
+    for (const Conversion& conversion : kConversions) {
+      if (conversion.from != version) continue;
+      if (conversion.step == arrange_space && space == Space::left_to_restore) continue;
+      conversion.step(fabric, layout);
       fabric.complete();
     }
-  };
-  if (version_of(from) <= 1) {
-    run({migrate_seats, post_new_baton, migrate_catalogue});
-    if (space == Space::arranged) run({arrange_space});
-    reached(Format::leaving_2);
-  }
-  if (version_of(from) <= 2) {
-    run({copy_extents, clear_mailboxes});
-    reached(Format::current);
+    reached(version + 1 == kFormatVersion ? Format::current : leaving(version + 1));
   }
 }
 

@@ -19,9 +19,7 @@ void arrange_space(Fabric& fabric, const Layout& layout);
 // From version 2.
 void copy_extents(Fabric& fabric, const Layout& layout);
 void clear_mailboxes(Fabric& fabric, const Layout& layout);
-
-// The header under which an older region's migration begins, or goes on.
-Format leaving(Format format);
+// To add a step, declare it here and name it in the list of steps.cpp.
 
 // Before a restore, the catalogue may not know of every domain, and so not which space is free. The restore
 // arranges that once it has found them.

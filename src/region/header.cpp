@@ -26,14 +26,19 @@ std::uint32_t fingerprint() {
 }
 
 // Those of the released versions.
-constexpr std::uint32_t kFingerprint1 = 0xfc81a02e;
-constexpr std::uint32_t kFingerprint2 = 0x1c2adfa5;
+constexpr std::array<std::uint32_t, kFormatVersion - 1> kFingerprints{0xfc81a02e, 0x1c2adfa5, 0xf8844ebe};
+
+// What a migrator of version `by` writes while it converts the lines of version `from`.
+std::uint64_t leaving_word(std::uint32_t from, std::uint32_t by) {
+  return pair(by, ~kFingerprints.at(from - 1));
+}
 
 // No two are a few flipped bits apart.
 std::uint64_t version_word(Format format) {
-  const auto words = std::to_array({pair(1, kFingerprint1), pair(3, ~kFingerprint1), pair(2, kFingerprint2),
-                                    pair(3, ~kFingerprint2), pair(kFormatVersion, fingerprint())});
-  return words.at(static_cast<std::size_t>(format));
+  if (format == Format::current) return pair(kFormatVersion, fingerprint());
+  const std::uint32_t version = version_of(format);
+  if (format == leaving(version)) return leaving_word(version, kFormatVersion);
+  return pair(version, kFingerprints.at(version - 1));
 }
 
 // The version word is its own check, so that it can change alone.
@@ -53,10 +58,12 @@ Format format_of(const Line& line) {
   if (line[kChecksum] != checksum(line))
     fail(Errc::bad_region, "the region's header is damaged or half written");
   using enum Format;
-  for (const Format format : {version_1, leaving_1, version_2, leaving_2, current}) {
+  for (const Format format : {version_1, leaving_1, version_2, leaving_2, version_3, leaving_3, current}) {
     if (line[kVersion] == version_word(format)) return format;
   }
-  if (line[kVersion] == pair(2, ~kFingerprint2)) return leaving_1;  // As a migrator of version 2 left it.
+  // As the migrators of earlier releases left it. That of version 2 inverted its own fingerprint.
+  if (line[kVersion] == leaving_word(2, 2) || line[kVersion] == leaving_word(1, 3)) return leaving_1;
+  if (line[kVersion] == leaving_word(2, 3)) return leaving_2;
   fail(Errc::bad_region, "the region's header is damaged, or its layout fingerprint is not this build's");
 }
 
@@ -73,6 +80,8 @@ Geometry decode(const Line& line) {
 }  // namespace
 
 std::uint32_t version_of(Format format) { return static_cast<std::uint32_t>(format) / 2 + 1; }
+
+Format leaving(std::uint32_t version) { return static_cast<Format>(2 * version - 1); }
 
 Header read_header(Fabric& fabric, const PoolSpec& spec) {
   const Line line = read_line(fabric, Layout::header());
@@ -104,8 +113,6 @@ Layout layout_in(const Line& header) {
   if (version_of(format_of(header)) == 1) fail(Errc::bad_region, "the region has format version 1");
   return Layout(decode(header));
 }
-
-bool is_of_format_3(const Line& header) { return table_id_in(header) != 0 && low(header[kVersion]) == 3; }
 
 void erase_header(Fabric& fabric) {
   post_line(fabric, Layout::header(), {});

@@ -5,14 +5,16 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 
 // A region passes through these in order. Their headers differ in one word, so each step is made all at once.
 // Older programs refuse a region that is leaving a version, and any of its lines may be in either form.
-enum class Format { version_1, leaving_1, version_2, leaving_2, current };
+enum class Format { version_1, leaving_1, version_2, leaving_2, version_3, leaving_3, current };
 
 // The oldest version whose lines such a region may have.
 std::uint32_t version_of(Format format);
+// The header under which the lines of that older version are converted.
+Format leaving(std::uint32_t version);
 
 struct Header {
   Format format;
@@ -28,8 +30,6 @@ Layout read_layout(Fabric& fabric, const PoolSpec& spec);
 std::uint64_t table_id_in(const Line& header);
 // The same for its layout. It fails unless the table is whole, and past format 1.
 Layout layout_in(const Line& header);
-// Whether it is a whole one that programs of format 2 refuse.
-bool is_of_format_3(const Line& header);
 
 // The first step of formatting: from here on nobody can join.
 void erase_header(Fabric& fabric);

@@ -86,7 +86,7 @@ class Server::Parts {
                                          : make_lone(store);
     front_end_.emplace(loop_, sockets_, *consensus_,
                        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections,
-                                               note_keeper(), options_.is_of_format_3});
+                                               note_keeper()});
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.

@@ -60,8 +60,6 @@ struct ServerOptions {
   std::function<std::vector<std::byte>(std::span<const std::byte>)> note_keeper{};
   // Given the region's first line, the id of its table, or 0. A mark goes by that id.
   std::function<std::uint64_t(const std::array<std::uint64_t, 8>&)> table_id_in{};
-  // Given the same, whether the restores and formats of earlier releases are to be refused.
-  std::function<bool(const std::array<std::uint64_t, 8>&)> is_of_format_3{};
   // Given what reads a line of stripe 0, the epoch and the position that the table's last restore left, or
   // zeros. Earlier releases wrote them nowhere else.
   using LineReader = std::function<std::array<std::uint64_t, 8>(std::uint64_t address)>;

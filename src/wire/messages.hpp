@@ -17,6 +17,8 @@
 namespace fablock::detail::word {
 
 inline constexpr std::uint32_t kWireVersion = 3;
+// The newest format of a region that a client knows. Those of formats 2 and 3 say 0 and 1.
+inline constexpr std::uint8_t kRegionFormat = 4;
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::size_t kWordBytes = 8;
 // The most that one run may read, and the most that its accesses may take up in a message.
@@ -89,7 +91,7 @@ struct Attach {
   std::uint8_t urgent = 0;     // Served ahead of data.
   std::uint8_t restoring = 0;  // Accepts a server that serves nobody else.
   std::uint8_t read_only = 0;  // A server sets it for a user who may only read its file.
-  std::uint8_t knows_format_3 = 0;
+  std::uint8_t format = kRegionFormat;
   std::array<std::uint8_t, 3> reserved{};
 };
 

@@ -42,8 +42,9 @@ def test_unused_copy_wipes_path_rows(scene, latest, copied):
     assert scene.grant(mirrors.url, "nightly")[0] == highest + 1
 
 
-def test_mirrors_of_format_2_open_whole(scene):
-    unpack(scene, "format2.tar.xz")
+@pytest.mark.parametrize("archive", ["format2.tar.xz", "format3.tar.xz"])
+def test_mirrors_of_a_released_format_open_whole(scene, archive):
+    unpack(scene, archive)
     mirrors = Mirrors(scene, stripes=2).start(options=["--moved"]).settle()
     for column in "ab":
         scene.fablock("append", mirrors.url, column, stdin="5\n")

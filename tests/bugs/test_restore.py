@@ -48,10 +48,10 @@ def test_restore_refuses_flipped_header(scene, line):
         assert scene.fablock("cat", region, "events") == "a row"
 
 
-def greet_as_an_old_restore(server):
+def greet_as_a_restore(server, known_format):
     """Gives the reply's status."""
     greeting = b"fabword\n" + struct.pack("<II", 3, 0) + bytes(32)
-    attach = struct.pack("<B32xQ4I3B5x", 1, 77, 0, 1, 0, 0, 4, 1, 1)
+    attach = struct.pack("<B32xQ4I5B3x", 1, 77, 0, 1, 0, 0, 4, 1, 1, 0, known_format)
     link = socket.create_connection(("127.0.0.1", server.port), PATIENCE)
     with link, link.makefile("rb") as replies:
         link.sendall(greeting + struct.pack("<I", len(attach)) + attach)
@@ -65,9 +65,10 @@ def test_old_restore_closes_upgraded_region(scene):
     archive = pathlib.Path(__file__).parents[1] / "server/version2/marked.tar.xz"
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder, "lone"], check=True)
     server = Server(scene, scene.folder / "lone").start("--moved")
-    assert greet_as_an_old_restore(server) == OK
+    assert greet_as_a_restore(server, 4) == OK
     scene.grant(server.url, "a")
-    promised(greet_as_an_old_restore(server) == REFUSED, "it may begin")
+    for as_format_2_or_3 in 0, 1:
+        promised(greet_as_a_restore(server, as_format_2_or_3) == REFUSED, "it may begin")
     scene.fablock("restore", "--above", 9, server.url)
 
 

@@ -258,18 +258,20 @@ TEST_P(FileIdentity, ALabelOfVersionOneIsRaisedOnlyOnceTheOldProgramsHaveGone) {
   EXPECT_EQ(read_label(old_program).version, kLabelVersion);
 }
 
-TEST_P(FileIdentity, SoIsOneOfVersionTwoThoughANewReaderStays) {
+TEST_P(FileIdentity, SoIsOneOfALaterVersionThoughANewReaderStays) {
   const Medium old_program(path_);
   Label label = read_label(old_program);
-  label.version = 2;
-  write_label(old_program, label);
-  const auto reader = open();
-  ASSERT_TRUE(try_lock_byte(old_program.descriptor(), kFormat2UseLockByte, F_RDLCK));
-  EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "earlier release"));
-  EXPECT_EQ(read_label(old_program).version, 2);
-  unlock_byte(old_program.descriptor(), kFormat2UseLockByte);
-  EXPECT_TRUE(visit());
-  EXPECT_EQ(read_label(old_program).version, kLabelVersion);
+  for (const auto& [version, byte] : {std::pair{2U, kFormat2UseLockByte}, {3U, kFormat3UseLockByte}}) {
+    label.version = version;
+    write_label(old_program, label);
+    const auto reader = open();
+    ASSERT_TRUE(try_lock_byte(old_program.descriptor(), byte, F_RDLCK));
+    EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "earlier release"));
+    EXPECT_EQ(read_label(old_program).version, version);
+    unlock_byte(old_program.descriptor(), byte);
+    EXPECT_TRUE(visit());
+    EXPECT_EQ(read_label(old_program).version, kLabelVersion);
+  }
 }
 
 TEST_P(FileIdentity, NothingCollidesWithItselfWhereFlockLocksEveryByte) {

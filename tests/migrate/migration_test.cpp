@@ -1,4 +1,4 @@
-// Regions that versions 1 and 2 wrote, copied into the simulator. tests/cli/regions/make says what is in
+// Regions that versions 1 to 3 wrote, copied into the simulator. tests/cli/regions/make says what is in
 // them.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -187,19 +187,23 @@ TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
   });
   world.start_process().open().value();
   using enum Format;
-  const std::vector from_1{version_1, leaving_1, leaving_2, current};
-  const std::vector from_2{version_2, leaving_2, current};
-  EXPECT_EQ(formats, image.format == version_1 ? from_1 : from_2);
+  const std::array<std::vector<Format>, 3> expected{{{version_1, leaving_1, leaving_2, leaving_3, current},
+                                                     {version_2, leaving_2, leaving_3, current},
+                                                     {version_3, leaving_3, current}}};
+  EXPECT_EQ(formats, expected.at(version_of(image.format) - 1));
 }
 
-TEST(ChainedMigration, GoesOnWhereTheMigratorOfVersion2Stopped) {
-  const Image image("v1");
-  constexpr std::uint64_t kLeftByVersion2 = 0xe3d5205a'00000002;
-  OldWorld world(image, 1);
-  Line header = read_line(world.memory(), Layout::header());
-  header[1] = kLeftByVersion2;
-  write_line(world.memory(), Layout::header(), header);
-  world.expect_whole(world.start_process().open().value());
+TEST(ChainedMigration, GoesOnWhereTheMigratorOfAnEarlierReleaseStopped) {
+  const std::array<std::pair<std::string, std::uint64_t>, 3> version_words{
+      {{"v1", 0xe3d5205a'00000002}, {"v1", 0x037e5fd1'00000003}, {"v2", 0xe3d5205a'00000003}}};
+  for (const auto& [name, word] : version_words) {
+    const Image image(name);
+    OldWorld world(image, 1);
+    Line header = read_line(world.memory(), Layout::header());
+    header[1] = word;
+    write_line(world.memory(), Layout::header(), header);
+    world.expect_whole(world.start_process().open().value());
+  }
 }
 
 TEST_P(Migration, LetsInEveryJoinerThatRacesForIt) {
@@ -447,7 +451,8 @@ TEST_F(LostFirstStripe, DropsSoundRowsIfTheOthersWereNeverMigrated) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_them), "keeps_them");
 }
 
-INSTANTIATE_TEST_SUITE_P(, Migration, testing::Values("v1", "v1-striped", "v2", "v2-striped"));
+INSTANTIATE_TEST_SUITE_P(, Migration,
+                         testing::Values("v1", "v1-striped", "v2", "v2-striped", "v3", "v3-striped"));
 
 }  // namespace
 }  // namespace fablock::test

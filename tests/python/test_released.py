@@ -1,18 +1,19 @@
-"""A region of format 2 with one of everything, by path and as a killed server left it, opens whole.
+"""A region of a released format with one of everything, by path and as a killed server left it, opens whole.
 
-Run this file to write the archive. Never change one that has been released.
+To write an archive, run this file with its name and that release's programs. Never change one that has been released.
 """
 
 import os
 import pathlib
 import re
 import subprocess
+import sys
 import tempfile
 
 import fablock
 import pytest
 
-ARCHIVE = pathlib.Path(__file__).parent / "format2.tar.xz"
+FOLDER = pathlib.Path(__file__).absolute().parent
 SCHEMA = {"id": "int64 not null", "name": "string"}
 EVENTS = 3000  # Enough that most are packed.
 ROWS = [b"row %d" % number for number in range(40)]
@@ -40,7 +41,7 @@ def furnish(region):
         events.drop_before(100)
 
 
-def write_archive():
+def write_archive(archive):
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
         for name in "by-path", "served":
@@ -54,12 +55,17 @@ def write_archive():
         furnish(url)
         process.kill()
         process.wait()
-        subprocess.run(["tar", "-ScJf", ARCHIVE, "by-path", "served"], check=True)
+        subprocess.run(["tar", "-ScJf", archive, "by-path", "served"], check=True)
+
+
+@pytest.fixture(params=["format2.tar.xz", "format3.tar.xz"])
+def archive(request):
+    return FOLDER / request.param
 
 
 @pytest.fixture(params=["by-path", "served"])
-def region(request, tmp_path):
-    subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", tmp_path, request.param], check=True)
+def region(request, archive, tmp_path):
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path, request.param], check=True)
     path = str(tmp_path / request.param)
     if request.param == "by-path":
         yield path
@@ -87,4 +93,4 @@ def test_everything_is_there_and_takes_more(region, table):
 
 
 if __name__ == "__main__":
-    write_archive()
+    write_archive(FOLDER / sys.argv[1])

@@ -21,7 +21,8 @@ inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
 // Version 2 added the checks of the control plane's words, and the mark. Version 3 added the rank.
-inline constexpr std::uint32_t kLabelVersion = 3;
+// Version 4 shows by other locks who has the file open.
+inline constexpr std::uint32_t kLabelVersion = 4;
 
 struct Label {
   PoolSpec spec;
@@ -48,11 +49,13 @@ struct Label {
 // The bytes that are locked. A word server locks others, past kRegionOffset.
 inline constexpr std::int64_t kFormatLockByte = 0;
 inline constexpr std::int64_t kFormat2UseLockByte = 1 + kMaxPeers;
-inline constexpr std::int64_t kUseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
-inline constexpr std::int64_t kPeerLockByte = kUseLockByte + 1;
+inline constexpr std::int64_t kFormat3UseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
+inline constexpr std::int64_t kPeerLockByte = kFormat3UseLockByte + 1;
 inline constexpr std::int64_t kFirstPunchLockByte = kPeerLockByte + 1;
 inline constexpr std::int64_t kPunchLocksOfASeat = 1024;
-static_assert(kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat <= std::int64_t{kRegionOffset});
+inline constexpr std::int64_t kFirstPresenceLockByte = kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat;
+inline constexpr std::int64_t kUseLockByte = kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers;
+static_assert(kUseLockByte < std::int64_t{kRegionOffset});
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);

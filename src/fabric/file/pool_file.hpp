@@ -77,7 +77,7 @@ class PoolFile {
   // Brings a label of version 1 up to date, once `add_checks` has done so for the control plane. It fails
   // while a program of an earlier release has the file open.
   void upgrade(const std::function<void()>& add_checks);
-  // The same for a label of version 2, whose control plane needs nothing.
+  // The same for a label of a later version, whose control plane needs nothing.
   void raise_label();
   // These fail with Errc::corrupt if the word is damaged.
   Revocation read(const RevocationWord& word) const { return decode(word.load()); }

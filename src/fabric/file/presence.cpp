@@ -12,11 +12,8 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::int64_t kFirstLockByte = kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat;
-static_assert(kFirstLockByte + std::int64_t{2} * kMaxPeers <= std::int64_t{kRegionOffset});
-
 std::int64_t byte_of(Seat seat, Presence::At at) {
-  return kFirstLockByte + (at == Presence::At::latch ? kMaxPeers : 0) + seat;
+  return kFirstPresenceLockByte + (at == Presence::At::latch ? kMaxPeers : 0) + seat;
 }
 
 std::int64_t file_system_of(const Medium& medium) {

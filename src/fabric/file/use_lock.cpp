@@ -81,21 +81,24 @@ bool UseLock::leave_peers() const {
 OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version)
     : descriptor_(medium.descriptor()) {
   if (label_version == kLabelVersion) return;
-  // Where flock(2) covers every byte, one byte keeps both formats out.
+  // Where flock(2) covers every byte, any byte keeps format 1 out.
   const bool needs_flock = label_version == 1 && !flock_is_a_byte_lock(medium);
   if (try_for(kPatience, [&] {
         return try_lock_byte(descriptor_, kFormat2UseLockByte, F_WRLCK) &&
+               try_lock_byte(descriptor_, kFormat3UseLockByte, F_WRLCK) &&
                (!needs_flock || (flocked_ = flock(descriptor_, LOCK_EX | LOCK_NB) == 0));
       })) {
     return;
   }
   unlock_byte(descriptor_, kFormat2UseLockByte);
+  unlock_byte(descriptor_, kFormat3UseLockByte);
   fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
 }
 
 OldProgramsLockedOut::~OldProgramsLockedOut() {
   if (flocked_) flock(descriptor_, LOCK_UN);
   unlock_byte(descriptor_, kFormat2UseLockByte);
+  unlock_byte(descriptor_, kFormat3UseLockByte);
 }
 
 }  // namespace fablock::detail

@@ -26,9 +26,9 @@ class UseLock {
   Descriptor descriptor_;  // Its own, because a mapping keeps the locks of the one that it was made from.
 };
 
-// Keeps out the programs that can open a label of that version, if it is an earlier one. Those of format 2
-// show their use by another byte, and those of format 1 by flock(2). Fails with Errc::already_exists if one
-// has the file open.
+// Keeps out the programs that can open a label of that version, if it is an earlier one. Those of formats 2
+// and 3 show their use by bytes of their own, and those of format 1 by flock(2). Fails with
+// Errc::already_exists if one has the file open.
 class OldProgramsLockedOut {
  public:
   OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version);

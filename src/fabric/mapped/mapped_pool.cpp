@@ -108,10 +108,10 @@ HazardCounts MappedPool::hazard_counts() const {
   return counts;
 }
 
-// Whether every process that attached a later life has let go of it. Those of an earlier label showed
+// Whether every process that attached a later life has let go of it. Those of labels 1 and 2 showed
 // nothing.
 bool MappedPool::is_deserted(Seat seat, Life completed) const {
-  return read_label(file_.medium()).version == kLabelVersion && !Presence::is_on_an_overlay(file_.medium()) &&
+  return read_label(file_.medium()).version >= 3 && !Presence::is_on_an_overlay(file_.medium()) &&
          Presence::is_absent(file_.medium(), seat) && control_.seats[seat].last_unshown <= completed;
 }
 

@@ -43,7 +43,6 @@ Attach Remote::introduce(Attach attach) const {
     attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
-  attach.knows_format_3 = 1;
   return attach;
 }
 

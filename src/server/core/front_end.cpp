@@ -348,16 +348,6 @@ bool FrontEnd::is_ready(const Client& client) {
   return false;
 }
 
-// It would close every stripe before it found that it cannot read the region. It greets stripe 0 first.
-void FrontEnd::refuse_old_restore(const word::Attach& client, const Store& store) const {
-  if (client.restoring == 0 || client.knows_format_3 != 0 || options_.stripe != 0 || !options_.is_of_format_3)
-    return;
-  Line header{};
-  store.machine().words().read(0, std::as_writable_bytes(std::span(header)));
-  if (options_.is_of_format_3(header))
-    fail(Errc::refused, "the region has format version 3: restore or format it with a newer program");
-}
-
 void FrontEnd::make_reply(const Client& client) {
   const Pending& first = client.pending.front();
   const Store& store = *store_for(client);
@@ -368,7 +358,12 @@ void FrontEnd::make_reply(const Client& client) {
       consensus_.disk_is_old(client.attach->seen.index);
     fail(Errc::refused, "it has an old disk: this client has seen later state");
   }
-  if (first.request.verb == Verb::attach) refuse_old_restore(*client.attach, store);
+  // It would close every stripe before it found that it cannot read the region.
+  if (first.request.verb == Verb::attach && client.attach->restoring != 0 &&
+      client.attach->format < word::kRegionFormat) {
+    fail(Errc::refused, "the server has format version ", int{word::kRegionFormat},
+         ": restore or format the region with a newer program");
+  }
   answer(*client.attach, first.request, store,
          first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
          reply_);

@@ -22,7 +22,6 @@ struct FrontEndOptions {
   std::uint32_t stripe = 0;
   std::size_t max_connections = 4096;
   std::function<Bytes(View)> note_keeper{};
-  std::function<bool(const Line&)> is_of_format_3{};
 };
 
 class FrontEnd : private Network::Handler, private Consensus::Listener {
@@ -93,7 +92,6 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
 
   void answer_ready(ConnectionId connection);
   bool is_ready(const Client& client);
-  void refuse_old_restore(const word::Attach& client, const Store& store) const;
   void make_reply(const Client& client);
   void add_what_no_store_knows(const Request& request);
   void pace(Client& client);
