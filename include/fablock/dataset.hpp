@@ -6,6 +6,9 @@
 //
 // Arrow. Arrays and streams that a call is given stay the caller's to release, once it has returned. Their
 // columns are matched by name. Nothing is converted, except between the large and small strings and binaries.
+// Arrow's C interface gives a stream one schema, and an array does not say its type. So a batch is refused if
+// its layout differs from that schema, but only its producer can know that it has floats in place of
+// integers.
 //
 // Threads. These are cheap handles that any number of threads may copy and use, but a Scan serves one at a
 // time.

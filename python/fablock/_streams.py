@@ -1,14 +1,34 @@
-"""Arrow streams that can be read only once. A second append of one would succeed, and store nothing."""
+"""What Python knows about an Arrow stream, and Arrow's C interface does not tell.
+
+A batch may have other types than its stream declares, and would be stored as garbage. And if a stream can be
+read only once, a second append of it would succeed, and store nothing.
+"""
 
 from __future__ import annotations
 
 import weakref
 from collections.abc import Iterator, Sized
+from typing import Any
 
 from fablock.errors import InvalidArgument
 
 _used: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 _left_halfway: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
+
+
+def types_each_batch(source: object) -> bool:
+    """Whether it is a reader like pyarrow's, which gives each batch with that batch's own schema."""
+    schema = getattr(source, "schema", None) if hasattr(source, "read_next_batch") else None
+    return hasattr(schema, "__arrow_c_schema__")
+
+
+def next_batch(reader: Any) -> object:
+    """The capsules of its schema and its array, or None at the end."""
+    try:
+        batch = reader.read_next_batch()
+    except StopIteration:
+        return None
+    return batch.__arrow_c_array__()
 
 
 def _holds_its_rows(source: object) -> bool:

@@ -6,11 +6,13 @@ one that cannot lose anything, or is checked afterwards.
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import decimal
 import math
 import numbers
 import operator
+import struct
 import sys
 from typing import Any
 
@@ -19,6 +21,7 @@ from fablock.errors import InvalidArgument
 _EPOCH = datetime.datetime(1970, 1, 1)
 _MICROSECOND = datetime.timedelta(microseconds=1)
 _MILLISECONDS_PER_DAY = 86_400_000
+_FLOAT_FORMATS = {"float16": "<e", "float32": "<f", "float64": "<d"}
 
 
 def _since_epoch(day: datetime.date) -> datetime.timedelta:
@@ -43,6 +46,16 @@ def _is_numpy_bool(value: object) -> bool:
     return "numpy" in sys.modules and isinstance(value, sys.modules["numpy"].bool_)
 
 
+def _exact_float(number: Any, kind: str) -> float:
+    """Only a float may be rounded, since it does not claim to be exact."""
+    form = _FLOAT_FORMATS[kind]
+    with contextlib.suppress(OverflowError):
+        stored: float = struct.unpack(form, struct.pack(form, float(number)))[0]
+        if stored == number:
+            return stored
+    raise ValueError(f"{number} exactly: give a float if it may be rounded")
+
+
 def _plain(value: Any, kind: str, digits: int) -> int | float | str:
     if isinstance(value, datetime.datetime):
         if kind.startswith("timestamp"):
@@ -56,9 +69,14 @@ def _plain(value: Any, kind: str, digits: int) -> int | float | str:
         return bool(value)
     elif isinstance(value, numbers.Integral):
         if hasattr(value, "__index__"):  # NumPy's durations pass for integers, but for this.
+            if kind in _FLOAT_FORMATS:
+                return _exact_float(operator.index(value), kind)
             if not -2**63 <= operator.index(value) < 2**64:
                 raise ValueError(str(value))
             return operator.index(value)
+    elif isinstance(value, numbers.Rational):
+        if kind in _FLOAT_FORMATS:
+            return _exact_float(value, kind)
     elif isinstance(value, numbers.Real):
         if math.isinf(float(value)) and value != float(value):
             raise ValueError(str(value))

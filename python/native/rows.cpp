@@ -14,12 +14,20 @@ constexpr std::string_view kNotNull = " not null";
 py::handle converter;
 py::handle begin_reading;
 py::handle note_reading;
+py::handle types_each_batch;
+py::handle next_batch;
 
 template <class Node>
 Node& inside(py::handle capsule, const char* name) {
   void* const node = PyCapsule_GetPointer(capsule.ptr(), name);
   if (node == nullptr) throw py::error_already_set();
   return *static_cast<Node*>(node);
+}
+
+// Of what __arrow_c_array__() gives.
+std::pair<const ArrowSchema&, const ArrowArray&> schema_and_batch(const py::object& capsules) {
+  return {inside<ArrowSchema>(py::object(capsules[py::int_(0)]), "arrow_schema"),
+          inside<ArrowArray>(py::object(capsules[py::int_(1)]), "arrow_array")};
 }
 
 // It is empty until it is filled in. A consumer that takes the node leaves it released.
@@ -97,8 +105,11 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
 
 void prepare_rows() {
   converter = py::object(py::module_::import("fablock._values").attr("plain")).release();
-  begin_reading = py::object(py::module_::import("fablock._streams").attr("begin_reading")).release();
-  note_reading = py::object(py::module_::import("fablock._streams").attr("note_reading")).release();
+  const py::module_ streams = py::module_::import("fablock._streams");
+  begin_reading = py::object(streams.attr("begin_reading")).release();
+  note_reading = py::object(streams.attr("note_reading")).release();
+  types_each_batch = py::object(streams.attr("types_each_batch")).release();
+  next_batch = py::object(streams.attr("next_batch")).release();
 }
 
 PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch) {
@@ -109,8 +120,7 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
         dataset, in_order(detail::DatasetInput::shape_of(dataset), py::reinterpret_borrow<py::dict>(rows))));
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
     capsules_ = call_python(rows.attr("__arrow_c_array__"));
-    const auto& schema = inside<ArrowSchema>(py::object(capsules_[py::int_(0)]), "arrow_schema");
-    const auto& batch = inside<ArrowArray>(py::object(capsules_[py::int_(1)]), "arrow_array");
+    const auto [schema, batch] = schema_and_batch(capsules_);
     const Unlocked unlocked;
     input_.emplace(dataset, schema, batch);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
@@ -123,6 +133,44 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
 }
 
 void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline deadline) {
+  if (call_python(types_each_batch, py::make_tuple(rows)).cast<bool>()) {
+    read_batches(dataset, rows, deadline);
+  } else {
+    read_capsule(dataset, rows, deadline);
+  }
+  used_stream_ = call_python(note_reading, py::make_tuple(rows, input_->had_batches())).cast<bool>();
+}
+
+// Arrow's C stream would carry only the schema that the reader declares, to which nothing holds its batches.
+void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadline deadline) {
+  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+  const py::object declared = call_python(reader.attr("schema").attr("__arrow_c_schema__"));
+  const detail::Importer wrong_columns_use_up_nothing(shape, inside<ArrowSchema>(declared, "arrow_schema"));
+  call_python(begin_reading, py::make_tuple(reader));
+  py::list kept;
+  capsules_ = kept;
+  std::optional<py::error_already_set> interrupt;
+  const auto read_all = [&] {
+    std::vector<detail::Slice> slices;
+    try {
+      for (py::object capsules; !(capsules = call_python(next_batch, py::make_tuple(reader))).is_none();) {
+        kept.append(capsules);
+        const auto [schema, batch] = schema_and_batch(capsules);
+        const Unlocked unlocked;
+        slices.push_back(detail::Importer(shape, schema).view(batch));
+      }
+    } catch (const py::error_already_set& raised) {
+      if (!raised.matches(PyExc_Exception)) interrupt = raised;
+      detail::fail_stream(raised.what());
+    }
+    return slices;
+  };
+  const Result<> read = detail::attempt([&] { input_.emplace(dataset, read_all, deadline); });
+  if (interrupt) throw py::error_already_set(*interrupt);
+  read.value();
+}
+
+void PreparedRows::read_capsule(const Dataset& dataset, py::handle rows, Deadline deadline) {
   capsules_ = call_python(rows.attr("__arrow_c_stream__"));
   auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
   // The wrong columns use up nothing.
@@ -141,7 +189,6 @@ void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline
     throw py::error_already_set();
   }
   read.value();
-  used_stream_ = call_python(note_reading, py::make_tuple(rows, input_->had_batches())).cast<bool>();
 }
 
 Schema schema_from(py::handle schema) {

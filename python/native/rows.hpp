@@ -24,6 +24,8 @@ class PreparedRows {
 
  private:
   void read_stream(const Dataset& dataset, py::handle rows, Deadline deadline);
+  void read_batches(const Dataset& dataset, py::handle reader, Deadline deadline);
+  void read_capsule(const Dataset& dataset, py::handle rows, Deadline deadline);
 
   bool used_stream_ = false;
   py::object capsules_;

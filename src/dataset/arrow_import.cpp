@@ -1,5 +1,7 @@
 #include "dataset/arrow_import.hpp"
 
+#include <limits>
+
 #include "dataset/numbers.hpp"
 #include "platform/fail.hpp"
 
@@ -92,6 +94,28 @@ bool has_nulls(const ArrowArray& array, std::size_t offset, std::size_t rows) {
          count_zeros(static_cast<const std::byte*>(array.buffers[0]), offset, rows) != 0;
 }
 
+// An array does not say its type. This is all that it shows of one, and all that must hold before its buffers
+// are looked at.
+bool is_laid_out(const ArrowArray& array, std::int64_t buffers, std::int64_t children) {
+  return array.length >= 0 && array.offset >= 0 &&
+         array.length <= std::numeric_limits<std::int64_t>::max() - array.offset &&
+         array.dictionary == nullptr && array.n_children == children &&
+         (children == 0 || array.children != nullptr) && array.n_buffers == buffers &&
+         (buffers == 0 ||
+          (array.buffers != nullptr && (array.null_count <= 0 || array.buffers[0] != nullptr)));
+}
+
+// Some libraries give an array of nulls one buffer, which is null.
+bool is_laid_out_as_nulls(const ArrowArray& array) {
+  ArrowArray plain = array;
+  if (array.n_buffers == 1 && array.buffers != nullptr && array.buffers[0] == nullptr) plain.n_buffers = 0;
+  return is_laid_out(plain, 0, 0);
+}
+
+bool is_laid_out_as(const Type& type, const ArrowArray& array) {
+  return type.kind == Type::null ? is_laid_out_as_nulls(array) : is_laid_out(array, type.varies() ? 3 : 2, 0);
+}
+
 }  // namespace
 
 Importer::Importer(const Shape& shape, const ArrowSchema& schema) : shape_(shape) {
@@ -127,8 +151,7 @@ Importer Importer::of(const Shape& shape, ArrowArrayStream& batches) {
 
 Slice Importer::view(const ArrowArray& batch) const {
   if (batch.release == nullptr) fail(Errc::invalid_argument, "the Arrow array has been released");
-  if (batch.length < 0 || batch.offset < 0 || batch.n_buffers != 1 ||
-      std::cmp_not_equal(batch.n_children, shape_.size()))
+  if (!is_laid_out(batch, 1, static_cast<std::int64_t>(shape_.size())))
     fail(Errc::invalid_argument, "the record batch does not match its schema");
   if (has_nulls(batch, batch.offset, batch.length))
     fail(Errc::invalid_argument, "a whole row cannot be null");
@@ -140,14 +163,14 @@ Slice Importer::view(const ArrowArray& batch) const {
 
 ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
   const Type& type = shape_.types[column];
-  if (type.kind == Type::null) return {};
   const auto refuse = [&](std::string_view fault) {
     fail(Errc::invalid_argument, "column '", shape_.schema[column].name, "' ", fault);
   };
-  const ArrowArray& array = *batch.children[sources_[column].child];
-  if (array.offset < 0 || array.length < batch.offset + batch.length ||
-      array.n_buffers != (type.varies() ? 3 : 2))
+  const ArrowArray* const child = batch.children[sources_[column].child];
+  if (child == nullptr || !is_laid_out_as(type, *child) || child->length < batch.offset + batch.length)
     refuse("has an array that does not match its batch or its type");
+  if (type.kind == Type::null) return {};
+  const ArrowArray& array = *child;
   const auto buffer = [&](std::int64_t index) { return static_cast<const std::byte*>(array.buffers[index]); };
   const ArrayView view{.validity = array.null_count == 0 ? nullptr : buffer(0),
                        .offsets = type.varies() ? buffer(1) : nullptr,
@@ -167,11 +190,14 @@ ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
   return view;
 }
 
+void fail_stream(std::string_view cause) {
+  fail(Errc::invalid_argument, "the stream of batches failed: ", cause);
+}
+
 void check_stream(ArrowArrayStream& batches, int status) {
   if (status == 0) return;
   const char* const message = batches.get_last_error(&batches);
-  fail(Errc::invalid_argument, "the stream of batches failed: ",
-       message != nullptr ? message : std::generic_category().message(status));
+  fail_stream(message != nullptr ? message : std::generic_category().message(status));
 }
 
 }  // namespace detail

@@ -27,6 +27,7 @@ class Importer {
   std::vector<Source> sources_;  // For each of the dataset's columns.
 };
 
+[[noreturn]] void fail_stream(std::string_view cause);
 // Fails with the stream's own message unless the status is 0.
 void check_stream(ArrowArrayStream& batches, int status);
 

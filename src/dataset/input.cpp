@@ -56,25 +56,38 @@ DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, co
 
 DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline)
     : dataset_(dataset) {
-  auto& reading = dataset.source()->platform.locals().get<StreamReading>();
+  take_stream([&] { return read_all(batches); }, deadline);
+}
+
+DatasetInput::DatasetInput(const Dataset& dataset, const std::function<std::vector<Slice>()>& read,
+                           Deadline deadline)
+    : dataset_(dataset) {
+  take_stream(read, deadline);
+}
+
+void DatasetInput::take_stream(const std::function<std::vector<Slice>()>& read, Deadline deadline) {
+  auto& reading = dataset_.source()->platform.locals().get<StreamReading>();
   StreamReading outer = std::exchange(reading, {deadline});
-  const Result<> was_read = attempt_in_memory([&] { read(batches); });
+  const Result<> was_read = attempt_in_memory([&] {
+    std::vector<Slice> slices = read();
+    had_batches_ = !slices.empty();
+    take(std::move(slices));
+  });
   const auto failure = std::exchange(reading, std::move(outer)).failure;
   if (!was_read && failure) throw with_stream_used(*failure);
   if (was_read.is(Errc::system)) throw with_stream_used(was_read.error());
   was_read.value();
 }
 
-void DatasetInput::read(ArrowArrayStream& batches) {
+std::vector<Slice> DatasetInput::read_all(ArrowArrayStream& batches) {
   const Importer importer = Importer::of(shape_of(dataset_), batches);
   std::vector<Slice> slices;
   for (;;) {
     ArrowArray& batch = *batches_.emplace_back(new ArrowArray{});
     check_stream(batches, batches.get_next(&batches, &batch));
-    if (batch.release == nullptr) break;
+    if (batch.release == nullptr) return slices;
     slices.push_back(importer.view(batch));
   }
-  take(std::move(slices));
 }
 
 void DatasetInput::Release::operator()(ArrowArray* batch) const {

@@ -2,6 +2,8 @@
 // times.
 #pragma once
 
+#include <functional>
+
 #include "fablock/dataset.hpp"
 #include "packed/bulk.hpp"
 
@@ -17,9 +19,11 @@ class DatasetInput {
   // If the stream is a snapshot's, the deadline bounds the wait for each batch, and its errors keep their
   // codes.
   DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline = Deadline::never());
+  // The same for a stream that `read` takes in and checks with an Importer. It borrows those batches.
+  DatasetInput(const Dataset& dataset, const std::function<std::vector<Slice>()>& read, Deadline deadline);
 
   static const Shape& shape_of(const Dataset& dataset);
-  bool had_batches() const { return batches_.size() > 1; }  // Of a stream, whose end is the last.
+  bool had_batches() const { return had_batches_; }  // Of a stream.
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 
   Receipt append(Deadline deadline) const;
@@ -32,7 +36,8 @@ class DatasetInput {
     void operator()(ArrowArray* batch) const;
   };
 
-  void read(ArrowArrayStream& batches);
+  void take_stream(const std::function<std::vector<Slice>()>& read, Deadline deadline);
+  std::vector<Slice> read_all(ArrowArrayStream& batches);
   void take(std::vector<Slice> slices);
   void copy_into(Job& job);
 
@@ -40,6 +45,7 @@ class DatasetInput {
   std::vector<std::unique_ptr<ArrowArray, Release>> batches_;  // Those that it took from a stream.
   std::vector<std::byte> frame_;                               // Of loose rows, unless it has `bulk_`.
   std::shared_ptr<const Bulk> bulk_;
+  bool had_batches_ = false;
 };
 
 // For a call that has read its stream. The same call would now find no rows and succeed, so no failure is

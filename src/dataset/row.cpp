@@ -1,6 +1,7 @@
 #include "dataset/row.hpp"
 
 #include <cmath>
+#include <limits>
 
 #include "dataset/numbers.hpp"
 #include "packed/log.hpp"
@@ -25,7 +26,13 @@ class Encoder {
 
   template <std::integral Integer>
   std::optional<Bytes> operator()(Integer number) {
-    if (type_.kind == Type::floating) return (*this)(static_cast<double>(number));
+    if (type_.kind == Type::floating) {
+      // A long double holds every integer of 64 bits.
+      static_assert(std::numeric_limits<long double>::digits >= std::numeric_limits<Integer>::digits);
+      if (rounded(static_cast<double>(number)) != static_cast<long double>(number))
+        refuse(text(number, " exactly: give a float if it may be rounded"));
+      return (*this)(static_cast<double>(number));
+    }
     if (type_.kind == Type::decimal) return (*this)(std::string_view(std::to_string(number)));
     const bool is_signed =
         type_.kind == Type::signed_integer || type_.kind == Type::date || type_.kind == Type::timestamp;
@@ -41,10 +48,8 @@ class Encoder {
   std::optional<Bytes> operator()(double number) {
     if (type_.kind != Type::floating) refuse("a float");
     if (type_.width == sizeof(double)) return keep(number);
-    const bool half = type_.width == sizeof(std::uint16_t);
-    if (std::isfinite(number) && std::isinf(half ? from_half(to_half(number)) : static_cast<float>(number)))
-      refuse(text(number));
-    return half ? keep(to_half(number)) : keep(static_cast<float>(number));
+    if (std::isfinite(number) && std::isinf(rounded(number))) refuse(text(number));
+    return type_.width == sizeof(float) ? keep(static_cast<float>(number)) : keep(to_half(number));
   }
 
   std::optional<Bytes> operator()(std::string_view words) {
@@ -66,6 +71,12 @@ class Encoder {
 
  private:
   static constexpr std::size_t kMostQuoted = 100;
+
+  // What a column of floats would give back.
+  double rounded(double number) const {
+    if (type_.width == sizeof(double)) return number;
+    return type_.width == sizeof(float) ? static_cast<float>(number) : from_half(to_half(number));
+  }
 
   Bytes keep(auto value) {
     std::memcpy(scratch_.data(), &value, sizeof value);

@@ -71,6 +71,21 @@ def test_dataset_changes_numpy_values(scene, kind, value, meaning):
     promised(found == meaning, f"{value!r} became {found}")
 
 
+@pytest.mark.parametrize("kind, value, is_exact", [
+    ("float64", 2**53, True), ("float64", 2**53 + 1, False), ("float64", -2**53 - 1, False),
+    ("float64", 2**64 - 1, False), ("float64", 2**100, True), ("float64", 2**100 + 1, False),
+    ("float64", 2**1024, False), ("float32", 2**24, True), ("float32", 2**24 + 1, False),
+    ("float32", 2**100 + 2**60, False), ("float32", 2**128, False), ("float16", 2048, True),
+    ("float16", 2049, False), ("float16", numpy.int16(2049), False), ("float32", numpy.int32(7), True),
+    ("float64", numpy.uint64(2**63 + 1), False), ("float64", Fraction(2**53 + 1), False),
+    ("float64", Fraction(1, 3), False), ("float16", Fraction(3, 4), True), ("float16", Fraction(2049), False),
+    ("float64", Decimal(2**53 + 1), False),
+], ids=lambda each: str(each)[:24])
+def test_large_integer_is_rounded(scene, kind, value, is_exact):
+    found = stored(scene, kind, value)
+    promised(found and float(found) == value if is_exact else found is None, f"{value!r} became {found}")
+
+
 def test_masked_values_stored_as_numbers(scene):
     readings = numpy.ma.array([1.5, -999.0], mask=[False, True])
     records = numpy.ma.array([(-999.0,)], dtype=[("degrees", "f8")], mask=[(True,)])

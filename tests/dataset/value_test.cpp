@@ -28,6 +28,9 @@ TEST(DatasetValues, EachTypeTakesItsExtremesAndShowsThemAsText) {
       {"float16", 65504.0, "65504"},
       {"float32", 0.1, "0.1"},
       {"float64", 3, "3"},
+      {"float16", -2048, "-2048"},
+      {"float32", 1 << 24, "16777216"},
+      {"float64", Limits::min(), "-9223372036854775808"},
       {"bool", true, "true"},
       {"date32", -1, "1969-12-31"},
       {"date32", 2'000'000'000, "5477784-01-06"},
@@ -50,28 +53,36 @@ TEST(DatasetValues, EachTypeTakesItsExtremesAndShowsThemAsText) {
 }
 
 TEST(DatasetValues, AValueThatWouldChangeIsRefused) {
-  const std::vector<std::pair<std::string, Value>> cases{{"int8", 128},
-                                                         {"uint8", -1},
-                                                         {"int64", ~std::uint64_t{0}},
-                                                         {"int32", 1.0},
-                                                         {"int32", true},
-                                                         {"bool", 1},
-                                                         {"float32", 1e39},
-                                                         {"float16", 65520.0},
-                                                         {"decimal32(4, 2)", "100"},
-                                                         {"decimal32(4, 2)", "0.001"},
-                                                         {"decimal32(4, 2)", "1e2"},
-                                                         {"decimal32(4, 2)", "."},
-                                                         {"decimal32(4, 2)", 0.5},
-                                                         {"decimal32(4, 2)", bytes("9.99")},
-                                                         {"date64", 1234},
-                                                         {"string", "\xc0\x80"},
-                                                         {"string", "\xed\xa0\x80"},
-                                                         {"string", "\xe2\x82"},
-                                                         {"string", bytes("a")},
-                                                         {"binary", "a"},
-                                                         {"fixed_size_binary[2]", bytes("abc")},
-                                                         {"null", 0}};
+  const std::vector<std::pair<std::string, Value>> cases{
+      {"int8", 128},
+      {"uint8", -1},
+      {"int64", ~std::uint64_t{0}},
+      {"int32", 1.0},
+      {"int32", true},
+      {"bool", 1},
+      {"float32", 1e39},
+      {"float16", 65520.0},
+      {"float16", 2049},
+      {"float16", 65536},
+      {"float32", -(1 << 24) - 1},
+      {"float32", (std::int64_t{1} << 60) + 1},
+      {"float64", (std::int64_t{1} << 53) + 1},
+      {"float64", std::numeric_limits<std::int64_t>::max()},
+      {"float64", ~std::uint64_t{0}},
+      {"decimal32(4, 2)", "100"},
+      {"decimal32(4, 2)", "0.001"},
+      {"decimal32(4, 2)", "1e2"},
+      {"decimal32(4, 2)", "."},
+      {"decimal32(4, 2)", 0.5},
+      {"decimal32(4, 2)", bytes("9.99")},
+      {"date64", 1234},
+      {"string", "\xc0\x80"},
+      {"string", "\xed\xa0\x80"},
+      {"string", "\xe2\x82"},
+      {"string", bytes("a")},
+      {"binary", "a"},
+      {"fixed_size_binary[2]", bytes("abc")},
+      {"null", 0}};
   for (const auto& [type, value] : cases)
     EXPECT_THAT(through(type, value), HasSubstr("column 'v', of type " + type + ", cannot hold"));
 }
@@ -108,6 +119,27 @@ TEST(DatasetValues, AMalformedArrayIsRefusedByItsColumnAndLeavesNothing) {
               HasSubstr("'flag' has an array that does not match"));
   EXPECT_THAT(refusal(dataset.append({1, "a"})), HasSubstr("2 values for 3 columns"));
   EXPECT_THAT(refusal(dataset.append({{}, "a", true})), HasSubstr("'id', of type int64, cannot hold a null"));
+  EXPECT_EQ(dataset.bounds().value(), RowRange{});
+}
+
+// Each of these is a sound array of some other type, or has lost its nulls.
+TEST(DatasetValues, AnArrayThatIsNotLaidOutAsItsSchemaSaysIsRefused) {
+  Scene scene;
+  const Dataset dataset = samples(scene.join().table, kMinDatasetBytes);
+  sim::SampleBatch other(0, 4);
+  const std::vector<std::function<void(ArrowArray*&)>> changes{
+      [&](ArrowArray*& ids) { ids->dictionary = other.array.children[1]; },
+      [&](ArrowArray*& ids) { ids->n_children = 1, ids->children = other.array.children; },
+      [](ArrowArray*& ids) { ids->null_count = 1; },
+      [](ArrowArray*& ids) { ids->buffers = nullptr; },
+      [](ArrowArray*& ids) { ids->offset = std::numeric_limits<std::int64_t>::max(); },
+      [](ArrowArray*& ids) { ids = nullptr; }};
+  for (const auto& change : changes) {
+    sim::SampleBatch batch(0, 4);
+    change(batch.array.children[0]);
+    EXPECT_THAT(refusal(dataset.append(batch.schema, batch.array)),
+                HasSubstr("'id' has an array that does not match"));
+  }
   EXPECT_EQ(dataset.bounds().value(), RowRange{});
 }
 
