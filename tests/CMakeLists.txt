@@ -1,11 +1,16 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_library(crash_stacks OBJECT support/crash_stacks.cpp)
+
 # Builds every source file of the calling folder into one test program.
 function(fablock_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE fablock_internal fablock_forking GTest::gmock GTest::gtest_main ${ARGN})
+  if(NOT FABLOCK_SANITIZE)
+    target_link_libraries(${name} PRIVATE crash_stacks)
+  endif()
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES PROPERTIES TIMEOUT 900)
 endfunction()
 

@@ -1,0 +1,70 @@
+"""Runs tests from any trees as one CTest graph, so that they share the cores."""
+
+import subprocess
+import tempfile
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from xml.etree import ElementTree
+
+from runner import CORES, times
+from runner.listing import Test
+from runner.watchdog import NUMBER_VARIABLE, watch
+
+TIME_FOR_STACKS_S = 300  # CTest ends a test this long after the watchdog should have.
+
+
+@dataclass
+class Outcome:
+    passed: dict[str, float] = field(default_factory=dict)  # With their seconds.
+    failed: dict[str, str] = field(default_factory=dict)  # With their output.
+
+
+def quoted(value: object) -> str:
+    return f"[==[{';'.join(map(str, value)) if isinstance(value, list) else value}]==]"
+
+
+def declare(test: Test, number: int, limit_s: int) -> str:
+    properties = {
+        **test.properties,
+        "COST": times.usual_s(test),  # The longest start first.
+        "TIMEOUT": limit_s + TIME_FOR_STACKS_S,
+        "ENVIRONMENT": [*test.properties.get("ENVIRONMENT", []), f"{NUMBER_VARIABLE}={number}"],
+    }
+    pairs = " ".join(f"{name} {quoted(value)}" for name, value in properties.items())
+    return (f"add_test({quoted(test.name)} {' '.join(map(quoted, test.command))})\n"
+            f"set_tests_properties({quoted(test.name)} PROPERTIES {pairs})\n")
+
+
+def read_report(report: Path) -> Outcome:
+    outcome = Outcome()
+    for case in ElementTree.parse(report).iter("testcase"):
+        name = case.attrib["name"]
+        if case.attrib["status"] == "run":
+            outcome.passed[name] = float(case.attrib["time"])
+        elif not any(each.attrib["message"].startswith("SKIP_") for each in case.iter("skipped")):
+            outcome.failed[name] = case.findtext("system-out") or "It could not be started."
+    return outcome
+
+
+def run(tests: Sequence[Test], limit_s: Callable[[Test], int] = times.limit_s) -> Outcome:
+    """Runs each test once. A failure is never retried."""
+    limits_s = list(map(limit_s, tests))
+    with tempfile.TemporaryDirectory(prefix="fablock-tests-") as folder:
+        declarations = map(declare, tests, range(len(tests)), limits_s)
+        Path(folder, "CTestTestfile.cmake").write_text("".join(declarations))
+        report = Path(folder, "report.xml")
+        ctest = subprocess.Popen([
+            "ctest", "--test-dir", folder, "--parallel", str(CORES), "--no-tests=error",
+            "--output-on-failure", "--output-junit", report, "--test-output-truncation", "head",
+        ])
+        hung = watch(ctest, limits_s)
+        outcome = read_report(report) if report.exists() else Outcome()
+    for number, stacks in hung.items():
+        name = tests[number].name
+        stacks += f"{name} has not ended within its limit of {limits_s[number]} s.\n"
+        print(stacks)
+        outcome.failed[name] = stacks + outcome.failed.get(name, "")
+    if ctest.returncode != 0 and not outcome.failed:
+        outcome.failed["ctest"] = f"It ended with status {ctest.returncode}."
+    return outcome
