@@ -15,7 +15,7 @@ def shell(name, script, **properties):
 
 def test_a_failure_is_named_with_its_output_and_is_not_retried(tmp_path):
     outcome = graph.run([
-        shell("good", "test $WORD = 'a b'", ENVIRONMENT=["WORD=a b"]),
+        shell("good", 'test "$WORD" = "a b"', ENVIRONMENT=["WORD=a b"]),
         shell("bad", f"echo once >>{tmp_path}/runs; echo the cause; exit 1"),
         shell("crashed", "kill -SEGV $$"),
         shell("skipped", "echo SKIPPED", SKIP_REGULAR_EXPRESSION=["SKIPPED"]),
