@@ -11,12 +11,12 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "cli/serve_table.hpp"
 #include "cli/signals.hpp"
 #include "fablock/column.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
-#include "region/header.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
@@ -119,11 +119,12 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
   std::string addresses;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
     const auto [process, url] = start_server(servers, stripe, [&] {
-      return detail::word::Server({.region = arguments.region,
-                                   .memory = arguments.memory,
-                                   .stripe = stripe,
-                                   .note_keeper = detail::lone_note_keeper(arguments.region),
-                                   .table_id_in = detail::table_id_in});
+      detail::word::ServerOptions options{.region = arguments.region,
+                                          .memory = arguments.memory,
+                                          .stripe = stripe,
+                                          .note_keeper = detail::lone_note_keeper(arguments.region)};
+      add_table_readers(options);
+      return detail::word::Server(options);
     });
     const std::string address = url.substr(detail::word::kScheme.size());
     fmt::print("server {} is process {}, at {}\n", stripe, process, address);
@@ -152,7 +153,7 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
       fail(Errc::bad_region, options.region, " is a mirror of another region: move it away");
     }
     options.note_keeper = detail::mirror_note_keeper(options.region);
-    options.table_id_in = detail::table_id_in;
+    add_table_readers(options);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process = start_server(servers, stripe, [&] {
                               return mirror::Servers(options, {url, number, stripe, /*passing_ports=*/true});

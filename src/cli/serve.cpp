@@ -10,12 +10,10 @@
 #include <optional>
 #include <thread>
 
-#include "catalogue/lines.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "cli/serve_table.hpp"
 #include "cli/signals.hpp"
-#include "column/gaps.hpp"
-#include "region/header.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/servers.hpp"
 
@@ -79,13 +77,6 @@ void warn_of_open_secret(std::string path) {
   complain(fmt::format("warning: every user of this machine can read the secret: run `chmod o-rw {}`", path));
 }
 
-std::array<std::uint64_t, 2> floors_in(const word::ServerOptions::LineReader& read) {
-  const detail::Layout layout = detail::layout_in(read(detail::Layout::header()));
-  const detail::Root root = detail::decode_root(layout, read(detail::kRootLine));
-  if (root.epoch_floor < detail::kLeastRestoredEpoch) return {};
-  return {root.epoch_floor, root.position_floor};
-}
-
 void announce(const word::ServerOptions& options, const std::string& url, bool mirrored) {
   fmt::print("serving {} at {}\n", options.region, url);
   if (options.memory && !mirrored) {
@@ -110,7 +101,7 @@ int serve(ServeArguments& arguments) {
     servers.stop().value();
     return EX_OK;
   };
-  options.table_id_in = detail::table_id_in;
+  add_table_readers(options);
   if (arguments.mirror) {
     if (!arguments.listen_given) options.listen.clear();
     const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};
@@ -123,7 +114,6 @@ int serve(ServeArguments& arguments) {
     return run(mirror::Servers(options, place));
   }
   options.note_keeper = detail::lone_note_keeper(options.region);
-  options.floors_in = floors_in;  // Not for a mirror, whose report of them would confuse one of format 2.
   if (!arguments.stripe) return run(word::LocalServers(options));
   options.stripe = *arguments.stripe;
   return run(word::Server(options));

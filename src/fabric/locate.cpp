@@ -353,4 +353,11 @@ std::uint64_t Takeover::visits() const {
   return count + (restored_to(file.medium()).epoch != 0 ? 1 : 0);
 }
 
+// A copy is used by path only after a restore. Until the file is closed, it takes writes that count no visit.
+std::uint64_t Takeover::history_name() const {
+  const PoolFile& file = pool_->file();
+  const bool at_rest = file.closing()->closed() || file.visits()->count() == 0;
+  return at_rest ? restore_number(file.medium()) : 0;
+}
+
 }  // namespace fablock::detail

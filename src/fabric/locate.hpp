@@ -94,6 +94,8 @@ class Takeover {
   void outwait_lookers() const;
   // It is higher in a later copy, and 0 only if the file has been neither joined nor restored.
   std::uint64_t visits() const;
+  // Copies that have the same one, and as many visits, have the same writes. 0 if nothing can show that.
+  std::uint64_t history_name() const;
 
  private:
   void require_no_peer() const;

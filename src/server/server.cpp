@@ -72,8 +72,8 @@ class Server::Parts {
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
-    store.witness = &mark_.emplace(*file_, options_.stripe, options_.mirror);
-    if (options_.floors_in) hear_tables_floors();
+    store.witness =
+        &mark_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -111,10 +111,12 @@ class Server::Parts {
   const std::string& address() const { return address_; }
 
  private:
-  void hear_tables_floors() {
+  // The lines may be torn by a checkpoint, or not copied in yet. Their own checksums show that.
+  RestoredTo table_floors() {
+    if (!options_.floors_in) return {};
     const auto read = [this](Address address) { return file_->stored_line(address); };
-    if (const auto floors = attempt([&] { return options_.floors_in(read); }))
-      mark_->hear_floors({(*floors)[0], (*floors)[1]});
+    const auto floors = attempt([&] { return options_.floors_in(read); });
+    return floors ? RestoredTo{(*floors)[0], (*floors)[1]} : RestoredTo{};
   }
 
   std::function<Bytes(View)> note_keeper() {

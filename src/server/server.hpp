@@ -61,7 +61,7 @@ struct ServerOptions {
   // Given the region's first line, the id of its table, or 0. A mark goes by that id.
   std::function<std::uint64_t(const std::array<std::uint64_t, 8>&)> table_id_in{};
   // Given what reads a line of stripe 0, the epoch and the position that the table's last restore left, or
-  // zeros. Earlier releases wrote them nowhere else.
+  // zeros. A mirror that did not lead that restore has them nowhere else.
   using LineReader = std::function<std::array<std::uint64_t, 8>(std::uint64_t address)>;
   std::function<std::array<std::uint64_t, 2>(const LineReader&)> floors_in{};
 };

@@ -32,11 +32,11 @@ class Mirrors:
         self.scene.region("--mirrors", 3, "--stripes", stripes, name="mirror0", size="64M", **shape)
         return self
 
-    def start(self, *numbers, options=(), url=None):
+    def start(self, *numbers, options=(), url=None, program=FABLOCK):
         for number in numbers or range(3):
             with open(f"{self.files[number]}.log", "w") as log:
                 self.processes[number] = self.scene.start(
-                    FABLOCK, "serve", self.files[number], "--mirror", number, "--cluster", url or self.url,
+                    program, "serve", self.files[number], "--mirror", number, "--cluster", url or self.url,
                     "--threads", 1, *options, stdout=log)
         return self
 

@@ -36,8 +36,15 @@ def test_unused_copy_wipes_path_rows(scene, latest, copied):
         copy(region, mirrors.files[other])
     scene.fablock("append", region, "events", stdin="row")
     highest = scene.grant(region, "nightly")[0]
-    mirrors.start(options=["--moved"]).settle()
-    read = scene.attempt("cat", mirrors.url, "events")
+    mirrors.start(options=["--moved"])
+    if copied == "used":
+        eventually(lambda: mirrors.settled() or "Choose one" in mirrors.said(latest))
+        promised(not mirrors.settled(), "one of the files was chosen")
+        for other in {0, 1, 2} - {latest}:
+            mirrors.stop(other)
+            mirrors.files[other].unlink()
+            mirrors.start(other)
+    read = scene.attempt("cat", mirrors.settle().url, "events")
     promised(read == (0, "row"), read)
     assert scene.grant(mirrors.url, "nightly")[0] == highest + 1
 

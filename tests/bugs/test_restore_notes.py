@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from files import copy
-from known import known_bug, needs_root, promised
+from known import needs_root, promised
 from mirrors import Mirrors
 from scene import FABLOCK, eventually
 from servers import Server, url_of
@@ -138,7 +138,6 @@ def test_upgraded_place_forgets_its_restore(scene, knows):
     assert scene.grant(server.url, "a")[0] > highest
 
 
-@known_bug
 def test_upgraded_mirrors_forget_their_restore(scene):
     mirrors = Mirrors(scene)
     mirrors.files[0], backup = restored_by_format_2(scene)

@@ -3,6 +3,7 @@
 
 #include "server/core/area.hpp"
 #include "server/core/state_machine.hpp"
+#include "server/mirror/report_body.hpp"
 #include "tests/mirror/scenario.hpp"
 
 namespace fablock::detail::server::search {
@@ -43,6 +44,15 @@ class Losses : public Scenario {
     world_.heal();
     EXPECT_FALSE(writes_within(4s));
     EXPECT_THAT(stripe_->refusal(), HasSubstr("fablock restore"));
+  }
+
+  void expect_to_wait_for_operator() {
+    stripe_->start_all();
+    EXPECT_FALSE(writes_within(4s));
+    for (Number number = 0; number < kMirrors; ++number) {
+      EXPECT_EQ(host(number).report().standing, Standing::starting);
+      EXPECT_THAT(host(number).mirror->status().note, HasSubstr("Choose one"));
+    }
   }
 
   void go_back_to_backup(std::chrono::milliseconds when) {
@@ -105,21 +115,59 @@ TEST_F(Losses, AFileThatALoneServersClientsWroteToCommitsAlone) {
 }
 
 TEST_F(Losses, StaleStripeWipesMovedOne) {
-  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1, 2, 3, 4, 5}, /*idle=*/4);
-  stripe_->put_lone_file(1, {1, 6}, /*idle=*/0);
-  stripe_->start_all();
+  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1});
+  stripe_->start_idly(0, 4);
+  stripe_->put_lone_file(1, {1, 6});
+  expect_to_wait_for_operator();
+  restart_empty(0);
   run_until([&] { return stripe_->leader().has_value(); });
   EXPECT_EQ(stripe_->leader(), 1U);
   expect_recovery();
 }
 
 TEST_F(Losses, FilesThatWereBothWrittenSinceTheyPartedWait) {
-  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1, 2, 3}, /*idle=*/0);
-  stripe_->put_lone_file(1, {1, 4}, /*idle=*/0);
-  stripe_->start_all();
-  EXPECT_FALSE(writes_within(4s));
-  EXPECT_THAT(host(0).mirror->status().note, HasSubstr("Choose one"));
+  stripe_.emplace(world_, slow_first_copy()).put_lone_file(0, {1, 2});
+  stripe_->put_lone_file(1, {1, 4});
+  expect_to_wait_for_operator();
   restart_empty(0);
+  expect_recovery();
+}
+
+TEST_F(Losses, TwoFilesWithOneLastWriteDoNotOutvoteAThird) {
+  stripe_.emplace(world_, slow_first_copy()).put_lone_file(2, {1, 2});
+  for (const Number number : {0, 1}) stripe_->put_lone_file(number, {1});
+  expect_to_wait_for_operator();
+}
+
+// As those of format 1 are.
+TEST_F(Losses, FilesWhoseLastWritesHaveNoNameWait) {
+  stripe_.emplace(world_, slow_first_copy());
+  host(1).disk = host(0).disk;
+  expect_to_wait_for_operator();
+}
+
+TEST_F(Losses, FilesWithOneLastWriteAreFoundedHoweverOftenOneWasStarted) {
+  stripe_.emplace(world_, slow_first_copy());
+  for (const Number number : {0, 1}) stripe_->put_lone_file(number, {1, 2});
+  stripe_->start_idly(1, Lineage::kMaxTerms + 4);
+  expect_recovery();
+}
+
+TEST_F(Losses, AnUnusedFileDoesNotWinTheFoundingWhenBothRestart) {
+  stripe_.emplace(world_, slow_first_copy()).put_backup(1, 0);
+  stripe_->start_idly(1, 4);
+  stripe_->start_all();
+  run_until([&] { return host(0).report().standing == Standing::leader; });
+  host(0).process->stall_disk(1h);
+  world_.cut(host(1).machine, host(0).machine, 1h);
+  world_.cut(host(0).machine, host(2).machine, 1h);
+  run_until([&] { return host(1).mirror->replica().saved().founded != 0; });
+  kill_all();
+  world_.heal();
+  stripe_->start_all();
+  ASSERT_LT(host(0).report().last.term, host(1).report().last.term);
+  run_until([&] { return stripe_->leader().has_value(); });
+  EXPECT_EQ(stripe_->leader(), 0U);
   expect_recovery();
 }
 
@@ -280,14 +328,49 @@ TEST_F(Losses, UnfilledOldMachineOustsMovedMirror) {
   EXPECT_TRUE(host(2).whole());
 }
 
-TEST(History, AFileThatHasForgottenItsLastWriteOutranksNoOther) {
-  mirror::History live{.last_write = 5}, stale;
-  for (mirror::History* history : {&live, &stale}) history->lineage.open(2, 1);
-  live.lineage.open(4, 2);
+TEST(StateOfFormat3, NamesItsLastWriteUntilItHasForgottenThatTerm) {
+  State state;
+  state.lineage.open(2, 7);
+  const auto last_write_at = [&](Index applied) {
+    const Bytes stored = state.save();
+    return State::load(View(stored).first(stored.size() - sizeof(WriteId)), applied).last_write;
+  };
   Index last = 3;
-  for (int start = 0; start < 300; ++start) stale.lineage.open(++last, 10 + start);
-  stale.last_write = stale.lineage.before_idle_terms(last);
-  EXPECT_FALSE(stale.has_writes_of(live));
+  for (std::size_t start = 1; start < Lineage::kMaxTerms; ++start) state.lineage.open(++last, 10 + start);
+  EXPECT_TRUE(last_write_at(last).is_same_as({3, 7}));
+  state.lineage.open(++last, 1);
+  EXPECT_FALSE(last_write_at(last).is_same_as(last_write_at(last)));
+}
+
+TEST(ReportBody, IsTheAddressAloneOnceTheStripeIsFounded) {
+  mirror::Report report;
+  const Bytes body = mirror::ReportBody{{3, 7}, "a:1"}.encode(report);
+  EXPECT_EQ(word::printable(body), "a:1");
+}
+
+TEST(ReportBody, OfFormat3GivesItsAddressAndNoLastWrite) {
+  mirror::Report report;
+  report.written = report.has_floors = report.has_history = 1;
+  Bytes body = word::message(std::uint64_t{1} << 40, std::uint64_t{5});
+  Lineage lineage;
+  lineage.open(2, 7);
+  lineage.save(body);
+  word::put(body, Index{3}, std::array{'a', ':', '1'});
+  const mirror::ReportBody decoded = mirror::ReportBody::decode(report, body);
+  EXPECT_EQ(decoded.address, "a:1");
+  EXPECT_EQ(decoded.last_write.term_name, 0U);
+}
+
+TEST(ReportBody, ThatIsNoiseIsDecodedOrRefused) {
+  std::mt19937_64 chance(1);
+  for (int trial = 0; trial < 20'000; ++trial) {
+    mirror::Report report;
+    report.has_floors = chance() % 2, report.has_history = chance() % 2, report.has_last_write = chance() % 2;
+    Bytes body(chance() % 100);
+    for (std::byte& byte : body) byte = static_cast<std::byte>(chance() % 8 == 0 ? chance() : 0);
+    const auto decoded = attempt([&] { return mirror::ReportBody::decode(report, body); });
+    ASSERT_TRUE(decoded || decoded.is(Errc::refused));
+  }
 }
 
 // Only the one that has not heard of the founding may lead, and nobody would vote for its log.

@@ -43,8 +43,10 @@ REMOVALS = {
     "refilling only a third copy": ("ever_matched", "matched"),
     "a forgotten start": ("lost_ = true", ""),
     "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
-    "the file with every write": ("lacks_writes_of(other)", "false"),
-    "files that have parted": ("parted_from() != kNobody", "false"),
+    "an unused file": ("!used(self_)", "false"),
+    "founding again after a restart": ("took_nothing &&", "false &&"),
+    "the same last write": ("last_writes_[one].is_same_as(last_writes_[other])", "true"),
+    "waiting for the operator": ("founding_.rivals(all)", "false"),
     "giving way unfilled": (" || roster_.began_here()", ""),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
 }

@@ -14,14 +14,10 @@ bool Lineage::includes(Index index, std::uint64_t name) const {
   return later == terms_.begin() || std::prev(later)->name == name;
 }
 
-std::uint64_t Lineage::name_at(Index index) const {
-  const auto later = std::ranges::upper_bound(terms_, index, {}, &Opening::first);
-  return later == terms_.begin() ? 0 : std::prev(later)->name;
-}
-
-Index Lineage::before_idle_terms(Index last) const {
-  for (auto term = terms_.rbegin(); term != terms_.rend() && term->first == last; ++term) --last;
-  return last;
+WriteId Lineage::last_write(Index last) const {
+  auto term = terms_.rbegin();
+  for (; term != terms_.rend() && term->first == last; ++term) --last;
+  return {last, term == terms_.rend() ? 0 : term->name};
 }
 
 void Lineage::save(Bytes& state) const {

@@ -10,6 +10,16 @@
 
 namespace fablock::detail::server {
 
+// Names a client's write among those of all the copies of a stripe.
+struct WriteId {
+  Index index = 0;
+  std::uint64_t term_name = 0;  // 0 if it is not known.
+
+  bool is_same_as(const WriteId& other) const {
+    return term_name != 0 && term_name == other.term_name && index == other.index;
+  }
+};
+
 class Lineage {
  public:
   static constexpr std::size_t kMaxTerms = 256;
@@ -20,11 +30,8 @@ class Lineage {
   // Whether the stripe can have been at that index in the term of that name. True if it is too long ago.
   bool includes(Index index, std::uint64_t name) const;
 
-  // Of the term that has that entry. 0 if it is before all that are remembered.
-  std::uint64_t name_at(Index index) const;
-  bool may_have_forgotten() const { return terms_.size() >= kMaxTerms; }
-  // The last entry up to that one which opens no term that is remembered.
-  Index before_idle_terms(Index last) const;
+  // The last entry up to that one which opens no term. It has no name if its term is forgotten.
+  WriteId last_write(Index last) const;
 
   void save(Bytes& state) const;
   static Lineage load(word::Reader& state);

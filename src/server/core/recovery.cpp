@@ -106,7 +106,7 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   read_ledger(found, ledger, options);
 
   const std::optional<Bytes> state = read_state(disk, area, found.ledger);
-  found.state = state ? State::load(*state) : blank_state(options.label);
+  found.state = state ? State::load(*state, found.ledger.position.index) : blank_state(options.label);
   if (!state) note(found, {Kind::damaged, "its list of revocations is lost"});
 
   LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_blocks);

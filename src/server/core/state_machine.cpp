@@ -2,6 +2,12 @@
 
 namespace fablock::detail::server {
 
+void State::note(const Entry& entry) {
+  if (entry.kind == Entry::kOpening)
+    lineage.open(entry.position.index, word::Reader(*entry.payload).take<std::uint64_t>());
+  if (entry.has_commands()) last_write = {entry.position.index, lineage.newest()};
+}
+
 Bytes State::save() const {
   Bytes bytes;
   bytes.reserve(kBlockBytes);
@@ -10,10 +16,11 @@ Bytes State::save() const {
   word::put_bytes(bytes, std::as_bytes(std::span(access.ended)));
   streams.save(bytes);
   lineage.save(bytes);
+  word::put(bytes, last_write);
   return bytes;
 }
 
-State State::load(View bytes) {
+State State::load(View bytes, Index applied) {
   word::Reader reader(bytes);
   State state;
   state.first_served = reader.take<std::uint64_t>();
@@ -23,13 +30,13 @@ State State::load(View bytes) {
     state.access.ended.push_back(reader.take<word::Ended>());
   state.streams = Streams::load(reader);
   state.lineage = Lineage::load(reader);
+  // Formats 2 and 3 end here.
+  state.last_write = reader.rest().empty() ? state.lineage.last_write(applied) : reader.take<WriteId>();
   return state;
 }
 
 void StateMachine::apply(const Entry& entry) {
-  if (entry.kind == Entry::kOpening) {
-    state_.lineage.open(entry.position.index, word::Reader(*entry.payload).take<std::uint64_t>());
-  }
+  state_.note(entry);
   for (CommandReader commands(entry); !commands.done();) {
     const Command command = commands.take();
     const std::uint64_t restore = state_.access.restore;

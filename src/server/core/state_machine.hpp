@@ -16,9 +16,14 @@ struct State {
   std::uint64_t first_served = 0;  // Seconds since 1970.
   Streams streams{};
   Lineage lineage{};
+  WriteId last_write{};
+
+  // Brings the lineage and the last write up to the next entry.
+  void note(const Entry& entry);
 
   Bytes save() const;
-  static State load(View bytes);
+  // `applied` is the entry that it was saved at.
+  static State load(View bytes, Index applied);
 };
 
 class StateMachine {

@@ -312,6 +312,9 @@ void Store::Parts::write_piece() {
       Worker::checkpoint,
       [this, &job, bytes] {
         job.outcome = attempt([&] { job.checkpoint.write_piece(disk, area, ledger_record, bytes); });
+        // If this fails, the next checkpoint or stop makes up for it.
+        if (job.outcome && job.checkpoint.done() && options.witness != nullptr)
+          std::ignore = attempt([this] { options.witness->note_floors(); });
       },
       [this, &job] { end_piece(job.outcome); });
 }
@@ -507,7 +510,11 @@ void Store::apply(const Entry& entry) {
   if (options().note_apply) options().note_apply(entry);
   parts_->written |= entry.has_commands();
   parts_->applied = entry.position;
+  const bool was_restoring = machine().state().access.restoring;
   parts_->machine.apply(entry);
+  // The marks learn a restore's floors from the file.
+  if (was_restoring && !machine().state().access.restoring && options().witness != nullptr)
+    parts_->checkpoint_wanted = true;
   parts_->after_use();
 }
 
@@ -577,7 +584,7 @@ void Store::put_pages(Address address, View bytes) {
 
 void Store::finish_copy(Position position, View state, Step done) {
   Parts& parts = *parts_;
-  parts.machine.replace(State::load(state));
+  parts.machine.replace(State::load(state, position.index));
   parts.applied = position;
   if (!std::exchange(parts.filling, false)) return;
   parts.when_quiet([&parts, done = std::move(done)] {
@@ -631,6 +638,7 @@ void Store::salvage(Index index, std::function<void(const std::vector<std::strin
       State state = parts.machine.state();
       state.access.restoring = true;
       state.streams = {};
+      state.last_write = {};
       parts.machine.replace(std::move(state));
       parts.applied.index = std::max({index, parts.applied.index, parts.log->durable()}) + 1;
       parts.unsummed = false;

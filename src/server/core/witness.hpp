@@ -22,15 +22,12 @@ class Witness {
   // One that is above `highest` and the marks'.
   virtual std::uint64_t next_restore(std::uint64_t highest) = 0;
 
-  // Only the leader sees a restore's floors, so the mirrors tell each other. The marks get them with the next
-  // flush or save(). Neither of these blocks.
-  virtual void hear_floors(const RestoredTo& floors) = 0;
-  virtual RestoredTo known_floors() const = 0;
-
   // Raises the marks durably, and makes them if need be.
   virtual void save(Rank rank) = 0;
   // After save(): the log is on disk up to that block. `writes` says that a client's are among the new ones.
   virtual void note_flush(std::uint64_t end, bool writes) = 0;
+  // After save(): the file may have a restore's floors that the marks lack.
+  virtual void note_floors() = 0;
 };
 
 }  // namespace fablock::detail::server

@@ -21,8 +21,7 @@ class MemoryWitness final : public Witness {
   std::uint64_t next_restore(std::uint64_t highest) override {
     return std::max(highest, mark_.rank.restore) + 1;
   }
-  void hear_floors(const RestoredTo& /*floors*/) override {}
-  RestoredTo known_floors() const override { return {}; }
+  void note_floors() override {}
   void save(Rank rank) override { mark_.rank = std::max(mark_.rank, rank); }
   void note_flush(std::uint64_t end, bool writes) override {
     mark_.rank.count = std::max(mark_.rank.count, end);

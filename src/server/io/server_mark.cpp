@@ -5,29 +5,21 @@
 
 namespace fablock::detail::server {
 
-ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror)
+ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
+                       std::function<RestoredTo()> table_floors)
     : medium_(file.medium()),
       disk_(file.disk()),
       marks_(file.medium(), file.label().id, stripe, mirror),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
       stint_(system_platform().random() | 1),
+      table_floors_(std::move(table_floors)),
       mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
 
 RestoredTo ServerMark::floors() const { return restored_to(medium_); }
 
 std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
-}
-
-void ServerMark::hear_floors(const RestoredTo& floors) {
-  const std::lock_guard lock(known_mutex_);
-  known_floors_ = known_floors_.raised_to(floors);
-}
-
-RestoredTo ServerMark::known_floors() const {
-  const std::lock_guard lock(known_mutex_);
-  return known_floors_;
 }
 
 void ServerMark::save(Rank rank) {
@@ -47,13 +39,13 @@ LastWrite ServerMark::last_write_at(Rank rank) const {
 }
 
 void ServerMark::note_floors() {
+  const RestoredTo in_file = floors_in_file();
   const std::lock_guard lock(mutex_);
-  if (open_.beside && floors().epoch > mark_.floors.epoch) write();
+  if (open_.beside && in_file.epoch > mark_.floors.epoch) write();
 }
 
 void ServerMark::write() {
-  hear_floors(floors());
-  mark_.floors = mark_.floors.raised_to(known_floors());
+  mark_.floors = mark_.floors.raised_to(floors_in_file());
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
 }
@@ -66,7 +58,6 @@ void ServerMark::note_flush(std::uint64_t end, bool writes) {
     writes_stamped_ = true;
   }
   mark_.rank.count = std::max(mark_.rank.count, end);
-  mark_.floors = mark_.floors.raised_to(known_floors());
   if (writes) mark_.written = {stint_, end};
   if (!open_.put(mark_)) fail_errno(marks_.path());
 }

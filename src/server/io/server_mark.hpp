@@ -10,24 +10,22 @@ namespace fablock::detail::server {
 
 class ServerMark final : public Witness {
  public:
-  // The file must outlive it.
-  ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror);
+  // The file must outlive it. `table_floors` gives those that the table in the file has, or zeros.
+  ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
+             std::function<RestoredTo()> table_floors);
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
   RestoredTo floors() const override;
   std::uint64_t stint() const override { return stint_; }
   std::uint64_t next_restore(std::uint64_t highest) override;
-  void hear_floors(const RestoredTo& floors) override;
-  RestoredTo known_floors() const override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
-
-  // After a restore may have stamped the file with new floors. It blocks.
-  void note_floors();
+  void note_floors() override;
 
  private:
   LastWrite last_write_at(Rank rank) const;
+  RestoredTo floors_in_file() const { return floors().raised_to(table_floors_()); }
   void write();
 
   const Medium& medium_;
@@ -36,9 +34,7 @@ class ServerMark final : public Witness {
   Testimony testimony_;
   const bool file_had_writes_;
   const std::uint64_t stint_;
-
-  mutable std::mutex known_mutex_;  // It is never held over I/O.
-  RestoredTo known_floors_;
+  const std::function<RestoredTo()> table_floors_;
 
   std::mutex mutex_;
   Mark mark_;

@@ -130,6 +130,7 @@ void StripeFile::adopt() {
     Origin origin{blank_state(label_)};
     std::ranges::transform(takeover.last_revocations(), origin.state.access.ended.begin(), word::Ended::from);
     origin.visits = takeover.visits();
+    origin.state.last_write = {origin.visits, takeover.history_name()};
     origin.state.access.restore = restore_number(medium_);
     origin.state.first_served = now;
     return origin;

@@ -19,12 +19,6 @@ bool Census::awaits_founding(Number leader) const {
   });
 }
 
-bool Census::unused(Number mirror) const {
-  // A file that has been served can no longer be opened by path.
-  const auto use = [](const Report& report) { return report.written != 0 ? 2 : int{report.mapped}; };
-  return reports_[mirror].unfounded && use(reports_[mirror]) < use(std::ranges::max(reports_, {}, use));
-}
-
 bool Census::needs_restore() const {
   const auto can_go_on = [this](const Report& report) {
     const auto is_ahead = [&](const Report& other) { return behind(report.last, other.last); };

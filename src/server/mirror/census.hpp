@@ -1,14 +1,7 @@
 // What the three mirrors' reports allow. No right is inferred from what a disk lacks: each rests on a record.
 //
-//   1. Lost.     A mirror that may have acknowledged what it no longer has says so, until it is whole again.
-//                While two are lost, nobody campaigns or votes, and only a restore goes on.
-//   2. Founded.  A mirror writes down that the stripe is founded before it takes anything from a leader,
-//                and a leader once another has its log. No client is served until all three have. So a mirror
-//                that has not knows that the others never served without it, and may lead although both are
-//                empty.
-//   3. Written.  Before that, files have no common log. One that a lone server's clients wrote to is the
-//                stripe, and only such a file commits alone. Of several, it is one that has the writes of
-//                all. If none has, they wait until the operator has taken one away.
+// A mirror that may have acknowledged what it no longer has says that it is lost, until it is whole again.
+// While two are lost, nobody campaigns or votes, and only a restore goes on. founding.hpp has the exception.
 #pragma once
 
 #include "server/mirror/messages.hpp"
@@ -25,8 +18,6 @@ class Census {
   bool may_lead(Number mirror) const;
   // Some other mirror has yet to write down that the stripe is founded.
   bool awaits_founding(Number leader) const;
-  // That mirror's file is a copy that nobody used, beside one that was.
-  bool unused(Number mirror) const;
 
   bool needs_restore() const;
   // The mirror that has most left, and of equals an undamaged one. kNobody if nothing is left.

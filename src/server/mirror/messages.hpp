@@ -61,7 +61,7 @@ enum class Kind : std::uint8_t {
   copy_part,
 };
 
-// Sent on every connection, all the time and in every state. The body is the sender's address.
+// Sent on every connection, all the time and in every state. report_body.hpp has the body.
 struct Report {
   static constexpr Kind kKind = Kind::report;
   std::uint64_t region = 0;
@@ -77,16 +77,19 @@ struct Report {
   std::uint8_t bids = 0;      // It would like to lead.
   std::uint8_t sought = 0;    // A client keeps coming to it, though it is sent to the leader.
   std::uint8_t has_room = 0;  // It has a log, and space on its disk.
-  // census.hpp has the rules for these.
-  std::uint16_t damaged : 1 = 0;  // Some of what remains fails its checksum.
-  std::uint16_t unfounded : 1 =
-      0;                          // It has not written down that the stripe is founded, and has lost nothing.
-  std::uint16_t written : 1 = 0;  // It has not either, and a lone server's clients wrote to its file.
-  std::uint16_t restoring : 1 = 0;    // It has salvaged what remains, for a restore.
-  std::uint16_t mapped : 1 = 0;       // As `written`, for peers that opened its file by path.
-  std::uint16_t has_history : 1 = 0;  // Its History comes before the address, since another is written too.
-  std::uint16_t has_floors : 1 = 0;   // Those of the last restore that it knows come first of all.
-  std::uint16_t reserved : 9 = 0;
+  // census.hpp and founding.hpp have the rules for these.
+  std::uint16_t damaged : 1 = 0;    // Some of what remains fails its checksum.
+  std::uint16_t unfounded : 1 = 0;  // It has not stored that the stripe is founded, and has lost nothing.
+  std::uint16_t written : 1 = 0;    // It has not either, and a lone server's clients wrote to its file.
+  std::uint16_t restoring : 1 = 0;  // It has salvaged what remains, for a restore.
+  std::uint16_t mapped : 1 = 0;     // As `written`, for peers that opened its file by path.
+  // These say what the body has. Only a mirror of format 3 sends the first two, and they are passed over.
+  std::uint16_t has_history : 1 = 0;
+  std::uint16_t has_floors : 1 = 0;
+  std::uint16_t has_last_write : 1 = 0;
+  std::uint16_t reserved : 8 = 0;
+
+  bool used() const { return written != 0 || mapped != 0; }
 };
 
 struct VoteRequest {

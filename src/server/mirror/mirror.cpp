@@ -1,7 +1,7 @@
 #include "server/mirror/mirror.hpp"
 
 #include "platform/hash.hpp"
-#include "server/core/witness.hpp"
+#include "server/mirror/report_body.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -32,10 +32,10 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       roster_(self_, place_of(options_), replica_.saved().starts),
       addresses_(options_.addresses),
       startup_(self_),
+      founding_(self_, replica_),
       timer_(options_.tuning, rank_),
       mark_(replica_.saved().mark),
       ballot_(replica_.saved().ballot),
-      founded_(replica_.saved().founded != 0),
       lost_(replica_.saved().lost != 0),
       bid_wait_(options_.tuning.bid) {
   for (const Number other : others(self_)) links_.admit(other, roster_.starts()[other].nonce);
@@ -75,9 +75,12 @@ void Mirror::take_copy() {
 
 void Mirror::save(Step then) {
   if (raft_) ballot_ = raft_->ballot();
-  replica_.save(
-      {.ballot = ballot_, .starts = roster_.starts(), .mark = mark_, .founded = founded_, .lost = lost_},
-      std::move(then));
+  replica_.save({.ballot = ballot_,
+                 .starts = roster_.starts(),
+                 .mark = mark_,
+                 .founded = founding_.founded(),
+                 .lost = lost_},
+                std::move(then));
 }
 
 void Mirror::set_mark(Mark mark) {
@@ -86,7 +89,7 @@ void Mirror::set_mark(Mark mark) {
 }
 
 void Mirror::note_founded() {
-  if (!std::exchange(founded_, true))
+  if (founding_.note_founded())
     save([this] {
       send_report();
       work_soon();
@@ -95,16 +98,7 @@ void Mirror::note_founded() {
 
 void Mirror::send_report() {
   Report own = report();
-  const Census all = startup_.census(own);
-  own.has_history = own.written &&
-                    std::ranges::any_of(others(self_), [&](Number other) { return all[other].written != 0; });
-  const Witness* const witness = replica_.store().options().witness;
-  const RestoredTo floors = witness != nullptr ? witness->known_floors() : RestoredTo{};
-  own.has_floors = floors.epoch != 0;
-  Bytes body;
-  if (own.has_floors) word::put(body, floors);
-  if (own.has_history) replica_.history().save(body);
-  word::put_bytes(body, std::as_bytes(std::span(addresses_[self_])));
+  const Bytes body = ReportBody{founding_.last_write(), addresses_[self_]}.encode(own);
   links_.broadcast(own, body);
 }
 
@@ -222,21 +216,18 @@ void Mirror::work() {
   if (startup_.whole() && std::exchange(lost_, false)) save([this] { send_report(); });
   // The leader hears first, since it may be waiting.
   if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
-  if (!leader_ || found()) apply();
+  if (!leader_ || may_apply()) apply();
   if (replica_.trim(raft_->committed(), shared(), options_.tuning.tail_bytes))
     raft_->forget(replica_.tail().base());
   if (leader_) lead();
 }
 
-// Whether this leader may apply entries, and so serve. A lone server that takes on mirrors goes on serving
-// while it fills them. It stops committing alone when the first copy ends, and that copy has all that it
-// committed so.
-bool Mirror::found() {
+// Whether this leader may apply entries, and so serve. founding.hpp has the rules.
+bool Mirror::may_apply() {
   if (leader_->seconded()) note_founded();
   if (!serving_ && census().awaits_founding(self_)) return false;
   if (replica_.saved().founded != 0) return true;
-  const bool was_lone = replica_.store().written() && !lost();  // rule: committing alone
-  const bool alone = was_lone && leader_->has_the_only_log();
+  const bool alone = founding_.commits_alone(leader_->has_the_only_log(), lost());
   if (alone) raft_->acknowledged(others(self_)[0], replica_.stored().index);
   return alone;
 }

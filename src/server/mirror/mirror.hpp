@@ -14,6 +14,7 @@
 #include "server/core/consensus.hpp"
 #include "server/mirror/election_timer.hpp"
 #include "server/mirror/follower.hpp"
+#include "server/mirror/founding.hpp"
 #include "server/mirror/leader.hpp"
 #include "server/mirror/roster.hpp"
 #include "server/mirror/seekers.hpp"
@@ -77,7 +78,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void work_soon();
   void work();
   void note_founded();
-  bool found();
+  bool may_apply();
   Index shared() const;
   Index applicable() const;
   void apply();
@@ -91,8 +92,6 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void retire(std::string why);
   bool outranked(const Report& by);
   bool of_an_earlier_era(const Report& report) const;
-  bool lacks_writes_of(Number other) const;
-  Number parted_from() const;
   void begin_if_answered();
 
   // elections.cpp
@@ -117,6 +116,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   Number restorer() const;
   std::string name(Number mirror) const;
   std::string why_no_service() const;
+  std::string why_no_founding(Number one, Number other) const;
   std::string waiting_for() const;
   void announce();
 
@@ -132,7 +132,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   Roster roster_;
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;
-  std::array<std::optional<History>, kMirrors> histories_;  // As in each one's last report.
+  Founding founding_;
   ElectionTimer timer_;
 
   std::optional<Raft> raft_;  // From when both others have answered.
@@ -142,7 +142,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   // With the roster's starts, these are its hard state.
   Mark mark_;
   Ballot ballot_;
-  bool founded_, lost_;
+  bool lost_;
   Index told_stored_ = 0;
   std::string stopped_;  // Why it takes no further part.
 

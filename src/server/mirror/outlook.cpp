@@ -27,9 +27,8 @@ Report Mirror::report() const {
                                                                  : Standing::follower;
   report.lost = lost();
   report.damaged = replica_.damaged();
-  report.unfounded = replica_.saved().founded == 0 && !lost_ && mark_ != Mark::salvaged;
-  report.written = replica_.saved().founded == 0 && replica_.store().written();
-  report.mapped = replica_.saved().founded == 0 && replica_.store().was_mapped();
+  founding_.describe(report);
+  if (lost_ || mark_ == Mark::salvaged) report.unfounded = 0;
   report.restoring = restoring_;
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
@@ -73,6 +72,16 @@ std::string Mirror::why_no_service() const {
               "start its mirror again, and run `fablock restore`");
 }
 
+std::string Mirror::why_no_founding(Number one, Number other) const {
+  const bool has_other_stripes = replica_.store().options().label.spec.stripes > 1;
+  return text("clients have used the files of both ", name(one), " and ", name(other),
+              ", which may have different writes. Choose one: stop the other mirror, move its file away, ",
+              "and start it again with no file",
+              has_other_stripes ? ". If that file has the only copy of another stripe, go on serving "
+                                  "that stripe from it, with --stripe"
+                                : "");
+}
+
 // Empty if this mirror leads, or follows with a log.
 std::string Mirror::waiting_for() const {
   if (!stopped_.empty()) return text(name(self_), " has stopped: ", stopped_);
@@ -84,11 +93,8 @@ std::string Mirror::waiting_for() const {
                 replica_.copied_bytes() >> 20, " MiB so far");
   }
   if (restorer() != kNobody) return why_no_service();
-  if (const Number other = parted_from(); other != kNobody) {
-    return text(
-        "the files of ", name(self_), " and ", name(other), " are copies that clients have both written ",
-        "to since they parted. Choose one: start the other mirror of this stripe again, with no file");
-  }
+  if (const auto rivals = !raft_ && startup_.answered() ? founding_.rivals(census()) : std::nullopt)
+    return why_no_founding(rivals->first, rivals->second);
   std::string absent;
   for (const Number other : others(self_)) {
     if (roster_.started() ? links_.reaches(other) && startup_.report(other) : roster_.consulted(other))

@@ -15,12 +15,13 @@ constexpr Ticks kTicksBetweenCounts = 50;
 
 Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
     : store_(loop, disk, options, *this), listener_(listener), tail_(store_.applied()) {
-  const Lineage& lineage = store_.machine().state().lineage;
-  history_ = {lineage, lineage.before_idle_terms(store_.applied().index)};
+  const auto& applied = store_.machine().state();
+  server::State ahead{.access = {}, .lineage = applied.lineage, .last_write = applied.last_write};
   for (Entry& entry : store_.take_unapplied()) {
-    history_.add(entry);
+    ahead.note(entry);
     tail_.put(std::move(entry));
   }
+  last_write_ = ahead.last_write;
   stored_ = tail_.last();
   saving_ = saved_ = read_hard_state();
   if (store_.fault()) drop_log(State::faulty);

@@ -1,8 +1,8 @@
 // A mirror's copy of the stripe: its store, the tail of its log, and whether they can be trusted.
 #pragma once
 
+#include "server/core/lineage.hpp"
 #include "server/core/store.hpp"
-#include "server/mirror/history.hpp"
 #include "server/mirror/messages.hpp"
 #include "server/mirror/tail.hpp"
 #include "server/mirror/tuning.hpp"
@@ -23,7 +23,7 @@ struct HardState {
   Ballot ballot;
   Starts starts{};
   Mark mark = Mark::none;
-  // Format 2 ends here. census.hpp has the rules for these.
+  // Format 2 ends here. founding.hpp and census.hpp have the rules for these.
   std::uint32_t founded = 0;
   std::uint32_t lost = 0;  // Its disk has had a fault or gone back, and it has not been whole since.
 
@@ -61,7 +61,7 @@ class Replica : private Store::Listener {
   Index applied() const { return state_ == State::intact ? store_.applied().index : tail_.base().index; }
   Position remains() const { return has_log() ? tail_.last() : remains_; }
   bool damaged() const { return store_.fault() && store_.fault()->kind == Fault::Kind::damaged; }
-  const History& history() const { return history_; }
+  const WriteId& last_write_at_start() const { return last_write_; }
 
   const HardState& saved() const { return saved_; }
   // Calls `then` once this state is on disk, which may be at once.
@@ -123,7 +123,7 @@ class Replica : private Store::Listener {
   Listener& listener_;
   State state_ = State::intact;
   Tail tail_;
-  History history_;
+  WriteId last_write_;
   Position stored_, remains_;
   std::deque<Pending> pending_;
   HardState saved_, saving_;

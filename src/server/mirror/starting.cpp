@@ -1,8 +1,7 @@
 // How a mirror finds the others, takes its place among them, and gives it up.
 #include "server/mirror/mirror.hpp"
 
-#include "server/core/state_machine.hpp"
-#include "server/core/witness.hpp"
+#include "server/mirror/report_body.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -66,22 +65,17 @@ bool Mirror::outranked(const Report& by) {
 }
 
 void Mirror::on_report(ConnectionId connection, const Report& report, View body) {
-  word::Reader reader(body);
-  const RestoredTo floors = report.has_floors ? reader.take<RestoredTo>() : RestoredTo{};
-  std::optional<History> history = report.has_history ? std::optional(History::load(reader)) : std::nullopt;
-  const View address = reader.rest();
+  const auto [last_write, address] = ReportBody::decode(report, body);
   const StoreOptions& store = replica_.store().options();
   if (report.region != store.label.id || report.stripe != store.stripe || report.mirror >= kMirrors ||
       report.mirror == self_) {
     refused_ =
-        text("the server at ", word::printable(address), " is mirror ", report.mirror, " of stripe ",
-             report.stripe,
+        text("the server at ", address, " is mirror ", report.mirror, " of stripe ", report.stripe,
              report.region != store.label.id ? " of another region, or only one of the two files is a backup"
                                              : "");
     links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
     fail(Errc::refused, refused_);
   }
-  if (store.witness != nullptr) store.witness->hear_floors(floors);
   const Start& sender = report.starts[report.mirror];
   bool news = false;
   for (const Number other : others(self_)) {
@@ -101,25 +95,12 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   // The third mirror may be about to learn that its disk is old.
   const auto disputed = [&](Number other) { return roster_.disputes(other, report.starts[other]); };
   if (std::ranges::any_of(others(self_), disputed)) return;
-  addresses_[report.mirror] = word::printable(address);
+  addresses_[report.mirror] = address;
   startup_.hear(report);
-  histories_[report.mirror] = std::move(history);
+  founding_.hear(report.mirror, last_write);
   heard_at_[report.mirror] = ticks_;
   if (raft_) in_term(report.term);
   work_soon();
-}
-
-bool Mirror::lacks_writes_of(Number other) const {
-  return report().unfounded && histories_[other] && !replica_.history().has_writes_of(*histories_[other]);
-}
-
-// The mirror whose file has writes that this one lacks, and lacks some that this one has. Or kNobody.
-Number Mirror::parted_from() const {
-  if (raft_ || !startup_.answered()) return kNobody;
-  for (const Number other : others(self_)) {
-    if (lacks_writes_of(other) && !histories_[other]->has_writes_of(replica_.history())) return other;
-  }
-  return kNobody;
 }
 
 void Mirror::begin_if_answered() {
@@ -127,18 +108,9 @@ void Mirror::begin_if_answered() {
   if (raft_ || !stopped_.empty() || salvaging_ || !startup_.answered() || !on_disk) return;
   refused_.clear();
   const Census all = census();
-  bool outdone = all.unused(self_);
-  for (const Number other : others(self_)) {
-    if (all[self_].unfounded && all[self_].written && all[other].written && !histories_[other]) return;
-    outdone |= lacks_writes_of(other);  // rule: the file with every write
-  }
-  if (parted_from() != kNobody) return;  // rule: files that have parted
-  if (outdone && (replica_.has_log() || all[self_].written)) replica_.disown();
-  // A file that was restored by its path outranks the disks of the stripe that it replaces.
-  const std::chrono::nanoseconds restore(
-      founded_ || lost() ? 0 : replica_.store().machine().state().access.restore);
-  const Term era = restore / std::chrono::milliseconds(1);  // rule: a restored file's era
-  rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, era * kTermsInEra)));
+  if (founding_.rivals(all)) return;  // rule: waiting for the operator
+  if (founding_.counts_as_empty(all) && replica_.has_log()) replica_.disown();
+  rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, founding_.least_term(census()))));
   // Give a leader the time to be heard.
   timer_.hear_leader();
   bid_at_ = ticks_ + options_.tuning.bid / 4;

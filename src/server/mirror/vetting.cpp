@@ -51,7 +51,8 @@ void vet(const CopyPart& part, View body, View state, const StoreOptions& store)
     vet_payload(part.entry_kind, body, store);
   } else if (part.content == CopyPart::Content::end) {
     vet_position(part.position, part.term);
-    require(State::load(state).access.ended.size() == store.label.spec.seats, "a copy has other seats");
+    require(State::load(state, part.position.index).access.ended.size() == store.label.spec.seats,
+            "a copy has other seats");
   }
 }
 

@@ -4,7 +4,9 @@
 #include <iostream>
 
 #include "server/core/area.hpp"
+#include "server/core/lone.hpp"
 #include "server/core/recovery.hpp"
+#include "server/fake/manual_loop.hpp"
 
 namespace fablock::detail::server::search {
 namespace {
@@ -141,14 +143,28 @@ void Stripe::put_backup(Number number, std::uint64_t restore) {
   format_with_pages(host(number), state, /*entries=*/0);
 }
 
-void Stripe::put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle) {
+void Stripe::put_lone_file(Number number, const std::vector<std::uint64_t>& terms) {
   State state = blank_state(kLabel);
   Index last = kFirstPosition.index;
-  for (std::size_t term = 0; term < terms.size(); ++term) {
-    state.lineage.open(++last, terms[term]);
-    if (term + idle < terms.size()) ++last;
+  for (const std::uint64_t name : terms) {
+    state.lineage.open(++last, name);
+    state.last_write = {++last, name};
   }
   format_with_pages(host(number), state, last - kFirstPosition.index);
+}
+
+void Stripe::start_idly(Number number, int times) {
+  Host& it = host(number);
+  for (; times > 0; --times) {
+    ManualLoop loop;
+    const std::shared_ptr<Process> network = world_.spawn(it.machine);
+    Lone lone(loop, it.disk, store_options(it), {.seed = world_.below(~0ULL)});
+    const FrontEnd front_end(loop, *network, lone, {kLabel.spec});
+    loop.run_until_idle();
+    lone.stop([](const Result<>& stopped) { stopped.value(); });
+    loop.run_until_idle();
+    network->end(true);
+  }
 }
 
 void Stripe::damage_disk(Number number) {

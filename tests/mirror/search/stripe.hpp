@@ -55,8 +55,10 @@ class Stripe {
   void empty_disk(Number number);
   // A backup that has been restored by its path, under that restore number.
   void put_backup(Number number, std::uint64_t restore);
-  // A lone server's file, after terms of those names. It was written to in all but the last `idle`.
-  void put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle);
+  // A lone server's file, which was written to in terms of those names.
+  void put_lone_file(Number number, const std::vector<std::uint64_t>& terms);
+  // Starts and stops a lone server on that mirror's disk so often, with no client.
+  void start_idly(Number number, int times);
   void damage_disk(Number number);
   // Starts an empty one on a new machine, and leaves the old one running.
   void replace(Number number);

@@ -1,0 +1,53 @@
+// How three files that have no common log become one stripe.
+//
+//   1. Founded.  A mirror writes down that the stripe is founded before it takes anything from a leader,
+//                and a leader once another has its log. No client is served until all three have. So a mirror
+//                that has not knows that the others never served without it, and may lead although both are
+//                empty.
+//   2. Used.     A file that clients have used, by path or through a lone server, is the stripe. Beside it,
+//                an unused one counts as empty. Raft could not tell: a lone server's term counts its starts.
+//   3. Rivals.   Nothing chooses between used files. Unless they are known to have the same last write, the
+//                mirrors wait until the operator has taken all but one away.
+//   4. Alone.    A lone server that takes on mirrors goes on serving while it fills them. It stops committing
+//                alone when the first copy ends, and that copy has all that it committed so.
+#pragma once
+
+#include "server/mirror/census.hpp"
+#include "server/mirror/replica.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class Founding {
+ public:
+  Founding(Number self, const Replica& replica);
+
+  // For the hard state.
+  bool founded() const { return founded_; }
+  // Whether that is news, which must be saved.
+  bool note_founded() { return !std::exchange(founded_, true); }
+
+  // Fills in what a report says of the founding.
+  void describe(Report& report) const;
+  // As the file had it when this mirror started.
+  const WriteId& last_write() const { return last_writes_[self_]; }
+  void hear(Number other, const WriteId& last_write) { last_writes_[other] = last_write; }
+
+  // These are for a mirror that has heard from both others, and takes no part yet.
+  std::optional<std::pair<Number, Number>> rivals(const Census& all) const;
+  bool counts_as_empty(const Census& all) const;
+  // A file that was restored by its path outranks the disks of the stripe that it replaces.
+  Term least_term(const Census& all) const;
+
+  // For a leader that has not stored the founding yet.
+  bool commits_alone(bool has_the_only_log, bool lost) const;
+
+ private:
+  bool offers_used_file(const Census& all, Number mirror) const;
+
+  const Number self_;
+  const Replica& replica_;
+  bool founded_;
+  std::array<WriteId, kMirrors> last_writes_{};
+};
+
+}  // namespace fablock::detail::server::mirror

@@ -1,0 +1,21 @@
+#include "server/mirror/report_body.hpp"
+
+namespace fablock::detail::server::mirror {
+
+Bytes ReportBody::encode(Report& report) const {
+  Bytes bytes;
+  report.has_last_write = report.used();
+  if (report.has_last_write) word::put(bytes, last_write);
+  word::put_bytes(bytes, std::as_bytes(std::span(address)));
+  return bytes;
+}
+
+ReportBody ReportBody::decode(const Report& report, View bytes) {
+  word::Reader reader(bytes);
+  if (report.has_floors) reader.take<std::array<std::uint64_t, 2>>();
+  if (report.has_history) Lineage::load(reader), reader.take<Index>();
+  const WriteId last_write = report.has_last_write ? reader.take<WriteId>() : WriteId{};
+  return {last_write, word::printable(reader.rest())};
+}
+
+}  // namespace fablock::detail::server::mirror
