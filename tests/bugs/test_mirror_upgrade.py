@@ -65,8 +65,11 @@ def test_a_killed_mirror_remembers_a_restore_that_another_led(scene, learns):
     mirrors.stop(sign=signal.SIGKILL)
     for file in mirrors.files:
         file.unlink()
-    scene.fablock("restore", "--above", 5, backup, env=os.environ | {"XDG_STATE_HOME": str(scene.folder / "far")})
-    copy(backup, mirrors.files[2])
-    mirrors.start(2, options=["--moved"])
+    far = scene.folder / "far"
+    far.mkdir()
+    copy(backup, far / "copy")
+    scene.fablock("restore", "--above", 5, far / "copy", env=os.environ | {"XDG_STATE_HOME": str(far)})
+    (far / "copy").rename(mirrors.files[2])
+    mirrors.start(2)
     eventually(lambda: "waits for" in mirrors.said(2))
-    promised("restored elsewhere" in mirrors.said(2), "epochs are granted again")
+    promised("restored elsewhere" in mirrors.said(2), mirrors.said(2))

@@ -3,9 +3,8 @@
 namespace fablock::detail::server::mirror {
 
 Bytes ReportBody::encode(Report& report) const {
-  Bytes bytes;
   report.has_last_write = report.used();
-  if (report.has_last_write) word::put(bytes, last_write);
+  Bytes bytes = report.has_last_write ? word::message(last_write) : Bytes();
   word::put_bytes(bytes, std::as_bytes(std::span(address)));
   return bytes;
 }
