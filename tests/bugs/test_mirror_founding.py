@@ -53,8 +53,8 @@ def test_stale_stripe_wipes_moved_one(scene, restarts):
     for number in 0, 1:
         mirrors.stop(number)
         mirrors.start(number, options=["--stripe", number])
-        scene.start(FABLOCK, "serve", scene.folder / f"blank{number}", "--mirror", number, "--stripe", 1 - number,
-                    "--cluster", mirrors.url, "--threads", 1)
+        scene.start(FABLOCK, "serve", scene.folder / f"blank{number}", "--mirror", number,
+                    "--stripe", 1 - number, "--cluster", mirrors.url, "--threads", 1)
     mirrors.settle()
     for column, highest in zip(COLUMNS, epochs):
         rows, (epoch, dirty) = scene.fablock("cat", mirrors.url, column), scene.grant(mirrors.url, column)
