@@ -41,7 +41,7 @@ REMOVALS = {
     "committing alone": ("replica_.store().written() && ", ""),
     "wiping in turn": ("other_has_log", "other_has_log || !links_.reaches(other.follower())"),
     "refilling only a third copy": ("ever_matched", "matched"),
-    "a forgotten start": ("lost_ = true", ""),
+    "a forgotten start": ("recovery_.note_old_disk()", ""),
     "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
     "an unused file": ("!used(self_)", "false"),
     "founding again after a restart": ("took_nothing &&", "false &&"),

@@ -27,7 +27,7 @@ bool Mirror::follow(Number leader, Term term) {
 
 bool Mirror::may_campaign() const {
   if (!raft_ || leader_ || replica_.state() != Replica::State::intact) return false;
-  if ((mark_ == Mark::salvaged && !restoring_) || !census().may_lead(self_)) return false;
+  if (!recovery_.may_lead() || !census().may_lead(self_)) return false;
   return !startup_.below_floor(replica_.tail().last());  // rule: the floor for campaigns
 }
 
@@ -83,7 +83,7 @@ void Mirror::stop_leading() {
   timer_.lose_leader();
   timer_.await_election();
   bid_later();
-  restorers_.clear();
+  recovery_.take_waiting();
   if (std::exchange(serving_, false)) listener_->on_deposed();
 }
 
@@ -109,32 +109,21 @@ void Mirror::disk_is_old(Index seen) {
 }
 
 const Store* Mirror::restorable() const {
-  return (restorer() == self_ && census().sound_rival() == kNobody) || salvaging_ || restoring_
-             ? &replica_.store()
-             : nullptr;
+  const bool chosen = restorer() == self_ && census().sound_rival() == kNobody;
+  return chosen || recovery_.under_way() ? &replica_.store() : nullptr;
 }
 
 // The mirror with the most left goes on from that, above anything that the others have, and is elected.
 void Mirror::prepare_restore(Step ready) {
   if (serving_) return ready();
-  restorers_.push_back(std::move(ready));
-  if (restoring_ || salvaging_ || restorable() == nullptr) return;
-  Index highest = replica_.remains().index;
-  for (const Number other : others(self_)) highest = std::max(highest, startup_.report(other)->remains.index);
-  salvaging_ = true;
+  recovery_.await_service(std::move(ready));
+  if (recovery_.under_way() || restorable() == nullptr) return;
   follower_.reset();
   raft_.reset();
-  mark_ = Mark::salvaged;
-  save([this, highest] { salvage(highest); });
-}
-
-void Mirror::salvage(Index above) {
-  replica_.salvage(above, [this](const std::vector<std::string>& losses) {
+  recovery_.salvage(census(), [this](const std::vector<std::string>& losses) {
     for (const std::string& loss : losses) options_.report("restoring although " + loss);
     // A lost disk that turns up again must not outrank what follows.
     ballot_ = {std::max<Term>(era_of(ballot_.term) + 1, options_.era()) * kTermsInEra};  // rule: a new era
-    salvaging_ = false;
-    restoring_ = true;
     work_soon();
   });
 }

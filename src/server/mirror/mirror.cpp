@@ -33,10 +33,9 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       addresses_(options_.addresses),
       startup_(self_),
       founding_(self_, replica_),
+      recovery_(replica_, options_.tuning, [this](Step then) { save(std::move(then)); }),
       timer_(options_.tuning, rank_),
-      mark_(replica_.saved().mark),
       ballot_(replica_.saved().ballot),
-      lost_(replica_.saved().lost != 0),
       bid_wait_(options_.tuning.bid) {
   for (const Number other : others(self_)) links_.admit(other, roster_.starts()[other].nonce);
 }
@@ -59,33 +58,14 @@ void Mirror::rebuild_raft(Ballot ballot) {
   told_stored_ = replica_.tail().last().index;
 }
 
-void Mirror::take_copy() {
-  if (mark_ == Mark::salvaged) {
-    set_mark(Mark::none);
-  } else if (replica_.has_log()) {
-    set_mark(Mark::spare);
-  } else if (replica_.remains().index != 0) {
-    lost_ = true;
-    save([] {});
-  }
-  restoring_ = false;
-  replica_.wipe();
-  rebuild_raft(raft_->ballot());
-}
-
 void Mirror::save(Step then) {
   if (raft_) ballot_ = raft_->ballot();
   replica_.save({.ballot = ballot_,
                  .starts = roster_.starts(),
-                 .mark = mark_,
+                 .mark = recovery_.mark(),
                  .founded = founding_.founded(),
-                 .lost = lost_},
+                 .lost = recovery_.had_loss()},
                 std::move(then));
-}
-
-void Mirror::set_mark(Mark mark) {
-  mark_ = mark;
-  save([] {});
 }
 
 void Mirror::note_founded() {
@@ -146,7 +126,8 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
     case Kind::copy_begin:
       if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {
         if (replica_.remains().index == 0) replica_.store().options().take_access(rest.rest());
-        take_copy();
+        recovery_.give_up_log_for_copy();
+        rebuild_raft(raft_->ballot());
       }
       return;
     case Kind::copy_part:
@@ -188,7 +169,7 @@ void Mirror::tick() {
     if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
     check_role();
   }
-  hopeless_ = best_remains() == kNobody ? 0 : hopeless_ + 1;
+  recovery_.tick(fresh_census());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   replica_.scrub(options_.tuning.copy_part_bytes);
   if (timer_.tick()) campaign(false);
@@ -208,12 +189,12 @@ void Mirror::work() {
   begin_if_answered();
   if (!raft_) return;
   if (replica_.stored().index > told_stored_) raft_->stored(told_stored_ = replica_.stored().index);
-  if (mark_ == Mark::spare && replica_.state() == Replica::State::intact) set_mark(Mark::none);
+  recovery_.note_progress();
   if (!startup_.whole()) {
     startup_.check_whole(raft_->term(), leader_ ? std::optional(replica_.tail().last()) : std::nullopt,
                          replica_.stored());
   }
-  if (startup_.whole() && std::exchange(lost_, false)) save([this] { send_report(); });
+  if (startup_.whole() && recovery_.note_whole()) save([this] { send_report(); });
   // The leader hears first, since it may be waiting.
   if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
   if (!leader_ || may_apply()) apply();
@@ -227,7 +208,7 @@ bool Mirror::may_apply() {
   if (leader_->seconded()) note_founded();
   if (!serving_ && census().awaits_founding(self_)) return false;
   if (replica_.saved().founded != 0) return true;
-  const bool alone = founding_.commits_alone(leader_->has_the_only_log(), lost());
+  const bool alone = founding_.commits_alone(leader_->has_the_only_log(), recovery_.lost());
   if (alone) raft_->acknowledged(others(self_)[0], replica_.stored().index);
   return alone;
 }
@@ -247,9 +228,9 @@ void Mirror::apply() {
     if (serving_) listener_->on_applied();
     if (serving_ || !leader_ || !leader_->established()) continue;
     serving_ = true;
-    if (std::exchange(restoring_, false)) set_mark(Mark::none);
+    recovery_.note_serving();
     listener_->on_leading(replica_.store());
-    for (const Step& ready : std::exchange(restorers_, {})) ready();
+    for (const Step& ready : recovery_.take_waiting()) ready();
   }
 }
 

@@ -6,7 +6,8 @@
 //   M3. If two mirrors are known to have lost their logs, or gone back, nobody is elected until a restore.
 //
 // mirror.cpp turns messages and ticks into work. starting.cpp has its starts, elections.cpp its changes of
-// role, and outlook.cpp what it tells the others, clients and operators.
+// role, and outlook.cpp what it tells the others, clients and operators. The rules for its first start
+// are Founding's, and those for lost logs and restores are LossRecovery's.
 #pragma once
 
 #include <random>
@@ -16,6 +17,7 @@
 #include "server/mirror/follower.hpp"
 #include "server/mirror/founding.hpp"
 #include "server/mirror/leader.hpp"
+#include "server/mirror/loss_recovery.hpp"
 #include "server/mirror/roster.hpp"
 #include "server/mirror/seekers.hpp"
 #include "server/mirror/status.hpp"
@@ -69,9 +71,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void guarded(const Body& body);
   void take(Number from, Kind kind, word::Reader rest);
   void rebuild_raft(Ballot ballot);
-  void take_copy();
   void save(Step then);
-  void set_mark(Mark mark);
   void send_report();
   Term serving_term() const;
   void tick();
@@ -105,15 +105,13 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void check_role();
   void stop_leading();
   void bid_later();
-  void salvage(Index above);
 
   // outlook.cpp
   Report report() const;
-  bool lost() const;
   Census census() const { return startup_.census(report()); }
   bool whole() const { return startup_.whole() && replica_.saved().lost == 0; }
-  Number best_remains() const;
-  Number restorer() const;
+  std::optional<Census> fresh_census() const;
+  Number restorer() const { return recovery_.restorer(fresh_census()); }
   std::string name(Number mirror) const;
   std::string why_no_service() const;
   std::string why_no_founding(Number one, Number other) const;
@@ -133,27 +131,20 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;
   Founding founding_;
+  LossRecovery recovery_;
   ElectionTimer timer_;
 
   std::optional<Raft> raft_;  // From when both others have answered.
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   bool serving_ = false;
-  // With the roster's starts, these are its hard state.
-  Mark mark_;
   Ballot ballot_;
-  bool lost_;
   Index told_stored_ = 0;
   std::string stopped_;  // Why it takes no further part.
-
-  bool salvaging_ = false;
-  bool restoring_ = false;  // It has salvaged its store in this start, and may lead from there.
-  std::vector<Step> restorers_;
 
   std::array<Ticks, kMirrors> heard_at_{};
   Seekers seekers_{options_.tuning};
   Ticks shunned_at_ = 0;  // It does not ask to lead again until a client has reached it since.
-  Ticks hopeless_ = 0;    // For how long fresh reports have shown two logs lost.
   Ticks ticks_ = 0, calm_at_ = 0, bid_at_ = 0, bid_wait_;
   bool work_posted_ = false;
   Time wake_at_{};

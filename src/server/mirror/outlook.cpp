@@ -25,11 +25,8 @@ Report Mirror::report() const {
                     : replica_.state() != Replica::State::intact ? Standing::copying
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
-  report.lost = lost();
-  report.damaged = replica_.damaged();
   founding_.describe(report);
-  if (lost_ || mark_ == Mark::salvaged) report.unfounded = 0;
-  report.restoring = restoring_;
+  recovery_.describe(report);
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
@@ -38,21 +35,12 @@ Report Mirror::report() const {
   return report;
 }
 
-bool Mirror::lost() const {
-  return lost_ || mark_ == Mark::salvaged || (!replica_.has_log() && mark_ != Mark::spare);
-}
-
-// The mirror from which a restore must go on, or kNobody if the stripe needs none or nothing is left. Clients
-// are then refused for good, so it must not rest on a report that is out of date.
-Number Mirror::restorer() const { return hopeless_ > 4 * options_.tuning.report ? best_remains() : kNobody; }
-
-Number Mirror::best_remains() const {
+std::optional<Census> Mirror::fresh_census() const {
   const auto stale = [this](Number other) { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; };
-  if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return kNobody;
+  if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return std::nullopt;
   // A leader's entries may come before its report does.
-  if (follower_ && !timer_.leader_silent()) return kNobody;
-  const Census all = census();
-  return all.needs_restore() ? all.best_remains() : kNobody;
+  if (follower_ && !timer_.leader_silent()) return std::nullopt;
+  return census();
 }
 
 std::string Mirror::name(Number mirror) const {

@@ -30,8 +30,7 @@ void Mirror::on_fault(const Fault& fault) {
   if (!stopped_.empty()) return;
   if (fault.kind == Fault::Kind::disk_failed) return retire(fault.cause());
   options_.report(text(name(self_), " needs a copy from the others: ", fault.cause()));
-  if (mark_ != Mark::salvaged) mark_ = Mark::none;
-  salvaging_ = restoring_ = false;
+  recovery_.note_fault();
   ask();
 }
 
@@ -56,7 +55,7 @@ bool Mirror::outranked(const Report& by) {
           "this");
       return false;
     }
-    lost_ = true;  // rule: a forgotten start
+    recovery_.note_old_disk();  // rule: a forgotten start
   }
   roster_.hear(self_, known);
   if (!roster_.started()) return true;
@@ -105,7 +104,7 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
 
 void Mirror::begin_if_answered() {
   const bool on_disk = replica_.stored() == replica_.tail().last();
-  if (raft_ || !stopped_.empty() || salvaging_ || !startup_.answered() || !on_disk) return;
+  if (raft_ || !stopped_.empty() || recovery_.salvaging() || !startup_.answered() || !on_disk) return;
   refused_.clear();
   const Census all = census();
   if (founding_.rivals(all)) return;  // rule: waiting for the operator
