@@ -11,7 +11,7 @@ lost disk. Each time a mirror read a right from something that was missing.
 | No loss in the reports that it had | It may be elected | The voter counts the losses too |
 | No fault in its own file | Its disk is not old | Neither of the others knows a start that the disk does not |
 
-`src/server/mirror/census.hpp` and `roster.hpp` have the rules.
+`src/server/mirror/group_reports.hpp` and `incarnations.hpp` have the rules.
 
 ## Founding
 

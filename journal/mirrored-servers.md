@@ -37,7 +37,7 @@ together. The price of the rules is that a restart waits for both others.
 
 Changes of membership were not needed. A replacement takes over a number, which leaves one danger: the old process may be
 alive, and two processes with one number could each make a majority. So starts are ranked, and both others write a start
-down before it takes part (`roster.hpp`). Since a connection lasts no longer than a start, that also gives reports and votes
+down before it takes part (`incarnations.hpp`). Since a connection lasts no longer than a start, that also gives reports and votes
 their freshness, with no nonce in each message.
 
 Two lost logs are outside the promise, but unlike two old disks they can be seen. The third mirror may lack an acknowledged

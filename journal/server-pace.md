@@ -22,7 +22,7 @@ went from 7.5 to 14 ms and its p99 from 18 to 40. Each checkpoint rewrites every
 A low priority for the checkpoint's thread was not tried: it holds the inode's lock, which the log needs.
 
 **Small pieces alone were a mistake past capacity.** They reach about 130 MB/s. Beyond that the log filled, writers stood still for a second, and the leader handed over to a
-mirror that was as busy. Now pieces grow to 4 MiB as the checkpoint falls behind, each piece earns the writers room (`pace.hpp`), and only a mirror that has been calm for 2 s
+mirror that was as busy. Now pieces grow to 4 MiB as the checkpoint falls behind, each piece earns the writers room (`checkpoint_pace.hpp`), and only a mirror that has been calm for 2 s
 takes over. A lone server on disk then gave 7.9 M accesses/s in batches of 800, and 8.4 M/s in batches ten times as large.
 
 On an idle machine of the same kind, three runs at 1 M accesses/s on disk then had a p99 of 3.8 to 4.4 ms, where it had been 10 to 31. **The longest wait was still 52 to 56 ms.** A stall of the server

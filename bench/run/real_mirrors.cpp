@@ -104,7 +104,7 @@ void RealMirrors::serve(std::uint32_t number, const std::string& file) const {
   const mirror::Place place{url(), number % mirror::kMirrors, number / mirror::kMirrors};
   const detail::word::ServerOptions options{.region = file, .listen = {}, .memory = !board_.settings.durable};
   mirror::await_file(options, place, [] { return std::this_thread::sleep_for(kReportEvery), false; });
-  const mirror::Servers servers(options, place);
+  const mirror::MirrorServers servers(options, place);
   const std::string address = detail::word::parse_url(url())[*place.stripe][place.mirror];
   const detail::word::Secret secret = detail::word::read_secret({});
   for (;; std::this_thread::sleep_for(kReportEvery)) {

@@ -136,7 +136,7 @@ void run(Duration length) {
   const test::TemporaryRegion region(format);
   const test::Shared<std::atomic<int>> port;
   const test::Child child([&]() -> int {
-    const word::Server server({.region = region.path(), .memory = true});
+    const word::StripeServer server({.region = region.path(), .memory = true});
     *port = std::stoi(server.address().substr(server.address().rfind(':') + 1));
     test::wait_to_be_killed();
   });

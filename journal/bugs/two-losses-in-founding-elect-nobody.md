@@ -10,6 +10,6 @@ Found by the mirrors' search, at seed 555 of `--losses`.
 
 **Fix.** An unfounded mirror that is behind another does not stand in a restore's way. Letting the one that is ahead lead would spare the restore, but changes who may be elected after two losses, for a trigger this rare.
 
-**Test.** `Census.TwoLossesInFoundingElectNobody`.
+**Test.** `GroupReports.TwoLossesInFoundingElectNobody`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 #include "server/core/front_end.hpp"
 #include "server/core/store.hpp"
-#include "server/fake/memory_disk.hpp"
+#include "sim/fake/memory_disk.hpp"
 #include "sim/net/history.hpp"
 #include "sim/net/server_process.hpp"
 

@@ -124,7 +124,7 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
                                           .stripe = stripe,
                                           .note_keeper = detail::lone_note_keeper(arguments.region)};
       add_table_readers(options);
-      return detail::word::Server(options);
+      return detail::word::StripeServer(options);
     });
     const std::string address = url.substr(detail::word::kScheme.size());
     fmt::print("server {} is process {}, at {}\n", stripe, process, address);
@@ -155,9 +155,10 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     options.note_keeper = detail::mirror_note_keeper(options.region);
     add_table_readers(options);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
-      const pid_t process = start_server(servers, stripe, [&] {
-                              return mirror::Servers(options, {url, number, stripe, /*passing_ports=*/true});
-                            }).first;
+      const pid_t process =
+          start_server(servers, stripe, [&] {
+            return mirror::MirrorServers(options, {url, number, stripe, /*passing_ports=*/true});
+          }).first;
       fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
                  detail::word::parse_url(url)[stripe][number], number);
     }

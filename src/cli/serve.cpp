@@ -111,12 +111,12 @@ int serve(ServeArguments& arguments) {
     };
     if (!mirror::await_file(options, place, stopped)) return EX_OK;
     options.note_keeper = detail::mirror_note_keeper(options.region);
-    return run(mirror::Servers(options, place));
+    return run(mirror::MirrorServers(options, place));
   }
   options.note_keeper = detail::lone_note_keeper(options.region);
   if (!arguments.stripe) return run(word::LocalServers(options));
   options.stripe = *arguments.stripe;
-  return run(word::Server(options));
+  return run(word::StripeServer(options));
 }
 
 }  // namespace

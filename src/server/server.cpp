@@ -47,7 +47,7 @@ void require_fit(const ServerOptions& options) {
 
 }  // namespace
 
-class Server::Parts {
+class StripeServer::Parts {
  public:
   explicit Parts(const ServerOptions& options)
       : options_(options),
@@ -146,27 +146,28 @@ class Server::Parts {
   bool running_ = false;
 };
 
-Server::Server(const ServerOptions& options) : Server(std::make_unique<Parts>(options)) {}
+StripeServer::StripeServer(const ServerOptions& options) : StripeServer(std::make_unique<Parts>(options)) {}
 
-Server::Server(std::unique_ptr<Parts> bound) : parts_(std::move(bound)) { parts_->start(); }
+StripeServer::StripeServer(std::unique_ptr<Parts> bound) : parts_(std::move(bound)) { parts_->start(); }
 
-Server::~Server() = default;
+StripeServer::~StripeServer() = default;
 
-std::vector<std::unique_ptr<Server>> Server::start_all(const std::vector<ServerOptions>& options) {
+std::vector<std::unique_ptr<StripeServer>> StripeServer::start_all(
+    const std::vector<ServerOptions>& options) {
   std::vector<std::unique_ptr<Parts>> bound;
   bound.reserve(options.size());
   for (const ServerOptions& its : options) bound.push_back(std::make_unique<Parts>(its));
-  std::vector<std::unique_ptr<Server>> servers;
+  std::vector<std::unique_ptr<StripeServer>> servers;
   servers.reserve(bound.size());
-  for (std::unique_ptr<Parts>& parts : bound) servers.emplace_back(new Server(std::move(parts)));
+  for (std::unique_ptr<Parts>& parts : bound) servers.emplace_back(new StripeServer(std::move(parts)));
   return servers;
 }
 
-const std::string& Server::address() const { return parts_->address(); }
+const std::string& StripeServer::address() const { return parts_->address(); }
 
-std::string Server::url() const { return text(kScheme, address()); }
+std::string StripeServer::url() const { return text(kScheme, address()); }
 
-Result<> Server::stop() { return parts_->stop(); }
+Result<> StripeServer::stop() { return parts_->stop(); }
 
 std::uint32_t count_stripes(const std::string& region) {
   return read_ready_label(Medium(region)).spec.stripes;
@@ -182,14 +183,14 @@ LocalServers::LocalServers(ServerOptions options) : url_(kScheme) {
     }
     each.push_back(options);
   }
-  servers_ = Server::start_all(each);
-  for (const std::unique_ptr<Server>& server : servers_)
+  servers_ = StripeServer::start_all(each);
+  for (const std::unique_ptr<StripeServer>& server : servers_)
     url_ += (server == servers_[0] ? "" : ",") + server->address();
 }
 
 Result<> LocalServers::stop() {
   Result<> outcome;
-  for (const std::unique_ptr<Server>& server : servers_) {
+  for (const std::unique_ptr<StripeServer>& server : servers_) {
     if (Result<> stopped = server->stop(); outcome) outcome = std::move(stopped);
   }
   return outcome;

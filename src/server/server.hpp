@@ -4,8 +4,8 @@
 //     FrontEnd       takes requests, gathers them into entries and answers them
 //     Consensus      says when an entry is committed: Lone, or the mirrors
 //     Store          the Log, the StateMachine with its Pages, and their checkpoints
-//   io/      the real loop, file and sockets
-//   fake/    hostile ones, for tests and the simulator
+//   mirror/  the Consensus of three servers, which does no I/O either
+//   io/      the real loop, file and sockets. sim/fake has hostile ones
 #pragma once
 
 #include <array>
@@ -67,13 +67,13 @@ struct ServerOptions {
 };
 
 // Serves one stripe from threads of its own.
-class Server {
+class StripeServer {
  public:
-  explicit Server(const ServerOptions& options);
-  ~Server();
+  explicit StripeServer(const ServerOptions& options);
+  ~StripeServer();
 
   // Binds every address first, so if any port is taken, no file is touched.
-  static std::vector<std::unique_ptr<Server>> start_all(const std::vector<ServerOptions>& options);
+  static std::vector<std::unique_ptr<StripeServer>> start_all(const std::vector<ServerOptions>& options);
 
   // HOST:PORT, with the port that it got.
   const std::string& address() const;
@@ -86,7 +86,7 @@ class Server {
   class Parts;
 
   // It has its address, and has not touched the file.
-  explicit Server(std::unique_ptr<Parts> bound);
+  explicit StripeServer(std::unique_ptr<Parts> bound);
 
   std::unique_ptr<Parts> parts_;
 };
@@ -103,7 +103,7 @@ class LocalServers {
   Result<> stop();
 
  private:
-  std::vector<std::unique_ptr<Server>> servers_;
+  std::vector<std::unique_ptr<StripeServer>> servers_;
   std::string url_;
 };
 

@@ -59,7 +59,7 @@ TEST(Blank, AFarWriteClearsOldBytesAndLeavesAFilesHoles) {
 
 TEST(Blank, TheSameHoldsBehindAWordServer) {
   const TemporaryRegion region(huge_table());
-  const detail::word::Server server({.region = region.path(), .memory = true, .threads = 2});
+  const detail::word::StripeServer server({.region = region.path(), .memory = true, .threads = 2});
   expect_zeros_and_holes(server.url(), region.path());
 }
 

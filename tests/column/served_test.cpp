@@ -17,7 +17,7 @@ using testing::ElementsAre;
 // which only the end of the life makes it ask the token.
 Outcome outcome_after_losing(Proxy::Direction direction, bool life_too) {
   const TemporaryRegion region;
-  const detail::word::Server server({.region = region.path(), .memory = true, .threads = 2});
+  const detail::word::StripeServer server({.region = region.path(), .memory = true, .threads = 2});
   const ColumnReader reader = [&] {
     Table::open(server.url())->domain("x").value();
     return ColumnReader::open(server.url(), "x").value();

@@ -81,7 +81,7 @@ class MirroredRig : public FileRig {
   }
 
   std::optional<mirror::LocalPorts> ports_;
-  std::deque<mirror::Servers> mirrors_;
+  std::deque<mirror::MirrorServers> mirrors_;
 };
 
 class SimulatedRig : public Rig {

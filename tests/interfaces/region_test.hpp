@@ -34,7 +34,7 @@ class RegionTest : public testing::TestWithParam<std::string> {
 
  private:
   TemporaryRegion file_;
-  std::optional<word::Server> server_;
+  std::optional<word::StripeServer> server_;
 };
 
 #define FABLOCK_ON_EVERY_REGION(Suite)                                  \

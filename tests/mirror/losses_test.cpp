@@ -374,14 +374,14 @@ TEST(ReportBody, ThatIsNoiseIsDecodedOrRefused) {
 }
 
 // Only the one that has not heard of the founding may lead, and nobody would vote for its log.
-TEST(Census, TwoLossesInFoundingElectNobody) {
+TEST(GroupReports, TwoLossesInFoundingElectNobody) {
   std::array<mirror::Report, kMirrors> reports{};
   reports[0].lost = reports[1].lost = reports[2].unfounded = 1;
   reports[2].last = reports[2].remains = kFirstPosition;
-  EXPECT_FALSE(mirror::Census(reports).needs_restore());
+  EXPECT_FALSE(mirror::GroupReports(reports).needs_restore());
   reports[1].last = reports[1].remains = {kFirstPosition.index + 1, mirror::kFirstMirroredTerm + 1};
-  EXPECT_TRUE(mirror::Census(reports).needs_restore());
-  EXPECT_EQ(mirror::Census(reports).best_remains(), 1U);
+  EXPECT_TRUE(mirror::GroupReports(reports).needs_restore());
+  EXPECT_EQ(mirror::GroupReports(reports).best_remains(), 1U);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ SCRIPTED = "Rules.*:Scenario.*:Losses.*:Strain.Refill*"
 # What to put in place of what, in the rule's line.
 REMOVALS = {
     "hearing both": ("&&", "||"),
-    "fresh reports": ("report.starts[self_] != roster_.own()", "false"),
+    "fresh reports": ("report.starts[self_] != incarnations_.own()", "false"),
     "hearing only the newest start": (" && link.nonce == others_[link.mirror].nonce", ""),
     "adopting the term": ("if (report)", "if (false)"),
     "spending the vote": ("self_", "kNobody"),
@@ -35,19 +35,19 @@ REMOVALS = {
     "pages only after their entries": ("next_ <= replica_.applied()", "false"),
     "a new era": ("std::max<Term>(era_of(ballot_.term) + 1, options_.era()) * kTermsInEra", "ballot_.term"),
     "two lost logs": (">= 2", ">= 4"),
-    "the voter's own census": ("!census().may_lead(candidate)", "false"),
+    "the voter's own count of losses": ("!group_reports().may_lead(candidate)", "false"),
     "deposing after two losses": ("++ballot.term", "ballot.term += 0"),
     "founding on all three": ("reports_[other].unfounded != 0", "false"),
     "committing alone": ("replica_.store().written() && ", ""),
     "wiping in turn": ("other_has_log", "other_has_log || !links_.reaches(other.follower())"),
     "refilling only a third copy": ("ever_matched", "matched"),
     "a forgotten start": ("recovery_.note_old_disk()", ""),
-    "telling only of a saved start": ("report.starts[self_] == roster_.own()", "true"),
+    "telling only of a saved start": ("report.starts[self_] == incarnations_.own()", "true"),
     "an unused file": ("!used(self_)", "false"),
     "founding again after a restart": ("took_nothing &&", "false &&"),
     "the same last write": ("last_writes_[one].is_same_as(last_writes_[other])", "true"),
     "waiting for the operator": ("founding_.rivals(all)", "false"),
-    "giving way unfilled": (" || roster_.began_here()", ""),
+    "giving way unfilled": (" || incarnations_.began_here()", ""),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
 }
 

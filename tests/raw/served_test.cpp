@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(Stripes, Served, testing::Values(1, 3));
 
 TEST(ServedTransaction, ASilentServerLeavesItWholeAndTheGuardUnlocked) {
   const TemporaryRegion region({.peers = 4, .domains = 8, .size = 16 << 20, .dead_after = 60s});
-  const detail::word::Server server({.region = region.path(), .memory = true, .threads = 2});
+  const detail::word::StripeServer server({.region = region.path(), .memory = true, .threads = 2});
   Proxy proxy(server.address());
   const Domain domain = Table::open(proxy.url())->domain("plain").value();
   Guard guard = domain.lock().value();

@@ -192,7 +192,7 @@ TEST(OldDisk, ThatIsACopyIsRefusedWithNoWitnessUnlessTheOperatorVouchesForIt) {
   Served served;
   const std::string copy = served.back_up();
   const auto opening = [&](bool moved) {
-    const Server server({.region = copy, .memory = true, .moved = moved});
+    const StripeServer server({.region = copy, .memory = true, .moved = moved});
     return failure_of([&] { Table::open(server.url()).value(); });
   };
   for (int start = 0; start < 2; ++start) EXPECT_THAT(opening(false), fails_with(Errc::refused, "is a copy"));
@@ -202,11 +202,11 @@ TEST(OldDisk, ThatIsACopyIsRefusedWithNoWitnessUnlessTheOperatorVouchesForIt) {
 
 TEST(OldDisk, ThatIsACopyOfAnotherStripesFileIsRefused) {
   const TemporaryRegion region(striped_table(2));
-  { const Server first({.region = region.path(), .memory = true}); }
+  { const StripeServer first({.region = region.path(), .memory = true}); }
   const std::string copy = region.path() + ".copy";
   copy_sparse(region.path(), copy);
-  const Server first({.region = region.path(), .memory = true});
-  const Server second({.region = copy, .memory = true, .stripe = 1});
+  const StripeServer first({.region = region.path(), .memory = true});
+  const StripeServer second({.region = copy, .memory = true, .stripe = 1});
   EXPECT_THAT(failure_of([&] { open_pool(first.url() + "," + second.address(), {}); }),
               fails_with(Errc::refused, "is a copy"));
 }
@@ -223,12 +223,12 @@ TEST(WrongDisk, KeepsAPeerOutOnlyUntilTheRightOneIsBack) {
 
 TEST(ServedFile, HasOneOwnerAtATime) {
   const TemporaryRegion region;
-  const auto serve = [&] { const Server server({.region = region.path(), .memory = true}); };
+  const auto serve = [&] { const StripeServer server({.region = region.path(), .memory = true}); };
   {
     const Table mapped = region.open();
     EXPECT_THAT(failure_of(serve), fails_with(Errc::already_exists, "open in another process"));
   }
-  const Server server({.region = region.path(), .memory = true});
+  const StripeServer server({.region = region.path(), .memory = true});
   EXPECT_THAT(failure_of(serve), fails_with(Errc::already_exists, "another server"));
   EXPECT_THAT(failure_of([&] { region.open(); }), fails_with(Errc::invalid_argument, "tcp://"));
 }
@@ -271,7 +271,7 @@ TEST(ServedFile, KeepsWhatMappedPeersLeftInIt) {
   const Identity earlier = mapped->identity();
   const std::uint64_t first = epoch(*mapped);
   mapped.reset();
-  const Server server({.region = region.path(), .memory = true});
+  const StripeServer server({.region = region.path(), .memory = true});
   EXPECT_EQ(open_pool(server.url(), {})->revoked_through(earlier.seat), earlier.life);
   EXPECT_GT(epoch(Table::open(server.url()).value()), first);
 }

@@ -272,8 +272,9 @@ class SharedSecret : public testing::Test {
 
 TEST_F(SharedSecret, IsNeededToListenBeyondLoopback) {
   const TemporaryRegion region;
-  EXPECT_THAT(failure_of([&] { const Server server({.region = region.path(), .listen = "0.0.0.0:0"}); }),
-              fails_with(Errc::invalid_argument, "needs a secret"));
+  EXPECT_THAT(
+      failure_of([&] { const StripeServer server({.region = region.path(), .listen = "0.0.0.0:0"}); }),
+      fails_with(Errc::invalid_argument, "needs a secret"));
   EXPECT_TRUE(Table::open(region.path()));
 }
 
@@ -305,7 +306,7 @@ TEST_F(SharedSecret, AndTheDataNeverCrossTheWire) {
 TEST_F(SharedSecret, IsNotEnoughForALoneServerBeyondLoopback) {
   const TemporaryRegion region;
   EXPECT_THAT(failure_of([&] {
-                const Server server(
+                const StripeServer server(
                     {.region = region.path(), .listen = "0.0.0.0:0", .secret_file = file_with(kSecret)});
               }),
               fails_with(Errc::invalid_argument, "--unmirrored"));

@@ -49,7 +49,7 @@ void Served::start(std::uint32_t stripe, const std::string& file) {
   options.moved = true;  // As with a snapshot of the whole disk, the file alone shows nothing.
   options.listen = addresses_[stripe];
   options.note_keeper = detail::lone_note_keeper(options.region);
-  servers_[stripe] = std::make_unique<Server>(options);
+  servers_[stripe] = std::make_unique<StripeServer>(options);
 }
 
 std::string Served::back_up() {

@@ -17,8 +17,8 @@ using namespace std::chrono_literals;
 using detail::Address;
 using detail::Fabric;
 using detail::Pool;
-using detail::word::Server;
 using detail::word::ServerOptions;
+using detail::word::StripeServer;
 
 inline FormatOptions striped_table(std::uint32_t stripes) {
   FormatOptions options = small_table();
@@ -46,7 +46,7 @@ class Served {
  private:
   TemporaryRegion region_;
   ServerOptions options_;
-  std::vector<std::unique_ptr<Server>> servers_;
+  std::vector<std::unique_ptr<StripeServer>> servers_;
   std::vector<std::string> addresses_;
   unsigned backups_ = 0;
 };

@@ -4,8 +4,8 @@
 
 #include "fablock/column.hpp"
 #include "platform/hash.hpp"
-#include "server/fake/manual_loop.hpp"
 #include "server/io/stripe_file.hpp"
+#include "sim/fake/manual_loop.hpp"
 #include "tests/server/changes.hpp"
 #include "tests/server/served.hpp"
 

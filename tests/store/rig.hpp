@@ -5,9 +5,9 @@
 
 #include "server/core/front_end.hpp"
 #include "server/core/lone.hpp"
-#include "server/fake/manual_loop.hpp"
-#include "server/fake/memory_disk.hpp"
-#include "server/fake/memory_witness.hpp"
+#include "sim/fake/manual_loop.hpp"
+#include "sim/fake/memory_disk.hpp"
+#include "sim/fake/memory_witness.hpp"
 
 namespace fablock::test {
 

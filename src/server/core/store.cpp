@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "server/core/checkpoint.hpp"
+#include "server/core/checkpoint_pace.hpp"
 #include "server/core/file_check.hpp"
 #include "server/core/log.hpp"
-#include "server/core/pace.hpp"
 #include "server/core/recovery.hpp"
 
 namespace fablock::detail::server {
@@ -99,7 +99,7 @@ class Store::Parts : public Log::Listener {
     return limit * (100 - options.haste_percent) / 100;
   }
   std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
-  // As in Pace.
+  // As in CheckpointPace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
     return static_cast<double>(log->used_blocks()) / usable;
@@ -127,7 +127,7 @@ class Store::Parts : public Log::Listener {
   struct UnderWay {
     Checkpoint checkpoint;
     Step done;
-    Pace pace;
+    CheckpointPace pace;
     bool awaits_log = true;
     bool paused = false;   // Between two pieces.
     bool awaited = false;  // By a write that lacks room.
@@ -295,8 +295,8 @@ void Store::Parts::begin_checkpoint(Step done) {
   after.written = applied.index;
   if (!log->erasing() && after.erase_below == ledger.erase_below) after.erase_below = 0;
   checkpoint_wanted = false;
-  under_way = std::make_unique<UnderWay>(
-      UnderWay{{pages->freeze(), machine.state().save(), midway, after}, std::move(done), Pace(load())});
+  under_way = std::make_unique<UnderWay>(UnderWay{
+      {pages->freeze(), machine.state().save(), midway, after}, std::move(done), CheckpointPace(load())});
 }
 
 void Store::Parts::launch_checkpoint() {

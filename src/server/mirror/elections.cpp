@@ -27,7 +27,7 @@ bool Mirror::follow(Number leader, Term term) {
 
 bool Mirror::may_campaign() const {
   if (!raft_ || leader_ || replica_.state() != Replica::State::intact) return false;
-  if (!recovery_.may_lead() || !census().may_lead(self_)) return false;
+  if (!recovery_.may_lead() || !group_reports().may_lead(self_)) return false;
   return !startup_.below_floor(replica_.tail().last());  // rule: the floor for campaigns
 }
 
@@ -49,8 +49,8 @@ void Mirror::request_votes(VoteRequest request) {
 void Mirror::hear(Number candidate, const VoteRequest& request) {
   if (request.term < raft_->term()) return;
   if (request.trial && (leader_ || !timer_.leader_silent())) return;
-  if (!census().may_lead(candidate)) return;       // rule: the voter's own census
-  if (startup_.below_floor(request.last)) return;  // rule: the floor for votes
+  if (!group_reports().may_lead(candidate)) return;  // rule: the voter's own count of losses
+  if (startup_.below_floor(request.last)) return;    // rule: the floor for votes
   const Vote vote = raft_->vote(candidate, request);
   check_role();
   if (vote.granted) vote.trial ? timer_.make_way() : timer_.await_election();
@@ -109,7 +109,7 @@ void Mirror::disk_is_old(Index seen) {
 }
 
 const Store* Mirror::restorable() const {
-  const bool chosen = restorer() == self_ && census().sound_rival() == kNobody;
+  const bool chosen = restorer() == self_ && group_reports().sound_rival() == kNobody;
   return chosen || recovery_.under_way() ? &replica_.store() : nullptr;
 }
 
@@ -120,7 +120,7 @@ void Mirror::prepare_restore(Step ready) {
   if (recovery_.under_way() || restorable() == nullptr) return;
   follower_.reset();
   raft_.reset();
-  recovery_.salvage(census(), [this](const std::vector<std::string>& losses) {
+  recovery_.salvage(group_reports(), [this](const std::vector<std::string>& losses) {
     for (const std::string& loss : losses) options_.report("restoring although " + loss);
     // A lost disk that turns up again must not outrank what follows.
     ballot_ = {std::max<Term>(era_of(ballot_.term) + 1, options_.era()) * kTermsInEra};  // rule: a new era

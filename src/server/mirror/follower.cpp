@@ -5,8 +5,8 @@
 namespace fablock::detail::server::mirror {
 
 bool Follower::can_take_entries() const {
-  const bool shares_history =
-      era_of(replica_.tail().last().term) == era_of(term_) && replica_.saved().mark != Mark::salvaged;
+  const bool shares_history = era_of(replica_.tail().last().term) == era_of(term_) &&
+                              replica_.saved().log_status != LogStatus::salvaged;
   return replica_.has_log() && (copied_ || shares_history);
 }
 

@@ -25,16 +25,16 @@ void Founding::describe(Report& report) const {
 
 // A mirror that has stored the founding may have restarted before its copy began, and the leader before its
 // first entry was on disk. Then Raft still cannot order the two.
-bool Founding::offers_used_file(const Census& all, Number mirror) const {
+bool Founding::offers_used_file(const GroupReports& all, Number mirror) const {
   const Report& own = all[self_];
-  const bool took_nothing = replica_.saved().mark != Mark::salvaged && has_only_a_lone_log(own);
+  const bool took_nothing = replica_.saved().log_status != LogStatus::salvaged && has_only_a_lone_log(own);
   const bool unordered =
       took_nothing && all[mirror].last.term < kFirstMirroredTerm;  // rule: founding again after a restart
   if (!own.unfounded && !unordered) return false;
   return mirror == self_ ? replica_.store().written() || replica_.store().was_mapped() : all[mirror].used();
 }
 
-std::optional<std::pair<Number, Number>> Founding::rivals(const Census& all) const {
+std::optional<std::pair<Number, Number>> Founding::rivals(const GroupReports& all) const {
   for (Number one = 0; one < kMirrors; ++one) {
     for (Number other = one + 1; other < kMirrors; ++other) {
       const bool same = last_writes_[one].is_same_as(last_writes_[other]);  // rule: the same last write
@@ -44,12 +44,12 @@ std::optional<std::pair<Number, Number>> Founding::rivals(const Census& all) con
   return std::nullopt;
 }
 
-bool Founding::counts_as_empty(const Census& all) const {
+bool Founding::counts_as_empty(const GroupReports& all) const {
   const auto used = [&](Number mirror) { return offers_used_file(all, mirror); };
   return !used(self_) && std::ranges::any_of(others(self_), used);  // rule: an unused file
 }
 
-Term Founding::least_term(const Census& all) const {
+Term Founding::least_term(const GroupReports& all) const {
   if (founded_ || all[self_].lost) return 0;
   const std::chrono::nanoseconds restore(replica_.store().machine().state().access.restore);
   const Term era = restore / std::chrono::milliseconds(1);  // rule: a restored file's era

@@ -12,7 +12,7 @@
 //                alone when the first copy ends, and that copy has all that it committed so.
 #pragma once
 
-#include "server/mirror/census.hpp"
+#include "server/mirror/group_reports.hpp"
 #include "server/mirror/replica.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -33,16 +33,16 @@ class Founding {
   void hear(Number other, const WriteId& last_write) { last_writes_[other] = last_write; }
 
   // These are for a mirror that has heard from both others, and takes no part yet.
-  std::optional<std::pair<Number, Number>> rivals(const Census& all) const;
-  bool counts_as_empty(const Census& all) const;
+  std::optional<std::pair<Number, Number>> rivals(const GroupReports& all) const;
+  bool counts_as_empty(const GroupReports& all) const;
   // A file that was restored by its path outranks the disks of the stripe that it replaces.
-  Term least_term(const Census& all) const;
+  Term least_term(const GroupReports& all) const;
 
   // For a leader that has not stored the founding yet.
   bool commits_alone(bool has_the_only_log, bool lost) const;
 
  private:
-  bool offers_used_file(const Census& all, Number mirror) const;
+  bool offers_used_file(const GroupReports& all, Number mirror) const;
 
   const Number self_;
   const Replica& replica_;

@@ -77,7 +77,7 @@ struct Report {
   std::uint8_t bids = 0;      // It would like to lead.
   std::uint8_t sought = 0;    // A client keeps coming to it, though it is sent to the leader.
   std::uint8_t has_room = 0;  // It has a log, and space on its disk.
-  // census.hpp and founding.hpp have the rules for these.
+  // group_reports.hpp and founding.hpp have the rules for these.
   std::uint16_t damaged : 1 = 0;    // Some of what remains fails its checksum.
   std::uint16_t unfounded : 1 = 0;  // It has not stored that the stripe is founded, and has lost nothing.
   std::uint16_t written : 1 = 0;    // It has not either, and a lone server's clients wrote to its file.

@@ -29,7 +29,7 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       chance_(options_.seed),
       replica_(loop, disk, out_of_step(store, self_), *this),
       links_(network, self_, options_.addresses, options_.tuning, *this),
-      roster_(self_, place_of(options_), replica_.saved().starts),
+      incarnations_(self_, place_of(options_), replica_.saved().starts),
       addresses_(options_.addresses),
       startup_(self_),
       founding_(self_, replica_),
@@ -37,7 +37,7 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       timer_(options_.tuning, rank_),
       ballot_(replica_.saved().ballot),
       bid_wait_(options_.tuning.bid) {
-  for (const Number other : others(self_)) links_.admit(other, roster_.starts()[other].nonce);
+  for (const Number other : others(self_)) links_.admit(other, incarnations_.starts()[other].nonce);
 }
 
 void Mirror::start(Consensus::Listener& listener) {
@@ -61,8 +61,8 @@ void Mirror::rebuild_raft(Ballot ballot) {
 void Mirror::save(Step then) {
   if (raft_) ballot_ = raft_->ballot();
   replica_.save({.ballot = ballot_,
-                 .starts = roster_.starts(),
-                 .mark = recovery_.mark(),
+                 .starts = incarnations_.starts(),
+                 .log_status = recovery_.log_status(),
                  .founded = founding_.founded(),
                  .lost = recovery_.had_loss()},
                 std::move(then));
@@ -169,7 +169,7 @@ void Mirror::tick() {
     if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
     check_role();
   }
-  recovery_.tick(fresh_census());
+  recovery_.tick(fresh_reports());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   replica_.scrub(options_.tuning.copy_part_bytes);
   if (timer_.tick()) campaign(false);
@@ -206,7 +206,7 @@ void Mirror::work() {
 // Whether this leader may apply entries, and so serve. founding.hpp has the rules.
 bool Mirror::may_apply() {
   if (leader_->seconded()) note_founded();
-  if (!serving_ && census().awaits_founding(self_)) return false;
+  if (!serving_ && group_reports().awaits_founding(self_)) return false;
   if (replica_.saved().founded != 0) return true;
   const bool alone = founding_.commits_alone(leader_->has_the_only_log(), recovery_.lost());
   if (alone) raft_->acknowledged(others(self_)[0], replica_.stored().index);

@@ -16,9 +16,9 @@
 #include "server/mirror/election_timer.hpp"
 #include "server/mirror/follower.hpp"
 #include "server/mirror/founding.hpp"
+#include "server/mirror/incarnations.hpp"
 #include "server/mirror/leader.hpp"
 #include "server/mirror/loss_recovery.hpp"
-#include "server/mirror/roster.hpp"
 #include "server/mirror/seekers.hpp"
 #include "server/mirror/status.hpp"
 
@@ -108,10 +108,10 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
 
   // outlook.cpp
   Report report() const;
-  Census census() const { return startup_.census(report()); }
+  GroupReports group_reports() const { return startup_.group_reports(report()); }
   bool whole() const { return startup_.whole() && replica_.saved().lost == 0; }
-  std::optional<Census> fresh_census() const;
-  Number restorer() const { return recovery_.restorer(fresh_census()); }
+  std::optional<GroupReports> fresh_reports() const;
+  Number restorer() const { return recovery_.restorer(fresh_reports()); }
   std::string name(Number mirror) const;
   std::string why_no_service() const;
   std::string why_no_founding(Number one, Number other) const;
@@ -127,7 +127,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   Consensus::Listener* listener_ = nullptr;
   Replica replica_;
   Links links_;
-  Roster roster_;
+  Incarnations incarnations_;
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;
   Founding founding_;

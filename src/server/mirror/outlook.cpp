@@ -17,8 +17,8 @@ Report Mirror::report() const {
                 .term = std::max({replica_.saved().ballot.term, startup_.adopted(), replica_.remains().term}),
                 .last = replica_.tail().last(),
                 .remains = replica_.remains()};
-  const bool saved = report.starts[self_] == roster_.own();  // rule: telling only of a saved start
-  report.starts[self_] = roster_.started() && saved ? roster_.own() : Start{};
+  const bool saved = report.starts[self_] == incarnations_.own();  // rule: telling only of a saved start
+  report.starts[self_] = incarnations_.started() && saved ? incarnations_.own() : Start{};
   report.standing = !stopped_.empty()                            ? Standing::stopped
                     : !raft_                                     ? Standing::starting
                     : leader_                                    ? Standing::leader
@@ -35,12 +35,12 @@ Report Mirror::report() const {
   return report;
 }
 
-std::optional<Census> Mirror::fresh_census() const {
+std::optional<GroupReports> Mirror::fresh_reports() const {
   const auto stale = [this](Number other) { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; };
   if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return std::nullopt;
   // A leader's entries may come before its report does.
   if (follower_ && !timer_.leader_silent()) return std::nullopt;
-  return census();
+  return group_reports();
 }
 
 std::string Mirror::name(Number mirror) const {
@@ -50,7 +50,7 @@ std::string Mirror::name(Number mirror) const {
 std::string Mirror::why_no_service() const {
   const std::string loss =
       "two of the stripe's mirrors have lost their data or gone back, so acknowledged writes may be gone. ";
-  const Census all = census();
+  const GroupReports all = group_reports();
   if (all.sound_rival() == kNobody) {
     return loss +
            "`fablock restore` goes on from what is left, and marks every domain dirty. It needs --above";
@@ -81,11 +81,12 @@ std::string Mirror::waiting_for() const {
                 replica_.copied_bytes() >> 20, " MiB so far");
   }
   if (restorer() != kNobody) return why_no_service();
-  if (const auto rivals = !raft_ && startup_.answered() ? founding_.rivals(census()) : std::nullopt)
+  if (const auto rivals = !raft_ && startup_.answered() ? founding_.rivals(group_reports()) : std::nullopt)
     return why_no_founding(rivals->first, rivals->second);
   std::string absent;
   for (const Number other : others(self_)) {
-    if (roster_.started() ? links_.reaches(other) && startup_.report(other) : roster_.consulted(other))
+    if (incarnations_.started() ? links_.reaches(other) && startup_.report(other)
+                                : incarnations_.consulted(other))
       continue;
     absent += text(absent.empty() ? "" : " and ", name(other));
     if (!links_.trouble(other).empty()) absent += text(" [", links_.trouble(other), "]");

@@ -37,8 +37,8 @@ HardState Replica::read_hard_state() const {
   }
   if (state.magic != HardState{}.magic) state = {};
   if (bytes.size() == sizeof state) return state;
-  state.founded = state.mark != Mark::founder && has_mirrored_write();
-  if (state.mark == Mark::founder) state.mark = Mark::none;
+  state.founded = state.log_status != LogStatus::founder && has_mirrored_write();
+  if (state.log_status == LogStatus::founder) state.log_status = LogStatus::none;
   return state;
 }
 

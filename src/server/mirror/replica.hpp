@@ -10,7 +10,7 @@
 namespace fablock::detail::server::mirror {
 
 // Why a mirror's log may not be what it acknowledged, beyond what the store knows.
-enum class Mark : std::uint64_t {
+enum class LogStatus : std::uint64_t {
   none,
   spare,     // It gave the log up for a copy. The other two had all that it had ever helped to commit.
   founder,   // In format 2 only: it was a lone server, and no other mirror has a copy yet.
@@ -22,8 +22,8 @@ struct HardState {
   std::array<char, 8> magic{'m', 'i', 'r', 'r', 'o', 'r', '\n', 1};
   Ballot ballot;
   Starts starts{};
-  Mark mark = Mark::none;
-  // Format 2 ends here. founding.hpp and census.hpp have the rules for these.
+  LogStatus log_status = LogStatus::none;
+  // Format 2 ends here. founding.hpp and group_reports.hpp have the rules for these.
   std::uint32_t founded = 0;
   std::uint32_t lost = 0;  // Its disk has had a fault or gone back, and it has not been whole since.
 

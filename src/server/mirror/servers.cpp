@@ -85,7 +85,7 @@ bool await_file(const word::ServerOptions& options, const Place& place,
   return true;
 }
 
-Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(place.cluster) {
+MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& place) : url_(place.cluster) {
   const std::vector<Addresses> stripes = addresses_in(place);
   require_stripes(stripes.size(), word::count_stripes(options.region));
   std::vector<word::ServerOptions> each;
@@ -112,12 +112,12 @@ Servers::Servers(const word::ServerOptions& options, const Place& place) : url_(
     };
     each.push_back(std::move(its));
   }
-  servers_ = word::Server::start_all(each);
+  servers_ = word::StripeServer::start_all(each);
 }
 
-Result<> Servers::stop() {
+Result<> MirrorServers::stop() {
   Result<> outcome;
-  for (const std::unique_ptr<word::Server>& server : servers_) {
+  for (const std::unique_ptr<word::StripeServer>& server : servers_) {
     if (Result<> stopped = server->stop(); outcome) outcome = std::move(stopped);
   }
   return outcome;

@@ -23,15 +23,15 @@ bool await_file(const word::ServerOptions& options, const Place& place, const st
 
 // One mirror of one stripe, or of each. An empty `listen` means its own address in the cluster. Otherwise the
 // stripes take consecutive ports.
-class Servers {
+class MirrorServers {
  public:
-  Servers(const word::ServerOptions& options, const Place& place);
+  MirrorServers(const word::ServerOptions& options, const Place& place);
 
   const std::string& url() const { return url_; }
   Result<> stop();
 
  private:
-  std::vector<std::unique_ptr<word::Server>> servers_;
+  std::vector<std::unique_ptr<word::StripeServer>> servers_;
   std::string url_;
 };
 

@@ -5,10 +5,10 @@
 
 namespace fablock::detail::server::mirror {
 
-// Asks the others what they know, for a new start. The rules are in roster.hpp and startup.hpp.
+// Asks the others what they know, for a new start. The rules are in incarnations.hpp and startup.hpp.
 void Mirror::ask() {
   stand_aside();
-  roster_.end_start();
+  incarnations_.end_start();
   startup_ = Startup(self_);
   save([] {});
 }
@@ -44,12 +44,13 @@ bool Mirror::outranked(const Report& by) {
   const Start& known = by.starts[self_];
   if (!of_an_earlier_era(by)) {
     const bool took_part = raft_ || replica_.remains().term >= kFirstMirroredTerm;
-    if (roster_.replaced_by(known) && (took_part || roster_.began_here())) {  // rule: giving way unfilled
+    if (incarnations_.replaced_by(known) &&
+        (took_part || incarnations_.began_here())) {  // rule: giving way unfilled
       retire("a server at another address has replaced it. To take the number back, remove its file");
       return false;
     }
     // Both others have heard this start, so a later one is another process's. To ask again would oust that.
-    if (raft_ && known.rank() > roster_.own().rank()) {
+    if (raft_ && known.rank() > incarnations_.own().rank()) {
       retire(
           "another process at this address has replaced it. To take the number back, stop that, and restart "
           "this");
@@ -57,8 +58,8 @@ bool Mirror::outranked(const Report& by) {
     }
     recovery_.note_old_disk();  // rule: a forgotten start
   }
-  roster_.hear(self_, known);
-  if (!roster_.started()) return true;
+  incarnations_.hear(self_, known);
+  if (!incarnations_.started()) return true;
   ask();
   return false;
 }
@@ -79,20 +80,21 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   bool news = false;
   for (const Number other : others(self_)) {
     if (other != report.mirror && of_an_earlier_era(report)) continue;
-    if (!roster_.hear(other, report.starts[other])) continue;
+    if (!incarnations_.hear(other, report.starts[other])) continue;
     news = true;
     startup_.forget(other);
     links_.admit(other, report.starts[other].nonce);
   }
   if (news) save([this] { send_report(); });
-  if (roster_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
+  if (incarnations_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
 
   links_.identify(connection, report.mirror, sender.nonce);
-  if (roster_.consult(report.mirror, chance_() | 1)) save([this] { send_report(); });
-  if (!roster_.started() || sender.nonce == 0 || sender != roster_.starts()[report.mirror]) return;
-  if (report.starts[self_] != roster_.own()) return;  // rule: fresh reports
+  if (incarnations_.consult(report.mirror, chance_() | 1)) save([this] { send_report(); });
+  if (!incarnations_.started() || sender.nonce == 0 || sender != incarnations_.starts()[report.mirror])
+    return;
+  if (report.starts[self_] != incarnations_.own()) return;  // rule: fresh reports
   // The third mirror may be about to learn that its disk is old.
-  const auto disputed = [&](Number other) { return roster_.disputes(other, report.starts[other]); };
+  const auto disputed = [&](Number other) { return incarnations_.disputes(other, report.starts[other]); };
   if (std::ranges::any_of(others(self_), disputed)) return;
   addresses_[report.mirror] = address;
   startup_.hear(report);
@@ -106,10 +108,10 @@ void Mirror::begin_if_answered() {
   const bool on_disk = replica_.stored() == replica_.tail().last();
   if (raft_ || !stopped_.empty() || recovery_.salvaging() || !startup_.answered() || !on_disk) return;
   refused_.clear();
-  const Census all = census();
+  const GroupReports all = group_reports();
   if (founding_.rivals(all)) return;  // rule: waiting for the operator
   if (founding_.counts_as_empty(all) && replica_.has_log()) replica_.disown();
-  rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, founding_.least_term(census()))));
+  rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, founding_.least_term(group_reports()))));
   // Give a leader the time to be heard.
   timer_.hear_leader();
   bid_at_ = ticks_ + options_.tuning.bid / 4;

@@ -14,10 +14,10 @@ bool Startup::answered() const {
   return reports_[one] && reports_[other];  // rule: hearing both
 }
 
-Census Startup::census(const Report& own) const {
+GroupReports Startup::group_reports(const Report& own) const {
   std::array<Report, kMirrors> reports = latest_;
   reports[self_] = own;
-  return Census(reports);
+  return GroupReports(reports);
 }
 
 Ballot Startup::adopt(const Report& own, Term least) {

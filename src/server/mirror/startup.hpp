@@ -13,7 +13,7 @@
 
 #include <optional>
 
-#include "server/mirror/census.hpp"
+#include "server/mirror/group_reports.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -23,13 +23,13 @@ class Startup {
 
   // The report must name this start.
   void hear(const Report& report);
-  // For when that mirror has started again. What it last said stands in the floor and the census.
+  // For when that mirror has started again. What it last said stands in the floor and in group_reports().
   void forget(Number mirror) { reports_[mirror].reset(); }
   const std::optional<Report>& report(Number mirror) const { return reports_[mirror]; }
   Position last_log(Number mirror) const { return latest_[mirror].last; }
 
   bool answered() const;
-  Census census(const Report& own) const;
+  GroupReports group_reports(const Report& own) const;
   Ballot adopt(const Report& own, Term least);
   Term adopted() const { return adopted_; }
   bool below_floor(Position log) const;

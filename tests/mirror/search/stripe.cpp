@@ -6,7 +6,7 @@
 #include "server/core/area.hpp"
 #include "server/core/lone.hpp"
 #include "server/core/recovery.hpp"
-#include "server/fake/manual_loop.hpp"
+#include "sim/fake/manual_loop.hpp"
 
 namespace fablock::detail::server::search {
 namespace {

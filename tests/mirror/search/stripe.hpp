@@ -2,8 +2,8 @@
 #pragma once
 
 #include "server/core/front_end.hpp"
-#include "server/fake/memory_disk.hpp"
 #include "server/mirror/mirror.hpp"
+#include "sim/fake/memory_disk.hpp"
 #include "tests/mirror/search/client.hpp"
 
 namespace fablock::detail::server::search {

@@ -8,9 +8,9 @@
 
 namespace fablock::detail::server::mirror {
 
-class Census {
+class GroupReports {
  public:
-  explicit Census(const std::array<Report, kMirrors>& reports) : reports_(reports) {}
+  explicit GroupReports(const std::array<Report, kMirrors>& reports) : reports_(reports) {}
 
   const Report& operator[](Number mirror) const { return reports_[mirror]; }
 

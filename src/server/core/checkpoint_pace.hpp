@@ -11,9 +11,9 @@
 
 namespace fablock::detail::server {
 
-class Pace {
+class CheckpointPace {
  public:
-  explicit Pace(double first_load) : first_(std::min(first_load, 0.99)) {}
+  explicit CheckpointPace(double first_load) : first_(std::min(first_load, 0.99)) {}
 
   void note_progress(double progress) { progress_ = progress; }
 

@@ -1,4 +1,4 @@
-#include "server/fake/memory_disk.hpp"
+#include "sim/fake/memory_disk.hpp"
 
 #include "fabric/lines.hpp"
 

@@ -10,9 +10,9 @@
 
 namespace fablock::detail::server::mirror {
 
-class Roster {
+class Incarnations {
  public:
-  Roster(Number self, std::uint64_t place, const Starts& saved)
+  Incarnations(Number self, std::uint64_t place, const Starts& saved)
       : self_(self), place_(place), starts_(saved), began_here_(saved[self].place == place) {}
 
   const Starts& starts() const { return starts_; }
