@@ -43,9 +43,10 @@ enum class Verb : std::uint8_t {
   status,
   mirror,  // The connection is another mirror's from here on.
   // These need an attach.
-  disk_use,  // -> DiskUse
-  note,      // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
-  room,      // AddressRange -> pages, as std::uint32_t: an allowance, those on offer, and its new ones
+  disk_use,     // -> DiskUse
+  note,         // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
+  room,         // AddressRange -> pages, as std::uint32_t: an allowance, those on offer, and its new ones
+  find_damage,  // The page to check first, as std::uint64_t -> the next or 0, and a text for each damage
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect

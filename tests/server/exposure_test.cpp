@@ -78,6 +78,7 @@ TEST(BadRequest, IsRefusedByNameAndChangesNothing) {
       {Role::control, message(Verb::next_written, ~Address{0}, Address{8}), "outside stripe"},
       {Role::control, message(Verb::next_written, Address{64}), "cut short"},
       {Role::control, message(Verb::begin_restore, std::uint64_t{1}), "no request"},
+      {Role::control, message(Verb::find_damage, std::uint64_t{0}), "no request"},
       {Role::control, message(std::uint8_t{99}), "no request 99"}};
   for (const auto& [role, request, cause] : cases) {
     RawChannel client(served.address());

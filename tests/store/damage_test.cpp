@@ -90,6 +90,10 @@ class DamagedLine : public testing::TestWithParam<Ending> {
       EXPECT_THAT(seen[part], testing::AnyOf(Gives(truth[part].body), Says(Status::refused, "damaged")));
     }
     if (seen.back().ok()) return false;
+    word::Attach restorer = identity(Role::control);
+    restorer.restoring = 1;
+    const Reply damage = rig.converse(restorer, {word::message(Verb::find_damage, std::uint64_t{0})});
+    EXPECT_TRUE(damage.ok() && damage.body.size() > sizeof(std::uint64_t));
     if (!rig.reports.empty() && rig.disk.changes() == changes) ++refused_untouched;
     EXPECT_THAT(rig.restore(), IsOk());
     EXPECT_THAT(rig.reports.back(), testing::HasSubstr("restoring although"));

@@ -59,7 +59,8 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
   const State& state = machine.state();
   // A restore greets before it begins, whichever came before it.
   const bool greets =
-      client.restoring != 0 && (request.verb == Verb::attach || request.verb == Verb::read_revocations);
+      client.restoring != 0 && (request.verb == Verb::attach || request.verb == Verb::read_revocations ||
+                                request.verb == Verb::find_damage);
   if (const std::optional<Error> objection = state.access.objection(client); objection && !greets)
     throw Error(*objection);
   reply.clear();
@@ -71,6 +72,10 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
     word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
   } else if (request.verb == Verb::next_written) {
     word::put(reply, machine.words().next_written(request.range));
+  } else if (request.verb == Verb::find_damage) {
+    const auto [next, damage] = store.find_damage(begin);
+    word::put(reply, next);
+    for (const std::string& sentence : damage) word::put_text(reply, sentence);
   } else if (request.verb == Verb::disk_use) {
     word::put(reply, store.disk_use());
   } else if (request.verb == Verb::attach) {

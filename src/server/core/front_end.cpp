@@ -100,8 +100,8 @@ void FrontEnd::take(Client& client, View message) {
   const Verb verb = request.verb;
   if (verb == Verb::attach) client.attach = request.attach;
   const Store* const store = store_for(client);
-  const bool opens_restore =
-      verb == Verb::attach || verb == Verb::read_revocations || verb == Verb::begin_restore;
+  const bool opens_restore = verb == Verb::attach || verb == Verb::read_revocations ||
+                             verb == Verb::find_damage || verb == Verb::begin_restore;
   if (store == nullptr || (store_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *store);
 

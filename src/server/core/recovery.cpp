@@ -13,19 +13,28 @@ void note(Recovery& found, const Fault& fault) {
   found.losses.push_back(fault.cause());
 }
 
+void note_damage(Recovery& found, const Fault& fault) {
+  note(found, fault);
+  found.damage.push_back(fault.cause());
+}
+
 // These leave the file as good as it was, if the operator says that it is the latest.
 bool moving_explains(Kind fault) { return fault == Kind::copied || fault == Kind::unmarked; }
 
 void read_ledger(Recovery& found, TwinRecord& record, const StoreOptions& options) {
   const std::optional<Ledger> stored = load_ledger(record);
-  if (!stored) return note(found, {Kind::damaged, "both copies of its ledger are lost"});
+  if (!stored) return note_damage(found, {Kind::damaged, "both copies of its ledger are lost"});
   const Ledger& ledger = found.ledger = *stored;
   if (ledger.version != 2 && ledger.version != Ledger::kVersion) {
     fail(Errc::bad_region, "the server's area has version ", ledger.version,
          ", which this build cannot read");
   }
   const auto earlier = static_cast<Kind>(ledger.fault);
-  if (ledger.fault != 0 && !moving_explains(earlier)) note(found, {earlier});
+  if (earlier == Kind::damaged || earlier == Kind::empty) {
+    note_damage(found, {earlier});
+  } else if (ledger.fault != 0 && !moving_explains(earlier)) {
+    note(found, {earlier});
+  }
   if (ledger.unsynced_on != 0 && ledger.unsynced_on != options.boot) note(found, {Kind::lost_power});
   if (options.moved) return;
   if (earlier == Kind::copied || ledger.home != options.home) note(found, {Kind::copied});
@@ -45,8 +54,8 @@ void sort_entries(Recovery& found, const LogContents& log) {
   for (Entry& entry : live_entries(log.stranded, next - 1)) found.stranded.push_back(std::move(entry));
   if (ledger.position.index != 0 &&
       (log.damaged || !found.stranded.empty() || next <= ledger.position.index)) {
-    note(found, {Kind::damaged,
-                 text("its log has lost entry ", next, ", and has ", found.stranded.size(), " later ones")});
+    note_damage(found, {Kind::damaged, text("its log has lost entry ", next, ", and has ",
+                                            found.stranded.size(), " later ones")});
   }
 }
 
@@ -60,11 +69,6 @@ bool was_used(const Recovery& found) {
 
 std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions& options) {
   const Ledger& ledger = found.ledger;
-  // No client writes before every stripe has a server, so this one's was started on another file.
-  if (ledger.never_served() && options.witness->file_had_writes())
-    return Fault{Kind::old_disk,
-                 "other stripes have been written in its file, and this one never was served"};
-
   const Claim claim{{ledger.restore, found.log_end()},
                     options.moved ? 0 : ledger.marked_at,
                     (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
@@ -107,7 +111,7 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
 
   const std::optional<Bytes> state = read_state(disk, area, found.ledger);
   found.state = state ? State::load(*state, found.ledger.position.index) : blank_state(options.label);
-  if (!state) note(found, {Kind::damaged, "its list of revocations is lost"});
+  if (!state) note_damage(found, {Kind::damaged, "its list of revocations is lost"});
 
   LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_blocks);
   sort_entries(found, log);
@@ -118,8 +122,14 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   found.written = found.ledger.used != 0 || std::ranges::any_of(found.unapplied, &Entry::has_commands) ||
                   std::ranges::any_of(found.stranded, &Entry::has_commands);
 
-  if (options.witness == nullptr || (found.fault && !moving_explains(found.fault->kind))) return found;
-  if (const std::optional<Fault> fault = fault_by_witness(found, options)) {
+  if (options.witness == nullptr) return found;
+  // No client writes before every stripe has a server, so this one's was started on another file.
+  const Fault stand_in{Kind::old_disk,
+                       "other stripes have been written in its file, and this one never was served"};
+  const bool is_stand_in = found.ledger.never_served() && options.witness->file_had_writes();
+  if (is_stand_in) found.damage.push_back(stand_in.cause());
+  if (found.fault && !moving_explains(found.fault->kind)) return found;
+  if (const std::optional<Fault> fault = is_stand_in ? stand_in : fault_by_witness(found, options)) {
     // What --moved cannot help comes first.
     if (!moving_explains(fault->kind)) found.fault.reset();
     note(found, *fault);

@@ -20,6 +20,7 @@ struct Recovery {
 
   std::optional<Fault> fault;       // The first that was found.
   std::vector<std::string> losses;  // All of them that cost anything.
+  std::vector<std::string> damage;  // Those that leave less than the stripe as it once was.
 
   BlockNumber log_end() const { return flushes.empty() ? ledger.log_first : flushes.back().end(); }
 };

@@ -112,6 +112,8 @@ class Parser {
       reader_.take_last();
     } else if (request_.verb == Verb::note) {
       word::put_bytes(request_.note, reader_.rest());
+    } else if (request_.verb == Verb::find_damage && restoring) {
+      std::tie(request_.range.begin) = reader_.take_last<std::uint64_t>();
     } else if (request_.verb == Verb::begin_restore && restoring) {
       request_.control = std::get<0>(reader_.take_last<BeginRestoreCommand>());
     } else if (request_.verb == Verb::end_restore && restoring) {

@@ -72,6 +72,7 @@ class Store::Parts : public Log::Listener {
   void raise(Fault found_now);
   void tidy();
   void after_use();
+  PageNumber scrub_some(PageNumber page);
   void scrub_from(PageNumber page, Step done);
 
   // Runs the step once no job is under way, and no checkpoint waits to be.
@@ -242,13 +243,18 @@ void Store::Parts::consider_erasing(Time discarded_at) {
   consider_checkpoint();
 }
 
-void Store::Parts::scrub_from(PageNumber page, Step done) {
+PageNumber Store::Parts::scrub_some(PageNumber page) {
   const Time until = loop.now() + kLongestScrub;
   for (std::size_t count = 0; count < kPagesScrubbedAtOnce && page < area.pages(); ++count) {
     page = pages->next_stored({page, area.pages()});
     if (page < area.pages()) pages->find(page++);
     if (loop.now() > until) break;
   }
+  return page;
+}
+
+void Store::Parts::scrub_from(PageNumber page, Step done) {
+  page = scrub_some(page);
   after_use();
   if (fault && !salvaging) return;
   loop.post([this, page, done = std::move(done)] { page < area.pages() ? scrub_from(page, done) : done(); });
@@ -556,7 +562,7 @@ void Store::wipe(Step done) {
   parts.when_quiet([&parts, done = std::move(done)] {
     parts.filling = parts.wipe_waits = false;
     parts.found.stranded = parts.found.unapplied = {};
-    parts.found.losses.clear();
+    parts.found.losses = parts.found.damage = {};
     parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes, *parts.options.page_memory);
     parts.pages->discard({0, parts.area.pages()});
     parts.machine.replace(blank_state(parts.options.label));
@@ -598,6 +604,15 @@ void Store::finish_copy(Position position, View state, Step done) {
 
 void Store::scrub(Step done) { parts_->scrub_from(0, std::move(done)); }
 
+std::pair<std::uint64_t, std::vector<std::string>> Store::find_damage(std::uint64_t from) const {
+  Parts& parts = *parts_;
+  const PageNumber next = parts.scrub_some(from);
+  parts.tidy();
+  std::vector<std::string> damage = parts.found.damage;
+  damage.insert(damage.end(), parts.pages->damage().begin(), parts.pages->damage().end());
+  return {next < parts.area.pages() ? next : 0, std::move(damage)};
+}
+
 // Checkpoints have the same worker, so none can change those pages before they have been read.
 void Store::check_file(std::uint64_t from, std::size_t max_bytes,
                        std::function<void(std::optional<std::uint64_t>)> done) {
@@ -628,6 +643,7 @@ void Store::salvage(Index index, std::function<void(const std::vector<std::strin
   }
   const Step rebased = [&parts, done = std::move(done)] {
     std::vector<std::string> losses = std::exchange(parts.found.losses, {});
+    parts.found.damage.clear();
     for (std::string& damage : std::exchange(parts.pages->damage(), {})) losses.push_back(std::move(damage));
     parts.fault.reset();
     parts.salvaging = false;

@@ -163,6 +163,9 @@ class Store {
 
   // Checks every stored page, a few at each turn of the loop. A fault cancels it.
   void scrub(Step done);
+  // Checks a few stored pages from that one on, even after a fault. Gives the page to go on from, or 0 at the
+  // end, and a sentence for all the damage that is known by then, which salvage() would go on without.
+  std::pair<std::uint64_t, std::vector<std::string>> find_damage(std::uint64_t from) const;
   // Checks some stored pages, from that one on, as the disk itself has them. Damage is a fault. Gives the
   // page to go on from, unless it has reached the end.
   void check_file(std::uint64_t from, std::size_t max_bytes,

@@ -51,7 +51,8 @@ std::vector<Bytes> Feeder::examples() {
                         message(Verb::next_written, Address{4099}, Address{1 << 17}),
                         message(Verb::revoke, Seat{7}, Ended{.life = 1})}),
           conversation(Role::control, 1,
-                       {message(Verb::begin_restore, std::uint64_t{1}), message(Verb::end_restore)})};
+                       {message(Verb::find_damage, std::uint64_t{0}),
+                        message(Verb::begin_restore, std::uint64_t{1}), message(Verb::end_restore)})};
 }
 
 Feeder::Server::Server(Network& network)
