@@ -6,11 +6,10 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/report_json.hpp"
-#include "cli/run/eviction.hpp"
+#include "fabric/job_line.hpp"
 #include "inspect/seats.hpp"
 #include "offer/drain.hpp"
 #include "platform/fail.hpp"
-#include "platform/job.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::cli {
@@ -74,24 +73,32 @@ bool runs_a_command(const Who& victim) {
   return victim.occupant && JobName::is_shown_by(victim.occupant->lifeline);
 }
 
-// False if some of it is still there at the deadline.
+JobLine job_line(const Region& region, const Who& victim) {
+  return {region.layout.salt(), victim.seat, victim.life};
+}
+
+// False if some of what it killed is still there at the deadline. For any other doubt, the operator's word
+// stands in for the kernel's.
 bool end_job_if_here(const Region& region, const Who& victim, Time deadline) {
   if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return true;
   const std::optional<JobName> job = JobName::of_peer(victim.occupant->name_in(region.layout));
-  return !job || job->end(deadline) != JobFate::lingers;
+  if (!job) return true;
+  const JobFate fate = end_job(*job, job_line(region, victim).read(*region.fabric).record, deadline);
+  if (fate == JobFate::out_of_reach && region.pool->revocation_obstacle(victim.seat).empty())
+    complain(fmt::format("this user cannot kill all of the command of seat {}", victim.seat));
+  return fate != JobFate::lingers;
 }
 
 std::string why_not_revoked(Pool& pool, const Who& victim) {
   const std::string obstacle = pool.revocation_obstacle(victim.seat);
-  return obstacle.empty() && runs_a_command(victim) ? "its command was killed, and has not ended yet"
-                                                    : obstacle;
+  return obstacle.empty() && runs_a_command(victim) ? std::string(explain(JobFate::lingers)) : obstacle;
 }
 
 void evict_keepers(const Region& region, std::span<const Who> victims) {
   const std::unique_ptr<Fabric> fabric = region.pool->administer();
   for (const Who& victim : victims) {
     if (runs_a_command(victim) && !is_revoked(*region.pool, victim))
-      post_eviction(*fabric, region.layout, victim.seat, victim.life);
+      job_line(region, victim).post_eviction(*fabric);
   }
   fabric->complete();
 }

@@ -52,6 +52,8 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
       ->type_name("SECONDS");
   command.add_flag("--verbose", job->verbose, "Say why, on giving up: with -w, that names the holder");
   command.add_flag("--mark-clean", job->mark_clean, "Clear the dirty notice if the command succeeds");
+  command.add_flag("--pid-namespace", job->pid_namespace,
+                   "Give the command a PID namespace, so that none of it can outlive this program");
   add_size_option(command, "--size", job->size, "The domain's size if it is new (default: an equal share)");
   add_examples(command,
                {"fablock run /dev/shm/pool nightly -- ./rebuild-index",

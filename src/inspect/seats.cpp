@@ -1,6 +1,8 @@
 #include "inspect/seats.hpp"
 
+#include "fabric/job_line.hpp"
 #include "membership/revocations.hpp"
+#include "platform/fail.hpp"
 
 namespace fablock::inspect {
 namespace {
@@ -47,6 +49,15 @@ std::vector<SeatView> view_seats(const Region& region) {
     views.push_back(
         {seat, states[seat], beats[seat], occupants[seat], revocations[seat].value_or(Revocation{})});
   return views;
+}
+
+std::string doubt_about_job(const Region& region, const SeatView& seat) {
+  const Who who = seat.who(seat.state.life);
+  if (!who.occupant || !JobName::is_shown_by(who.occupant->lifeline)) return {};
+  const JobNews news = JobLine(region.layout.salt(), who.seat, who.life).read(*region.fabric);
+  if (!news.doubt) return {};
+  return text(explain(*news.doubt), "; once nothing of it runs on ", who.occupant->host,
+              ", `fablock revoke REGION ", who.seat, " --life ", who.life, "` frees the lock");
 }
 
 std::string_view name(Cause cause) { return wording(cause).name; }

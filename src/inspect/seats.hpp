@@ -29,6 +29,9 @@ struct SeatView {
 // One for each seat. `revocation` is read last, so it covers every life before those that the rest shows.
 std::vector<SeatView> view_seats(const Region& region);
 
+// Empty unless the seat's life is a `fablock run` whose revocation waits for proof that its job has ended.
+std::string doubt_about_job(const Region& region, const SeatView& seat);
+
 // One word, such as "silent", and a phrase that explains it.
 std::string_view name(Cause cause);
 std::string_view explain(Cause cause);

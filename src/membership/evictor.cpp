@@ -44,7 +44,7 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
     if (silence.beating()) beating.push_back({who, beats[i]});
     if (silence.length() > Duration::zero() && !silence.beating() && !watched.exit_watch)
       watch_exit(who, watched);
-    if (watched.exited || (silence.dead() && !jobs_.clear({&who, 1}).empty())) {
+    if ((watched.exited || silence.dead()) && !jobs_.clear({&who, 1}).empty()) {
       platform_.mark("join.evicting", who.seat);
       pool_.revoke(who.seat, {who.life, kNoSeat,
                               watched.exited ? Cause::exited : cause_of_silence(pool_, who, beats[i])});

@@ -43,7 +43,7 @@ class Evictor {
   Fabric& observer_;
   const Occupant me_;
   std::map<Seat, std::unique_ptr<Suspect>> suspects_;
-  JobEnder jobs_{platform_, observer_, layout_};
+  JobEnder jobs_{platform_, pool_, observer_, layout_};
   Duration interval_{};
 };
 

@@ -45,7 +45,7 @@ class LastLook {
     std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cause == Cause::none; });
     std::erase_if(suspects, [&](const Suspect& suspect) { return is_held_up(suspect); });
     watch(suspects, member_.pool.costs().network ? kLastChanceOverANetwork : kLastChance,
-          [](const Suspect& suspect) { return suspect.cause == Cause::silent; });
+          [&](const Suspect& suspect) { return suspect.cause == Cause::silent && !is_in_doubt(suspect); });
     return revoke(std::move(suspects));
   }
 
@@ -113,8 +113,22 @@ class LastLook {
   }
 
   // Its revocation was asked for earlier, and is not worth another wait. This try may have a fence command.
-  bool is_held_up(const Suspect& suspect) const {
-    return !member_.pool.revocation_obstacle(suspect.who.seat).empty() && !ask_to_revoke(suspect);
+  bool is_held_up(const Suspect& suspect) {
+    return !member_.pool.revocation_obstacle(suspect.who.seat).empty() && is_clear(suspect) &&
+           !ask_to_revoke(suspect);
+  }
+
+  // Whether it has no job that may still run.
+  bool is_clear(const Suspect& suspect) {
+    const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+    return !jobs_.clear({&suspect.who, 1}).empty();
+  }
+
+  // Another peer has found it dead already.
+  bool is_in_doubt(const Suspect& suspect) const {
+    const OwnDeadline bounded(member_.fabric, member_.platform.now() + kPatience);
+    const JobLine line(member_.layout.salt(), suspect.who.seat, suspect.who.life);
+    return line.read(member_.fabric).doubt.has_value();
   }
 
   // True once it is complete.
@@ -147,17 +161,16 @@ class LastLook {
     return looked;
   }
 
-  bool revoke(std::vector<Suspect> dead) const {
+  bool revoke(std::vector<Suspect> dead) {
     Platform& platform = member_.platform;
-    JobEnder jobs(platform, member_.fabric, member_.layout);
     const auto revoked = [&](const Suspect& suspect) {
       const OwnDeadline bounded(member_.fabric, platform.now() + kPatience);
-      return (suspect.cause == Cause::exited || !jobs.clear({&suspect.who, 1}).empty()) &&
-             ask_to_revoke(suspect);
+      return is_clear(suspect) && ask_to_revoke(suspect);
     };
+    const auto is_hopeless = [&](const Suspect& suspect) { return jobs_.has_failed(suspect.who); };
     const Time deadline = platform.now() + kPatience;
     std::size_t ended = std::erase_if(dead, revoked);
-    while (!dead.empty() && !platform.expired(deadline)) {
+    while (!std::ranges::all_of(dead, is_hopeless) && !platform.expired(deadline)) {
       platform.sleep_until(platform.now() + kPause / 4);
       ended += std::erase_if(dead, revoked);
     }
@@ -169,6 +182,7 @@ class LastLook {
 
   const Member& member_;
   const Notebook& notebook_;
+  JobEnder jobs_{member_};
 };
 
 }  // namespace

@@ -107,6 +107,7 @@ Duration SilenceWatch::next_look() const {
   for (const auto& [seat, silence] : silences_) {
     if (restful_ && !silence.late() && !silence.dead()) continue;
     if (silence.late()) soonest = std::min(soonest, silence.interval());
+    if (silence.dead() && jobs_.is_in_doubt({seat, silence.life()})) continue;
     soonest = std::min(soonest, silence.dead() ? kWhileRevoking : silence.time_left());
   }
   return soonest;
@@ -179,8 +180,10 @@ bool ExitWatch::revoking(const Target& target) const {
 }
 
 Duration ExitWatch::next_look() const {
-  const bool any = std::ranges::any_of(targets_, [&](const Target& target) { return revoking(target); });
-  return any ? kWhileRevoking : Duration::max();
+  const auto is_due = [&](const Target& target) {
+    return revoking(target) && !jobs_.is_in_doubt(target.who);
+  };
+  return std::ranges::any_of(targets_, is_due) ? kWhileRevoking : Duration::max();
 }
 
 std::vector<Seat> ExitWatch::seats() const {
@@ -192,6 +195,7 @@ std::vector<Seat> ExitWatch::seats() const {
 void ExitWatch::look(const std::vector<Seat>& late) {
   for (const Target& target : targets_) {
     if (!revoking(target)) continue;
+    if (target.runs_a_job && jobs_.clear({&target.who, 1}).empty()) continue;
     member_.platform.mark("watch.saw_exit", target.who.seat);
     member_.platform.mark("watch.revoking", target.who.seat);
     unless_damaged([&] {
@@ -238,10 +242,9 @@ void ExitWatch::choose_targets(const std::vector<Seat>& late) {
     chosen.push_back({seat, neighbour.life});
     if (std::ranges::find(late, seat) == late.end()) break;
   }
-  // One that is searching for a job stays. This thread must go on beating, and a joiner would start afresh.
+  // One that has exited stays, since a joiner would start afresh at its job.
   targets_.remove_if([&](const Target& target) {
-    return std::ranges::find(chosen, target.who) == chosen.end() &&
-           (!target.watching || target.watching->wind_down());
+    return std::ranges::find(chosen, target.who) == chosen.end() && !revoking(target);
   });
   for (const SeatedLife& who : chosen) {
     if (std::ranges::find(targets_, who, &Target::who) == targets_.end()) add_target(who);
@@ -253,6 +256,7 @@ void ExitWatch::add_target(SeatedLife who) {
   Target& target = fresh.front();
   target.who = who;
   const Neighbour& neighbour = neighbours_[who.seat];
+  target.runs_a_job = JobName::is_shown_by(neighbour.lifeline);
   const PeerName name{member_.layout.salt(), *neighbour.process, neighbour.lifeline};
   target.watching = member_.platform.watch_exit(name, [this, &target] {
     target.exited = true;

@@ -38,7 +38,7 @@ class SilenceWatch {
   std::size_t width_ = kLeastWidth;
   bool restful_ = false;
   std::map<Seat, Silence> silences_;
-  JobEnder jobs_{member_.platform, member_.fabric, member_.layout};
+  JobEnder jobs_{member_};
 };
 
 // Has the kernel report the exit of the next peer in the ring that is another process of the same host. A
@@ -63,6 +63,7 @@ class ExitWatch {
 
   struct Target {
     SeatedLife who;
+    bool runs_a_job = false;
     std::atomic<bool> exited{false};
     std::unique_ptr<Activity> watching;
   };
@@ -80,6 +81,7 @@ class ExitWatch {
   std::optional<std::uint32_t> roster_ticket_;
   std::vector<Seat> late_;
   std::list<Target> targets_;
+  JobEnder jobs_{member_};
 };
 
 }  // namespace fablock::detail

@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <mutex>
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
@@ -64,21 +63,10 @@ class LifelineWatch : public Activity {
 
 class ProcessWatch : public Activity {
  public:
-  ProcessWatch(Platform& platform, Descriptor process, std::optional<JobName> job,
-               const std::function<void()>& on_exit)
+  ProcessWatch(Platform& platform, Descriptor process, const std::function<void()>& on_exit)
       : process_(std::move(process)),
-        job_(job),
         thread_(platform.start_thread(kThreadName, [this, on_exit] { watch(on_exit); })) {}
-  ~ProcessWatch() override {
-    stopping_ = true;
-    eventfd_write(stop_.get(), 1);
-  }
-  // A search that has begun goes on to its end, and reports.
-  bool wind_down() override {
-    const std::lock_guard lock(mutex_);
-    if (!searching_) stopping_ = true;
-    return !searching_;
-  }
+  ~ProcessWatch() override { eventfd_write(stop_.get(), 1); }
 
  private:
   static Descriptor new_event() {
@@ -89,20 +77,11 @@ class ProcessWatch : public Activity {
 
   void watch(const std::function<void()>& on_exit) {
     std::array<pollfd, 2> events{{{process_.get(), POLLIN, 0}, {stop_.get(), POLLIN, 0}}};
-    while (process_ && poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
-    if (process_ && events[0].revents == 0) return;
-    // What this process cannot end is left to the job's front, and failing that to the lease.
-    if (const std::lock_guard lock(mutex_); !stopping_) searching_ = job_.has_value();
-    const bool gone = !job_ || job_->end(kNever, stopping_) == JobFate::gone;
-    if (gone && !stopping_) on_exit();
-    searching_ = false;
+    while (poll(events.data(), events.size(), -1) < 0 && errno == EINTR) continue;
+    if (events[0].revents != 0) on_exit();
   }
 
   const Descriptor process_;
-  const std::optional<JobName> job_;
-  std::atomic<bool> stopping_{false};
-  std::mutex mutex_;  // A search begins either before wind_down(), or not at all.
-  std::atomic<bool> searching_{false};
   const Descriptor stop_ = new_event();
   const std::unique_ptr<Activity> thread_;
 };
@@ -112,17 +91,12 @@ class ProcessWatch : public Activity {
 std::unique_ptr<Activity> start_exit_watch(Platform& platform, const PeerName& peer,
                                            const std::function<void()>& on_exit) {
   const std::optional<JobName> job = JobName::of_peer(peer);
-  if (job) {
-    // A keeper that has gone already leaves no handle, and the watch then starts with the job.
-    Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, job->keeper(), 0))};
-    if (!handle && errno != ESRCH) return std::make_unique<Activity>();
-    return std::make_unique<ProcessWatch>(platform, std::move(handle), job, on_exit);
-  }
-  if (std::optional<Lifeline> found = Lifeline::find(peer.process, peer.lifeline)) {
+  if (std::optional<Lifeline> found = job ? std::nullopt : Lifeline::find(peer.process, peer.lifeline)) {
     return std::make_unique<LifelineWatch>(platform, *std::move(found), on_exit);
   }
-  if (Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, peer.process.number, 0))}) {
-    return std::make_unique<ProcessWatch>(platform, std::move(handle), std::nullopt, on_exit);
+  const pid_t process = job ? job->keeper() : static_cast<pid_t>(peer.process.number);
+  if (Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, process, 0))}) {
+    return std::make_unique<ProcessWatch>(platform, std::move(handle), on_exit);
   }
   if (errno == ESRCH) on_exit();
   return std::make_unique<Activity>();

@@ -5,7 +5,7 @@
 namespace fablock::detail {
 
 // Platform::watch_exit() on Linux: by the lifeline where this process can reach it, and otherwise by a pidfd.
-// The keeper of a job has exited only once the whole job is known to have ended too.
+// Of a `fablock run` it watches the keeper, whose job may outlive it.
 std::unique_ptr<Activity> start_exit_watch(Platform& platform, const PeerName& peer,
                                            const std::function<void()>& on_exit);
 

@@ -1,15 +1,15 @@
-// A job is the tree of processes that `fablock run` starts. Nothing fences what it writes, so whoever revokes
-// the job's peer from the same kernel ends the job first, even if the processes that watched it are gone.
+// A job is the tree of processes that `fablock run` starts. Nothing fences what it writes, so it must end
+// before its peer is revoked, even if the processes that watched it are gone. This file finds and kills its
+// processes, and job_proof.hpp tells when they have all ended.
 //
-// Its processes are marked by their soft RLIMIT_LOCKS. Linux has ignored that limit since 2.4, it passes
-// through fork and exec, and unlike the environment no ordinary program clears it. The mark is a digest
-// of the table's id and the keeper, so a seat of one table cannot name a job of another.
+// A process is the job's only by something that it has inherited, and that names this job exactly:
 //
-// A job inside this one needs that limit for itself, and moves the mark to RLIMIT_RSS, which is as idle. But
-// su(1) resets every limit, and jobs nest to any depth. So the environment lists all of a process's jobs.
+//   the cgroup      that `run` made for the command, where it may make one;
+//   the descriptor  which holds a lock on one byte of the PID namespace's file in /proc;
+//   the limit       a soft RLIMIT_LOCKS, which Linux ignores.
 //
-// An environment can also be copied, as at(1) does. So the list counts only if the process has inherited
-// something of the last job in it: that job's limit or, once that is reset, a tag in its timer slack.
+// The cgroup's label, the byte's offset and the limit are one number, the mark. It is a digest of the table's
+// id and the keeper, so a seat of one table cannot name a job of another.
 #pragma once
 
 #include <sys/types.h>
@@ -17,15 +17,18 @@
 #include <optional>
 #include <vector>
 
+#include "platform/cgroup.hpp"
 #include "platform/platform.hpp"
 
 namespace fablock::detail {
 
+// Seats store these numbers.
 enum class JobFate : std::uint8_t {
   gone,
-  unknown,  // This user may not be allowed to signal all of it, or to see it.
-  lingers,  // SIGKILL has not ended some of it yet, as in a frozen cgroup or a write to a stalled disk.
-            // Or this process has had no descriptor to look with.
+  lingers,       // SIGKILL has not ended some of it yet, as in a frozen cgroup or a write to a stalled disk.
+                 // Or this process has had no descriptor to look with.
+  out_of_reach,  // Some of it runs on, and this user may not kill that, or cannot see it.
+  unproven,      // Nothing of it shows any more, but the kernel cannot say that this is all.
 };
 
 class JobName {
@@ -40,15 +43,22 @@ class JobName {
   JobName() = default;
 
   pid_t keeper() const;
+  std::uint64_t kernel() const { return kernel_; }
 
-  // Makes that process, and all that it starts, part of the job.
+  // Gives the limit to that process, and so to all that it starts.
   void enlist(pid_t process) const;
-  // For that process, a child of the one that enlisted it, before it executes the command.
-  void hand_down() const;
+  void label(const Cgroup& group) const { group.set_label(mark_); }
+  bool owns(const Cgroup& group) const { return group.has_label(mark_); }
+  // Opens the descriptor in this process, which is about to execute the command. False, with errno, if not.
+  bool hand_down_descriptor() const;
+  // True only on the kernel's word that no process has it.
+  bool descriptor_is_free() const;
   bool includes_this_process() const;
-  // Kills what it can of the job, and returns once that has gone, has outlasted the deadline, or `stop` is
-  // set. If this process is part of the job, it dies last.
-  JobFate end(Time deadline = kNever, const std::atomic<bool>& stop = false) const;
+
+  // Kills what it can of the job, with all of `group` if the job owns that. It returns once that has gone,
+  // has outlasted the deadline, or `stop` is set. If this process is part of the job, it dies too. It never
+  // gives JobFate::gone, since an empty search proves nothing.
+  JobFate kill(const Cgroup& group = {}, Time deadline = kNever, const std::atomic<bool>& stop = false) const;
 
  private:
   struct Scan {
@@ -62,19 +72,14 @@ class JobName {
   // That of a process of the job which is ending it.
   std::uint64_t enders_mark() const { return mark_ + 1; }
   bool is_mark(std::optional<std::uint64_t> limit) const;
-  // Its ancestors aside. `limit` is its soft RLIMIT_LOCKS.
-  bool includes(pid_t process, std::optional<std::uint64_t> limit) const;
-  bool includes_by_its_group(pid_t process) const;
-  JobFate end_what_shows(Time deadline, const std::atomic<bool>& stop) const;
-  Scan scan(const std::atomic<bool>& stop) const;
+  bool has_descriptor(pid_t process) const;
+  JobFate kill_what_shows(const Cgroup& group, Time deadline, const std::atomic<bool>& stop) const;
+  Scan scan(bool by_descriptor, const std::atomic<bool>& stop) const;
 
   std::uint64_t mark_ = 0;
+  std::uint64_t kernel_ = 0;
   std::uint32_t lifeline_ = 0;
 };
-
-// Platform::end_job() on Linux.
-std::unique_ptr<Activity> start_ending_job(Platform& platform, const PeerName& peer,
-                                           const std::function<void()>& on_ended);
 
 // A job's environment lists the locks that it runs under.
 std::vector<JobLock> inherited_job_locks();

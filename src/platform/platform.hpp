@@ -24,9 +24,6 @@ inline constexpr Time kNever = Time::max();
 class Activity {
  public:
   virtual ~Activity() = default;
-  // For an owner that must not be held up. It may stop from now on. False while destroying it could take
-  // long.
-  virtual bool wind_down() { return true; }
 };
 
 struct ProcessId {
@@ -95,12 +92,6 @@ class Platform {
   // gave its lifeline has ended. `on_exit` must not block.
   virtual std::unique_ptr<Activity> watch_exit(const PeerName& peer, std::function<void()> on_exit) = 0;
 
-  // Null unless that peer is a `fablock run` of this kernel. Then it kills the job, and calls `on_ended` as
-  // above. See job.hpp.
-  virtual std::unique_ptr<Activity> end_job(const PeerName& /*peer*/,
-                                            const std::function<void()>& /*on_ended*/) {
-    return nullptr;
-  }
   virtual std::vector<JobLock> job_locks() { return {}; }
 
   // Calls `before` and `after` on the thread that forks this process, around each fork. The child calls

@@ -79,17 +79,6 @@ std::vector<pid_t> children_of(const std::vector<pid_t>& own_threads) {
   return children;
 }
 
-// The call is far quicker than the file, but needs the same user and group.
-std::optional<std::uint64_t> soft_limit(pid_t process, decltype(RLIMIT_LOCKS) resource,
-                                        std::string_view heading) {
-  if (rlimit limit{}; prlimit(process, resource, nullptr, &limit) == 0)
-    return limit.rlim_cur == RLIM_INFINITY ? std::nullopt : std::optional(limit.rlim_cur);
-  if (errno == ESRCH) return std::nullopt;
-  const std::string limits = file_contents(text("/proc/", process, "/limits"));
-  const std::size_t line = limits.find(heading);
-  return line == std::string::npos ? std::nullopt : number_at<std::uint64_t>(limits, line + heading.size());
-}
-
 }  // namespace
 
 unsigned looks_that_fell_short() { return shortages; }
@@ -99,8 +88,6 @@ bool has_own_proc() {
   return file_contents("/proc/self/status").find("\nNSpid:\t" + std::to_string(getpid()) + "\n") !=
          std::string::npos;
 }
-
-bool sees_every_process() { return has_own_proc() && read_stat(1); }
 
 void require_own_proc(std::string_view who) {
   if (!has_own_proc()) {
@@ -160,23 +147,31 @@ bool has_thread_named(pid_t process, const std::string& name) {
   });
 }
 
+// The call is far quicker than the file, but needs the same user and group.
 std::optional<std::uint64_t> soft_limit_of_locks(pid_t process) {
-  return soft_limit(process, RLIMIT_LOCKS, "Max file locks");
+  constexpr std::string_view kHeading = "Max file locks";
+  if (rlimit limit{}; prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0)
+    return limit.rlim_cur == RLIM_INFINITY ? std::nullopt : std::optional(limit.rlim_cur);
+  if (errno == ESRCH) return std::nullopt;
+  const std::string limits = file_contents(text("/proc/", process, "/limits"));
+  const std::size_t line = limits.find(kHeading);
+  return line == std::string::npos ? std::nullopt : number_at<std::uint64_t>(limits, line + kHeading.size());
 }
 
-std::optional<std::uint64_t> soft_limit_of_resident_set(pid_t process) {
-  return soft_limit(process, RLIMIT_RSS, "Max resident set");
+bool locks_byte_of_pid_namespace(pid_t process, std::uint64_t byte) {
+  const std::string folder = text("/proc/", process), range = text(' ', byte, ' ', byte, '\n');
+  return std::ranges::any_of(numbers_in(folder + "/fd"), [&](int descriptor) {
+    const std::string number = std::to_string(descriptor);
+    std::error_code ignored;
+    return std::filesystem::read_symlink(folder + "/fd/" + number, ignored).native().starts_with("pid:[") &&
+           file_contents(folder + "/fdinfo/" + number).find(range) != std::string::npos;
+  });
 }
 
-std::optional<std::uint64_t> timer_slack_ns(pid_t process) {
-  return number_at<std::uint64_t>(file_contents(text("/proc/", process, "/timerslack_ns")), 0);
-}
-
-std::string variable_of(pid_t process, std::string_view name) {
-  const std::string environment = '\0' + file_contents(text("/proc/", process, "/environ"));
-  const std::string opening = text('\0', name, '=');
-  const std::size_t at = environment.find(opening);
-  return at == std::string::npos ? "" : environment.c_str() + at + opening.size();
+bool is_init_of_a_namespace(pid_t process) {
+  const std::string status = file_contents(text("/proc/", process, "/status"));
+  const std::size_t line = status.find("\nNSpid:");
+  return line != std::string::npos && status.substr(0, status.find('\n', line + 1)).ends_with("\t1");
 }
 
 std::vector<pid_t> every_process() { return numbers_in("/proc"); }

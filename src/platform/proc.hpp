@@ -16,8 +16,6 @@ unsigned looks_that_fell_short();
 
 // Whether /proc numbers processes as this one does.
 bool has_own_proc();
-// Whether it is also mounted without hidepid, or this process is exempt.
-bool sees_every_process();
 // Fails with Errc::system unless it has its own. `who` is what needs it.
 void require_own_proc(std::string_view who);
 
@@ -56,13 +54,12 @@ bool has_exited(pid_t process);
 // the memory, and a debugger has collected the threads.
 bool is_past_running(pid_t process);
 bool has_thread_named(pid_t process, const std::string& name);
-// Any user may read these. Empty if there is no such process, or it has no limit.
+// Any user may read it. Empty if there is no such process, or it has no limit.
 std::optional<std::uint64_t> soft_limit_of_locks(pid_t process);
-std::optional<std::uint64_t> soft_limit_of_resident_set(pid_t process);
-// Empty if it cannot be read. That of any other thread takes CAP_SYS_NICE.
-std::optional<std::uint64_t> timer_slack_ns(pid_t process);
-// From the environment that it started with. This waits for as long as that process's memory is stalled.
-std::string variable_of(pid_t process, std::string_view name);
+// Whether one of its descriptors has a lock on just that byte of a PID namespace's file. Only its own user
+// and root can tell.
+bool locks_byte_of_pid_namespace(pid_t process, std::uint64_t byte);
+bool is_init_of_a_namespace(pid_t process);
 
 std::vector<pid_t> every_process();
 // The number that the kernel last gave to a process or thread.

@@ -159,11 +159,6 @@ std::unique_ptr<Activity> SystemPlatform::watch_exit(const PeerName& peer, std::
   return std::make_unique<Activity>();
 }
 
-std::unique_ptr<Activity> SystemPlatform::end_job(const PeerName& peer,
-                                                  const std::function<void()>& on_ended) {
-  return start_ending_job(*this, peer, on_ended);
-}
-
 std::vector<JobLock> SystemPlatform::job_locks() { return inherited_job_locks(); }
 
 std::unique_ptr<Activity> SystemPlatform::watch_forks(const std::function<void()>& before,

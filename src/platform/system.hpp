@@ -25,7 +25,6 @@ class SystemPlatform : public Platform {
   Locals& locals() override;
   std::uint32_t lifeline() override;
   std::unique_ptr<Activity> watch_exit(const PeerName& peer, std::function<void()> on_exit) override;
-  std::unique_ptr<Activity> end_job(const PeerName& peer, const std::function<void()>& on_ended) override;
   std::vector<JobLock> job_locks() override;
   std::unique_ptr<Activity> watch_forks(const std::function<void()>& before,
                                         const std::function<void()>& after) override;

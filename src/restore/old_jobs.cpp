@@ -3,21 +3,14 @@
 #include <algorithm>
 #include <map>
 
-#include "membership/job_ender.hpp"
+#include "fabric/job_line.hpp"
+#include "membership/seats.hpp"
 #include "migrate/preview.hpp"
-#include "platform/job.hpp"
 #include "platform/proc.hpp"
 #include "region/header.hpp"
 
 namespace fablock::detail {
 namespace {
-
-constexpr std::chrono::milliseconds kPause{1};
-
-bool is_orphaned(const PeerName& peer) {
-  const std::optional<JobName> job = JobName::of_peer(peer);
-  return job && has_exited(job->keeper());
-}
 
 std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout) {
   const std::vector<Seat> seats = every_seat(layout);
@@ -32,11 +25,11 @@ std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout)
 }
 
 void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
-  JobEnder ender(platform, fabric, layout);
   for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
-    if (which == OldJobs::orphaned && !is_orphaned(occupant.name_in(layout))) continue;
-    const SeatedLife who{seat, occupant.life};
-    while (ender.clear({&who, 1}).empty()) platform.sleep_until(platform.now() + kPause);
+    const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
+    if (!job || job->kernel() != platform.process().kernel) continue;
+    if (which == OldJobs::all || has_exited(job->keeper()))
+      end_job(*job, JobLine(layout.salt(), seat, occupant.life).read(fabric).record);
   }
 }
 
@@ -49,7 +42,7 @@ bool is_in_an_old_job(Platform& platform, Pool& pool) {
     const auto includes_me = [&](const auto& seated) {
       const Occupant& occupant = seated.second;
       const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
-      return job && occupant.process.kernel == platform.process().kernel && job->includes_this_process();
+      return job && job->includes_this_process();
     };
     return std::ranges::any_of(unswept_occupants(*fabric, layout), includes_me);
   });

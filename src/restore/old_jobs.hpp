@@ -10,8 +10,8 @@ namespace fablock::detail {
 // tells. But a job whose keeper has died holds no lock in either, and a keeper that lives ends its own.
 enum class OldJobs : std::uint8_t { all, orphaned };
 
-// Ends those of this kernel, and waits. Call it once every life is revoked. A table that cannot be read names
-// none.
+// Kills what it can of those of this kernel, and waits for that to end. Like `fablock revoke`, it takes the
+// operator's word for the rest. Call it once every life is revoked. A table that cannot be read names none.
 void end_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
 
 // Such a process would be killed half way, so it is refused before anything has changed. Not for a copy.

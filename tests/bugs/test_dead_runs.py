@@ -4,10 +4,13 @@ import signal
 
 import pytest
 
-from known import known_bug, promised, works
+from cgroups import needs_cgroups
+from known import promised, works
 from peers import Peer
 from scene import PATIENCE
 from test_wrapped_jobs import WORK, kill_every_fablock_of, numbers_from, state_of
+
+pytestmark = needs_cgroups
 
 SHELL_WORK = f"echo $$; exec sleep {2 * PATIENCE}"
 
@@ -26,7 +29,6 @@ def test_su_option_with_a_p_hides_job(scene, options):
     promised(not runs_on, "the work runs on beside the next owner")
 
 
-@known_bug(steady=False)
 def test_joiners_restart_job_search(scene):
     """Peers that come and go take the watch on the dead keeper from one another, if the search is slow."""
     region = scene.region(peers=32)

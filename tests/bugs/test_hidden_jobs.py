@@ -6,7 +6,8 @@ import sys
 
 import pytest
 
-from known import known_bug, needs_namespaces, promised, works
+from cgroups import needs_cgroups
+from known import needs_namespaces, promised, works
 from peers import CONTAINER
 from scene import FABLOCK, eventually
 from test_wrapped_jobs import RESETS_LIMITS, WORK, family, outlives_its_lock, state_of
@@ -15,8 +16,7 @@ AS_NOBODY = "nobody", "-s", "/bin/sh", "-c", 'exec "$@"', "--", "sh"
 SU = "su", *AS_NOBODY
 AS_IN_DOCKER = "setpriv", "--bounding-set=-sys_nice"
 
-needs_sys_nice = pytest.mark.skipif(not works("cat", f"/proc/{os.getpid()}/timerslack_ns"),
-                                    reason="needs CAP_SYS_NICE")
+pytestmark = needs_cgroups
 
 
 def runs_within(scene, count):
@@ -36,7 +36,6 @@ def test_nested_job_outlives_lock(scene, depth, wrapper):
     promised(not outlives_its_lock(scene, *runs_within(scene, depth), *wrapper), "the worker runs on")
 
 
-@needs_sys_nice
 @pytest.mark.skipif(not works(*SU, "true"), reason="needs su, as root")
 @pytest.mark.parametrize("depth", [0, 1])
 def test_su_command_hides_job_from_revoker(scene, depth):
@@ -54,16 +53,8 @@ def test_login_command_hides_job_from_revoker(scene, program, depth):
     promised(not outlives_its_lock(scene, *runs_within(scene, depth), *login), "the worker runs on")
 
 
-@needs_sys_nice
 def test_run_under_su_hides_outer_job(scene):
     promised(not outlives_its_lock(scene, *RESETS_LIMITS, *runs_within(scene, 1), "setsid"),
-             "the worker runs on")
-
-
-@pytest.mark.skipif(not works("chrt", "-f", "1", "true"), reason="needs a real-time priority")
-def test_real_time_nested_run_drops_outer_job(scene):
-    """Such a process has no timer slack."""
-    promised(not outlives_its_lock(scene, "chrt", "-f", 1, *RESETS_LIMITS, *runs_within(scene, 1)),
              "the worker runs on")
 
 
@@ -96,15 +87,14 @@ def outlives_its_lock_in_a_container(scene, inner, confinement=()):
 
 
 @needs_namespaces
-@pytest.mark.parametrize("wrapper", ["run", pytest.param("prlimit", marks=needs_sys_nice)])
+@pytest.mark.parametrize("wrapper", ["run", "prlimit"])
 def test_containers_first_process_hides_job(scene, wrapper):
     inner = runs_within(scene, 1) if wrapper == "run" else RESETS_LIMITS
     promised(not outlives_its_lock_in_a_container(scene, inner), "the worker runs on")
 
 
 @needs_namespaces
-@needs_sys_nice
-@pytest.mark.parametrize("wrapper", ["run", pytest.param("prlimit", marks=known_bug(steady=False))])
+@pytest.mark.parametrize("wrapper", ["run", "prlimit"])
 def test_confined_containers_first_process_hides_job(scene, wrapper):
     inner = runs_within(scene, 1) if wrapper == "run" else RESETS_LIMITS
     promised(not outlives_its_lock_in_a_container(scene, inner, AS_IN_DOCKER), "the worker runs on")
@@ -114,9 +104,10 @@ def kills_queued_work(scene, *wrapper, work_under=()):
     """A queue in the job's process group runs work with the job's environment, and orphans it."""
     region = scene.region()
     queue = scene.start(*wrapper, "sh", "-c", """
-        "$0" run "$1" job -- sh -c 'echo $FABLOCK_JOBS; exec sleep 600' &
-        read marks
-        FABLOCK_JOBS=$marks sh -c "$2 sh -c 'echo \\$\\$; exec sleep 600' &"
+        "$0" run "$1" job -- sh -c 'echo $(env | grep ^FABLOCK | sed "s/.*/\\"&\\"/"); exec sleep 600' &
+        read variables
+        eval export $variables
+        sh -c "$2 sh -c 'echo \\$\\$; exec sleep 600' &"
         read orphaned
         "$0" revoke --grace 0 --pid $! "$1" >/dev/null && echo revoked
         read ended
@@ -129,21 +120,17 @@ def kills_queued_work(scene, *wrapper, work_under=()):
     return state_of(work) in "TXZ"
 
 
-@needs_sys_nice
 @pytest.mark.parametrize("depth", [0, 1], ids=["plain", "run"])
 def test_revoker_kills_orphaned_queued_work(scene, depth):
-    """Work that is a job of its own must not take the copied list for its own."""
+    """Work that is a job of its own is no part of the job whose environment it has."""
     promised(not kills_queued_work(scene, work_under=runs_within(scene, depth)), "the work was killed")
 
 
-@known_bug(steady=False)
-@needs_sys_nice
 def test_confined_revoker_kills_orphaned_queued_work(scene):
     promised(not kills_queued_work(scene, *AS_IN_DOCKER), "the work was killed")
 
 
 @needs_namespaces
-@needs_sys_nice
 @pytest.mark.parametrize("confinement", [(), AS_IN_DOCKER], ids=["root", "confined"])
 def test_job_search_reads_strangers_environment(scene, confinement):
     """Such a read waits while the stranger's memory is stalled. A real stall would stop every `ps` of the

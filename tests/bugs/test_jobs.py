@@ -211,12 +211,16 @@ def test_run_fails_after_server_pause(scene):
 
 @needs_root
 def test_run_outlives_lock_in_other_group(scene):
+    """This user may make no cgroup, so the heir kills the command and then waits for an operator."""
     region, program = region_for_all(scene), scene.shared_build() / "bin/fablock"
     job = Job(scene, region, program=program, **as_user(scene, USER, USER))
     job.kill_guardians()
     heir = scene.start(program, "run", region, "job", "--", "true", **as_user(scene, USER, OTHER))
+    promised(within(PATIENCE, job.gone), "the heir does not kill the command")
+    eventually(lambda: any(peer["revocation_held_up"] for peer in scene.status(region)["peers"]))
+    promised(heir.poll() is None, "the lock was granted with no proof")
+    scene.fablock("revoke", "--grace", 0, "--pid", job.front.pid, region)
     assert (ending := heir.finish())[0] == 0, ending
-    promised(job.gone(), "the command outlives the next grant")
 
 
 @needs_root

@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from cgroups import needs_cgroups
 from known import known_bug, needs_program, promised, works
 from peers import STUCK
 from scene import FABLOCK, PATIENCE, eventually, within
@@ -48,19 +49,21 @@ def outlives_its_lock(scene, *wrapper):
     return state_of(worker) not in "XZ"
 
 
+@needs_cgroups
 def test_su_hides_job_from_revoker(scene):
     promised(not outlives_its_lock(scene, *RESETS_LIMITS), "the worker runs on")
 
 
+@needs_cgroups
 def test_killed_nested_runs_leave_job_running(scene):
     inner = FABLOCK, "run", scene.region(name="inner"), "index", "--"
     promised(not outlives_its_lock(scene, *inner), "the worker runs on")
 
 
-@known_bug
+@needs_cgroups
 def test_login_shell_hides_job_from_revoker(scene):
     """`su -` and `sudo` clear the environment too. Here no marked process is left above the worker."""
-    promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-u", "FABLOCK_JOBS"), "the worker runs on")
+    promised(not outlives_its_lock(scene, *RESETS_LIMITS, "env", "-i"), "the worker runs on")
 
 
 @pytest.mark.parametrize("own_group", [True, False])
@@ -70,9 +73,10 @@ def test_finished_run_kills_queued_job(scene, own_group):
     queue = scene.python(f"""
         import subprocess
         job = subprocess.Popen([sys.argv[1], "run", sys.argv[2], "job", "--", "sh", "-c",
-                                "echo $FABLOCK_JOBS; exec sleep 600"],
+                                "echo $(env | grep ^FABLOCK | tr '\\\\n' ,); exec sleep 600"],
                                stdout=subprocess.PIPE, text=True, start_new_session={own_group})
-        work = subprocess.Popen(["sleep", "600"], env=os.environ | {{"FABLOCK_JOBS": job.stdout.readline()}})
+        copied = dict(one.split("=", 1) for one in job.stdout.readline().split(",")[:-1])
+        work = subprocess.Popen(["sleep", "600"], env=os.environ | copied)
         print(job.pid, work.pid)
         input()
     """, FABLOCK, region)

@@ -15,10 +15,11 @@ def test_epochs_rise_and_a_new_domain_is_clean(region):
     assert not any(dirty for _, dirty in grants)
 
 
-def test_the_command_has_the_standard_streams_and_no_other_descriptor(region):
+def test_the_command_has_the_standard_streams_and_one_other_descriptor(region):
     assert fablock("run", region, "job", "--", "cat", stdin=b"\x00\xff").stdout == b"\x00\xff"
     done = fablock("run", region, "job", "--", "ls", "/proc/self/fd")
-    assert done.stdout.split() == [b"0", b"1", b"2", b"3"]  # The last is ls's own.
+    assert done.stdout.split() == [b"0", b"1", b"10", b"2", b"3"]  # The last is ls's own.
+    assert fablock("run", region, "job", "--", "readlink", "/proc/self/fd/10").stdout.startswith(b"pid:[")
 
 
 def test_the_words_of_the_command_arrive_untouched(region):

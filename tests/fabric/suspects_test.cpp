@@ -194,7 +194,7 @@ TEST(Jobs, SeatEntryKillsBystanders) {
       return nullptr;
     });
     for (const std::uint32_t front : {0U, ~0U}) {
-      if (const auto job = JobName::of_peer({0, {.number = front}, lifeline})) job->end();
+      if (const auto job = JobName::of_peer({0, {.number = front}, lifeline})) job->kill();
     }
     EXPECT_TRUE(is_unharmed(*bystander));
   }
@@ -213,7 +213,7 @@ TEST(Jobs, PeersOfOneJobStopEachOther) {
       job.enlist(getpid());
       std::thread([&] {
         for (++*ready; *ready < 2;) std::this_thread::yield();
-        job.end();
+        job.kill();
       }).join();
       return 0;
     };
@@ -254,7 +254,7 @@ TEST(Jobs, UpgradeLeavesJobRunning) {
     EXPECT_EQ(setrlimit(RLIMIT_LOCKS, &mark_of_format_2), 0);
     return nullptr;
   });
-  JobName::of_peer(seat).value().end();
+  JobName::of_peer(seat).value().kill();
   EXPECT_FALSE(is_unharmed(*command));
 }
 

@@ -7,6 +7,8 @@
 #include <optional>
 #include <span>
 
+#include "cli/run/job.hpp"
+#include "cli/run/namespace_init.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/job.hpp"
 #include "platform/platform.hpp"
@@ -22,10 +24,13 @@ class Child {
     detail::JobName job;
   };
 
-  // `words` ends before a null pointer, as argv does. The command runs with the signals of `mask` blocked.
-  Child(std::span<char* const> words, const sigset_t& mask);
+  Child(const Job& job, const Front& front);
 
   pid_t id() const { return id_; }
+  // The first process of its PID namespace. That is 1 unless it has a namespace of its own.
+  pid_t init() const { return init_ ? init_->id() : 1; }
+  // Whether it is in the cgroup that the front made.
+  bool has_cgroup() const { return has_cgroup_; }
   bool is_in_group(pid_t group) const { return getpgid(id_) == group; }
   void start(const Start& start) const;
   void signal(int signal) const;
@@ -37,7 +42,11 @@ class Child {
   bool failed_to_execute() const;
 
  private:
+  pid_t fork_into(const detail::Cgroup& cgroup, std::uint64_t namespaces);
+
   pid_t id_ = 0;
+  bool has_cgroup_ = false;
+  std::optional<NamespaceInit> init_;
   detail::Descriptor socket_;
   std::optional<int> status_;
 };

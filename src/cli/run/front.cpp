@@ -55,13 +55,19 @@ int run_front(const Job& job) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) detail::fail_errno("pipe");
   detail::Descriptor notices(ends[1]);
+  const sigset_t original_mask = block_every_signal();
+  detail::Cgroup home = detail::Cgroup::of_this_process();
+  detail::Cgroup cgroup = home.make_child();
   const Front front{.process = detail::system_platform().process(),
                     .group = getpgrp(),
                     .notices = detail::Descriptor(ends[0]),
-                    .original_mask = block_every_signal()};
+                    .original_mask = original_mask,
+                    .home = std::move(home),
+                    .cgroup = std::move(cgroup),
+                    .token = static_cast<std::uint32_t>(detail::system_platform().random())};
   std::signal(SIGCHLD, SIG_DFL);  // If it came ignored, exit statuses would be thrown away.
   adopt_orphans();
-  ProcessTree tree = ProcessTree::of_future_children();
+  ProcessTree tree = ProcessTree::of_future_children(front.cgroup);
 
   const pid_t keeper = fork();
   if (keeper < 0) detail::fail_errno("fork");
@@ -73,10 +79,12 @@ int run_front(const Job& job) {
   const KeeperEnd end = relay_signals(job, keeper, notices.get());
   if (WIFSIGNALED(end.wait_status)) {
     tree.kill();
-    give_up_seat(job, front.process, detail::Cause::exited);
+    give_up_seat(job, front, detail::Cause::exited);
     report_loss(job, "the process that held it was killed");
     return EX_TEMPFAIL;
   }
+  front.cgroup.remove();  // The keeper may have failed before it had a child.
+  if (front.cgroup) front.home.remove_abandoned_children();
   // A shell ends its script on Ctrl-C only if the program in the foreground dies of it.
   if (end.interrupted && WEXITSTATUS(end.wait_status) == 128 + SIGINT) suffer(SIGINT);
   return WEXITSTATUS(end.wait_status);

@@ -7,8 +7,8 @@
 //
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
 // keeper is killed, the front ends the command and only then revokes the keeper's life. If both are stopped,
-// the keeper continues itself. If both are killed, a revoker on this host ends it: see platform/job.hpp. One
-// on another host asks the keeper: see eviction.hpp.
+// the keeper continues itself. If both are killed, a peer on this host ends it, and revokes the keeper only
+// with proof: see platform/job_proof.hpp. `fablock revoke` asks the keeper: see fabric/job_line.hpp.
 #pragma once
 
 #include <csignal>
@@ -16,7 +16,7 @@
 
 #include "cli/command.hpp"
 #include "fabric/fabric.hpp"
-#include "platform/descriptor.hpp"
+#include "platform/cgroup.hpp"
 
 namespace fablock::cli {
 
@@ -32,6 +32,11 @@ struct Job {
   // because a command's success does not show that it recovered. Turn it on for one that does. See
   // journal/switches.md.
   bool mark_clean = false;
+  // The kernel kills the whole job with its keeper, so no peer need do it and nothing can escape. It is off
+  // because the command then sees other process numbers, cannot signal other programs or join a `direct`
+  // region, and unless it is root's cannot use sudo. Turn it on for any command that needs none of those. See
+  // journal/proving-that-a-job-ended.md.
+  bool pid_namespace = false;
 
   detail::Duration lease() const { return region.options.lease; }
 };
@@ -52,6 +57,9 @@ struct Front {
   pid_t group;
   detail::Descriptor notices;
   sigset_t original_mask;
+  detail::Cgroup home;    // Where `run` started.
+  detail::Cgroup cgroup;  // The job's own, if one could be made.
+  std::uint32_t token;    // See JobRecord.
 };
 
 // Each gives its process's exit status.
@@ -59,7 +67,8 @@ int run_front(const Job& job);
 int run_keeper(const Job& job, const Front& front);
 
 void report_loss(const Job& job, std::string_view why);
-// Revokes the life that the keeper has, if any. A failure only costs the others time, so it is not reported.
-void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause);
+// Revokes the life that the keeper has, if any, once the job has ended. If the region does not answer, it
+// leaves word of that end for this host's peers.
+void give_up_seat(const Job& job, const Front& front, detail::Cause cause);
 
 }  // namespace fablock::cli

@@ -3,15 +3,14 @@
 #include <sysexits.h>
 
 #include "cli/output.hpp"
-#include "cli/run/eviction.hpp"
 #include "cli/run/job.hpp"
 #include "cli/run/last_look.hpp"
 #include "cli/run/supervisor.hpp"
 #include "cli/signals.hpp"
+#include "fabric/job_line.hpp"
 #include "fabric/locate.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
-#include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -70,13 +69,13 @@ class Keeper {
     guard->on_loss([this](const Error&) { supervisor_.ask_for_confirmation(); }).value();
     // It outlasts the guard, and so its life must.
     const std::shared_ptr<detail::Holding> holding = detail::Access::shared_holding(*guard);
-    const detail::Lookout::Post post = watch_for_eviction(*holding->tenure().member);
+    const detail::Lookout::Post post = watch_job_line(*holding->tenure().member);
     start(*guard);
     for (;;) {
       const std::optional<Ending> ending = supervisor_.wait_for_ending();
       // A command that was killed may have been killed by a revoker.
       if (ending && ending->status != 128 + SIGKILL) return release(*guard, *ending);
-      if (const Result<> held = confirm(*guard, ending || eviction_seen_); !held)
+      if (const Result<> held = confirm(*guard, news_seen_.exchange(false) || ending); !held)
         return lost(*guard, held.error());
       if (ending) return release(*guard, *ending);
     }
@@ -88,12 +87,19 @@ class Keeper {
     return job_.conflict_status;
   }
 
-  detail::Lookout::Post watch_for_eviction(detail::Member& member) {
-    const auto check = [this, word = eviction_word(member.layout, member.life)](const detail::Line& claim) {
-      if (claim[0] == word && !eviction_seen_.exchange(true)) supervisor_.ask_for_confirmation();
+  static detail::JobLine job_line(const detail::Member& member) {
+    return {member.layout.salt(), member.seat, member.life};
+  }
+
+  detail::Lookout::Post watch_job_line(detail::Member& member) {
+    const auto check = [this, line = job_line(member)](const detail::Line& words) {
+      const detail::JobNews news = line.decode(words);
+      const bool wiped = recorded_ && (!news.record || news.damaged);
+      if ((news.evicted || news.doubt || wiped) && !news_seen_.exchange(true))
+        supervisor_.ask_for_confirmation();
       return false;
     };
-    return {member.lookout, detail::Layout::seat(member.seat).claim(), check};
+    return {member.lookout, job_line(member).address(), check};
   }
 
   void start(Guard& guard) {
@@ -102,6 +108,8 @@ class Keeper {
     const Child::Start start{
         {table, holding.entry().index, guard.epoch()}, guard.dirty() ? 1U : 0U, platform_.job_in(table)};
     start.job.enlist(child_.id());
+    if (child_.init() != 1) start.job.enlist(child_.init());
+    start.job.label(front_.cgroup);
     for (confirm(guard).value(); !supervisor_.start(start) && !Supervisor::wait_is_called_off();) {
       std::this_thread::sleep_for(kRetryPause);
       confirm(guard).value();
@@ -141,18 +149,33 @@ class Keeper {
   Result<> confirm(Guard& guard, bool ask = true) {
     const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
     const detail::Time beat = member.unaccused_until() - member.lease;
-    const Result<bool> evicted = detail::attempt([&] {
+    const Result<detail::Cause> lost = detail::attempt([&] {
       member.require_alive();
-      if (!ask) return false;
+      if (!ask) return detail::Cause::none;
       const detail::ScopedDeadline bounded(member.fabric, Clock::now() + kLongestConfirmation);
-      return is_evicted(member.fabric, member.layout, member.seat, member.life);
+      return keep_record(member);
     });
-    if (evicted.is(Errc::timeout) || evicted.is(Errc::unavailable)) return {};
-    if (!evicted) return evicted.error();
-    evicted_ = *evicted;
-    if (evicted_) return Error(Errc::revoked, "an operator revoked this peer");
+    if (lost.is(Errc::timeout) || lost.is(Errc::unavailable)) return {};
+    if (!lost) return lost.error();
+    ending_cause_ = *lost;
+    if (*lost == detail::Cause::by_operator) return Error(Errc::revoked, "an operator revoked this peer");
+    if (*lost == detail::Cause::silent) return Error(Errc::revoked, "another peer found this one silent");
     supervisor_.confirm(beat_times_.place(beat, {}));
     return {};
+  }
+
+  // The command starts only after a confirmation, and so only once the seat has its record. Gives why the job
+  // must end, if the seat says that it must.
+  detail::Cause keep_record(const detail::Member& member) {
+    const detail::JobNews news = job_line(member).read(member.fabric);
+    if (news.evicted) return detail::Cause::by_operator;
+    if (news.doubt) return detail::Cause::silent;
+    if (!recorded_ || !news.record || news.damaged) {
+      job_line(member).post_record(member.fabric, record_);
+      member.fabric.complete();
+      recorded_ = true;
+    }
+    return detail::Cause::none;
   }
 
   int release(Guard& guard, const Ending& ending) {
@@ -172,13 +195,16 @@ class Keeper {
 
   // Guard::unlock() gives a silent server two seconds, and then the life may end. That would fail a finished
   // job for a pause which its lease allows.
-  Result<> unlock(Guard& guard) const {
+  Result<> unlock(Guard& guard) {
     const detail::Grant outcome{guard.epoch(), guard.dirty(),
                                 detail::Access::holding(guard)->hold().grant().cargo};
     const std::shared_ptr<detail::Holding> holding = detail::Access::take(guard);
     return holding->call([&] {
       const detail::OwnDeadline bounded(holding->fabric(),
                                         Clock::now() + job_.lease() + detail::kGuardsPatience);
+      const detail::Member& member = *holding->tenure().member;
+      recorded_ = false;
+      job_line(member).post_record(member.fabric, std::nullopt);
       holding->release(outcome);
     });
   }
@@ -186,7 +212,11 @@ class Keeper {
   int lost(Guard& guard, const Error& error) {
     supervisor_.dismiss();
     guard.mark_dirty();
-    if (evicted_) give_up_seat(job_, front_.process, detail::Cause::by_operator);
+    if (ending_cause_ != detail::Cause::none) {
+      give_up_seat(job_, front_, ending_cause_);
+    } else if (!child_.has_cgroup()) {
+      detail::leave_word_of_ended_job(front_.token);  // The region may never hear that this life is over.
+    }
     report_loss(job_, error.what());
     return EX_TEMPFAIL;
   }
@@ -199,15 +229,18 @@ class Keeper {
   BeatTimes beat_times_{BeatTimes::Reading{}};
   KeeperPlatform platform_;
   const Table table_;
-  std::atomic<bool> eviction_seen_ = false;
-  bool evicted_ = false;
+  const detail::JobRecord record_ = detail::JobRecord::of(
+      (child_.has_cgroup() ? front_.cgroup : front_.home).id(), child_.init(), front_.token);
+  std::atomic<bool> recorded_ = false;
+  std::atomic<bool> news_seen_ = false;
+  detail::Cause ending_cause_ = detail::Cause::none;
 };
 
 }  // namespace
 
 int run_keeper(const Job& job, const Front& front) {
   adopt_orphans();
-  Child child(job.words, front.original_mask);
+  Child child(job, front);
   mark_later_children();
   setsid();  // Out of reach of what is sent to the front's process group.
   const sigset_t faults = signal_set({SIGBUS});
@@ -231,16 +264,18 @@ void report_loss(const Job& job, std::string_view why) {
   complain(fmt::format("lost the lock on {}, and ended the command: {}", job.domain, why));
 }
 
-void give_up_seat(const Job& job, detail::ProcessId process, detail::Cause cause) {
-  std::ignore = detail::attempt([&] {
+void give_up_seat(const Job& job, const Front& front, detail::Cause cause) {
+  const Result<> given_up = detail::attempt([&] {
     const inspect::Region region(job.region.path, job.region.options, detail::Intent::write);
     for (const inspect::SeatView& seat : inspect::view_seats(region)) {
-      if (!seat.occupant || seat.occupant->process != process || !seat.is_live(seat.occupant->life)) continue;
+      if (!seat.occupant || seat.occupant->process != front.process || !seat.is_live(seat.occupant->life))
+        continue;
       const detail::Seat by = cause == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
       region.pool->revoke(seat.seat, {seat.occupant->life, by, cause});
       detail::ring_roster_bell(detail::system_platform(), *region.pool->administer());
     }
   });
+  if (!given_up) detail::leave_word_of_ended_job(front.token);
 }
 
 }  // namespace fablock::cli

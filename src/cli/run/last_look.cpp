@@ -10,13 +10,9 @@ namespace {
 
 using namespace detail;
 
-constexpr std::chrono::seconds kTimeToGo{1};  // For a job that has been killed.
-
-// A job has exited only once all of it is known to have ended.
-bool finish_if_exited(const PeerName& neighbour) {
-  if (const std::optional<JobName> job = JobName::of_peer(neighbour))
-    return has_exited(job->keeper()) && job->end(Time::clock::now() + kTimeToGo) == JobFate::gone;
-  return has_exited(static_cast<pid_t>(neighbour.process.number));
+bool is_dead(const PeerName& neighbour) {
+  const std::optional<JobName> job = JobName::of_peer(neighbour);
+  return has_exited(job ? job->keeper() : static_cast<pid_t>(neighbour.process.number));
 }
 
 }  // namespace
@@ -25,7 +21,7 @@ bool revoke_the_dead(Peer& peer) {
   const Result<bool> revoked = attempt([&] {
     const std::shared_ptr<Tenure> tenure = peer.tenure(peer.platform().now());
     const Member& member = *tenure->member;
-    return take_last_look(member, every_seat(member.layout), FolderNotebook(member), finish_if_exited);
+    return take_last_look(member, every_seat(member.layout), FolderNotebook(member), is_dead);
   });
   return revoked && *revoked;
 }

@@ -22,6 +22,7 @@ constexpr auto kFreezing = "fablock-freeze";
 constexpr auto kNotFreezing = "fablock-watch";
 
 constexpr std::chrono::seconds kImitation{5};
+constexpr std::chrono::milliseconds kLongestDeparture{100};
 
 bool has_children() {
   siginfo_t ignored;
@@ -95,8 +96,8 @@ int shell_status(int wait_status) {
   return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
-ProcessTree ProcessTree::of_future_children() {
-  ProcessTree tree;
+ProcessTree ProcessTree::of_future_children(const detail::Cgroup& cgroup) {
+  ProcessTree tree(cgroup);
   for (const Process& process : descendants({})) tree.spared_.insert(process.id);
   return tree;
 }
@@ -119,8 +120,9 @@ void ProcessTree::freeze(std::chrono::nanoseconds patience) {
     stop_new_children();
     for (const pid_t child : children(spared_)) stop(child);
     stop_after_their_parents(descendants(spared_), deadline);
-    if (frozen_.size() == before) return;
+    if (frozen_.size() == before) break;
   }
+  if (std::exchange(stop_refused_, false) && cgroup_.freeze(true)) cgroup_frozen_ = true;
 }
 
 // The newest goes first, and each only once. A pass over the zombies would take longer than such a process
@@ -141,7 +143,9 @@ void ProcessTree::stop_new_children() {
 }
 
 void ProcessTree::stop(pid_t process) {
-  if (!is_stopped(process) && ::kill(process, SIGSTOP) == 0) frozen_.insert(process);
+  if (is_stopped(process)) return;
+  if (::kill(process, SIGSTOP) == 0) return void(frozen_.insert(process));
+  stop_refused_ |= errno == EPERM;
 }
 
 // A parent that has its signal, and has yet to act on it, can still see its child stop. A shell would take
@@ -183,6 +187,8 @@ void ProcessTree::thaw() {
   std::ranges::for_each(processes, resume, &Process::id);
   std::ranges::for_each(children(spared_), resume);
   frozen_.clear();
+  // Last, so that no `fablock run` in there finds its front still stopped.
+  if (cgroup_frozen_ && cgroup_.freeze(false)) cgroup_frozen_ = false;
 }
 
 // A `fablock run` inside this one names its thread before it stops anything.
@@ -204,6 +210,7 @@ void ProcessTree::continue_imitators() {
 // A process that keeps replacing itself is in no scan, and nor is a hidden one. But each becomes this
 // process's own child once its ancestors have gone, so the tree is empty when no child is left.
 void ProcessTree::kill() {
+  cgroup_.kill();
   std::vector<pid_t> earlier;
   for (std::chrono::microseconds pause(100);;) {
     const std::vector<pid_t> present = children(spared_);
@@ -219,6 +226,12 @@ void ProcessTree::kill() {
     while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
   }
   frozen_.clear();
+  cgroup_frozen_ = false;
+  // The kernel may count a process for a moment after it has been collected.
+  const Clock::time_point deadline = Clock::now() + kLongestDeparture;
+  while (cgroup_ && !cgroup_.has_ended() && Clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+  cgroup_.remove();
 }
 
 }  // namespace fablock::cli

@@ -10,6 +10,7 @@
 #include <chrono>
 #include <set>
 
+#include "platform/cgroup.hpp"
 #include "platform/proc.hpp"
 
 namespace fablock::cli {
@@ -26,8 +27,10 @@ int shell_status(int wait_status);
 
 class ProcessTree {
  public:
+  // The cgroup, which may be empty, has only processes of the tree. It reaches those of other users.
+  explicit ProcessTree(const detail::Cgroup& cgroup) : cgroup_(cgroup) {}
   // Descendants that exist already, and their own, are no part of the tree.
-  static ProcessTree of_future_children();
+  static ProcessTree of_future_children(const detail::Cgroup& cgroup);
 
   // A child that has exited counts until it is collected.
   bool empty() const;
@@ -39,8 +42,9 @@ class ProcessTree {
   // parent that thaw() has continued is continued again.
   bool thawed_lately() const { return !thawed_parents_.empty(); }
   void continue_imitators();
-  bool frozen() const { return !frozen_.empty(); }
-  // Returns only when every process has exited, even one that this process may not signal.
+  bool frozen() const { return !frozen_.empty() || cgroup_frozen_; }
+  // Returns only when every process has exited, even one that this process may not signal. It removes the
+  // cgroup.
   void kill();
 
  private:
@@ -51,6 +55,9 @@ class ProcessTree {
   void stop(pid_t process);
   void stop_after_their_parents(std::vector<detail::Process> waiting, Clock::time_point deadline);
 
+  const detail::Cgroup& cgroup_;
+  bool stop_refused_ = false;
+  bool cgroup_frozen_ = false;
   std::set<pid_t> spared_;
   std::set<pid_t> frozen_;
   std::vector<detail::Process> thawed_parents_;

@@ -69,6 +69,7 @@ Supervisor::Supervisor(const Job& job, const Front& front, Child& child)
     : job_(job),
       front_(front),
       child_(child),
+      tree_(front.cgroup),
       exits_(open_signal_descriptor(signal_set({SIGCHLD}))),
       timer_(open_timer()),
       thread_([this] { watch(); }) {}
@@ -257,7 +258,7 @@ void Supervisor::kill_tree() {
 // The other thread may be waiting for the lock or for the fabric, so the process ends from here.
 void Supervisor::abandon(Cause cause, int status, std::string_view why) {
   kill_tree();
-  give_up_seat(job_, front_.process, cause);
+  give_up_seat(job_, front_, cause);
   if (!why.empty()) report_loss(job_, why);
   _exit(status);
 }

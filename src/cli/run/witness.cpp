@@ -8,12 +8,12 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <filesystem>
 #include <thread>
 
 #include "cli/run/process_tree.hpp"
+#include "cli/run/socket_pair.hpp"
 #include "cli/signals.hpp"
 
 namespace fablock::cli {
@@ -66,17 +66,14 @@ void act_if_witness(std::span<char* const> arguments) {
 }
 
 Witness::Witness(std::span<char* const> words) {
-  std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    detail::fail_errno("socketpair");
-  socket_ = detail::Descriptor(ends[0]);
-  const detail::Descriptor far_end(ends[1]);
+  SocketPair ends;
+  socket_ = std::move(ends.near);
   id_ = fork();
   if (id_ < 0) detail::fail_errno("fork");
   if (id_ > 0) return;
   change_name(words);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  dup2(far_end.get(), STDIN_FILENO);
+  dup2(ends.far.get(), STDIN_FILENO);
   closefrom(STDOUT_FILENO);
   change_executable();
   answer_until_closed();

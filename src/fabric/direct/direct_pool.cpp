@@ -6,13 +6,13 @@
 #include "fabric/direct/seat_latch.hpp"
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/job_line.hpp"
 #include "fabric/life_step.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/processor.hpp"
 #include "fabric/shim/cost.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
-#include "platform/job.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
 
@@ -360,7 +360,8 @@ void DirectPool::start_fencer() {
   });
 }
 
-// The host that asks cannot end what a `fablock run` has started here. False if some of it lingers.
+// The host that asks cannot end what a `fablock run` has started here. False while the revocation must
+// wait: for proof that the job has ended or, on an operator's word, only for what has been killed.
 bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline) const {
   const Attachment occupant = board_.occupant(seat);
   const ProcessName& keeper = occupant.process;
@@ -370,7 +371,18 @@ bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline)
   DirectFabric unchecked(file_);  // A format has replaced the file by the time that it asks.
   const std::uint64_t table = read_word(unchecked, kTableIdAddress);
   const JobName job = JobName::of_keeper(table, {keeper.kernel, keeper.number}, keeper.started);
-  return job.end(deadline) != JobFate::lingers;
+  const JobLine line(table, seat, occupant.life);
+  const JobNews news = line.read(unchecked);
+  const bool ordered = news.evicted || request.cause == Cause::by_operator ||
+                       request.cause == Cause::reformatted || request.cause == Cause::restored;
+  if (news.doubt && !ordered) return false;  // This host's watchers go on looking for proof.
+  const JobFate fate = end_job(job, news.record, deadline);
+  if (ordered || !news.record) return fate != JobFate::lingers;
+  if (fate != JobFate::gone && !vacated(seat, board_.occupant(seat), request.life)) {
+    line.post_doubt(unchecked, fate);
+    unchecked.complete();
+  }
+  return fate == JobFate::gone;
 }
 
 Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
