@@ -2,8 +2,10 @@
 //
 //   core/    does no I/O, and runs one step at a time
 //     FrontEnd       takes requests, gathers them into entries and answers them
+//     StripeView     is all that it reads through, and Pipeline all that it writes through
 //     Consensus      says when an entry is committed: Lone, or the mirrors
 //     Store          the Log, the StateMachine with its Pages, and their checkpoints
+//     CopySource, CopyTarget, Scrubber and Salvage work on a Store as a whole
 //   mirror/  the Consensus of three servers, which does no I/O either
 //   io/      the real loop, file and sockets. sim/fake has hostile ones
 #pragma once

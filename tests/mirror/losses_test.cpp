@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "server/core/area.hpp"
+#include "server/core/copy.hpp"
 #include "server/core/state_machine.hpp"
 #include "server/mirror/report_body.hpp"
 #include "tests/mirror/scenario.hpp"
@@ -66,7 +67,7 @@ class Losses : public Scenario {
   Address last_page(Number number) {
     Store& store = host(number).mirror->replica().store();
     Address last = 0;
-    for (StoredPages page; !(page = store.read_stored(last + kPageBytes, 1)).bytes.empty();)
+    for (StoredPages page; !(page = CopySource(store).read_pages(last + kPageBytes, 1)).bytes.empty();)
       last = page.address;
     return last;
   }

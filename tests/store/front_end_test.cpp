@@ -8,14 +8,14 @@ namespace word = detail::word;
 using testing::ElementsAre;
 
 // It commits and confirms only when it is told to.
-class SlowConsensus : public Consensus, Store::Listener {
+class SlowConsensus : public Consensus, Committer, Store::Listener {
  public:
   SlowConsensus(EventLoop& loop, Disk& disk, const StoreOptions& options)
       : store_(loop, disk, options, *this) {}
 
   void start(Consensus::Listener& listener) override {
     store_.start();
-    (listener_ = &listener)->on_leading(store_);
+    (listener_ = &listener)->on_leading(store_.view(), pipeline_);
   }
   void stop(std::function<void(Result<>)> /*done*/) override {}
   bool wants_entry() const override { return true; }
@@ -33,7 +33,7 @@ class SlowConsensus : public Consensus, Store::Listener {
     for (const Step& confirmed : std::exchange(confirmations, {})) confirmed();
   }
   void depose() { listener_->on_deposed(); }
-  void lead() { listener_->on_leading(store_); }
+  void lead() { listener_->on_leading(store_.view(), pipeline_); }
 
   std::vector<Entry> proposed;
   std::vector<Step> confirmations;
@@ -44,6 +44,7 @@ class SlowConsensus : public Consensus, Store::Listener {
   void on_fault() override {}
 
   Store store_;
+  Pipeline pipeline_{store_, *this};
   Consensus::Listener* listener_ = nullptr;
   Index last_ = kFirstPosition.index;
 };

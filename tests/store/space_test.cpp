@@ -1,4 +1,5 @@
 // Full disks, discarded bytes and load past capacity.
+#include "server/core/copy.hpp"
 #include "server/core/log.hpp"
 #include "tests/store/rig.hpp"
 
@@ -85,7 +86,7 @@ TEST(DiscardedBytes, CopiedMirrorKeepsDeletedRows) {
   Idle listener;
   Store store(loop, rig.disk, rig.options, listener);
   store.start();
-  store.wipe([&] { store.finish_copy({100, 2}, store.save_state(), [] {}); });
+  CopyTarget(store).wipe([&] { CopyTarget(store).finish({100, 2}, CopySource(store).state(), [] {}); });
   loop.run_until_idle();
   ASSERT_FALSE(store.fault());
   EXPECT_FALSE(holds(rig.disk, rig.area(), filled(16, 0x5E)));
@@ -119,7 +120,7 @@ TEST(FullDisk, NeedsNoRoomToBeWiped) {
   store.start();
   rig.disk.set_capacity(rig.disk.stored_bytes());
   bool wiped = false;
-  store.wipe([&] { wiped = true; });
+  CopyTarget(store).wipe([&] { wiped = true; });
   loop.run_until_idle();
   EXPECT_TRUE(wiped);
 }
@@ -155,7 +156,7 @@ TEST(FullDisk, OverwritesMakeOtherStripeRefuseRows) {
     Store store(loop, disk, options, listener);
     store.start();
     loop.run_until_idle();
-    store.put_pages(kData, pages);
+    CopyTarget(store).put_pages(kData, pages);
     store.room();
     EXPECT_EQ(disk.told < pages.size(), stored);
     store.close([](const Result<>& closed) { EXPECT_TRUE(closed); });

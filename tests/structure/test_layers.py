@@ -51,3 +51,11 @@ def test_the_layers_above_the_fabric_know_no_back_end():
 
 def test_the_public_headers_include_only_each_other():
     assert [(file, header) for file, header in includes("include") if not header.startswith("fablock/")] == []
+
+
+def test_the_servers_front_end_cannot_reach_its_store():
+    core = includes("src/server/core")
+    reached = {f"{name}.cpp" for name in ("front_end", "proposer", "answer")}
+    while more := {Path(header).name for file, header in core if file.name in reached} - reached:
+        reached |= more
+    assert {"stripe_view.hpp", "pipeline.hpp"} <= reached and "store.hpp" not in reached

@@ -7,15 +7,15 @@ namespace {
 
 using word::Verb;
 
-void put_reads(const word::Attach& client, const Request& run, const StateMachine& machine, Bytes& reply) {
+void put_reads(const word::Attach& client, const Request& run, const StripeView& stripe, Bytes& reply) {
   std::byte* next = word::extend(reply, run.read_bytes);
-  machine.words().prefetch(run.reads);
+  stripe.words().prefetch(run.reads);
   std::optional<View> pinned;
   for (const auto& [address, size, is_pinned] : run.reads) {
     if (!is_pinned) {
-      machine.words().read(address, {next, size});
+      stripe.words().read(address, {next, size});
     } else {
-      if (!pinned) pinned = machine.state().streams.answer(client.stream, run.head.number);
+      if (!pinned) pinned = stripe.state().streams.answer(client.stream, run.head.number);
       if (!pinned || pinned->size() < size) {
         fail(Errc::refused, "the first answer to run ", run.head.number, " is no longer kept");
       }
@@ -28,9 +28,9 @@ void put_reads(const word::Attach& client, const Request& run, const StateMachin
 
 }  // namespace
 
-void identify(word::Attach& client, const Store& store) {
-  const std::uint64_t format = store.options().label.id;
-  const std::uint64_t restore = store.machine().state().access.restore;
+void identify(word::Attach& client, const StripeView& stripe) {
+  const std::uint64_t format = stripe.label().id;
+  const std::uint64_t restore = stripe.state().access.restore;
   if (client.region.format == 0) {
     client.region = {format, restore};
     client.seen = {};
@@ -45,18 +45,17 @@ void identify(word::Attach& client, const Store& store) {
   }
 }
 
-bool has_seen_more(const word::Attach& client, const Store& store) {
-  const State& state = store.machine().state();
+bool has_seen_more(const word::Attach& client, const StripeView& stripe) {
+  const State& state = stripe.state();
   if (client.region.restore != state.access.restore) return client.region.restore > state.access.restore;
   // A restore's own connection lasts from one term into the next.
-  return client.seen.index > store.applied().index ||
+  return client.seen.index > stripe.applied().index ||
          (client.restoring == 0 && !state.lineage.includes(client.seen.index, client.seen.term_name));
 }
 
-void answer(const word::Attach& client, const Request& request, const Store& store, Duration settling,
+void answer(const word::Attach& client, const Request& request, const StripeView& stripe, Duration settling,
             Bytes& reply) {
-  const StateMachine& machine = store.machine();
-  const State& state = machine.state();
+  const State& state = stripe.state();
   // A restore greets before it begins, whichever came before it.
   const bool greets =
       client.restoring != 0 && (request.verb == Verb::attach || request.verb == Verb::read_revocations ||
@@ -64,23 +63,23 @@ void answer(const word::Attach& client, const Request& request, const Store& sto
   if (const std::optional<Error> objection = state.access.objection(client); objection && !greets)
     throw Error(*objection);
   reply.clear();
-  word::put(reply, word::Status::ok, store.applied().index);
+  word::put(reply, word::Status::ok, stripe.applied().index);
   const auto [begin, end] = request.range;
   if (request.verb == Verb::run) {
-    put_reads(client, request, machine, reply);
+    put_reads(client, request, stripe, reply);
   } else if (request.verb == Verb::read_revocations) {
     word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
   } else if (request.verb == Verb::next_written) {
-    word::put(reply, machine.words().next_written(request.range));
+    word::put(reply, stripe.words().next_written(request.range));
   } else if (request.verb == Verb::find_damage) {
-    const auto [next, damage] = store.find_damage(begin);
+    const auto [next, damage] = stripe.find_damage(begin);
     word::put(reply, next);
     for (const std::string& sentence : damage) word::put_text(reply, sentence);
   } else if (request.verb == Verb::disk_use) {
-    word::put(reply, store.disk_use());
+    word::put(reply, stripe.disk_use());
   } else if (request.verb == Verb::attach) {
-    const PoolSpec& spec = store.options().label.spec;
-    word::put(reply, word::Welcome{client.region, store.applied().term, state.lineage.newest(),
+    const PoolSpec& spec = stripe.label().spec;
+    word::put(reply, word::Welcome{client.region, stripe.applied().term, state.lineage.newest(),
                                    spec.stripe_bytes, spec.table_bytes, state.first_served, spec.seats,
                                    static_cast<std::uint32_t>(spec.profile),
                                    static_cast<std::uint64_t>(settling / std::chrono::microseconds(1))});

@@ -2,19 +2,19 @@
 #pragma once
 
 #include "server/core/request.hpp"
-#include "server/core/store.hpp"
+#include "server/core/stripe_view.hpp"
 
 namespace fablock::detail::server {
 
 // Fails unless the client means this region, and fills in what it has yet to learn of it.
-void identify(word::Attach& client, const Store& store);
+void identify(word::Attach& client, const StripeView& stripe);
 
-// Whether the client knows of a later state than the store's.
-bool has_seen_more(const word::Attach& client, const Store& store);
+// Whether the client knows of a later state than the stripe's.
+bool has_seen_more(const word::Attach& client, const StripeView& stripe);
 
 // Makes the whole reply. What the request logged, if anything, must have been applied. It fails if the client
 // has lost its access. `settling` is for a Welcome.
-void answer(const word::Attach& client, const Request& request, const Store& store, Duration settling,
+void answer(const word::Attach& client, const Request& request, const StripeView& stripe, Duration settling,
             Bytes& reply);
 
 }  // namespace fablock::detail::server

@@ -9,26 +9,25 @@
 #include <optional>
 #include <utility>
 
-#include "server/core/room.hpp"
+#include "server/core/pipeline.hpp"
+#include "server/core/stripe_view.hpp"
 
 namespace fablock::detail::server {
 
-class Store;
-
 class Consensus {
  public:
-  // It is never called from inside propose() or confirm().
+  // It is never called from inside Pipeline::propose() or confirm().
   class Listener {
    public:
     virtual ~Listener() = default;
 
-    // This server leads, and has applied to the store every entry with commands that its log holds.
-    virtual void on_leading(Store& store) = 0;
+    // This server leads, and has applied every entry with commands that its log holds.
+    virtual void on_leading(const StripeView& stripe, Pipeline& pipeline) = 0;
     // It leads no longer, or its store has a fault. Proposals are in doubt, and confirmations are dropped.
     virtual void on_deposed() = 0;
     // Follows each Store::apply() while it leads.
     virtual void on_applied() = 0;
-    // wants_entry() may have become true, or Store::crowded() false.
+    // Pipeline::wants_entry() may have become true, or Pipeline::crowded() false.
     virtual void on_room() = 0;
   };
 
@@ -41,13 +40,6 @@ class Consensus {
 
   // These are called only while it leads.
 
-  // Whether the pipeline has room. While it has none, requests gather for the next entry.
-  virtual bool wants_entry() const = 0;
-  // Whether another server will take over what a full disk holds up here.
-  virtual bool gives_way() const { return false; }
-  // What enough disks have for entries to be committed, given what its own has.
-  virtual Room room(const Room& own) const { return own; }
-  virtual Index propose(Bytes payload) = 0;
   // Calls `confirmed`, perhaps at once, when no other server can have led between on_leading() and this call.
   // Confirmations come in the order of asking.
   virtual void confirm(Step confirmed) = 0;
@@ -66,8 +58,8 @@ class Consensus {
   // A client has seen the stripe at this index, which the leader has not reached.
   virtual void disk_is_old(Index /*seen*/) {}
 
-  // While it does not lead: the store, if a restore could put it back into service.
-  virtual const Store* restorable() const { return nullptr; }
+  // While it does not lead: the stripe, if a restore could put it back into service.
+  virtual const StripeView* restorable() const { return nullptr; }
   // Called before a restore begins, whether or not it leads. It leads by the time that it calls `ready`, and
   // on_deposed() cancels the call.
   virtual void prepare_restore(Step ready) { std::exchange(ready, {})(); }

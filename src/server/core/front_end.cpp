@@ -76,7 +76,7 @@ FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
 bool FrontEnd::make_room() {
   const auto lives = [this](const Client& client) {
     return client.attach && client.attach->role == Role::peer &&
-           (store_ == nullptr || !store_->machine().state().access.objection(*client.attach));
+           (stripe_ == nullptr || !stripe_->state().access.objection(*client.attach));
   };
   const auto rank = [](const Client& client) {
     return std::pair(client.attach && client.attach->role != Role::observer, client.heard);
@@ -90,8 +90,8 @@ bool FrontEnd::make_room() {
   return idlest != nullptr;
 }
 
-const Store* FrontEnd::store_for(const Client& client) const {
-  if (store_ != nullptr) return store_;
+const StripeView* FrontEnd::stripe_for(const Client& client) const {
+  if (stripe_ != nullptr) return stripe_;
   return client.attach && client.attach->restoring != 0 ? consensus_.restorable() : nullptr;
 }
 
@@ -99,11 +99,11 @@ void FrontEnd::take(Client& client, View message) {
   Request request = parse_request(message, client.attach, options_.spec, options_.stripe);
   const Verb verb = request.verb;
   if (verb == Verb::attach) client.attach = request.attach;
-  const Store* const store = store_for(client);
+  const StripeView* const stripe = stripe_for(client);
   const bool opens_restore = verb == Verb::attach || verb == Verb::read_revocations ||
                              verb == Verb::find_damage || verb == Verb::begin_restore;
-  if (store == nullptr || (store_ == nullptr && !opens_restore)) return turn_away(client);
-  if (verb == Verb::attach) identify(*client.attach, *store);
+  if (stripe == nullptr || (stripe_ == nullptr && !opens_restore)) return turn_away(client);
+  if (verb == Verb::attach) identify(*client.attach, *stripe);
 
   if (verb == Verb::run && shows_that_replies_arrive(client, request.head)) consensus_.note_peer();
 
@@ -132,7 +132,7 @@ bool FrontEnd::shows_that_replies_arrive(Client& client, const word::RunHead& he
 // A client that has only tried to attach may try again on the same connection.
 void FrontEnd::turn_away(Client& client) {
   if (client.attach) consensus_.note_turned_away(client.attach->stream);
-  const bool restores = store_for(client) != nullptr;
+  const bool restores = stripe_for(client) != nullptr;
   const Bytes reply =
       restores ? not_now("it has found a fault, which the restore will take up") : consensus_.turn_away();
   if (client.welcomed || client.held > 0 || client.pending.size() > 1 ||
@@ -146,8 +146,8 @@ void FrontEnd::turn_away(Client& client) {
 // A client that is not attached may have come to the wrong stripe, so this server does not speak for its
 // region.
 void FrontEnd::refuse(Client& client, const Error& error) {
-  const Store* const store = client.attach ? store_for(client) : nullptr;
-  dismiss(client, word::refusal(error, store != nullptr ? store->options().label.id : 0));
+  const StripeView* const stripe = client.attach ? stripe_for(client) : nullptr;
+  dismiss(client, word::refusal(error, stripe != nullptr ? stripe->label().id : 0));
 }
 
 void FrontEnd::dismiss(Client& client, View reply) {
@@ -167,17 +167,19 @@ void FrontEnd::on_shortage() {
 
 void FrontEnd::on_closed(ConnectionId connection, const Error& /*why*/) { clients_.erase(connection); }
 
-void FrontEnd::on_leading(Store& store) {
-  store_ = &store;
-  proposer_.emplace(store, consensus_);
+void FrontEnd::on_leading(const StripeView& stripe, Pipeline& pipeline) {
+  stripe_ = &stripe;
+  pipeline_ = &pipeline;
+  proposer_.emplace(stripe, pipeline);
   mirrors_.assign(consensus_.mirrors().begin(), consensus_.mirrors().end());
-  settled_at_ = loop_.now() + (store.machine().state().streams.empty() ? Duration{} : kRecoverySpread);
-  store.machine().after_each_command([this] { after_command(); });
+  settled_at_ = loop_.now() + (stripe.state().streams.empty() ? Duration{} : kRecoverySpread);
+  pipeline.after_each_command([this] { after_command(); });
 }
 
 void FrontEnd::on_deposed() {
-  if (store_ != nullptr) store_->machine().after_each_command({});
-  store_ = nullptr;
+  if (pipeline_ != nullptr) pipeline_->after_each_command({});
+  stripe_ = nullptr;
+  pipeline_ = nullptr;
   proposer_.reset();
   ++depositions_;
   urgent_line_ = ordinary_line_ = awaiting_space_ = authors_ = {};
@@ -221,7 +223,7 @@ void FrontEnd::turn_soon() {
 // A welcome says where the mirrors are, so after a move every client is made to ask for another.
 void FrontEnd::tell_of_moves() {
   const std::span<const std::string> now = consensus_.mirrors();
-  if (store_ == nullptr || std::ranges::equal(now, mirrors_)) return;
+  if (stripe_ == nullptr || std::ranges::equal(now, mirrors_)) return;
   mirrors_.assign(now.begin(), now.end());
   std::vector<ConnectionId> welcomed;
   for (const auto& [id, client] : clients_) {
@@ -231,21 +233,20 @@ void FrontEnd::tell_of_moves() {
 }
 
 void FrontEnd::turn() {
-  if (store_ == nullptr) {
+  if (stripe_ == nullptr) {
     for (const ConnectionId connection : std::exchange(awaiting_round_, {})) answer_ready(connection);
     for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) fill_entry(*line);
     return;
   }
   for (; !awaiting_space_.empty(); awaiting_space_.pop_back())
     ordinary_line_.push_front(awaiting_space_.back());
-  if (const std::optional<Error> full = store_->lack_of_space(); full && !consensus_.gives_way())
-    refuse_for_space(*full);
-  while (consensus_.wants_entry() && !store_->fault()) {
+  if (const std::optional<Error> full = pipeline_->lack_of_space()) refuse_for_space(*full);
+  while (pipeline_->wants_entry()) {
     fill_entry(urgent_line_);
-    if (!store_->crowded()) fill_entry(ordinary_line_);
+    if (!pipeline_->crowded()) fill_entry(ordinary_line_);
     Bytes payload = proposer_->take_payload();
     if (payload.empty()) break;
-    consensus_.propose(std::move(payload));
+    pipeline_->propose(std::move(payload));
   }
   confirm();
 }
@@ -261,7 +262,7 @@ void FrontEnd::fill_entry(std::deque<ConnectionId>& line) {
     const Pending& next = client->pending[client->judged];
     if (proposer_ && &line == &ordinary_line_ && proposer_->should_await_space(next.request)) {
       awaiting_space_.push_back(client->id);
-      store_->hurry_checkpoint();
+      pipeline_->hurry_checkpoint();
       continue;
     }
     next.request.verb == Verb::begin_restore && !next.prepared ? prepare_restore(*client) : judge(*client);
@@ -327,7 +328,7 @@ void FrontEnd::answer_ready(ConnectionId connection) {
   while (client->judged > 0 && is_ready(*client) && network_.unsent_bytes(connection) < kMaxBufferedBytes) {
     const Result<> made = attempt([&] { make_reply(*client); });
     // The reply may rest on damage. The Consensus is about to depose this server.
-    if (store_ != nullptr && (store_->tidy(), store_->fault())) return;
+    if (stripe_ != nullptr && !stripe_->reads_were_sound()) return;
     if (!made) return refuse(*client, made.error());
     network_.send(connection, reply_);
     client->welcomed = true;
@@ -340,7 +341,7 @@ void FrontEnd::answer_ready(ConnectionId connection) {
 }
 
 bool FrontEnd::is_ready(const Client& client) {
-  if (store_ == nullptr) return store_for(client) != nullptr;
+  if (stripe_ == nullptr) return stripe_for(client) != nullptr;
   const Pending& first = client.pending.front();
   if (!first.verdict.logged && first.round > confirmed_) return false;
   if (first.verdict.after <= proposer_->applied()) return true;
@@ -350,11 +351,11 @@ bool FrontEnd::is_ready(const Client& client) {
 
 void FrontEnd::make_reply(const Client& client) {
   const Pending& first = client.pending.front();
-  const Store& store = *store_for(client);
+  const StripeView& stripe = *stripe_for(client);
   if (first.verdict.refusal) throw Error(*first.verdict.refusal);
-  if (first.request.verb == Verb::attach && store_ != nullptr && has_seen_more(*client.attach, store)) {
+  if (first.request.verb == Verb::attach && stripe_ != nullptr && has_seen_more(*client.attach, stripe)) {
     // A restore that has begun knows already.
-    if (client.attach->read_only == 0 && !store.machine().state().access.restoring)
+    if (client.attach->read_only == 0 && !stripe.state().access.restoring)
       consensus_.disk_is_old(client.attach->seen.index);
     fail(Errc::refused, "it has an old disk: this client has seen later state");
   }
@@ -364,7 +365,7 @@ void FrontEnd::make_reply(const Client& client) {
     fail(Errc::refused, "the server has format version ", int{word::kRegionFormat},
          ": restore or format the region with a newer program");
   }
-  answer(*client.attach, first.request, store,
+  answer(*client.attach, first.request, stripe,
          first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
          reply_);
   add_what_no_store_knows(first.request);

@@ -7,6 +7,8 @@
 //
 // Users who may only read take turns, and all together get no more at a time than one connection does.
 //
+// It reads the stripe through a StripeView and changes it through a Pipeline, and knows no more of the store.
+//
 // Whatever is wrong with a request ends its connection, so no later one overtakes it.
 #pragma once
 
@@ -62,7 +64,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void on_shortage() override;
   void on_closed(ConnectionId connection, const Error& why) override;
 
-  void on_leading(Store& store) override;
+  void on_leading(const StripeView& stripe, Pipeline& pipeline) override;
   void on_deposed() override;
   void on_applied() override;
   void on_room() override;
@@ -70,7 +72,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   Client* find(ConnectionId connection);
   Client* admit(ConnectionId connection, View message);
   bool make_room();
-  const Store* store_for(const Client& client) const;
+  const StripeView* stripe_for(const Client& client) const;
   void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
   void take_from_readers();
@@ -104,7 +106,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   std::unordered_map<ConnectionId, Client> clients_;
 
   // All these are for as long as it leads.
-  Store* store_ = nullptr;
+  const StripeView* stripe_ = nullptr;
+  Pipeline* pipeline_ = nullptr;
   std::optional<Proposer> proposer_;
   std::vector<std::string> mirrors_;  // As its welcomes give them.
   Time settled_at_{};                 // By then the clients of the last leader have found this one.

@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "server/core/state_machine.hpp"
+#include "server/core/salvage.hpp"
+#include "server/core/scrubber.hpp"
 
 namespace fablock::detail::server {
 
@@ -60,7 +61,7 @@ void Lone::on_durable(Position last) {
   }
   if (leading_ || stopped_ || fault_ || store_.fault() || !proposed_.empty()) return;
   leading_ = true;
-  listener_->on_leading(store_);
+  listener_->on_leading(store_.view(), pipeline_);
   for (const Step& ready : std::exchange(awaiting_salvage_, {})) ready();
 }
 
@@ -101,17 +102,17 @@ Bytes Lone::turn_away() const {
   return word::Redirect{last_.term, "", stopped_ ? "it is stopping" : "it is starting"}.reply();
 }
 
-const Store* Lone::restorable() const {
-  return fault_ && fault_->kind != Kind::disk_failed && !stopped_ ? &store_ : nullptr;
+const StripeView* Lone::restorable() const {
+  return fault_ && fault_->kind != Kind::disk_failed && !stopped_ ? &store_.view() : nullptr;
 }
 
 void Lone::prepare_restore(Step ready) {
   // If that finds damage, the restore is sent again and comes the other way.
-  if (leading_) return store_.scrub(std::move(ready));
+  if (leading_) return Scrubber(store_).scrub(std::move(ready));
   awaiting_salvage_.push_back(std::move(ready));
   if (std::exchange(salvaging_, true)) return;
   const Result<> begun = attempt([this] {
-    store_.salvage(last_.index, [this](const std::vector<std::string>& losses) {
+    Salvage(store_).run(last_.index, [this](const std::vector<std::string>& losses) {
       for (const std::string& loss : losses) options_.report("restoring although " + loss);
       fault_.reset();
       salvaging_ = false;

@@ -15,7 +15,7 @@ struct LoneOptions {
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };
 
-class Lone : public Consensus, private Store::Listener {
+class Lone : public Consensus, private Committer, private Store::Listener {
  public:
   // Reads the disk and replays the log, which blocks and may throw.
   Lone(EventLoop& loop, Disk& disk, const StoreOptions& store, LoneOptions options = {});
@@ -23,16 +23,17 @@ class Lone : public Consensus, private Store::Listener {
   void start(Consensus::Listener& listener) override;
   void stop(std::function<void(Result<>)> done) override;
 
-  bool wants_entry() const override { return proposed_.empty() && !store_.congested(); }
-  Index propose(Bytes payload) override { return append(Entry::kCommands, std::move(payload)); }
   void confirm(Step confirmed) override { confirmed(); }
   Bytes turn_away() const override;
 
   void disk_is_old(Index /*seen*/) override { store_.condemn("a client has seen later state"); }
-  const Store* restorable() const override;
+  const StripeView* restorable() const override;
   void prepare_restore(Step ready) override;
 
  private:
+  bool wants_entry() const override { return proposed_.empty() && !store_.congested(); }
+  Index propose(Bytes payload) override { return append(Entry::kCommands, std::move(payload)); }
+
   void on_durable(Position last) override;
   void on_checkpoint() override;
   void on_fault() override;
@@ -45,6 +46,7 @@ class Lone : public Consensus, private Store::Listener {
   EventLoop& loop_;
   LoneOptions options_;
   Store store_;
+  Pipeline pipeline_{store_, *this};
   Consensus::Listener* listener_ = nullptr;
   std::optional<Fault> fault_;
   Position last_;

@@ -30,9 +30,8 @@ Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) 
 bool Proposer::is_new(const word::Attach& client, const Request& run) const {
   if (run.recorded.empty()) return false;
   const auto in_flight = streams_.find(client.stream);
-  const std::optional<std::uint64_t> newest = in_flight != streams_.end()
-                                                  ? in_flight->second.number
-                                                  : store_.machine().state().streams.newest(client.stream);
+  const std::optional<std::uint64_t> newest =
+      in_flight != streams_.end() ? in_flight->second.number : stripe_.state().streams.newest(client.stream);
   if (!newest && client.role != word::Role::peer) return true;
   if (run.head.number > newest.value_or(0) + 1) {
     fail(Errc::refused, "run ", run.head.number, " cannot follow run ", newest.value_or(0), " of its stream");
@@ -57,17 +56,16 @@ std::uint64_t Proposer::count_new_pages(View accesses) const {
   std::optional<Address> last;
   for (word::AccessReader reader(accesses); !reader.done();) {
     const word::Access access = reader.take();
-    if (access.operation != word::Operation::write || store_.options().label.spec.is_table(access.address))
-      continue;
+    if (access.operation != word::Operation::write || stripe_.label().spec.is_table(access.address)) continue;
     for (Address page = access.address / kPageBytes * kPageBytes; page < access.end(); page += kPageBytes) {
-      if (std::exchange(last, page) != page && !store_.machine().words().is_stored(page)) ++count;
+      if (std::exchange(last, page) != page && !stripe_.words().is_stored(page)) ++count;
     }
   }
   return count;
 }
 
 Room Proposer::update_room() {
-  const Room room = consensus_.room(store_.room());
+  const Room room = pipeline_.room();
   for (; !kept_.empty() && kept_.front().entry <= room.after; kept_.pop_front())
     kept_pages_ -= kept_.front().pages;
   return room;
@@ -89,7 +87,7 @@ std::uint32_t Proposer::allowance() {
 std::uint32_t Proposer::new_pages_in(AddressRange range) const {
   std::uint32_t pages = 0;
   for (Address page = range.begin / kPageBytes * kPageBytes; page < range.end; page += kPageBytes)
-    pages += store_.machine().words().is_stored(page) ? 0 : 1;
+    pages += stripe_.words().is_stored(page) ? 0 : 1;
   return pages;
 }
 
@@ -101,7 +99,7 @@ std::optional<std::uint64_t> Proposer::pages_to_promise(View accesses) {
 }
 
 bool Proposer::should_await_space(const Request& request) {
-  return store_.checkpoint_is_going_on() && !request.control && !pages_to_promise(request.recorded);
+  return pipeline_.checkpoint_is_going_on() && !request.control && !pages_to_promise(request.recorded);
 }
 
 void Proposer::promise_space(View accesses) {
@@ -109,7 +107,7 @@ void Proposer::promise_space(View accesses) {
   if (!pages) fail(Errc::no_space, "the server's disk is full: no space is left for another page");
   if (*pages == 0) return;
   promises_.push_back({proposed_ + 1, *pages});
-  store_.promise_pages(promised_pages_ += *pages);
+  pipeline_.promise_pages(promised_pages_ += *pages);
 }
 
 Bytes Proposer::take_payload() {
@@ -121,8 +119,8 @@ Bytes Proposer::take_payload() {
 
 void Proposer::forget_applied() {
   for (; !promises_.empty() && promises_.front().command <= applied_; promises_.pop_front()) {
-    kept_pages_ += kept_.emplace_back(Kept{store_.applied().index, promises_.front().pages}).pages;
-    store_.promise_pages(promised_pages_ -= promises_.front().pages);
+    kept_pages_ += kept_.emplace_back(Kept{stripe_.applied().index, promises_.front().pages}).pages;
+    pipeline_.promise_pages(promised_pages_ -= promises_.front().pages);
   }
   std::erase_if(streams_, [this](const auto& stream) { return stream.second.command <= applied_; });
 }

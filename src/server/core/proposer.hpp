@@ -5,10 +5,10 @@
 #include <deque>
 #include <unordered_map>
 
-#include "server/core/consensus.hpp"
+#include "server/core/pipeline.hpp"
 #include "server/core/request.hpp"
 #include "server/core/state_machine.hpp"
-#include "server/core/store.hpp"
+#include "server/core/stripe_view.hpp"
 
 namespace fablock::detail::server {
 
@@ -24,10 +24,10 @@ class Proposer {
   };
 
   // Every entry in the log must have been applied.
-  Proposer(Store& store, const Consensus& consensus)
-      : store_(store), consensus_(consensus), access_(store.machine().state().access) {}
+  Proposer(const StripeView& stripe, Pipeline& pipeline)
+      : stripe_(stripe), pipeline_(pipeline), access_(stripe.state().access) {}
   Proposer(const Proposer&) = delete;
-  ~Proposer() { store_.promise_pages(0); }
+  ~Proposer() { pipeline_.promise_pages(0); }
 
   bool has_room(const Request& request) const {
     return payload_.size() + kMaxCommandHeadBytes + request.recorded.size() <= kMaxPayloadBytes;
@@ -73,8 +73,8 @@ class Proposer {
   std::optional<std::uint64_t> pages_to_promise(View accesses);
   void promise_space(View accesses);
 
-  Store& store_;
-  const Consensus& consensus_;
+  const StripeView& stripe_;
+  Pipeline& pipeline_;
   AccessControl access_;
   std::unordered_map<std::uint64_t, InFlight> streams_;  // The newest run of each that is not applied yet.
   Bytes payload_;

@@ -1,5 +1,5 @@
 // All that a server keeps of one stripe: a log, the state machine that its entries drive, and the checkpoints
-// that let the log be trimmed.
+// that let the log be trimmed. copy.hpp, scrubber.hpp and salvage.hpp have what is done to it as a whole.
 //
 // Invariants:
 //   1. The region's pages in the file change only at a checkpoint, and only by entries that were committed.
@@ -12,32 +12,15 @@
 #include <optional>
 
 #include "fabric/file/label.hpp"
+#include "server/core/fault.hpp"
 #include "server/core/room.hpp"
+#include "server/core/stripe_view.hpp"
 
 namespace fablock::detail::server {
 
 class StateMachine;
 class Witness;
 struct State;
-
-// Why a store cannot be served as it is.
-struct Fault {
-  enum class Kind : std::uint8_t {
-    empty = 1,   // It was wiped, and the copy into it has not finished.
-    damaged,     // A checksum failed, or the log has a gap.
-    lost_power,  // It ran with --memory under another boot.
-    copied,      // The file is not the one that was last served.
-    old_disk,
-    disk_failed,  // A read, a write or a sync failed for another reason than space. Restarting may help.
-    unmarked,     // Its mark is gone.
-  };
-
-  Kind kind;
-  std::string detail{};
-
-  // For an operator, of the server: "its file is a copy".
-  std::string cause() const;
-};
 
 struct StoreOptions {
   Label label;
@@ -62,12 +45,6 @@ struct StoreOptions {
   // it.
   std::function<Bytes()> describe_access = [] { return Bytes(); };
   std::function<void(View)> take_access = [](View) {};
-};
-
-// Consecutive pages of the region, as the file holds them.
-struct StoredPages {
-  Address address = 0;
-  Bytes bytes;
 };
 
 // Of a stripe, in pages.
@@ -103,16 +80,16 @@ class Store {
   ~Store();
 
   const StoreOptions& options() const;
-  // Look after each apply() and read_stored(), which may find damage. While there is one, nothing is
-  // checkpointed.
+  const StripeView& view() const { return view_; }
+  // Look after applying or reading, which may find damage. While there is one, nothing is checkpointed.
   const std::optional<Fault>& fault() const;
-  // Whether a client's write to this stripe has been logged or applied here, since the last wipe().
+  // Whether a client's write to this stripe has been logged or applied here, since it was last wiped.
   bool written() const;
   // Whether what it has was used by path before it was served.
   bool was_mapped() const;
   // Gives it the fault `old_disk`, which a restart does not clear. It blocks.
   void condemn(std::string why);
-  // For a restore that has begun without salvage(): from now on the file outranks those before it.
+  // For a restore that has begun without a salvage: from now on the file outranks those before it.
   void take_restore_number();
   // The entries after applied() that the log had on opening. They may not be committed.
   std::vector<Entry> take_unapplied();
@@ -149,31 +126,6 @@ class Store {
   // Call it after reading the machine's words. It bounds the cache, and turns damage into a fault.
   void tidy();
 
-  // Copying a stripe out. Both show it as it is at applied().
-  Bytes save_state() const;  // All but the pages: revocations, the restore, run numbers and saved answers.
-  // The first stored pages from an address on, or no bytes if there are none. Start at 0.
-  StoredPages read_stored(Address from, std::size_t max_bytes);
-
-  // Copying one in. From wipe()'s `done` until finish_copy()'s, the fault is `empty`, after a restart too,
-  // and the log is out of use. Pages and entries may be mixed, if they come in the order in which the source
-  // read and applied them. Take neither while congested(). The hard state stays.
-  void wipe(Step done);
-  void put_pages(Address address, View bytes);
-  void finish_copy(Position position, View state, Step done);
-
-  // Checks every stored page, a few at each turn of the loop. A fault cancels it.
-  void scrub(Step done);
-  // Checks a few stored pages from that one on, even after a fault. Gives the page to go on from, or 0 at the
-  // end, and a sentence for all the damage that is known by then, which salvage() would go on without.
-  std::pair<std::uint64_t, std::vector<std::string>> find_damage(std::uint64_t from) const;
-  // Checks some stored pages, from that one on, as the disk itself has them. Damage is a fault. Gives the
-  // page to go on from, unless it has reached the end.
-  void check_file(std::uint64_t from, std::size_t max_bytes,
-                  std::function<void(std::optional<std::uint64_t>)> done);
-  // For a restore of a store with a fault: goes on from whatever has survived, above `index` and closed to
-  // all but a restore. Gives a sentence for each loss. It includes start(), and may throw as that does.
-  void salvage(Index index, std::function<void(const std::vector<std::string>&)> done);
-
   // Why nothing can be logged for now, which is that the disk is full.
   std::optional<Error> lack_of_space() const;
   // For pages that are not stored yet.
@@ -191,8 +143,11 @@ class Store {
   void measure(std::function<void(std::optional<Size>)> done);
 
  private:
+  friend class StoreMaintenance;
   class Parts;
+
   std::unique_ptr<Parts> parts_;
+  StripeView view_{*this};
 };
 
 }  // namespace fablock::detail::server

@@ -108,9 +108,9 @@ void Mirror::disk_is_old(Index seen) {
   });
 }
 
-const Store* Mirror::restorable() const {
+const StripeView* Mirror::restorable() const {
   const bool chosen = restorer() == self_ && group_reports().sound_rival() == kNobody;
-  return chosen || recovery_.under_way() ? &replica_.store() : nullptr;
+  return chosen || recovery_.under_way() ? &replica_.store().view() : nullptr;
 }
 
 // The mirror with the most left goes on from that, above anything that the others have, and is elected.

@@ -1,5 +1,7 @@
 #include "server/mirror/feed.hpp"
 
+#include "server/core/copy.hpp"
+
 namespace fablock::detail::server::mirror {
 
 Feed::Feed(Number follower, Replica& replica, Links& links, const Tuning& tuning)
@@ -100,7 +102,7 @@ bool Feed::send_copy(Term term, bool may_wipe) {
   if (next_ <= replica_.applied()) return false;  // rule: pages only after their entries
   if (!has_room(tuning_.copy_window_bytes)) return false;
 
-  const StoredPages stored = replica_.store().read_stored(copy_->cursor, tuning_.copy_part_bytes);
+  const StoredPages stored = CopySource(replica_.store()).read_pages(copy_->cursor, tuning_.copy_part_bytes);
   if (replica_.store().fault()) return false;
   if (stored.bytes.empty()) {
     finish_copy({term, replica_.store().applied(), 0, attempt_, state});
@@ -117,7 +119,7 @@ void Feed::send_part(CopyPart part, View body) {
 }
 
 void Feed::finish_copy(CopyPart part) {
-  const Bytes state = replica_.store().save_state();
+  const Bytes state = CopySource(replica_.store()).state();
   for (std::size_t done = 0; done < state.size(); done += tuning_.copy_part_bytes) {
     send_part(part, View(state).subspan(done, std::min(tuning_.copy_part_bytes, state.size() - done)));
   }

@@ -229,7 +229,7 @@ void Mirror::apply() {
     if (serving_ || !leader_ || !leader_->established()) continue;
     serving_ = true;
     recovery_.note_serving();
-    listener_->on_leading(replica_.store());
+    listener_->on_leading(replica_.store().view(), pipeline_);
     for (const Step& ready : recovery_.take_waiting()) ready();
   }
 }

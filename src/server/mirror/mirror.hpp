@@ -36,17 +36,13 @@ struct MirrorOptions {
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };
 
-class Mirror : public Consensus, private Links::Listener, private Replica::Listener {
+class Mirror : public Consensus, private Committer, private Links::Listener, private Replica::Listener {
  public:
   // It blocks while it opens the store.
   Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store, MirrorOptions options);
 
   void start(Consensus::Listener& listener) override;
   void stop(std::function<void(Result<>)> done) override;
-  bool wants_entry() const override;
-  bool gives_way() const override { return leader_->must_give_way(); }
-  Room room(const Room& own) const override { return leader_->room(own); }
-  Index propose(Bytes payload) override;
   void confirm(Step confirmed) override;
   void note_peer() override { leader_->note_peer(); }
   std::span<const std::string> mirrors() const override { return addresses_; }
@@ -54,7 +50,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   void note_turned_away(std::uint64_t stream) override { seekers_.note(stream, ticks_); }
   bool take_connection(ConnectionId connection, View first_message) override;
   void disk_is_old(Index seen) override;
-  const Store* restorable() const override;
+  const StripeView* restorable() const override;
   void prepare_restore(Step ready) override;
 
   Status status() const;
@@ -62,6 +58,10 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
 
  private:
   // mirror.cpp
+  bool wants_entry() const override;
+  bool gives_way() const override { return leader_->must_give_way(); }
+  Room room(const Room& own) const override { return leader_->room(own); }
+  Index propose(Bytes payload) override;
   void on_message(Number from, Kind kind, word::Reader rest) override;
   void on_route(Number mirror) override;
   void on_drained() override { work_soon(); }
@@ -126,6 +126,7 @@ class Mirror : public Consensus, private Links::Listener, private Replica::Liste
   std::mt19937_64 chance_;
   Consensus::Listener* listener_ = nullptr;
   Replica replica_;
+  Pipeline pipeline_{replica_.store(), *this};
   Links links_;
   Incarnations incarnations_;
   Addresses addresses_;  // As each last gave its own.

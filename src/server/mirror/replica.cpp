@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "server/core/state_machine.hpp"
+#include "server/core/copy.hpp"
+#include "server/core/salvage.hpp"
+#include "server/core/scrubber.hpp"
 #include "server/mirror/vetting.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -148,7 +150,7 @@ void Replica::tick() {
 
 void Replica::scrub(std::size_t bytes) {
   if (!scrubbed_ || state_ != State::intact || store_.fault() || std::exchange(scrubbing_, true)) return;
-  store_.check_file(*scrubbed_, bytes, [this](std::optional<std::uint64_t> next) {
+  Scrubber(store_).check_file(*scrubbed_, bytes, [this](std::optional<std::uint64_t> next) {
     scrubbing_ = false;
     if (scrubbed_) scrubbed_ = next;
   });
@@ -160,7 +162,7 @@ void Replica::wipe() {
   drop_log(State::wiping);
   copied_state_.clear();
   copied_bytes_ = 0;
-  store_.wipe([this] {
+  CopyTarget(store_).wipe([this] {
     if (state_ == State::wiping) state_ = State::copying;
     listener_.on_progress();
   });
@@ -171,7 +173,7 @@ void Replica::put(const CopyPart& part, View body) {
   copied_bytes_ += body.size();
   switch (part.content) {
     case CopyPart::Content::pages:
-      return store_.put_pages(part.address, body);
+      return CopyTarget(store_).put_pages(part.address, body);
     case CopyPart::Content::entry:
       return store_.apply({part.position, static_cast<std::uint8_t>(part.entry_kind),
                            std::make_shared<const Bytes>(body.begin(), body.end())});
@@ -184,7 +186,7 @@ void Replica::put(const CopyPart& part, View body) {
 }
 
 void Replica::finish_copy(Position position) {
-  store_.finish_copy(position, std::exchange(copied_state_, {}), [this, position] {
+  CopyTarget(store_).finish(position, std::exchange(copied_state_, {}), [this, position] {
     if (state_ != State::settling) return;
     state_ = State::intact;
     stored_ = position;
@@ -198,7 +200,7 @@ void Replica::finish_copy(Position position) {
 void Replica::salvage(Index index, std::function<void(const std::vector<std::string>&)> done) {
   if (state_ != State::faulty) drop_log(State::faulty);
   for (const Entry& entry : std::exchange(stranded_, {})) store_.apply(entry);
-  store_.salvage(index, [this, done = std::move(done)](const std::vector<std::string>& losses) {
+  Salvage(store_).run(index, [this, done = std::move(done)](const std::vector<std::string>& losses) {
     state_ = State::intact;
     stored_ = store_.applied();
     tail_ = Tail(stored_);

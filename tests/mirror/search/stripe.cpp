@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "server/core/area.hpp"
+#include "server/core/copy.hpp"
 #include "server/core/lone.hpp"
 #include "server/core/recovery.hpp"
 #include "sim/fake/manual_loop.hpp"
@@ -20,7 +21,7 @@ constexpr Duration kLongestRecovery = 20s;
 std::optional<std::map<Address, Bytes>> pages_of(Store& store) {
   std::map<Address, Bytes> pages;
   for (Address cursor = 0;;) {
-    StoredPages stored = store.read_stored(cursor, kPageBytes);
+    StoredPages stored = CopySource(store).read_pages(cursor, kPageBytes);
     if (store.fault()) return std::nullopt;
     if (stored.bytes.empty()) return pages;
     cursor = stored.address + stored.bytes.size();
