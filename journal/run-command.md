@@ -81,6 +81,8 @@ That leaves the blows that strike both processes. The revoker must then find a t
 With it, `overlap.py` found no overlap in 30 trials of each of its six blows and both next owners, at a load average over
 100. Of 200 `run ... sleep 2` on 8 cores, none was killed.
 
+The mark proved too easy to lose, and the cgroup and the descriptor came back: see [proving-that-a-job-ended.md](proving-that-a-job-ended.md).
+
 A waiting `run` used 3.9% of a core in the lock's naps of 1 ms. The keeper now stretches them a hundredfold, which adds
 about a tenth of the last hold, and at most 100 ms, to a hand-over. On that crowded VM a `run` then takes 0.17% idle and
 0.19% waiting, and over loopback 0.4% and 0.8%. Most of that is the heartbeat.

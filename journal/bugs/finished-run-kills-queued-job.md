@@ -15,3 +15,5 @@ Sparing only the jobs of lives that left cleanly would still have killed queued 
 **Test.** `test_finished_run_kills_queued_job`, with the queue in that group and outside it.
 
 **Cost.** Work that has lost its limit and left the group is not found, as in the release. A queue in `run`'s own group that orphans its work [still had it taken for the job's](revoker-kills-orphaned-queued-work.md).
+
+**Since 0.4.** That fix is gone with the rest of the guessing: a lock is freed [only on the kernel's word](../proving-that-a-job-ended.md).

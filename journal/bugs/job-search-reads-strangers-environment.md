@@ -1,6 +1,6 @@
 # job-search-reads-strangers-environment
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the fixes of `run`, as a lead.
 
@@ -11,6 +11,8 @@ Only the read was shown: a real stall would have stopped every `ps` on a shared 
 
 **Fix.** It is [asked last](../finding-a-job.md), and only of a process that has inherited something of some job. A revoker without `CAP_SYS_NICE` also asks those whose parent is in another process group, unless they lead their own.
 
-**What is left.** One of those, or one that feigns a mark, can still hold a search up for as long as its memory is stalled. Only a helper process could give such a read up.
+**What was left.** One of those, or one that feigns a mark, can still hold a search up for as long as its memory is stalled. Only a helper process could give such a read up.
 
 **Test.** `test_job_search_reads_strangers_environment`, which failed before.
+
+**Since 0.4.** [No search](../proving-that-a-job-ended.md) reads any environment.

@@ -1,6 +1,6 @@
 # joiners-restart-job-search
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the fixes of calls and jobs.
 
@@ -12,9 +12,11 @@ The job was always dead before the grant.
 
 **Fix.** A watch whose search has begun is kept until it ends. That also deleted the list of former watches.
 
-**What is left.** A peer that closes still drops its search, and a lasting peer begins one only in a moment when no joiner sits between. With 2,000 other processes and eight peers that each stayed 10 ms, four takeovers took 7 and 22 s in all.
+**What was left.** A peer that closes still drops its search, and a lasting peer begins one only in a moment when no joiner sits between. With 2,000 other processes and eight peers that each stayed 10 ms, four takeovers took 7 and 22 s in all.
 Without the fix, the first had not come after 30 s in either of two runs. Having every peer of the host watch a `run` would end that, but there was no time to test it.
 
 **Test.** `test_joiners_restart_job_search`, an expected failure that rests on luck. It has no such crowd, which would slow every other test's searches, so no test in the suite shows the part that is fixed.
 
 **Cost.** A search may go on beside a joiner's.
+
+**Since 0.4.** A peer keeps the watch on any neighbour that it has seen exit, and [the search](../proving-that-a-job-ended.md) costs one system call for each process of its user. The test is no longer an expected failure.

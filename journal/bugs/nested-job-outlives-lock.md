@@ -14,3 +14,5 @@ See [finding-a-job.md](../finding-a-job.md).
 **Tests.** `test_timeout_hides_nested_job`, `test_containers_first_process_hides_job` and `test_nested_job_outlives_lock`. Each failed before.
 
 **Cost.** The inner command's `ulimit -m` shows a huge number. Three nested runs with `env -i` inside still hide the command from the outermost.
+
+**Since 0.4.** That fix is gone with the rest of the guessing: a lock is freed [only on the kernel's word](../proving-that-a-job-ended.md).

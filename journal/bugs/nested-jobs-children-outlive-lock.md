@@ -11,3 +11,5 @@ Found by a model that tested `run` and the clients. The release has it too.
 **Fix.** They now have both: see [su-hides-job-from-revoker](su-hides-job-from-revoker.md).
 
 **Test.** `test_killed_nested_runs_leave_job_running` shows with no race that they are found without their ancestors.
+
+**Since 0.4.** That fix is gone with the rest of the guessing: a lock is freed [only on the kernel's word](../proving-that-a-job-ended.md).

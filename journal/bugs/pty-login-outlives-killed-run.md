@@ -13,3 +13,5 @@ Found by a model that tested the last fix of [su-hides-job-from-revoker](su-hide
 **Test.** `test_pty_login_outlives_killed_run`, which failed before.
 
 **Cost.** Under `su - --pty`, work that ignores the hang-up has no marked ancestor, as before.
+
+**Since 0.4.** That fix is gone with the rest of the guessing: a lock is freed [only on the kernel's word](../proving-that-a-job-ended.md).

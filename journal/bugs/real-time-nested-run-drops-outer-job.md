@@ -11,3 +11,5 @@ Found by a model that tested [the new search for jobs](../finding-a-job.md), whi
 **Fix.** It then goes by the process group, as a revoker does.
 
 **Test.** `test_real_time_nested_run_drops_outer_job`, which failed before.
+
+**Since 0.4.** [The timer slack is no mark](../proving-that-a-job-ended.md), so the test is deleted. `test_cgroup_ends_work_that_has_lost_all_else` covers nested runs.

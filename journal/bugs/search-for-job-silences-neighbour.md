@@ -17,3 +17,5 @@ unless it has found and stopped some of the job. The thread is not detached, sin
 **Test.** `test_search_for_job_silences_neighbour`, whose search never ends. It fails without the fix.
 
 **Cost.** It made [joiners-restart-job-search](joiners-restart-job-search.md) worse, until that was partly fixed. Otherwise none. Closing a table, and the start of the next life, still wait for a read that blocks.
+
+**Since 0.4.** A watch no longer searches. Each try at a job has a thread of its own, which the heartbeat keeps until it is over.

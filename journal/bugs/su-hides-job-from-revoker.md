@@ -1,6 +1,6 @@
 # su-hides-job-from-revoker
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested `run` and the clients. The release has it too.
 
@@ -21,10 +21,12 @@ We expected the same fault of Debian 12's `sudo`, but as root it passed before t
 | An inherited descriptor | `sudo` and most libraries close it |
 | A cgroup | The one complete way, but an ordinary user may seldom make one |
 
-**What is left.** The tag alone is too short to kill by. So work under `su -` or `sudo` is missed once it has no marked ancestor: a daemon, what is forked just as the ancestor is killed, or the child of a `su` that the command became by `exec`. A revoker without `CAP_SYS_NICE` cannot read the tag, and goes by the
+**What was left.** The tag alone is too short to kill by. So work under `su -` or `sudo` is missed once it has no marked ancestor: a daemon, what is forked just as the ancestor is killed, or the child of a `su` that the command became by `exec`. A revoker without `CAP_SYS_NICE` cannot read the tag, and goes by the
 process group as before.
 
 **Tests.** `test_su_hides_job_from_revoker`, `test_su_command_hides_job_from_revoker` and `test_login_command_hides_job_from_revoker` with the real programs, and `test_run_under_su_hides_outer_job`. The expected failures are `test_login_shell_hides_job_from_revoker` and
 `test_confined_containers_first_process_hides_job`.
 
 **Cost.** The command's timer slack changes by under 5 µs.
+
+**Since 0.4.** A lock is freed [only on the kernel's word](../proving-that-a-job-ended.md), and the variable, the timer slack and the special case of `su` are gone. Both expected failures pass, and `test_job_proofs.py` tests the rule. Work that also leaves its cgroup and closes the descriptor remains, as a limit.

@@ -13,3 +13,5 @@ Found by a model that tested the last fixes. The fix of [pty-login-outlives-kill
 **Test.** `test_su_option_with_a_p_hides_job`, which fails without the fix in both of its forms.
 
 **Cost.** None.
+
+**Since 0.4.** That fix is gone with the rest of the guessing: a lock is freed [only on the kernel's word](../proving-that-a-job-ended.md).

@@ -67,10 +67,12 @@ bool has_ended_elsewhere(const JobRecord& record) {
   return boot == record.boot ? init_is_nowhere(record) : record.machine == name_of_machine();
 }
 
+// Found as the library is loaded, since a peer's threads must not read the environment, and never destroyed.
 // Empty if there is no state folder.
+const fs::path& kStateFolder = *new fs::path(state_folder());
+
 fs::path word_of(std::uint64_t kernel, std::uint32_t token) {
-  const fs::path state = state_folder();
-  return state.empty() ? state : state / "ended-jobs" / text(std::hex, kernel, '-', token);
+  return kStateFolder.empty() ? fs::path() : kStateFolder / "ended-jobs" / text(std::hex, kernel, '-', token);
 }
 
 bool has_left_word(const JobName& job, const JobRecord& record) {

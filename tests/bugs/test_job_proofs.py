@@ -219,7 +219,8 @@ def test_end_of_a_service_is_proof(scene, removed):
     assert scene.attempt("run", "-n", region, "job", "--", "true")[0] == 1
     assert stranger.poll() is None
     service.remove() if removed else service.kill()
-    promised(scene.attempt("run", "-w", PATIENCE / 2, region, "job", "--", "true")[0] == 0, "it is still held")
+    promised(scene.attempt("run", "-w", PATIENCE / 2, region, "job", "--", "true")[0] == 0,
+             "it is still held")
 
 
 @needs_root

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from cgroups import needs_cgroups
 from files import copy
 from known import needs_root, promised
 from peers import STUCK, Peer
@@ -180,6 +181,7 @@ def test_stopped_run_overlaps(scene):
     promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
 
 
+@needs_cgroups
 def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
     region = scene.region()
     job = Job(scene, region, lease=3)

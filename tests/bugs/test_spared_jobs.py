@@ -1,6 +1,7 @@
 """Both processes of `fablock run` are killed, and its host has no peer that can search for the job."""
 import pytest
 
+from cgroups import needs_cgroups
 from known import promised, works
 from peers import Peer
 from scene import PATIENCE, within
@@ -20,6 +21,7 @@ def test_pty_login_outlives_killed_run(scene, option):
     promised(within(PATIENCE / 2, lambda: state_of(worker) in "XZ"), "the work runs on")
 
 
+@needs_cgroups
 def test_descriptor_shortage_spares_job(scene):
     region = scene.region()
     survivor = Peer(scene, region)

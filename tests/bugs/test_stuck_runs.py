@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from cgroups import needs_cgroups
 from known import known_bug, needs_namespaces, needs_root, promised, works
 from peers import CONTAINER, STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
@@ -76,6 +77,7 @@ def has_exited(pid):
     return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
+@needs_cgroups
 def test_run_n_leaves_dead_neighbours_lock(scene):
     """A joiner acts on a crash on its own host, even if it does not wait for the lock."""
     region = scene.region()

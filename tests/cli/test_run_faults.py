@@ -1,5 +1,6 @@
 """The command does not outlive the lock, whatever happens to `fablock run`."""
 import os
+import pathlib
 import select
 import signal
 import subprocess
@@ -45,6 +46,8 @@ def stop_both(holder):
 
 
 def kill_both(holder):
+    if "/fablock-job-" not in pathlib.Path(f"/proc/{holder.numbers[0]}/cgroup").read_text():
+        pytest.skip("needs the right to make a cgroup")
     os.kill(stop_both(holder), signal.SIGKILL)
     holder.kill()
 

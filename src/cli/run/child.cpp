@@ -55,7 +55,7 @@ Child::Child(const Job& job, const Front& front) {
   execute_when_started(ends.far.get(), job.words, front.original_mask);
 }
 
-// To move a process into a cgroup waits for every processor, for milliseconds. To be born there costs little.
+// A process that is born in its cgroup is never outside it, and takes no lock that stops the machine's forks.
 pid_t Child::fork_into(const detail::Cgroup& cgroup, std::uint64_t namespaces) {
   if (cgroup) {
     clone_args how{};

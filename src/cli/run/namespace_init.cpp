@@ -9,6 +9,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <span>
 
 #include "cli/run/process_tree.hpp"
 
@@ -21,7 +22,34 @@ void write_file(const char* path, const std::string& contents) {
     detail::fail_errno(detail::text("cannot write ", path));
 }
 
+struct Message {
+  ssize_t size = 0;
+  pid_t sender = 0;  // As this process's namespace numbers it.
+};
+
+Message receive(int socket, std::span<char> into) {
+  iovec body{into.data(), into.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{};
+  message.msg_iov = &body;
+  message.msg_iovlen = 1;
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  ssize_t size = 0;
+  while ((size = recvmsg(socket, &message, 0)) < 0 && errno == EINTR) continue;
+  const cmsghdr* const header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header == nullptr) return {};
+  ucred sender{};
+  std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+  return {size, sender.pid};
+}
+
 }  // namespace
+
+NamespaceInit::NamespaceInit() {
+  const int yes = 1;
+  setsockopt(ends_.near.get(), SOL_SOCKET, SO_PASSCRED, &yes, sizeof yes);
+}
 
 // Any other user than root may make namespaces only in a user namespace of its own.
 std::uint64_t NamespaceInit::clone_flags() {
@@ -72,10 +100,8 @@ pid_t NamespaceInit::await_command(pid_t init) {
   ends_.far = detail::Descriptor();
   const int socket = ends_.near.get();
   std::array<char, 256> failure{};
-  ssize_t size = 0;
-  while ((size = recv(socket, failure.data(), failure.size() - 1, 0)) < 0 && errno == EINTR) continue;
-  const std::vector<detail::Process> family = detail::family_of({init});
-  if (size != 1 || family.size() != 2) {
+  const auto [size, sender] = receive(socket, std::span(failure).first(failure.size() - 1));
+  if (size != 1) {
     kill(init, SIGKILL);
     waitpid(init, nullptr, 0);
     detail::fail(Errc::system, "cannot make the command's PID namespace: ",
@@ -84,7 +110,7 @@ pid_t NamespaceInit::await_command(pid_t init) {
   fcntl(socket, F_SETOWN, getpid());
   fcntl(socket, F_SETSIG, SIGCHLD);
   fcntl(socket, F_SETFL, O_ASYNC | O_NONBLOCK);
-  return family.back().id;
+  return sender;
 }
 
 // If the first process has gone without a word, it was killed, and the command with it.

@@ -14,6 +14,7 @@ namespace fablock::cli {
 // The keeper makes one before it forks that process, and each then uses its own copy.
 class NamespaceInit {
  public:
+  NamespaceInit();
   static std::uint64_t clone_flags();
 
   // For the first process. It returns only in the command's, and closes `commands_own` in this one.

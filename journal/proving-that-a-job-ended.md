@@ -1,0 +1,77 @@
+# Proving that a job has ended
+
+## The problem
+
+If both processes of `fablock run` are killed, a peer must end the command before it frees the lock. Until 0.3 it [searched `/proc` for marks](finding-a-job.md), and took two empty searches for the end of the job.
+Four rounds of testers each found a wrapper that hid work from the search, or a stranger that the search took in, and each fix added a mark: a limit, a variable, a second limit, the timer slack, the process group,
+and a parser for the options of `su`. Three wrong answers were still open, each with a failing test:
+
+- Work under `su -` or `sudo` ran on beside the next owner.
+- So did work whose limits were reset, for a revoker without `CAP_SYS_NICE`.
+- That revoker killed a queue's work which only had a copy of the environment.
+
+A process can shed anything that it is given, so no list of marks converges. The mistake was to treat "I found nothing" as "there is nothing".
+
+## The rule
+
+A search may kill, but only the kernel may say that the job has ended. With no such word the lock stays held, the seat says so, and an operator decides.
+
+A review of 0.3 tried three means on a daemon under `setsid`, `env -i` and `su -`. These figures are from its prototypes.
+
+| Means | As root | As an ordinary user |
+|---|---|---|
+| `cgroup.kill` | It emptied the group in under 1 ms, even of a respawning program | It needs a delegated group, and then kills root's processes too |
+| A PID namespace | The daemon died in 1 ms, with no revoker | It needs a user namespace, which rules out `sudo` |
+| An inherited, locked descriptor | It survived `su -` and a move to another cgroup. Python's `subprocess` closed it | It needs no privilege |
+
+Neither the cgroup nor the descriptor is proof alone, since `pam_systemd` moves a login out of its cgroup and `sudo` closes descriptors. So proof takes both. The namespace is proof alone, but changes what the command
+sees, so it is the option `--pid-namespace`. [finding-a-job.md](finding-a-job.md) had dismissed all three on paper, for needing privilege or being incomplete. What it missed is that a means may be absent, if its absence is reported.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What the descriptor locks | One byte of `/proc/self/ns/pid`, at the job's mark. Every process of the namespace can open that file, it needs no right, and nothing is left to delete | The cgroup's folder, as the review proposed. Once systemd has removed the folder nobody can ask about the lock, which is just when it matters, and a job with no cgroup has no folder. A file in `/tmp` can be deleted or private |
+| Which cgroup is watched | The one in which the command started. A peer kills it only if it is labelled with the job's mark. So the job's own group and the unit's are one case | A flag in the seat, which anyone who may write the region could set, to have a stranger's group killed |
+| How a peer finds it | By its id, in a walk of the hierarchy. A group that is missing has ended only if the walk was whole and passed the top of the keeper's view | A path does not fit in the seat, and differs between cgroup namespaces. A handle needs `CAP_DAC_READ_SEARCH` |
+| How the command gets there | `clone3` with `CLONE_INTO_CGROUP`, so the group is made before the region is opened, and labelled later | Writing to `cgroup.procs`. We expected that to wait some 10 ms for the other processors, and were wrong here: it took 0.25 ms. Birth in the group stayed, since it takes no machine-wide lock for writing |
+| Where the record is | The seven idle words of the seat's claim line | A sixth line for each seat would move every address of the region |
+| How other hosts heed a doubt | A word that stays until the life ends | A beat on the dead keeper's behalf. A reboot would clear it for nothing, but so would the exit of the one peer that knew, and a cron job's try lasts for a second |
+| Work outside the cgroup that has the descriptor | It is killed, once the cheaper search has found nobody | Waiting for it would leave every `su` under systemd to an operator, and `revoke` could not find an inner `run`'s work where there is no cgroup |
+| Freezing | SIGSTOP as before, and `cgroup.freeze` too if a signal is refused, as under `sudo` | The cgroup alone would be simpler, and would hide the stop from `script`. But a job with no cgroup still needs the signals, and we wanted one behaviour for both |
+| The namespace's first process | The command's parent, which reports its status over a socket | Its sibling, which keeps the command the keeper's child. But a namespace does not end until all its processes are collected, so a paused keeper or a container with no reaper would block even `revoke` |
+
+Two cases came up only when we asked which common failures would now need an operator.
+
+- **A server's outage.** The keeper kills its frozen job at SIGTERM, sees that it has no child left, and cannot tell the region. With no cgroup, that single fault would have held the lock for good. So it leaves a file in the state folder.
+- **A container that restarts** often gets the old namespace's number, and so passes for the same kernel, with other cgroups. The record has the start time of the namespace's first process, and another start time proves the end.
+
+A keeper that is killed while it waits has no record, and needs no proof.
+
+## Cost
+
+These are medians of 100 runs of `fablock run pool job -- echo`, in milliseconds, on a region in memory with the variants taking turns. Each cell has three rounds, on a busy 32-core machine.
+
+| Load average | Until | 0.3 | With the cgroup and the descriptor | With `--pid-namespace` |
+|---|---|---|---|---|
+| 28 | The command's output | 12.6, 12.6, 12.1 | 13.3, 13.2, 12.4 | 23.8, 23.8, 22.8 |
+| 28 | The exit of `run` | 18.0, 17.8, 16.9 | 19.5, 19.2, 18.1 | 30.9, 31.2, 29.7 |
+| 59 | The command's output | 22.4, 21.9, 17.6 | 21.8, 20.0, 17.7 | 29.2, 28.9, 23.4 |
+| 59 | The exit of `run` | 28.1, 27.7, 23.2 | 28.5, 26.7, 23.5 | 38.9, 36.9, 31.5 |
+
+So the default costs about 0.5 ms at the start and 1.4 ms in all. Through a word server it also waits for one more write, the record, which was not timed. In the first two rows `--pid-namespace` found the command's process
+number by a scan of `/proc`. In the last two the kernel gives it with a message.
+
+Takeovers should be quicker where `/proc` is crowded, since no search reads an environment or a timer slack. That was not timed.
+
+## What is left
+
+- Work that leaves the cgroup, closes the descriptor, has its limit reset and loses its ancestors is invisible: `test_work_leaves_cgroup_and_closes_descriptor`.
+- With no peer on the job's host, other hosts cannot tell an orphan from a dead machine, from which they must take over: `test_other_host_takes_over_from_unseen_orphan`.
+
+`--pid-namespace` closes both. Besides those:
+
+- A job that 0.3 started has no record, and looks like a waiter. It is killed by its limit, and its lock is freed as it was then. Otherwise one dead job would have blocked the region's migration.
+- A joiner that lost the seat, and was paused before it wrote its claim, can wipe the record when it wakes. A keeper writes it again at its next beat. After the keeper's death the job is still killed by its limit and its descriptor, but nobody asks the cgroup.
+- The keeper still gives its own helpers, such as a fence command, a soft `RLIMIT_RSS`. That is an exact mark by which they are spared, and nothing is killed by it.
+- Not run: real systemd, `pam_systemd`, `sudo`, Docker, a real reboot, and cgroup version 2 mounted alone at `/sys/fs/cgroup`. The tests stand in for them with cgroups, namespaces and a setuid program of their own.
