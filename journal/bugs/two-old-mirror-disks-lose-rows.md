@@ -18,4 +18,4 @@ start that the third took part in.
 **Cost.** A start takes one more exchange of reports. Two old disks need a restore even if the third has everything.
 
 **The proof, checked again.** It needs every start, mark and hard state on the two to have gone back, and the third to have heard nothing later. Recording more on the third cannot help: it was away when the lost writes were made.
-Making the two wait for it would, and would end the promise that any one may die.
+Making the two wait for it would, and would end the promise that any one may die. [Clients remember](../clients-remember.md) what they saw, and one that returns stops the stripe.

@@ -7,4 +7,8 @@ namespace fablock::detail {
 // $XDG_STATE_HOME/fablock, or ~/.local/state/fablock. Empty if neither variable is set.
 std::filesystem::path state_folder();
 
+// /dev/shm/fablock-PURPOSE-UID, for what must outlast a process and wait for no disk. It is made if need be.
+// Empty if that fails, or another user has taken the name.
+std::filesystem::path memory_folder(std::string_view purpose);
+
 }  // namespace fablock::detail

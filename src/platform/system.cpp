@@ -21,30 +21,15 @@
 #include "platform/no_cancel.hpp"
 #include "platform/tasks.hpp"
 #include "platform/this_process.hpp"
+#include "platform/threads.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// A thread that starts while one exists leaves signals to the program's own threads.
-class SignalsBlocked {
- public:
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_ = block_signals();
-};
-
 class Thread : public Activity {
  public:
-  Thread(std::string_view name, std::function<void()> body) {
-    const SignalsBlocked blocked;
-    try {
-      thread_ = std::thread(std::move(body));
-    } catch (const std::system_error& error) {
-      fail(Errc::system, "cannot start thread ", name, ": ", error.what());
-    }
-    pthread_setname_np(thread_.native_handle(), std::string(name.substr(0, 15)).c_str());
-  }
+  Thread(std::string_view name, std::function<void()> body)
+      : thread_(start_system_thread(name, std::move(body))) {}
   ~Thread() override {
     const NoCancel no_cancel;
     thread_.join();

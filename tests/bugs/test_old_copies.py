@@ -103,7 +103,7 @@ def test_a_snapshot_from_just_before_its_last_peer_was_killed_is_refused(scene):
 
 
 @known_bug
-def test_machine_snapshot_repeats_epochs(scene, place):
+def test_machine_snapshot_repeats_epochs(scene, place, monkeypatch):
     """The state folder goes back too, and so does the memory. No fix is possible (latest-copy.md)."""
     place.grant()
     for name in "live", "state/fablock/marks":
@@ -116,6 +116,9 @@ def test_machine_snapshot_repeats_epochs(scene, place):
         with contextlib.suppress(FileNotFoundError), open(twin, "rb") as file:
             if place.path.encode() in file.read():
                 os.unlink(twin)
+    # The clients were on that machine too. Under another name, the state folder has nothing in memory.
+    shutil.copytree(scene.folder / "state", scene.folder / "then", ignore=shutil.ignore_patterns("seen"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(scene.folder / "then"))
     place.refused_until_a_restore(highest, "--above", highest)
 
 

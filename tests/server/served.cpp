@@ -1,6 +1,9 @@
 #include "tests/server/served.hpp"
 
 #include <fcntl.h>
+
+#include "fabric/word/client.hpp"
+#include "platform/system.hpp"
 #include "restore/region_notes.hpp"
 
 namespace fablock::test {
@@ -24,6 +27,11 @@ std::string private_address() {
 }
 
 }  // namespace
+
+std::shared_ptr<Pool> Served::pool() const {
+  using namespace detail;
+  return word::open_pool(system_platform(), system_network(), url(), word::read_secret({}));
+}
 
 Served::Served(const FormatOptions& format, ServerOptions options)
     : region_(format), options_(std::move(options)), servers_(format.stripes) {

@@ -34,7 +34,8 @@ class Served {
   const std::string& path() const { return region_.path(); }
   const std::string& address(std::uint32_t stripe = 0) const { return addresses_[stripe]; }
   std::string url() const;
-  std::shared_ptr<Pool> pool() const { return detail::open_pool(url(), {}); }
+  // As on a machine of its own, so it knows nothing of what other clients have seen.
+  std::shared_ptr<Pool> pool() const;
   Table table() const { return Table::open(url()).value(); }
 
   void stop(std::uint32_t stripe = 0) { servers_[stripe].reset(); }

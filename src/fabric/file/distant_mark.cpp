@@ -7,6 +7,7 @@
 
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
+#include "platform/state_folder.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
@@ -85,15 +86,11 @@ DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64
           text(std::hex, hash(std::span(beside_), key));
 }
 
-// Anybody may have taken the folder's name.
 DistantMark DistantMark::in_memory() const {
   DistantMark twin = *this;
   if (path_.empty()) return twin;
-  const std::string folder = "/dev/shm/fablock-marks-" + std::to_string(geteuid());
-  mkdir(folder.c_str(), S_IRWXU);
-  struct stat found {};
-  const bool own = lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
-  twin.path_ = own ? text(folder, '/', std::hex, hash(std::span(path_))) : "";
+  const fs::path folder = memory_folder("marks");
+  twin.path_ = folder.empty() ? "" : folder / text(std::hex, hash(std::span(path_)));
   return twin;
 }
 

@@ -2,12 +2,15 @@
 
 #include "fabric/word/caller.hpp"
 #include "fabric/word/word_pool.hpp"
+#include "platform/state_folder.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail::word {
 
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options) {
-  return open_pool(system_platform(), system_network(), region, read_secret(options.secret_file));
+  const Secret secret = read_secret(options.secret_file);
+  return std::make_shared<WordPool>(system_platform(), system_network(), region, secret, /*restoring=*/false,
+                                    std::make_unique<SavedPositions>(state_folder(), region));
 }
 
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,

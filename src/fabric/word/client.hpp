@@ -11,6 +11,7 @@ namespace fablock::detail::word {
 
 // Fails with Errc::unavailable or Errc::refused, naming the server and the cause.
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options);
+// This one neither reads nor saves positions in the user's state folder.
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
                                 const Secret& secret);
 

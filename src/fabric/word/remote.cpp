@@ -1,5 +1,7 @@
 #include "fabric/word/remote.hpp"
 
+#include "fabric/word/saved_positions.hpp"
+
 namespace fablock::detail::word {
 
 Remote::Remote(Platform& platform, Network& network, std::string_view url, const Secret& secret,
@@ -38,16 +40,39 @@ std::uint64_t Remote::expected_format() const {
 
 Attach Remote::introduce(Attach attach) const {
   const std::lock_guard lock(mutex_);
-  attach.region = region_;
-  if (stripes_[attach.stripe].checked)
-    attach.seen = {stripes_[attach.stripe].position, stripes_[attach.stripe].term_name};
+  if (const Stripe& known = stripes_[attach.stripe]; attach.seen.index == 0) {
+    attach.region = region_;
+    if (known.checked) attach.seen = {known.position, known.term_name};
+  }
   attach.stripes = stripes();
   attach.restoring = restoring_ ? 1 : 0;
   return attach;
 }
 
 void Remote::saw(std::uint32_t stripe, std::uint64_t position) {
-  raise_to(stripes_[stripe].position, position);
+  if (position <= stripes_[stripe].position.load(std::memory_order_acquire)) return;
+  const std::lock_guard lock(mutex_);
+  advance(stripe, position);
+}
+
+// The position is saved before it is shown, so no caller hears of a write that a kill would leave unsaved.
+void Remote::advance(std::uint32_t stripe, std::uint64_t position) {
+  Stripe& known = stripes_[stripe];
+  position = std::max(position, known.position.load());
+  if (known.saved != nullptr) known.saved->note(stripe, {position, known.term_name});
+  known.position.store(position, std::memory_order_release);
+}
+
+bool Remote::has_seen(std::uint32_t stripe, const Seen& seen) const {
+  const std::lock_guard lock(mutex_);
+  const Stripe& known = stripes_[stripe];
+  return seen.index == 0 || (seen.term_name == known.term_name && seen.index <= known.position);
+}
+
+void Remote::start_saving(std::uint32_t stripe, SavedPositions& saved) {
+  const std::lock_guard lock(mutex_);
+  stripes_[stripe].saved = &saved;
+  advance(stripe, 0);
 }
 
 Route Remote::leader(std::uint32_t stripe) const {
@@ -66,7 +91,7 @@ void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcom
   stripes_[stripe].leader = route;
   stripes_[stripe].term = welcome.term;
   stripes_[stripe].term_name = welcome.term_name;
-  saw(stripe, position);
+  advance(stripe, position);
 }
 
 void Remote::measured(std::uint32_t stripe, Time sent, Time answered, bool wrote) {

@@ -24,6 +24,8 @@ struct Route {
   std::size_t choice = 0;  // Among the addresses of its host.
 };
 
+class SavedPositions;
+
 class Remote {
  public:
   Remote(Platform& platform, Network& network, std::string_view url, const Secret& secret, bool restoring);
@@ -41,7 +43,8 @@ class Remote {
   void expect(const RegionId& region);
   // The format number of that region, or 0 before then.
   std::uint64_t expected_format() const;
-  // Adds what the server needs to check that it is the right one, with a disk that is new enough.
+  // Adds what the server needs to check that it is the right one, with a disk that is new enough. An
+  // attach that names a position already keeps it, and its region.
   Attach introduce(Attach attach) const;
   // For a stripe that was out when the region was opened. No link may use it until a verdict that `check`
   // gives has succeeded.
@@ -55,6 +58,10 @@ class Remote {
   // Until a stripe's file has passed its check, what its servers said is evidence against no other.
   void set_checked(std::uint32_t stripe, bool checked) { stripes_[stripe].checked = checked; }
   void saw(std::uint32_t stripe, std::uint64_t position);
+  // Whether the stripe has been seen to get that far, in that term.
+  bool has_seen(std::uint32_t stripe, const Seen& seen) const;
+  // From now on, what is seen of the stripe goes there too.
+  void start_saving(std::uint32_t stripe, SavedPositions& saved);
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
   Route leader(std::uint32_t stripe) const;
@@ -82,6 +89,7 @@ class Remote {
     std::function<Ticket()> check{};  // It is set before any other thread has the pool.
     std::atomic<bool> checked{true};
     Route leader{};
+    SavedPositions* saved = nullptr;
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};
     std::atomic<std::uint64_t> position{0};
@@ -89,12 +97,15 @@ class Remote {
     RoundTrips round_trips;
   };
 
+  // The caller holds the mutex.
+  void advance(std::uint32_t stripe, std::uint64_t position);
+
   Platform& platform_;
   Network& network_;
   const Secret secret_;
   const bool restoring_;
   std::deque<Stripe> stripes_;
-  mutable std::mutex mutex_;  // For the region, what has been heard of the servers, and the terms' names.
+  mutable std::mutex mutex_;  // For the region, what has been heard of the servers, and their positions.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
   Average round_trip_;

@@ -37,8 +37,8 @@ bool pending(const Ticket& ticket) { return ticket && !ticket->finished(); }
 }  // namespace
 
 WordPool::WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
-                   bool restoring)
-    : platform_(platform), remote_(platform, network, url, secret, restoring) {
+                   bool restoring, std::unique_ptr<SavedPositions> saved)
+    : platform_(platform), saved_(std::move(saved)), remote_(platform, network, url, secret, restoring) {
   for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe)
     links_.push_back(std::make_unique<Link>(remote_, control_of(stripe)));
   ask(0, greeting());
@@ -53,7 +53,8 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   region_ = {welcome.region.format, restoring ? 0 : welcome.region.restore};
   remote_.expect(region_);
   if (spec_.stripes > 1 && restoring) ask_all(greeting());
-  if (spec_.stripes > 1 && !restoring) refuse_unused_stripe();
+  if (saved_) rollback_check_.emplace(remote_, *saved_, region_, control_of(0));
+  if (!restoring) refuse_wrong_files();
 }
 
 FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) const {
@@ -71,44 +72,58 @@ FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) co
   return stage;
 }
 
-Ticket WordPool::start_check(std::uint32_t stripe, Link& link, const Bytes& request) {
-  Ticket verdict = std::make_shared<Request>();
+WordPool::Check WordPool::start_check(std::uint32_t stripe, Link& link, const Bytes& request) {
+  const Ticket verdict = std::make_shared<Request>();
   remote_.set_checked(stripe, false);
-  link.call(request, [this, stripe, verdict](const Request& answered) {
+  const auto judge = [this, stripe, verdict](const Request& answered) {
     const Result<> used = attempt([&] {
       if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
     });
-    if (!used) verdict->error = used.error();
-    remote_.set_checked(stripe, bool(used));
-    verdict->done = 1;
-    platform_.wake(&verdict->done);
-  });
-  return verdict;
+    if (!used || !rollback_check_) return conclude(stripe, *verdict, used);
+    rollback_check_->start(
+        stripe, [this, stripe, verdict](const Result<>& result) { conclude(stripe, *verdict, result); });
+  };
+  return {link.call(request, judge), verdict};
+}
+
+void WordPool::conclude(std::uint32_t stripe, Request& verdict, const Result<>& result) {
+  if (!result) verdict.error = result.error();
+  remote_.set_checked(stripe, bool(result));
+  verdict.done = 1;
+  platform_.wake(&verdict.done);
 }
 
 // Stripe 0 has been used. So each of the others can be judged alone, and one that is out once it is back.
 void WordPool::check_other_stripes(const Bytes& request) {
-  std::vector<Ticket> verdicts(spec_.stripes);
+  std::vector<Check> checks(spec_.stripes);
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe)
-    verdicts[stripe] = start_check(stripe, *links_[stripe], request);
+    checks[stripe] = start_check(stripe, *links_[stripe], request);
   ++this_caller(platform_).round_trips;
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
-    const Ticket& verdict = verdicts[stripe];
-    if (links_[stripe]->wait(*verdict, platform_.now())) {
+    const auto& [question, verdict] = checks[stripe];
+    Link& last_asked = rollback_check_ ? rollback_check_->link(stripe) : *links_[stripe];
+    if (links_[stripe]->wait(*question, platform_.now()) && last_asked.wait(*verdict, platform_.now())) {
       verdict->answer();
       continue;
     }
-    const auto ask_again = [this, stripe, request](Link& link) { return start_check(stripe, link, request); };
+    const auto ask_again = [this, stripe, request](Link& link) {
+      return start_check(stripe, link, request).verdict;
+    };
     StripeCheck& check = checks_.emplace_back(remote_, control_of(stripe), verdict, ask_again);
     remote_.put_off(stripe, [&check] { return check.verdict(); });
     links_[stripe]->bar(verdict);
   }
 }
 
-// An unused copy of a stripe's file looks to its server like a first start, so only a client can tell.
-void WordPool::refuse_unused_stripe() {
+// An unused copy of a stripe's file looks to its server like a first start, so only a client can tell. That
+// comes before the check for a rollback, since the right file may be at hand, and then no restore is needed.
+void WordPool::refuse_wrong_files() {
+  if (spec_.stripes == 1) return refuse_rollback(0);
   const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
-  if (stage_of(0, *ask(0, request)) == FirstUse::begun) return check_other_stripes(request);
+  if (stage_of(0, *ask(0, request)) == FirstUse::begun) {
+    refuse_rollback(0);
+    return check_other_stripes(request);
+  }
   std::vector<FirstUse> stages;
   for (const Ticket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), *ticket));
   const auto used = std::ranges::find(stages, FirstUse::begun);
@@ -117,7 +132,17 @@ void WordPool::refuse_unused_stripe() {
     if (stages[stripe] == FirstUse::none && stage_of(stripe, *ask(stripe, request)) == FirstUse::none)
       fail_unused(stripe, used - stages.begin());
   }
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) refuse_rollback(stripe);
   first_use_due_ = region_.restore != 0 && stages[0] != FirstUse::begun;
+}
+
+void WordPool::refuse_rollback(std::uint32_t stripe) {
+  if (!rollback_check_) return;
+  const Ticket verdict = std::make_shared<Request>();
+  rollback_check_->start(
+      stripe, [this, stripe, verdict](const Result<>& result) { conclude(stripe, *verdict, result); });
+  if (!verdict->finished()) await(rollback_check_->link(stripe), *verdict);
+  verdict->answer();
 }
 
 // Stripe 0 hears of each stage last.
@@ -313,10 +338,9 @@ Ticket WordPool::ask(std::uint32_t stripe, Bytes request) {
   return ticket;
 }
 
-void WordPool::await(std::uint32_t stripe, const Request& request) {
+void WordPool::await(Link& link, const Request& request) {
   ++this_caller(platform_).round_trips;
   const Time deadline = bound_of_waits(platform_, Role::control);
-  Link& link = *links_[stripe];
   if (!link.wait(request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
                  SilenceLimit::past(platform_, deadline))) {
     SilenceLimit::spend(platform_, deadline);

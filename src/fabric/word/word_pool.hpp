@@ -9,6 +9,7 @@
 #include <list>
 #include <map>
 
+#include "fabric/word/rollback_check.hpp"
 #include "fabric/word/room_watch.hpp"
 #include "fabric/word/stripe_check.hpp"
 #include "platform/disk_use.hpp"
@@ -17,8 +18,9 @@ namespace fablock::detail::word {
 
 class WordPool : public Pool {
  public:
-  WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
-           bool restoring);
+  // With no `saved` it knows nothing of earlier clients, and leaves nothing for later ones.
+  WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret, bool restoring,
+           std::unique_ptr<SavedPositions> saved = nullptr);
   ~WordPool() override;
 
   const PoolSpec& spec() const override { return spec_; }
@@ -61,15 +63,22 @@ class WordPool : public Pool {
     Time first{}, last{};
   };
 
+  struct Check {
+    Ticket question, verdict;
+  };
+
   FirstUse stage_of(std::uint32_t stripe, const Request& revocations) const;
-  Ticket start_check(std::uint32_t stripe, Link& link, const Bytes& request);
+  Check start_check(std::uint32_t stripe, Link& link, const Bytes& request);
   void check_other_stripes(const Bytes& request);
-  void refuse_unused_stripe();
+  void conclude(std::uint32_t stripe, Request& verdict, const Result<>& result);
+  void refuse_wrong_files();
+  void refuse_rollback(std::uint32_t stripe);
   void begin_first_use();
   // Each stripe's answer to a request.
   std::vector<Ticket> ask_all(const Bytes& request);
   Ticket ask(std::uint32_t stripe, Bytes request);
-  void await(std::uint32_t stripe, const Request& request);
+  void await(std::uint32_t stripe, const Request& request) { await(*links_[stripe], request); }
+  void await(Link& link, const Request& request);
   void tell_all(const std::vector<Bytes>& requests);
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
@@ -78,6 +87,7 @@ class WordPool : public Pool {
   Revocation inquire(Seat seat);
 
   Platform& platform_;
+  const std::unique_ptr<SavedPositions> saved_;
   Remote remote_;
   RoomWatch room_watch_{remote_};
   PoolSpec spec_;
@@ -88,6 +98,7 @@ class WordPool : public Pool {
   std::map<Seat, Revoking> revoking_;
   std::map<Seat, Inquiry> inquiries_;
   std::map<std::uint32_t, Streak> streaks_;
+  std::optional<RollbackCheck> rollback_check_;
   std::list<StripeCheck> checks_;
   std::vector<std::unique_ptr<Link>> links_;
 };

@@ -357,7 +357,7 @@ void FrontEnd::make_reply(const Client& client) {
     // A restore that has begun knows already.
     if (client.attach->read_only == 0 && !stripe.state().access.restoring)
       consensus_.disk_is_old(client.attach->seen.index);
-    fail(Errc::refused, "it has an old disk: this client has seen later state");
+    fail(Errc::refused, "it has an old disk: this client has seen later state, so run `fablock restore`");
   }
   // It would close every stripe before it found that it cannot read the region.
   if (first.request.verb == Verb::attach && client.attach->restoring != 0 &&
