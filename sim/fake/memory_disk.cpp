@@ -54,7 +54,10 @@ std::uint64_t MemoryDisk::data_bytes(std::uint64_t begin, std::uint64_t end) {
          std::distance(sectors_.lower_bound(begin / kSectorBytes), sectors_.lower_bound(end / kSectorBytes));
 }
 
-DiskUse MemoryDisk::use() { return {stored_bytes(), capacity_ - std::min(capacity_, stored_bytes())}; }
+DiskUse MemoryDisk::use() {
+  return {.file_units = stored_bytes() / DiskUse::kUnitBytes,
+          .free_bytes = capacity_ - std::min(capacity_, stored_bytes())};
+}
 
 void MemoryDisk::lose_power() {
   for (const auto& [number, before] : unsynced_) {

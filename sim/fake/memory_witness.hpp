@@ -17,7 +17,7 @@ class MemoryWitness final : public Witness {
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return false; }
   RestoredTo floors() const override { return {}; }
-  std::uint64_t stint() const override { return starts_; }
+  std::uint64_t begin_stint(std::span<const Stint> /*earlier*/) override { return starts_; }
   std::uint64_t next_restore(std::uint64_t highest) override {
     return std::max(highest, mark_.rank.restore) + 1;
   }

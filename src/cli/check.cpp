@@ -26,11 +26,8 @@ Json to_json(const inspect::Verdict& verdict) {
                       {"domain", fault.domain.empty() ? Json() : Json(fault.domain)},
                       {"message", fault.message}});
   }
-  return {{"ok", verdict.faults.empty()},
-          {"domains", verdict.domains},
-          {"rows", verdict.rows},
-          {"row_bytes", verdict.row_bytes},
-          {"faults", faults}};
+  return {{"ok", verdict.faults.empty()}, {"backup", verdict.backup},       {"domains", verdict.domains},
+          {"rows", verdict.rows},         {"row_bytes", verdict.row_bytes}, {"faults", faults}};
 }
 
 std::string to_text(const inspect::Verdict& verdict) {
@@ -40,6 +37,7 @@ std::string to_text(const inspect::Verdict& verdict) {
         printable(fault.part + (fault.domain.empty() ? "" : " of " + fault.domain) + ": " + fault.message) +
         '\n';
   }
+  if (verdict.backup) lines += "this is a backup: run `fablock restore` on it before it is used\n";
   return lines + fmt::format("{}: checked {} and {} ({})\n",
                              verdict.faults.empty() ? "ok" : counted(verdict.faults.size(), "fault"),
                              counted(verdict.domains, "domain"), counted(verdict.rows, "row"),

@@ -1,6 +1,8 @@
+#include <fmt/core.h>
 #include <sysexits.h>
 
 #include "cli/command.hpp"
+#include "cli/output.hpp"
 #include "fablock/table.hpp"
 #include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
@@ -38,6 +40,15 @@ detail::OldTable read_any_table(const std::string& region) {
   return detail::read_old_table(servers.url());
 }
 
+// Peers sync nothing, and the kernel tells only one program of a write that the disk has refused.
+void warn_of_hidden_errors(const detail::Medium& file) {
+  if (file.is_device() || file.in_memory() || file.warnings() != 0) return;
+  fmt::print(stderr,
+             "fablock: warning: the file system of {} shows no count of its errors, so peers that open it by "
+             "path could miss a write that the disk refuses. For data that matters, use `fablock serve`\n",
+             printable(file.path()));
+}
+
 int init(InitArguments& arguments) {
   const bool mirrored = arguments.mirrors > 1;
   if (mirrored && (arguments.region.starts_with("tcp://") || arguments.options.backend == Backend::direct)) {
@@ -59,6 +70,8 @@ int init(InitArguments& arguments) {
     label.mirrored = true;
     detail::write_label(file, label);
     file.sync();
+  } else if (!detail::word::is_remote(arguments.region)) {
+    warn_of_hidden_errors(detail::Medium(arguments.region));
   }
   return EX_OK;
 }

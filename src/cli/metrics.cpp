@@ -75,7 +75,7 @@ void add_space(Metrics& metrics, const Space& space) {
   Family& left = metrics.gauge("disk_free_bytes", "What is free on that file's file system.");
   for (std::size_t stripe = 0; const DiskUse& disk : space.disks) {
     const Labels labels{{"stripe", std::to_string(stripe++)}};
-    file.add(labels, disk.file_bytes);
+    file.add(labels, disk.file_bytes());
     if (disk.free_bytes != DiskUse::kUnlimited) left.add(labels, disk.free_bytes);
   }
 }

@@ -68,7 +68,10 @@ Json revocation_json(const RevocationReport& revocation) {
 }
 
 Json disk_json(const DiskUse& disk) {
-  return {{"file_bytes", disk.file_bytes},
+  const std::map<SecondMark, Json> marks{
+      {SecondMark::apart, "apart"}, {SecondMark::same_disk, "same_disk"}, {SecondMark::not_kept, "not_kept"}};
+  return {{"file_bytes", disk.file_bytes()},
+          {"second_mark", marks.contains(disk.second_mark) ? marks.at(disk.second_mark) : Json()},
           {"free_bytes", disk.free_bytes == DiskUse::kUnlimited ? Json() : Json(disk.free_bytes)}};
 }
 

@@ -104,8 +104,17 @@ std::string space_line(const Space& space) {
   return fmt::format(
       "{}; {} takes {} of a disk with {} free", pool,
       space.disks.size() == 1 ? "its file" : fmt::format("stripe {}", disk - space.disks.begin()),
-      human_bytes(disk->file_bytes),
+      human_bytes(disk->file_bytes()),
       disk->free_bytes == DiskUse::kUnlimited ? "all" : human_bytes(disk->free_bytes));
+}
+
+void add_second_mark(const Space& space, Lines& lines) {
+  const auto worst = std::ranges::max_element(space.disks, {}, &DiskUse::second_mark);
+  if (worst == space.disks.end() || worst->second_mark < SecondMark::same_disk) return;
+  lines.push_back(fmt::format(
+      "{} disk could go back unnoticed: its second mark {}; set XDG_STATE_HOME to a folder on another",
+      space.disks.size() == 1 ? "its" : fmt::format("stripe {}'s", worst - space.disks.begin()),
+      worst->second_mark == SecondMark::same_disk ? "is on it too" : "cannot be written"));
 }
 
 Lines summary(const std::string& region, const Report& report) {
@@ -118,6 +127,7 @@ Lines summary(const std::string& region, const Report& report) {
                           report.peers.size(), geometry.seats, totals.domains, geometry.domains, totals.held,
                           totals.waiters, totals.dirty, totals.grants_per_s)};
   lines.push_back(space_line(report.space));
+  add_second_mark(report.space, lines);
   if (totals.damaged != 0) lines.push_back(fmt::format("! {} damaged: see `fablock check`", totals.damaged));
   if (!report.has_offers) {
     lines.push_back(report.gap_needed_for_offers == 0

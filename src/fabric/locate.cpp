@@ -4,6 +4,7 @@
 
 #include "fabric/direct/direct_pool.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/create.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
@@ -30,6 +31,7 @@ class Overwritten final : public OldPool {
  public:
   Overwritten(std::shared_ptr<FilePool> pool, std::function<void(Pool&)> revoked)
       : pool_(std::move(pool)), revoked_(std::move(revoked)) {
+    pool_->file().begin_writing();
     pool_->file().stop_looking();
   }
 
@@ -39,13 +41,6 @@ class Overwritten final : public OldPool {
     revoke(lives);
   }
   void retire() override { revoke(std::vector(pool_->spec().seats, kRetiredLife)); }
-
-  void require_sound_revocations() const {
-    for (Seat seat = 0; seat < pool_->spec().seats; ++seat) {
-      pool_->last_attached(seat);
-      pool_->revocation_obstacle(seat);
-    }
-  }
 
  private:
   void revoke(const std::vector<Life>& lives) {
@@ -72,20 +67,20 @@ class Overwritten final : public OldPool {
 std::unique_ptr<OldPool> open_old(Medium medium, const Label& label,
                                   const std::function<void(Pool&)>& revoked) {
   if (label.version == 1 && !medium.is_device()) {
-    const OldProgramsLockedOut nobody_has_it(medium, label.version);
+    const Format1LockedOut nobody_has_it(medium, label.version);
     return nullptr;
   }
   auto old = attempt([&] {
-    auto pool = std::make_unique<Overwritten>(pool_in(std::move(medium), label, {}), revoked);
+    std::shared_ptr<FilePool> pool = pool_in(std::move(medium), label, {});
     pool->require_sound_revocations();
-    return pool;
+    return std::make_unique<Overwritten>(std::move(pool), revoked);
   });
   // No peer can work with a control plane that is damaged.
   if (old.is(Errc::bad_region) || old.is(Errc::corrupt)) return nullptr;
   return *std::move(old);
 }
 
-// Fails while anybody else has the file open.
+// Fails while any other writer has the file open.
 std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions& options) {
   Medium medium(path);
   const Label label = read_ready_label(medium);
@@ -95,14 +90,18 @@ std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions&
   return pool;
 }
 
+void delete_draft(const std::string& draft) {
+  for (const std::string& file : {Marks::path_for(draft), WritersLock::path_for(draft), draft})
+    unlink(file.c_str());
+}
+
 // A backup locks its draft before it writes the label.
 void delete_if_abandoned(const std::string& draft) {
   const Medium medium(draft, O_NOFOLLOW);
   read_label(medium);
   const bool is_draft = medium.status().st_uid == geteuid() && stamped_identity(medium) == 0;
   if (!is_draft || !try_lock_byte(medium.descriptor(), kUseLockByte, F_WRLCK)) return;
-  unlink(Marks::path_for(draft).c_str());
-  unlink(draft.c_str());
+  delete_draft(draft);
 }
 
 void delete_abandoned_drafts(const std::filesystem::path& folder) {
@@ -131,7 +130,7 @@ std::vector<DiskUse> disk_use(Pool& pool) {
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);
   if (mapped == nullptr || mapped->file().medium().is_device()) return {};
   const Medium& file = mapped->file().medium();
-  return {DiskUse::of(file.descriptor(), file.path())};
+  return {DiskUse::of(file.descriptor(), file.path(), second_mark_of(file))};
 }
 
 void close_file_early(Pool& pool, const std::function<bool()>& fence) {
@@ -197,20 +196,27 @@ void create_backup_file(const std::string& path, const Pool& source, const std::
     errno = cause;
     fail_errno(path);
   });
-  unlink(draft.c_str());
-  unlink(Marks::path_for(draft).c_str());
+  delete_draft(draft);
   made.value();
   sync_folder_of(path);
 }
 
-void require_latest_copy(const Pool& pool) {
-  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
-  if (mapped == nullptr || !mapped->file().visits()) return;
-  if (has_unsaved_pages(mapped->file().medium())) fail_unsaved(mapped->file().medium());
-  refuse_half_restored(mapped->file().medium());
-  const Result<> latest = attempt([&] { mapped->file().visits()->require_latest(); });
+void require_joinable(Pool& pool) {
+  auto* const mapped = dynamic_cast<FilePool*>(&pool);
+  if (mapped == nullptr) return;
   // A reader need not be allowed to read the mark.
-  if (!latest.is(Errc::system)) latest.value();
+  if (const Result<> sound = attempt([&] { mapped->file().require_sound(); }); !sound.is(Errc::system))
+    sound.value();
+  mapped->require_sound_revocations();
+}
+
+// One flipped bit makes a file that nobody has joined say the same, but its mark was made where it is.
+bool is_unrestored_backup(const Pool& pool) {
+  const auto* mapped = dynamic_cast<const FilePool*>(&pool);
+  if (mapped == nullptr || !mapped->file().visits()) return false;
+  const Medium& medium = mapped->file().medium();
+  return was_joined(medium) && stamped_identity(medium) == 0 &&
+         mark_place(medium) != Marks(medium, 0).place();
 }
 
 void refuse_copy(const Pool& pool) {
@@ -240,7 +246,7 @@ bool is_half_formatted(const std::string& region) {
   };
   if (word::is_remote(region) || !unready()) return false;
   const Medium medium(region);
-  const ByteLock no_format_under_way(medium, kFormatLockByte);
+  const ByteLock no_format_under_way(medium, kFormatLockByte, ByteLock::Mode::shared);
   return unready();
 }
 
@@ -272,6 +278,10 @@ void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors)
   const Medium& medium = mapped->file().medium();
   if (floors.epoch > restored_to(medium).epoch) stamp_restored_to(medium, floors);
   stamp_table_id(medium, table_id);
+}
+
+void note_migrated(Pool& pool) {
+  if (const auto* mapped = dynamic_cast<const FilePool*>(&pool)) mapped->file().note_earlier_writers_fenced();
 }
 
 bool opens_by_path(const std::string& path) {
@@ -310,6 +320,8 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
     if (!alone.is(Errc::already_exists)) alone.value();
     not_alone_ = alone.error();
     open(Use::shared);
+    if (pool_->file().earliest_writers() == 2) alone.value();  // Its peers note no lives.
+    pool_->file().begin_writing();
   }
   const PoolFile& file = pool_->file();
   require_no_peer();
@@ -342,7 +354,8 @@ std::vector<Revocation> Takeover::last_revocations() const {
 }
 
 void Takeover::outwait_lookers() const {
-  if (not_alone_) system_platform().sleep_until(system_platform().now() + 2 * PoolFile::kLookPeriod);
+  if (pool_->file().may_have_readers())
+    system_platform().sleep_until(system_platform().now() + 2 * PoolFile::kLookPeriod);
 }
 
 std::uint64_t Takeover::visits() const {

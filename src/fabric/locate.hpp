@@ -39,9 +39,10 @@ void create_pool(
 // must be free, only once it is whole and on disk.
 void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill);
 
-// Fails with Errc::bad_region if the pool is a file that its marks or its disk show to lack writes, or that
-// is half restored.
-void require_latest_copy(const Pool& pool);
+// Runs the tests of a file or a device that a join runs, and fails as that would. It writes nothing.
+void require_joinable(Pool& pool);
+// True for a file that create_backup_file() made, until its restore.
+bool is_unrestored_backup(const Pool& pool);
 
 // Fails with Errc::bad_region if the pool is a copy of a file that was in use. The processes that its seats
 // name are the original's.
@@ -69,21 +70,23 @@ RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors);
 // The same for a format or a migration. It does nothing unless the pool is a file.
 void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors = {});
+// Says that no program of an earlier format can write the pool any more.
+void note_migrated(Pool& pool);
 
 // False once a word server has taken the file over.
 bool opens_by_path(const std::string& path);
 
-// Ends every life of a file that opens by path, which nobody else may have open, and has `rewrite` mend its
-// table. If that is interrupted, the file is refused until it has been done again.
+// Ends every life of a file that opens by path, which no other writer may have open, and has `rewrite` mend
+// its table. If that is interrupted, the file is refused until it has been done again.
 void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite);
 
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
 // lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
 //
-// Any reader can feign the lock by which a peer shows itself. Beside such a lock it goes by what only a
-// writer can change: a peer notes its life and then looks at the file's length, and the server makes the file
-// longer and then sees that every noted life is revoked.
+// Where a reader feigns the lock by which a peer shows itself, and the writers' lock cannot tell, it goes by
+// what only a writer can change: a peer notes its life and then looks at the file's length, and the server
+// makes the file longer and then sees that every noted life is revoked.
 class Takeover {
  public:
   Takeover(const Medium& medium, const Label& label, bool moved);
@@ -102,7 +105,7 @@ class Takeover {
 
   std::unique_ptr<FilePool> pool_;
   std::optional<Error> not_alone_;
-  OldProgramsLockedOut old_programs_;
+  Format1LockedOut old_programs_;
 };
 
 }  // namespace fablock::detail

@@ -24,8 +24,10 @@ class Checker {
       : region_(region), fabric_(*region.fabric), layout_(region.layout), scope_(scope) {}
 
   Verdict run() && {
-    if (const Result<> latest = attempt([&] { require_latest_copy(*region_.pool); }); !latest)
-      add("header", {}, latest.error().what());
+    verdict_.backup = is_unrestored_backup(*region_.pool);
+    const Result<> joinable =
+        verdict_.backup ? Result<>() : attempt([&] { require_joinable(*region_.pool); });
+    if (!joinable) add("header", {}, joinable.error().what());
     for (const std::string& fault : check_seats(fabric_, *region_.pool, layout_)) add("seat", {}, fault);
     if (baton_is_damaged(fabric_, layout_)) add("seat", {}, "the line that says who sweeps is damaged");
     for (const std::string& fault : check_catalogue(fabric_, layout_)) add("catalogue", {}, fault);

@@ -16,6 +16,7 @@ struct Verdict {
   std::uint64_t domains = 0;
   std::uint64_t rows = 0;
   std::uint64_t row_bytes = 0;
+  bool backup = false;  // Nobody can join it before a restore, which is no fault in a backup.
 };
 
 enum class Scope { table, table_and_rows };

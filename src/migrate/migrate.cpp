@@ -63,8 +63,20 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
   pool.persist();
 }
 
+// Zeros if that cannot be told.
+RestoredTo floors_in_root(Fabric& fabric, const Layout& layout) {
+  const Result<Root> root = attempt([&] { return read_root(fabric, layout); });
+  return root.is(Errc::corrupt) ? RestoredTo{} : RestoredTo{root->epoch_floor, root->position_floor};
+}
+
 void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from, Space space) {
-  run_steps(fabric, layout, from, space, [&](Format next) { change_header(pool, fabric, layout, next); });
+  run_steps(fabric, layout, from, space, [&](Format next) {
+    // Format 1's restores told the file nothing, and its root can be read only now.
+    if (next == Format::current && space == Space::arranged)
+      note_table_in(pool, layout.salt(), floors_in_root(fabric, layout));
+    change_header(pool, fabric, layout, next);
+  });
+  note_migrated(pool);
 }
 
 class Migration {
@@ -118,15 +130,10 @@ class Migration {
     platform_.sleep_until(platform_.now() + length);
   }
 
-  // As high as the restores of earlier formats have left them. Zeros if that cannot be told.
-  RestoredTo floors() const {
-    if (version_of(read_header(*observer_, pool_.spec()).format) == 1) return {};
-    const Result<Root> root = attempt([&] { return read_root(*observer_, layout_); });
-    return root.is(Errc::corrupt) ? RestoredTo{} : RestoredTo{root->epoch_floor, root->position_floor};
-  }
-
   void try_once(std::span<const Revocation> revocations) {
-    note_table_in(pool_, layout_.salt(), floors());  // A mark of its table may have the file refused.
+    // A mark of its table may have the file refused. Format 2's restores left their floors in the root alone.
+    const bool of_format_2 = version_of(read_header(*observer_, pool_.spec()).format) == 2;
+    note_table_in(pool_, layout_.salt(), of_format_2 ? floors_in_root(*observer_, layout_) : RestoredTo{});
     const std::unique_ptr<Member> member = take_a_seat(revocations);
     if (!member) return;
     const Result<> led = attempt([&] {

@@ -1,5 +1,6 @@
 #include "migrate/steps.hpp"
 
+#include "catalogue/deeds.hpp"
 #include "reclaim/baton.hpp"
 
 namespace fablock::detail {
@@ -8,6 +9,7 @@ namespace {
 struct Conversion {
   std::uint32_t from;  // The version whose lines it converts.
   Step step;
+  bool needs_whole_catalogue = false;
 };
 
 // Each version's steps run in this order.
@@ -15,9 +17,10 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {1, migrate_seats},
     {1, post_new_baton},
     {1, migrate_catalogue},
-    {1, arrange_space},
+    {1, arrange_space, true},
     {2, copy_extents},
     {2, clear_mailboxes},
+    {3, post_missing_deeds, true},
 });
 
 }  // namespace
@@ -27,7 +30,7 @@ void run_steps(Fabric& fabric, const Layout& layout, Format from, Space space,
   for (std::uint32_t version = version_of(from); version < kFormatVersion; ++version) {
     for (const Conversion& conversion : kConversions) {
       if (conversion.from != version) continue;
-      if (conversion.step == arrange_space && space == Space::left_to_restore) continue;
+      if (conversion.needs_whole_catalogue && space == Space::left_to_restore) continue;
       conversion.step(fabric, layout);
       fabric.complete();
     }

@@ -21,8 +21,8 @@ void copy_extents(Fabric& fabric, const Layout& layout);
 void clear_mailboxes(Fabric& fabric, const Layout& layout);
 // To add a step, declare it here and name it in the list of steps.cpp.
 
-// Before a restore, the catalogue may not know of every domain, and so not which space is free. The restore
-// arranges that once it has found them.
+// Before a restore, the catalogue may not know of every domain, and so not which space is free or whose
+// the other stripes are. The restore sees to that once it has found them.
 enum class Space : std::uint8_t { arranged, left_to_restore };
 
 // Runs the steps of each version from `from`, and calls `reached` for the header that follows each version's.

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <filesystem>
 #include <optional>
+#include <span>
 
 #include "platform/fail.hpp"
 
@@ -21,6 +22,7 @@ namespace {
 constexpr auto kListName = "system.posix_acl_access";
 constexpr mode_t kPermissionBits = 0777;
 constexpr unsigned kGroupShift = 3;
+constexpr std::size_t kListHeadBytes = sizeof(posix_acl_xattr_header);
 
 // `get` is a form of getxattr(2).
 template <class Get>
@@ -33,13 +35,12 @@ std::vector<char> read_list(const Get& get) {
 }
 
 std::vector<posix_acl_xattr_entry> entries_of(const std::vector<char>& list, mode_t mode) {
-  constexpr std::size_t kHeadBytes = sizeof(posix_acl_xattr_header);
-  if (list.size() <= kHeadBytes) {
+  if (list.size() <= kListHeadBytes) {
     return {{ACL_GROUP_OBJ, static_cast<__le16>((mode & S_IRWXG) >> kGroupShift), 0},
             {ACL_OTHER, static_cast<__le16>(mode & S_IRWXO), 0}};
   }
-  std::vector<posix_acl_xattr_entry> entries((list.size() - kHeadBytes) / sizeof(posix_acl_xattr_entry));
-  std::memcpy(entries.data(), &list[kHeadBytes], entries.size() * sizeof(posix_acl_xattr_entry));
+  std::vector<posix_acl_xattr_entry> entries((list.size() - kListHeadBytes) / sizeof(posix_acl_xattr_entry));
+  std::memcpy(entries.data(), &list[kListHeadBytes], entries.size() * sizeof(posix_acl_xattr_entry));
   return entries;
 }
 
@@ -98,6 +99,17 @@ FileAccess::FileAccess(uid_t owner, gid_t group, mode_t mode, std::vector<char> 
 FileAccess::Rights FileAccess::rights_of(uid_t user) const {
   if (!is_stranger(user) || user == status_.st_uid) return {true, true};
   return rights_by(entries_of(list_, status_.st_mode), status_.st_gid, user, groups_of(user));
+}
+
+FileAccess FileAccess::for_writers() const {
+  FileAccess narrow = *this;
+  const mode_t writing = status_.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH);
+  narrow.status_.st_mode = (status_.st_mode & S_IFMT) | writing | writing << 1;
+  if (list_.size() <= kListHeadBytes) return narrow;
+  std::vector<posix_acl_xattr_entry> entries = entries_of(list_, status_.st_mode);
+  for (auto& entry : entries) entry.e_perm = (entry.e_perm & ACL_WRITE) != 0 ? ACL_READ | ACL_WRITE : 0;
+  std::memcpy(&narrow.list_[kListHeadBytes], entries.data(), std::span(entries).size_bytes());
+  return narrow;
 }
 
 void FileAccess::give_to(int descriptor) const {

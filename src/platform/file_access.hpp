@@ -38,6 +38,8 @@ class FileAccess {
 
   // It may look the user's groups up. Whoever is no stranger has every right, and so has the owner.
   Rights rights_of(uid_t user) const;
+  // The same for those who may write, and no right at all for the others.
+  FileAccess for_writers() const;
   // Gives another file the same, as far as this process may. What cannot be given is left narrower.
   void give_to(int descriptor) const;
 

@@ -1,5 +1,6 @@
 #include "restore/format.hpp"
 
+#include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
 #include "fabric/locate.hpp"
@@ -7,7 +8,6 @@
 #include "packed/upkeep.hpp"
 #include "platform/system.hpp"
 #include "region/header.hpp"
-#include "restore/deeds.hpp"
 #include "restore/margins.hpp"
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"

@@ -14,6 +14,7 @@
 
 #include <deque>
 
+#include "catalogue/deeds.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
@@ -21,7 +22,6 @@
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
-#include "restore/deeds.hpp"
 #include "restore/entries.hpp"
 #include "restore/margins.hpp"
 #include "restore/mend.hpp"

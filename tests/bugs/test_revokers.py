@@ -7,7 +7,7 @@ import time
 import pytest
 
 from files import copy, find_all
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from peers import Peer, outcomes
 from scene import PATIENCE, eventually, within
 from servers import Server, url_of
@@ -81,13 +81,6 @@ def test_first_starts_beside_a_read_lock_take_turns(scene):
     eventually(lambda: all(server.url in server.said() or server.process.poll() for server in servers))
     for name in "abc":
         assert scene.grant(url_of(*servers), name) == (1, False)
-
-
-@known_bug
-def test_read_lock_blocks_restore(scene):
-    lock_as_reader(scene, region := scene.region())
-    ending = scene.attempt("restore", region)
-    promised(ending[0] == 0, ending)
 
 
 def test_forced_init_spares_named_hosts(scene):

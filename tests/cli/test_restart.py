@@ -42,7 +42,8 @@ def test_it_can_be_looked_at_but_neither_used_nor_served(disk):
     served = refusal("serve", disk, "--listen", "127.0.0.1:0")
     assert (b"restarted" if disk.status()["fabric"] == "shim" else b"direct back end") in served
     assert fablock("cat", disk, "events").stdout == b"row"
-    fablock("check", disk)
+    checked = fablock("check", disk, status=1).stdout
+    assert b"restarted" in checked and b"1 fault" in checked
 
 
 @pytest.mark.parametrize("lost", ["every page", "the control plane"])

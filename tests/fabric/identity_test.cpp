@@ -215,6 +215,7 @@ TEST_P(FileIdentity, TheFileAndItsMarkArePrivateUntilTheOwnerSharesThem) {
 TEST_P(FileIdentity, AForkedChildDoesNotKeepTheFileInUse) {
   const Shared<std::atomic<bool>> forked;
   auto pool = open();
+  pool->administer();
   const Child idle([&] {
     *forked = true;
     wait_to_be_killed();
@@ -258,19 +259,22 @@ TEST_P(FileIdentity, ALabelOfVersionOneIsRaisedOnlyOnceTheOldProgramsHaveGone) {
   EXPECT_EQ(read_label(old_program).version, kLabelVersion);
 }
 
-TEST_P(FileIdentity, SoIsOneOfALaterVersionThoughANewReaderStays) {
+TEST_P(FileIdentity, OneOfALaterVersionIsRaisedBesideReadersButNotDuringARestore) {
   const Medium old_program(path_);
   Label label = read_label(old_program);
-  for (const auto& [version, byte] : {std::pair{2U, kFormat2UseLockByte}, {3U, kFormat3UseLockByte}}) {
+  for (const auto& [version, byte] : {std::pair{2U, kFormat2UseLockByte}, {3U, kUseLockByte}}) {
     label.version = version;
     write_label(old_program, label);
-    const auto reader = open();
-    ASSERT_TRUE(try_lock_byte(old_program.descriptor(), byte, F_RDLCK));
-    EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "earlier release"));
+    ASSERT_TRUE(try_lock_byte(old_program.descriptor(), byte, F_WRLCK));
+    EXPECT_THAT(visit(), FailsWith(Errc::already_exists, "being restored"));
     EXPECT_EQ(read_label(old_program).version, version);
-    unlock_byte(old_program.descriptor(), byte);
+    ASSERT_TRUE(try_lock_byte(old_program.descriptor(), byte, F_RDLCK));
     EXPECT_TRUE(visit());
     EXPECT_EQ(read_label(old_program).version, kLabelVersion);
+    // Its peer may still be there, since no migration has fenced it.
+    EXPECT_THAT(attempt([&] { restore_file(path_, {}, [](Pool&) {}); }),
+                FailsWith(Errc::already_exists, "open in another process"));
+    unlock_byte(old_program.descriptor(), byte);
   }
 }
 

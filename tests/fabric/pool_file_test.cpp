@@ -104,7 +104,7 @@ TEST_F(PoolFiles, AnOverwriteThatFailsLeavesTheOldPoolAndItsPeersWorking) {
   write_word(*peer, 0, 1);
   peer->complete();
   EXPECT_EQ(read_word(*open()->attach(1, 1), 0), 1);
-  EXPECT_EQ(std::distance(fs::directory_iterator(folder_.path()), {}), 2);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_.path()), {}), 3);
 }
 
 TEST_F(PoolFiles, NoFileIsMadeForAMissingDeviceOrAnAddress) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "catalogue/catalogue.hpp"
+#include "catalogue/deeds.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/redo_space.hpp"
@@ -276,6 +277,19 @@ TEST_P(Migration, GivesEachDomainTheCopyOfItsExtent) {
     EXPECT_EQ(decode_extent_copy(world.old, entry.index, entry.generation, line).value().extent,
               entry.extent);
   }
+}
+
+TEST_P(Migration, LeavesEachLaterStripeADeed) {
+  OldWorld world(image, 1);
+  world.start_process().open().value();
+  // Another machine's file has stripe 0 as an earlier table left it.
+  Geometry earlier = world.old.geometry();
+  ++earlier.table_id;
+  write_header(world.memory(), earlier);
+  write_root(world.memory(), Layout(earlier), {});
+  const bool striped = earlier.stripes > 1;
+  EXPECT_EQ(later_table(world.memory(), world.onlooker.pool()->spec()),
+            striped ? std::optional(world.old.geometry()) : std::nullopt);
 }
 
 TEST_P(Migration, DirectMigratorKilledWithinLease) {

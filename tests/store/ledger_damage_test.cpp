@@ -46,10 +46,19 @@ TEST(ALedger, RemembersTheLatestStints) {
     ASSERT_EQ(ledger.named_stints().back().name, start);
   }
   const detail::Claim file{.rank = {.count = 9999}, .stints = ledger.named_stints()};
-  EXPECT_TRUE(file.includes({.written = {.stint = 1, .count = 20}})) << "it is too long ago to tell";
-  EXPECT_TRUE(file.includes({.written = {.stint = 5, .count = 60}}));
-  EXPECT_FALSE(file.includes({.written = {.stint = 5, .count = 61}}));
-  EXPECT_FALSE(file.includes({.written = {.stint = 777, .count = 60}}));
+  using enum detail::Claim::Has;
+  const detail::Mark old{.written = {.stint = 1, .count = 20}};
+  EXPECT_EQ(file.has_last_write(old), forgotten);
+  EXPECT_EQ(file.has_last_write({.written = {.stint = 5, .count = 60}}), yes);
+  EXPECT_EQ(file.has_last_write({.written = {.stint = 5, .count = 61}}), no);
+  EXPECT_EQ(file.has_last_write({.written = {.stint = 777, .count = 60}}), no);
+
+  const auto doubted = [&](const detail::Mark& mark, const std::string& path) {
+    return detail::Testimony{.of_this_pool = {{mark, path}}, .path = "first"}.doubt(file).has_value();
+  };
+  EXPECT_TRUE(doubted(old, "first"));
+  EXPECT_FALSE(doubted(old, "second"));
+  EXPECT_FALSE(doubted({.written = old.written, .renewed = false}, "first")) << "format 3 left such marks";
 }
 
 }  // namespace

@@ -140,6 +140,7 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
     if (revocation.cause == Cause::reformatted) return;
     fail_copied(file_.medium());
   }
+  file_.begin_writing();
   const bool stands_in = !board_.here() && board_.speaks_for_owner(revocation);
   // A machine that is none of the hosts may still replace a device that nobody is using.
   if (!board_.here() && !stands_in && revocation.cause == Cause::reformatted &&
@@ -192,6 +193,14 @@ std::string DirectPool::revocation_obstacle(Seat seat) {
               has_thread_named(static_cast<pid_t>(process.number), badge_)
                   ? ""
                   : ", and is not killed, since nothing shows that it has the region open");
+}
+
+void DirectPool::require_sound_revocations() {
+  for (Seat seat = 0; seat < spec().seats; ++seat) {
+    board_.read(Stage::requested, seat);
+    board_.read(Stage::completed, seat);
+    board_.occupant(seat);
+  }
 }
 
 void DirectPool::end_every_life() {

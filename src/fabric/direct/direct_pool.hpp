@@ -24,6 +24,7 @@ class DirectPool final : public FilePool {
   std::string revocation_obstacle(Seat seat) override;
   Life last_attached(Seat seat) override { return board_.occupant(seat).life; }
   std::vector<std::string> named_hosts() const { return board_.named_hosts(); }
+  void require_sound_revocations() override;
   void end_every_life() override;
 
  private:

@@ -1,5 +1,7 @@
 #include "fabric/file/boot_stamp.hpp"
 
+#include <bit>
+
 #include "fabric/fabric.hpp"
 #include "platform/hash.hpp"
 #include "platform/system.hpp"
@@ -72,6 +74,10 @@ bool is_copy(const Medium& medium) {
 // kJoined is read first: whoever sets it has stamped this file before.
 bool may_be_backup(const Medium& medium) {
   return !medium.is_device() && get(medium, kJoined) != 0 && is_copy(medium);
+}
+
+bool is_surely_a_copy(const Medium& medium) {
+  return may_be_backup(medium) && std::popcount(get(medium, kFile) ^ medium.identity()) > 1;
 }
 
 void fail_copied(const Medium& medium, std::string_view other_remedy) {

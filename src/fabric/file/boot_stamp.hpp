@@ -17,6 +17,8 @@ namespace fablock::detail {
 bool is_copy(const Medium& medium);
 // True for a copy of a file that a peer had joined.
 bool may_be_backup(const Medium& medium);
+// The same, and no flipped bit of the stamp explains it.
+bool is_surely_a_copy(const Medium& medium);
 [[noreturn]] void fail_copied(const Medium& medium, std::string_view other_remedy = "");
 [[noreturn]] void fail_unsaved(const Medium& medium, Errc code = Errc::bad_region);
 // Fails with Errc::bad_region if a restore of the file was cut short.

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/latest.hpp"
-#include "fabric/file/mapping.hpp"
+#include "fabric/file/writers_lock.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -51,11 +52,6 @@ bool is_blank(const Medium& medium) {
   std::array<std::byte, kControlOffset> start{};
   medium.read_start(start);
   return std::ranges::all_of(start, [](std::byte byte) { return byte == std::byte{0}; });
-}
-
-bool holds_a_table(const Medium& medium) {
-  const auto label = attempt([&] { return read_label(medium); });
-  return label && label->ready;
 }
 
 [[noreturn]] void fail_occupied(const Medium& medium) {
@@ -166,7 +162,7 @@ class Format {
     medium.sync();
   }
 
-  // The mark is made now, while there is room and by the file's owner.
+  // The mark and the writers' lock are made now, while there is room and by the file's owner.
   void finish(const Medium& medium, const Medium& by_name) const {
     if (!medium.is_device()) {
       const std::uint64_t number = next_restore_number(highest_marked_restore(by_name, label_.spec.stripes));
@@ -174,6 +170,7 @@ class Format {
       marks.write({label_.id, {number}}, Marks::Sync::yes, Marks::Reach::near);
       stamp_restore_number(medium, number);
       stamp_mark_place(medium, marks.place());
+      WritersLock::make_file(by_name);
     }
     Label ready = label_;
     ready.ready = true;
@@ -202,14 +199,6 @@ Medium make_draft(const std::string& path, std::string_view suffix) {
   return Medium(name, O_CREAT | O_EXCL);
 }
 
-void refuse_served(const Medium& medium) {
-  if (locked_from(medium, kRegionOffset))
-    fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
-  // One that started beside a reader's lock has only a shared one.
-  if (locked_from(medium, kRegionOffset, 0, ByteLock::Mode::shared))
-    fail(Errc::already_exists, medium.path(), " is locked by a word server or a reader: stop that first");
-}
-
 void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps) {
   check_spec(spec, Errc::invalid_argument, path);
   refuse_mistaken_name(path);
@@ -221,7 +210,7 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
     check_fit(medium, format.label());
     // Every start of many programs comes this way, and one that is stopped here must hold no lock.
     if (!overwrite && holds_a_table(medium)) fail_occupied(medium);
-    const ByteLock formatting(medium, kFormatLockByte);
+    const ClaimedByte formatting(medium);
     if (!medium.still_named()) continue;  // Another format has replaced it meanwhile.
     const bool blank = is_blank(medium);
     if (!blank && !overwrite) fail_occupied(medium);

@@ -32,9 +32,6 @@ Medium open_to_replace(const std::string& path);
 // A new, empty file beside `path`, which is to take its name. Whatever had the draft's name is deleted.
 Medium make_draft(const std::string& path, std::string_view suffix);
 
-// Fails with Errc::already_exists while a word server has the file.
-void refuse_served(const Medium& medium);
-
 // If it fails, what was there still works. An old file is replaced, never cut short: its peers have it
 // mapped.
 void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite, const FormatSteps& steps);

@@ -20,14 +20,17 @@ constexpr off_t kSubjectAt = kMarkBytes;
 // One of them may only have been set aside, or come back with a snapshot.
 constexpr std::size_t kForerunnersKept = 4;
 
-// The device of the path, or of the nearest folder above it that exists. 0 if that cannot be told.
-dev_t device_at(fs::path path) {
-  struct stat found {};
-  while (stat(path.c_str(), &found) != 0) {
-    if (errno != ENOENT || !path.has_relative_path()) return 0;
+// The path, or the nearest folder above it that is not known to be missing.
+fs::path nearest_existing(fs::path path) {
+  while (path.has_relative_path() && access(path.c_str(), F_OK) != 0 && errno == ENOENT)
     path = path.parent_path();
-  }
-  return found.st_dev;
+  return path;
+}
+
+// 0 if that cannot be told.
+dev_t device_at(const fs::path& path) {
+  struct stat found {};
+  return stat(nearest_existing(path).c_str(), &found) == 0 ? found.st_dev : 0;
 }
 
 // What a mark is about.
@@ -78,6 +81,15 @@ void clear_away(const fs::path& folder, const Subject& next) {
 }
 
 }  // namespace
+
+SecondMark second_mark_of(const Medium& medium) {
+  if (euidaccess(medium.absolute_path().c_str(), W_OK) != 0) return SecondMark::unknown;
+  const fs::path folder = state_folder();
+  if (folder.empty()) return SecondMark::not_kept;
+  const fs::path marks = nearest_existing(fs::absolute(folder) / "marks");
+  if (euidaccess((marks / "").c_str(), W_OK | X_OK) != 0) return SecondMark::not_kept;
+  return device_at(marks) == medium.status().st_dev ? SecondMark::same_disk : SecondMark::apart;
+}
 
 DistantMark::DistantMark(const fs::path& folder, std::string beside, std::uint64_t key, Kept kept)
     : beside_(std::move(beside)), kept_(kept) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/file/mark.hpp"
+#include "platform/disk_use.hpp"
 
 namespace fablock::detail {
 
@@ -36,5 +37,8 @@ class DistantMark {
   std::string path_;
   Kept kept_;
 };
+
+// For this user. It is unknown for one who may not write the file, and so keeps no marks.
+SecondMark second_mark_of(const Medium& medium);
 
 }  // namespace fablock::detail

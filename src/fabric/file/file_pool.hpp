@@ -18,6 +18,8 @@ class FilePool : public Pool {
 
   // The newest life that can have attached to the seat, if the back end keeps that.
   virtual Life last_attached(Seat seat) { return revoked_through(seat); }
+  // Fails if any word that a seat's joiner or revoker reads is damaged.
+  virtual void require_sound_revocations() = 0;
   // For a restore, while no other process has the file open. It mends a damaged control plane too.
   virtual void end_every_life() = 0;
   void close_file() { file_.close(); }

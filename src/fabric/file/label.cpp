@@ -66,6 +66,11 @@ bool has_damaged_label(const Medium& medium) {
   return false;
 }
 
+bool holds_a_table(const Medium& medium) {
+  const Result<Label> label = attempt([&] { return read_label(medium); });
+  return label && label->ready;
+}
+
 void mend_label(const Medium& medium) {
   if (medium.is_device() || !has_damaged_label(medium)) return;
   StoredLabel stored{};

@@ -13,15 +13,17 @@
 
 namespace fablock::detail {
 
+inline constexpr std::uint64_t kStripeHoldersOffset = 2048;  // The words of claimed_byte.hpp.
 inline constexpr std::uint64_t kControlOffset = 4096;
 inline constexpr std::uint64_t kRegionOffset = std::uint64_t{2} << 20;
 inline constexpr std::uint64_t kVisitsOffset = kRegionOffset - 8192;
+inline constexpr std::uint64_t kWritersOffset = kVisitsOffset + 32;  // The words of writers_lock.hpp.
 inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 // A word server keeps this much of its own state after the region, for each stripe.
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
 // Version 2 added the checks of the control plane's words, and the mark. Version 3 added the rank.
-// Version 4 shows by other locks who has the file open.
+// Version 4 added the writers' lock.
 inline constexpr std::uint32_t kLabelVersion = 4;
 
 struct Label {
@@ -49,19 +51,20 @@ struct Label {
 // The bytes that are locked. A word server locks others, past kRegionOffset.
 inline constexpr std::int64_t kFormatLockByte = 0;
 inline constexpr std::int64_t kFormat2UseLockByte = 1 + kMaxPeers;
-inline constexpr std::int64_t kFormat3UseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
-inline constexpr std::int64_t kPeerLockByte = kFormat3UseLockByte + 1;
+inline constexpr std::int64_t kUseLockByte = kFormat2UseLockByte + 1 + kMaxPeers;
+inline constexpr std::int64_t kPeerLockByte = kUseLockByte + 1;
 inline constexpr std::int64_t kFirstPunchLockByte = kPeerLockByte + 1;
 inline constexpr std::int64_t kPunchLocksOfASeat = 1024;
 inline constexpr std::int64_t kFirstPresenceLockByte = kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat;
-inline constexpr std::int64_t kUseLockByte = kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers;
-static_assert(kUseLockByte < std::int64_t{kRegionOffset});
+static_assert(kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers <= std::int64_t{kRegionOffset});
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);
 
 // Whether it starts as a label does, and the rest is cut short or fails its checksum, or the reverse.
 bool has_damaged_label(const Medium& medium);
+// Whether it has a sound label, and its format was finished.
+bool holds_a_table(const Medium& medium);
 // Puts it right if a file's has one flipped bit.
 void mend_label(const Medium& medium);
 // Gives the label even if it is not ready. Fails with Errc::bad_region if it is missing, damaged or newer.

@@ -60,12 +60,13 @@ bool repeats(const RestoredTo& file, const RestoredTo& place) {
 
 }  // namespace
 
-bool Claim::includes(const Mark& mark) const {
+Claim::Has Claim::has_last_write(const Mark& mark) const {
   const auto [stint, count] = mark.written;
-  if (mark.rank.restore != rank.restore || stint == 0 || count == 0) return true;
+  if (mark.rank.restore != rank.restore || stint == 0 || count == 0) return Has::yes;
   const auto counted = std::ranges::find(stints, stint, &Stint::name);
-  if (counted == stints.end()) return stints.size() == Stint::kRemembered && count <= stints[0].first;
-  return count <= (counted + 1 == stints.end() ? rank.count : counted[1].first);
+  if (counted == stints.end())
+    return stints.size() == Stint::kRemembered && count <= stints[0].first ? Has::forgotten : Has::no;
+  return count <= (counted + 1 == stints.end() ? rank.count : counted[1].first) ? Has::yes : Has::no;
 }
 
 std::optional<Doubt> Testimony::doubt(const Claim& file) const {
@@ -76,7 +77,10 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
   }
   if (file.rank.restore == 0 && file.entry < entry) return Doubt{outranked, path};
   for (const auto& [mark, its_path] : of_this_pool) {
-    if (!file.includes(mark)) return Doubt{parted, its_path};
+    // The others may have missed any number of starts.
+    const bool is_recent = its_path == path && mark.renewed;
+    const Claim::Has has = file.has_last_write(mark);
+    if (has == Claim::Has::no || (has == Claim::Has::forgotten && is_recent)) return Doubt{parted, its_path};
   }
   // A restore elsewhere gets a later number whether or not it knew of those that were made here.
   if (beside && beside->rank.restore < file.rank.restore && repeats(file.floors, beside->floors))

@@ -39,6 +39,8 @@ namespace fablock::detail {
 // A server begins one at each start. By path there is only one, since a copy needs a restore.
 struct Stint {
   static constexpr std::size_t kRemembered = 200;
+  // After so many starts with no write, the marks name the present stint in the place of the last write's.
+  static constexpr std::size_t kRenewedAfter = kRemembered / 2;
 
   std::uint64_t name = 0;   // Not 0.
   std::uint64_t first = 0;  // The count as it began.
@@ -52,8 +54,9 @@ struct Claim {
   std::span<const Stint> stints{};  // Its latest, oldest first.
   RestoredTo floors{};              // Of its last restore, if it knows.
 
-  // Whether the file has the mark's last write. True if that is too long ago to tell.
-  bool includes(const Mark& mark) const;
+  // Whether the file has the mark's last write, which may be too long ago to tell.
+  enum class Has : std::uint8_t { yes, no, forgotten };
+  Has has_last_write(const Mark& mark) const;
 };
 
 // Why a file is not taken for the latest.

@@ -10,6 +10,7 @@ namespace {
 
 enum Word : std::uint8_t { kPool, kRestore, kCount, kEpoch, kPosition, kWritten, kStint, kChecksum, kWords };
 using Record = std::array<std::uint64_t, kWords>;
+constexpr std::uint64_t kRenewed = std::uint64_t{1} << 63;  // In kWritten, from format 4 on.
 
 std::uint64_t checksum_of(const Record& record) { return hash(std::span(record).first<kChecksum>()); }
 
@@ -18,8 +19,9 @@ std::optional<Mark> decode(const Record& record) {
     return Mark{record[kPool],
                 {record[kRestore], record[kCount]},
                 {record[kEpoch], record[kPosition]},
-                {record[kStint], record[kWritten] >> 1},
-                (record[kWritten] & 1) != 0};
+                {record[kStint], (record[kWritten] & ~kRenewed) >> 1},
+                (record[kWritten] & 1) != 0,
+                (record[kWritten] & kRenewed) != 0};
   }
   // Format 2 had the pool's id, a count, a word that it never used, and a checksum.
   if (record[3] == hash(std::span(record).subspan<1, 2>(), record[kPool]))
@@ -68,6 +70,7 @@ bool put_mark(const Descriptor& file, const Mark& mark) {
   Record record{mark.pool_id,      mark.rank.restore,    mark.rank.count,
                 mark.floors.epoch, mark.floors.position, mark.written.count << 1 | (mark.staged ? 1 : 0),
                 mark.written.stint};
+  record[kWritten] |= kRenewed;
   record[kChecksum] = checksum_of(record);
   return pwrite(file.get(), record.data(), sizeof record, 0) == sizeof record;
 }

@@ -39,6 +39,7 @@ struct Mark {
   RestoredTo floors{};  // The highest of the files that have been used here.
   LastWrite written{};
   bool staged = false;    // A copy was restored here, and nothing has been used here yet.
+  bool renewed = true;    // Its server keeps `written` among the stints that the file remembers.
   bool format_2 = false;  // It was read from a mark of that format. It is never written so.
 };
 

@@ -106,6 +106,8 @@ std::uint64_t Medium::identity() const { return identity_at(descriptor(), "", pa
 
 std::uint64_t identity_of(const std::string& path) { return identity_at(AT_FDCWD, path.c_str(), path); }
 
+std::uint64_t identity_of(int descriptor) { return identity_at(descriptor, "", "an open file"); }
+
 // A subvolume of btrfs or ZFS has an id of its own. A snapshot of a whole disk has only another device, and
 // the number of a device that is no disk is made up at each mount.
 std::uint64_t Medium::volume() const {
@@ -229,11 +231,14 @@ void unlock_byte(int descriptor, std::int64_t byte) {
   fcntl(descriptor, F_OFD_SETLK, &range);
 }
 
+void fail_being_set_up(const Medium& medium) {
+  fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
+}
+
 ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode mode)
     : descriptor_(medium.descriptor()), byte_(byte) {
   const int type = mode == Mode::shared ? F_RDLCK : F_WRLCK;
-  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, type); }))
-    fail(Errc::timeout, "another process is still setting up ", medium.path(), ": it may be stopped");
+  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_, byte, type); })) fail_being_set_up(medium);
 }
 
 ByteLock::~ByteLock() { unlock_byte(descriptor_, byte_); }

@@ -85,6 +85,7 @@ class Medium {
 
 // As Medium::identity(), of any file or folder.
 std::uint64_t identity_of(const std::string& path);
+std::uint64_t identity_of(int descriptor);
 
 // Puts the file's name on the disk.
 void sync_folder_of(const std::string& path);
@@ -95,6 +96,10 @@ bool try_for(Duration patience, const std::function<bool()>& attempt);
 // `type` is F_RDLCK or F_WRLCK.
 bool try_lock_byte(int descriptor, std::int64_t byte, int type);
 void unlock_byte(int descriptor, std::int64_t byte);
+
+// The kernel may let go of a killed process's locks some time after it has reported the exit.
+inline constexpr std::chrono::seconds kLocksLinger{2};
+[[noreturn]] void fail_being_set_up(const Medium& medium);
 
 // A lock on one byte of a medium, among the processes of this kernel. No such lock decides who owns a domain.
 class ByteLock {

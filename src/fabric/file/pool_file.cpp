@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/errand.hpp"
 #include "platform/fail.hpp"
 
@@ -28,6 +29,12 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
       mapping_(medium_, label.medium_bytes()),
       checked_(label.version > 1),
       current_(label.version == kLabelVersion) {
+  if (!medium_.is_device() && label.ready) writers_.emplace(medium_, mapping_, use_);
+  if (use == Use::exclusive && !use_.is_exclusive() && !exclude_writers()) {
+    fail(
+        Errc::already_exists, medium_.path(), " is open in another process: stop that first",
+        earliest_writers() == kLabelVersion ? "" : ". If that only reads, a peer can still upgrade the file");
+  }
   if (medium_.is_device()) return;
   require_no_server();
   const std::uint64_t size = medium_.size();
@@ -48,6 +55,31 @@ PoolFile::~PoolFile() {
     return;
   }
   close();
+  if (writers_) writers_->release();
+}
+
+// No program of format 2 or 3 joins a copy of a file that was in use.
+bool PoolFile::exclude_writers() {
+  const std::uint32_t earliest = earliest_writers();
+  const bool all_take_it = earliest == kLabelVersion || (earliest > 1 && is_surely_a_copy(medium_));
+  return writers_ && all_take_it && writers_->try_alone();
+}
+
+void PoolFile::begin_writing() const {
+  if (medium_.intent() == Intent::read)
+    fail(Errc::invalid_argument, medium_.path(), " is open only to be read");
+  if (writers_) writers_->share();
+}
+
+// The word is set before the label is raised.
+std::uint32_t PoolFile::earliest_writers() const {
+  const std::uint32_t version = read_label(medium_).version;
+  if (version != kLabelVersion || !writers_ || writers_->unfenced_version() == 0) return version;
+  return std::min(writers_->unfenced_version(), kLabelVersion - 1);
+}
+
+void PoolFile::note_earlier_writers_fenced() const {
+  if (writers_) writers_->set_unfenced_version(0);
 }
 
 void PoolFile::close() {
@@ -63,8 +95,7 @@ void PoolFile::close() {
 }
 
 void PoolFile::upgrade(const std::function<void()>& add_checks) {
-  if (medium_.intent() == Intent::read)
-    fail(Errc::invalid_argument, medium_.path(), " is open only to be read");
+  begin_writing();
   if (!checked_) raise_label(add_checks);
 }
 
@@ -74,10 +105,12 @@ void PoolFile::raise_label() {
 
 void PoolFile::raise_label(const std::function<void()>& add_checks) {
   const std::scoped_lock one_thread(upgrading_);
-  const ByteLock one_process(medium_, kFormatLockByte);
+  const ClaimedByte one_process(medium_);
   if (Label stored = read_label(medium_); stored.version < kLabelVersion) {
-    const OldProgramsLockedOut alone(medium_, stored.version);
+    // Later programs have the same control plane, and the region's migration fences them.
+    const Format1LockedOut alone(medium_, stored.version);
     if (stored.version == 1) add_checks();
+    if (writers_) writers_->set_unfenced_version(stored.version);
     medium_.sync();
     stored.version = kLabelVersion;
     write_label(medium_, stored);
@@ -158,8 +191,8 @@ void PoolFile::count_write(Seat seat) const {
 
 void PoolFile::require_present(Errc code) const {
   const Duration now = coarse_now();
-  if (now < next_look_.load(std::memory_order_relaxed) && fate_ == Fate::present && !mapping_.lost())
-      [[likely]] {
+  if (now < next_look_.load(std::memory_order_relaxed) && fate_ == Fate::present && !mapping_.lost() &&
+      !is_overtaken()) [[likely]] {
     return;
   }
   if (fate_ == Fate::present) {
@@ -167,6 +200,7 @@ void PoolFile::require_present(Errc code) const {
   }
   if (fate_ == Fate::replaced)
     fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
+  if (fate_ == Fate::restored) fail_restored(medium_, code);
   if (fate_ == Fate::lost) mapping_.fail_lost(code);
   if (fate_ == Fate::unsaved) fail_unsaved(medium_, code);
   next_look_ = now + kLookPeriod;
@@ -251,6 +285,7 @@ PoolFile::Fate PoolFile::look_for_file() const {
   if (!visits_) return Fate::present;
   if (mapping_.lost()) return Fate::lost;
   if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
+  if (is_overtaken()) return mapping_.lost() ? Fate::lost : Fate::restored;
   // A server makes it longer, and takes that back if it then finds a peer.
   if (!joined_ && medium_.size() > label_.medium_bytes()) return Fate::replaced;
   // A label that cannot be read may be one that is being raised.

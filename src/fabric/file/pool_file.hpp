@@ -5,8 +5,8 @@
 
 #include "fabric/file/closing.hpp"
 #include "fabric/file/revocation_word.hpp"
-#include "fabric/file/use_lock.hpp"
 #include "fabric/file/visits.hpp"
+#include "fabric/file/writers_lock.hpp"
 #include "platform/this_process.hpp"
 
 namespace fablock::detail {
@@ -72,10 +72,18 @@ class PoolFile {
     return mapping_.punch(kRegionOffset + pages.begin, pages.end - pages.begin);
   }
 
+  // Call it before anything is stored. It fails if the file is being restored, or was since it was opened.
+  void begin_writing() const;
+  // False only with Use::exclusive. Even that keeps out writers alone, if a reader was there first.
+  bool may_have_readers() const { return !use_.is_exclusive(); }
+  // The earliest format whose programs may be writing it. A migration's end says that they are fenced.
+  std::uint32_t earliest_writers() const;
+  void note_earlier_writers_fenced() const;
+
   // Whether the control plane's words carry checks, as they do from the label's version 2 on.
   bool checked() const { return checked_; }
-  // Brings a label of version 1 up to date, once `add_checks` has done so for the control plane. It fails
-  // while a program of an earlier release has the file open.
+  // As begin_writing(), and brings a label of version 1 up to date, once `add_checks` has done so for the
+  // control plane. That fails while a program of that format has the file open.
   void upgrade(const std::function<void()>& add_checks);
   // The same for a label of a later version, whose control plane needs nothing.
   void raise_label();
@@ -111,9 +119,11 @@ class PoolFile {
   bool may_hide_refused_write() const;
 
  private:
-  enum class Fate : std::uint8_t { present, replaced, unsaved, lost };
+  enum class Fate : std::uint8_t { present, replaced, restored, unsaved, lost };
 
   void raise_label(const std::function<void()>& add_checks);
+  bool exclude_writers();
+  bool is_overtaken() const { return writers_ && writers_->overtaken(); }
   Revocation decode(std::uint64_t word) const;
   Fate look_for_file() const;
   bool note_write_back(int outcome) const;
@@ -126,6 +136,7 @@ class PoolFile {
   const Label label_;
   const UseLock use_;
   Mapping mapping_;
+  mutable std::optional<WritersLock> writers_;
   std::optional<Visits> visits_;
   std::optional<Closing> closing_;
   // The kernel tells each open file of a failed write-back once. Nothing else syncs through this one.

@@ -1,11 +1,7 @@
 #include "fabric/file/use_lock.hpp"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <sys/file.h>
-
-#include <mutex>
-#include <set>
 
 #include "fabric/file/label.hpp"
 #include "platform/fail.hpp"
@@ -13,29 +9,15 @@
 namespace fablock::detail {
 namespace {
 
-// The kernel may let go of a killed process's locks some time after it has reported the exit.
-constexpr std::chrono::seconds kPatience{2};
+// Nothing else of this build locks it. Where flock(2) covers every byte, this one stands for all.
+constexpr std::int64_t kFormat1LockByte = kFormatLockByte + 1;
 
-// The descriptors that a forked child closes at once.
-struct Registry {
-  std::mutex mutex;
-  std::set<Descriptor*> descriptors;
-};
-
-Registry& registry() {
-  static Registry* const only = [] {
-    pthread_atfork([] { registry().mutex.lock(); }, [] { registry().mutex.unlock(); },
-                   [] {
-                     for (Descriptor* descriptor : registry().descriptors) *descriptor = Descriptor();
-                     registry().mutex.unlock();
-                   });
-    return new Registry;
-  }();
-  return *only;
+bool is_unlocked(int descriptor, std::int64_t byte) {
+  struct flock other {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1, .l_pid = 0
+  };
+  return fcntl(descriptor, F_OFD_GETLK, &other) == 0 && other.l_type == F_UNLCK;
 }
-
-// Before any thread can fork.
-[[maybe_unused]] const auto& made_at_load = registry();
 
 // As on NFS. If no file can be made there to try it on, it is taken not to be.
 bool flock_is_a_byte_lock(const Medium& medium) {
@@ -49,23 +31,27 @@ bool flock_is_a_byte_lock(const Medium& medium) {
 
 }  // namespace
 
-UseLock::UseLock(const Medium& medium, Use use) {
-  descriptor_ = medium.reopen();
-  const int type = use == Use::shared ? F_RDLCK : F_WRLCK;
-  if (!try_for(kPatience, [&] { return try_lock_byte(descriptor_.get(), kUseLockByte, type); })) {
-    fail(Errc::already_exists, medium.path(),
-         use == Use::shared ? " is being restored, or taken over by a word server"
-                            : " is open in another process: stop that first");
-  }
-  const std::scoped_lock lock(registry().mutex);
-  registry().descriptors.insert(&descriptor_);
+void fail_being_restored(const Medium& medium) {
+  fail(Errc::already_exists, medium.path(), " is being restored, or taken over by a word server");
 }
 
-// Closing would not do: a child that is being spawned has a copy for a moment.
-UseLock::~UseLock() {
-  const std::scoped_lock lock(registry().mutex);
-  registry().descriptors.erase(&descriptor_);
-  if (descriptor_) unlock_byte(descriptor_.get(), kUseLockByte);
+UseLock::UseLock(const Medium& medium, Use use)
+    : descriptor_(medium.reopen()), exclusive_(use == Use::exclusive && lock(F_WRLCK)) {
+  if (!exclusive_ && !lock(F_RDLCK)) fail_being_restored(medium);
+}
+
+// The programs of format 2 show their use by a byte of their own.
+bool UseLock::lock(int type) const {
+  return try_for(kLocksLinger, [&] {
+    if (!try_lock_byte(descriptor_.get(), kUseLockByte, type)) return false;
+    if (try_lock_byte(descriptor_.get(), kFormat2UseLockByte, type)) return true;
+    unlock_byte(descriptor_.get(), kUseLockByte);
+    return false;
+  });
+}
+
+bool UseLock::is_alone() const {
+  return is_unlocked(descriptor_.get(), kUseLockByte) && is_unlocked(descriptor_.get(), kFormat2UseLockByte);
 }
 
 void UseLock::join_peers() const { try_lock_byte(descriptor_.get(), kPeerLockByte, F_RDLCK); }
@@ -78,27 +64,22 @@ bool UseLock::leave_peers() const {
   return fcntl(descriptor_.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK;
 }
 
-OldProgramsLockedOut::OldProgramsLockedOut(const Medium& medium, std::uint32_t label_version)
+Format1LockedOut::Format1LockedOut(const Medium& medium, std::uint32_t label_version)
     : descriptor_(medium.descriptor()) {
-  if (label_version == kLabelVersion) return;
-  // Where flock(2) covers every byte, any byte keeps format 1 out.
-  const bool needs_flock = label_version == 1 && !flock_is_a_byte_lock(medium);
-  if (try_for(kPatience, [&] {
-        return try_lock_byte(descriptor_, kFormat2UseLockByte, F_WRLCK) &&
-               try_lock_byte(descriptor_, kFormat3UseLockByte, F_WRLCK) &&
-               (!needs_flock || (flocked_ = flock(descriptor_, LOCK_EX | LOCK_NB) == 0));
-      })) {
-    return;
-  }
-  unlock_byte(descriptor_, kFormat2UseLockByte);
-  unlock_byte(descriptor_, kFormat3UseLockByte);
-  fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
+  if (label_version != 1) return;
+  const bool by_byte = flock_is_a_byte_lock(medium);
+  const auto lock = [&] {
+    byte_locked_ = by_byte && try_lock_byte(descriptor_, kFormat1LockByte, F_WRLCK);
+    flocked_ = !by_byte && flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+    return byte_locked_ || flocked_;
+  };
+  if (!try_for(kLocksLinger, lock))
+    fail(Errc::already_exists, medium.path(), " is open in a program of an earlier release: stop that first");
 }
 
-OldProgramsLockedOut::~OldProgramsLockedOut() {
+Format1LockedOut::~Format1LockedOut() {
   if (flocked_) flock(descriptor_, LOCK_UN);
-  unlock_byte(descriptor_, kFormat2UseLockByte);
-  unlock_byte(descriptor_, kFormat3UseLockByte);
+  if (byte_locked_) unlock_byte(descriptor_, kFormat1LockByte);
 }
 
 }  // namespace fablock::detail

@@ -87,6 +87,11 @@ std::string MappedPool::revocation_obstacle(Seat seat) {
               "the processor that the life last ran on, which is busy");
 }
 
+void MappedPool::require_sound_revocations() {
+  std::vector<Revocation> revocations(spec().seats);
+  read_revocations(0, revocations);
+}
+
 // Every seat goes on from the highest life of any, which covers one whose words are damaged.
 void MappedPool::end_every_life() {
   upgrade();

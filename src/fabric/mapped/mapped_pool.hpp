@@ -21,6 +21,7 @@ class MappedPool final : public FilePool {
   void revoke(Seat seat, Revocation revocation) override;
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
+  void require_sound_revocations() override;
   void end_every_life() override;
 
   // Takes now the page faults that this process's first writes to the range would take.

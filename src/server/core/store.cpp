@@ -14,7 +14,8 @@ constexpr Duration kWatchEvery = std::chrono::milliseconds(500);
 
 void Store::Parts::start() {
   ++ledger.starts;
-  if (options.witness != nullptr) ledger.begin({options.witness->stint(), found.log_end()});
+  if (options.witness != nullptr)
+    ledger.begin({options.witness->begin_stint(ledger.named_stints()), found.log_end()});
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = fault_number(fault ? std::optional(fault->kind) : std::nullopt);

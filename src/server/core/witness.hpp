@@ -18,7 +18,7 @@ class Witness {
   // As Claim::floors.
   virtual RestoredTo floors() const = 0;
   // The name of the Stint that this start of the server begins.
-  virtual std::uint64_t stint() const = 0;
+  virtual std::uint64_t begin_stint(std::span<const Stint> earlier) = 0;
   // One that is above `highest` and the marks'.
   virtual std::uint64_t next_restore(std::uint64_t highest) = 0;
 

@@ -76,7 +76,7 @@ std::uint64_t FileDisk::data_bytes(std::uint64_t begin, std::uint64_t end) {
   return bytes;
 }
 
-DiskUse FileDisk::use() { return DiskUse::of(medium_.descriptor(), medium_.path()); }
+DiskUse FileDisk::use() { return DiskUse::of(medium_.descriptor(), medium_.path(), second_mark_); }
 
 void FileDisk::resize(std::uint64_t size) const {
   if (ftruncate(medium_.descriptor(), static_cast<off_t>(size)) != 0) {

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "fabric/file/distant_mark.hpp"
 #include "fabric/file/medium.hpp"
 #include "server/core/environment.hpp"
 #include "server/io/debts.hpp"
@@ -40,6 +41,7 @@ class FileDisk : public Disk {
   void write(int descriptor, std::uint64_t offset, View bytes, int flags) const;
 
   const Medium& medium_;
+  const SecondMark second_mark_ = second_mark_of(medium_);
   // The kernel reports a failed write-back once to each open file. So each write_through() has one to itself
   // while it lasts, and none shares that of sync(), which must hear of every write since the last.
   const Descriptor synced_;

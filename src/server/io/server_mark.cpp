@@ -22,6 +22,13 @@ std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
 }
 
+std::uint64_t ServerMark::begin_stint(std::span<const Stint> earlier) {
+  const std::lock_guard lock(mutex_);
+  const auto recent = earlier.last(std::min(earlier.size(), Stint::kRenewedAfter));
+  recent_.assign(recent.begin(), recent.end());
+  return stint_;
+}
+
 void ServerMark::save(Rank rank) {
   const std::lock_guard lock(mutex_);
   if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
@@ -29,13 +36,14 @@ void ServerMark::save(Rank rank) {
   write();
 }
 
-// A start that no client writes in must not part the file from a copy that was moved away before it.
+// A start that no client writes in must not part the file from a copy that was moved away before it. But
+// the file must never forget the stint that its marks name.
 LastWrite ServerMark::last_write_at(Rank rank) const {
   LastWrite last;
   for (const auto& [mark, path] : testimony_.of_this_pool) {
     if (mark.rank.restore == rank.restore && mark.written.count > last.count) last = mark.written;
   }
-  return last.stint != 0 ? last : LastWrite{stint_, rank.count};
+  return std::ranges::count(recent_, last.stint, &Stint::name) != 0 ? last : LastWrite{stint_, rank.count};
 }
 
 void ServerMark::note_floors() {

@@ -17,7 +17,7 @@ class ServerMark final : public Witness {
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
   RestoredTo floors() const override;
-  std::uint64_t stint() const override { return stint_; }
+  std::uint64_t begin_stint(std::span<const Stint> earlier) override;
   std::uint64_t next_restore(std::uint64_t highest) override;
   void save(Rank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
@@ -38,6 +38,7 @@ class ServerMark final : public Witness {
 
   std::mutex mutex_;
   Mark mark_;
+  std::vector<Stint> recent_;
   OpenMarks open_;
   bool writes_stamped_ = false;
 };

@@ -77,7 +77,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   }
   // Only a first start changes what the stripes share.
   std::optional<ByteLock> no_format;
-  std::optional<StripeClaim> whole_file;
+  std::optional<ClaimedByte> whole_file;
   if (medium_.size() == full_length(label_) && label_.version == kLabelVersion) {
     no_format.emplace(medium_, kFormatLockByte, ByteLock::Mode::shared);
   } else {
@@ -95,7 +95,8 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
     disk_.resize(full_length(label_));  // The checksums will say what was cut off.
   }
 
-  claim_.emplace(medium_, label_, stripe);
+  claim_.emplace(medium_, stripe, static_cast<std::int64_t>(version1_area(label_, stripe)));
+  if (no_format) outwait_format(medium_);
   disk_.share_debts_as(stripe, label_.spec.stripes);
   raise_label();
   disk_.discard(label_.medium_bytes(), label_.spec.stripes * kServerAreaBytes);
@@ -141,7 +142,7 @@ void StripeFile::adopt() {
 }
 
 void StripeFile::migrate() {
-  if (!try_for(StripeClaim::kLocksLinger, [&] { return !locked_from(medium_, kRegionOffset); })) {
+  if (!try_for(kLocksLinger, [&] { return !locked_from(medium_, kRegionOffset); })) {
     fail(Errc::already_exists, "a server of version 1 is serving ", medium_.path(),
          ": stop every one of them first");
   }

@@ -5,9 +5,9 @@
 // fails leaves the file as it was.
 #pragma once
 
+#include "fabric/file/claimed_byte.hpp"
 #include "server/core/store.hpp"
 #include "server/io/file_disk.hpp"
-#include "server/io/stripe_claim.hpp"
 #include "server/io/version1.hpp"
 
 namespace fablock::detail::server {
@@ -46,7 +46,7 @@ class StripeFile {
   const bool moved_;
   const std::size_t log_bytes_;
   FileDisk disk_{medium_};
-  std::optional<StripeClaim> claim_;
+  std::optional<ClaimedByte> claim_;
 };
 
 }  // namespace fablock::detail::server

@@ -11,6 +11,8 @@ namespace fablock::detail {
 
 // Starts the writes. No earlier table of the region had an epoch above `floor`.
 void post_deeds(Fabric& fabric, const Layout& layout, Epoch floor);
+// The same with the root's floor, for the stripes that an earlier release left with none.
+void post_missing_deeds(Fabric& fabric, const Layout& layout);
 
 // The table that has replaced stripe 0's, if a deed shows that. It writes nothing.
 std::optional<Geometry> later_table(Fabric& fabric, const PoolSpec& spec);

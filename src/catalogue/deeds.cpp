@@ -1,4 +1,4 @@
-#include "restore/deeds.hpp"
+#include "catalogue/deeds.hpp"
 
 #include <bit>
 
@@ -31,14 +31,30 @@ std::uint64_t checksum_of(Deed deed, Address address) {
   return hash(std::span(&deed, 1), address);
 }
 
+std::optional<Deed> read_deed(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  const auto deed = std::bit_cast<Deed>(read_line(fabric, deed_line(layout, stripe)));
+  return deed.checksum == checksum_of(deed, deed_line(layout, stripe)) ? std::optional(deed) : std::nullopt;
+}
+
+void post_deed(Fabric& fabric, const Layout& layout, std::uint32_t stripe, Epoch floor) {
+  const Geometry& table = layout.geometry();
+  Deed deed{table.table_id, table.domains, table.spare_lines, table.size, table.dead_after.count(), floor};
+  deed.checksum = checksum_of(deed, deed_line(layout, stripe));
+  post_line(fabric, deed_line(layout, stripe), std::bit_cast<Line>(deed));
+}
+
 }  // namespace
 
 void post_deeds(Fabric& fabric, const Layout& layout, Epoch floor) {
-  const Geometry& table = layout.geometry();
-  for (std::uint32_t stripe = 1; stripe < table.stripes; ++stripe) {
-    Deed deed{table.table_id, table.domains, table.spare_lines, table.size, table.dead_after.count(), floor};
-    deed.checksum = checksum_of(deed, deed_line(layout, stripe));
-    post_line(fabric, deed_line(layout, stripe), std::bit_cast<Line>(deed));
+  for (std::uint32_t stripe = 1; stripe < layout.geometry().stripes; ++stripe)
+    post_deed(fabric, layout, stripe, floor);
+}
+
+void post_missing_deeds(Fabric& fabric, const Layout& layout) {
+  const Result<Root> root = attempt([&] { return read_root(fabric, layout); });
+  if (root.is(Errc::corrupt)) return;  // The restore that this needs writes them.
+  for (std::uint32_t stripe = 1; stripe < layout.geometry().stripes; ++stripe) {
+    if (!read_deed(fabric, layout, stripe)) post_deed(fabric, layout, stripe, root->epoch_floor);
   }
 }
 
@@ -53,8 +69,8 @@ std::optional<Geometry> later_table(Fabric& fabric, const PoolSpec& spec) {
   Geometry latest = layout.geometry();
   Epoch highest = root->epoch_floor;
   for (std::uint32_t stripe = 1; stripe < latest.stripes; ++stripe) {
-    const auto deed = std::bit_cast<Deed>(read_line(fabric, deed_line(layout, stripe)));
-    if (deed.checksum != checksum_of(deed, deed_line(layout, stripe)) || deed.floor <= highest) continue;
+    const Deed deed = read_deed(fabric, layout, stripe).value_or(Deed{});
+    if (deed.floor <= highest) continue;
     highest = deed.floor;
     latest.table_id = deed.table_id;
     latest.domains = static_cast<std::uint32_t>(deed.domains);
