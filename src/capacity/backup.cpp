@@ -44,7 +44,7 @@ class Backup {
         layout_(layout),
         deadline_(deadline),
         long_hold_(std::min(kLongestHold, kLeasesOfLongHold * layout.geometry().dead_after)),
-        still_(observe_as_current(platform, pool), layout.stripe_bytes()),
+        still_(observe_as_current(platform, pool), pool.spec()),
         source_(still_, layout),
         target_(target.administer()),
         copier_(pool, source_, layout, target, *target_) {}

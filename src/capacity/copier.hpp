@@ -4,8 +4,9 @@
 // copy adds only what is new. A copy is exact if the domain stood still while it was made.
 //
 // A column's head and tail only grow, so they show whether it did. Plain bytes can change and change back, so
-// they have a Version. A transaction that is committed and not finished goes into the copy as a redo in
-// force. A damaged domain goes into it whole and as it is, for the restore to mend or name.
+// they have a Version, and a count of rewrites in the head's line. A transaction that is committed and not
+// finished goes into the copy as a redo in force. A damaged domain goes into it whole and as it is, for the
+// restore to mend or name.
 #pragma once
 
 #include <map>

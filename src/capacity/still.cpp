@@ -28,16 +28,19 @@ bool Still::show(std::uint32_t stripe, std::span<const std::function<void()>> re
   return false;
 }
 
-// Lines that are the same in two passes were so between the passes.
+// Lines that are the same in two passes were so between the passes. Plain bytes can change back, which the
+// table's lines show, so those are read first and last.
 bool Still::take() {
   std::array<std::vector<Line>, 2> seen;
-  std::array<std::vector<Copy>, 2> passes;
-  for (std::size_t pass = 0; pass < passes.size(); ++pass) {
+  std::array<std::vector<Copy>, 2> table, data;
+  for (std::size_t pass = 0; pass < seen.size(); ++pass) {
     seen[pass].reserve(lines_.size());
-    for (const auto& [address, line] : lines_)
-      passes[pass].push_back({address, std::as_writable_bytes(std::span(seen[pass].emplace_back()))});
+    for (const auto& [address, line] : lines_) {
+      (spec_.is_table(address) ? table : data)[pass].push_back(
+          {address, std::as_writable_bytes(std::span(seen[pass].emplace_back()))});
+    }
   }
-  live_->read_in_order(std::array<Copies, 2>{passes[0], passes[1]});
+  live_->read_in_order(std::array<Copies, 4>{table[0], data[0], data[1], table[1]});
   for (auto next = seen[0].begin(); auto& [address, line] : lines_) line = *next++;
   return seen[0] == seen[1];
 }

@@ -14,8 +14,7 @@ namespace fablock::detail {
 // Outside show(), it is just the fabric under it. It cannot store.
 class Still final : public Fabric {
  public:
-  Still(std::unique_ptr<Fabric> live, std::uint64_t stripe_bytes)
-      : live_(std::move(live)), stripe_bytes_(stripe_bytes) {}
+  Still(std::unique_ptr<Fabric> live, const PoolSpec& spec) : live_(std::move(live)), spec_(spec) {}
 
   // Runs each of `reads` on one still of the stripe. False if it could take none that has all they need.
   bool show(std::uint32_t stripe, std::span<const std::function<void()>> reads);
@@ -31,12 +30,12 @@ class Still final : public Fabric {
   Time deadline() const override { return live_->deadline(); }
 
  private:
-  bool shows(Address address) const { return address / stripe_bytes_ == shown_; }
+  bool shows(Address address) const { return address / spec_.stripe_bytes == shown_; }
   // False if a line changed meanwhile.
   bool take();
 
   const std::unique_ptr<Fabric> live_;
-  const std::uint64_t stripe_bytes_;
+  const PoolSpec spec_;
   std::optional<std::uint32_t> shown_;
   std::map<Address, std::optional<Line>> lines_;  // Those that are empty were missed.
   bool missed_ = false;

@@ -74,6 +74,14 @@ Line encode_head_line(const Layout& layout, const DomainEntry& entry, const Head
   return line;
 }
 
+// Each hold counts from a number of its own, so it need not read what the last one left.
+std::uint64_t encode_rewrites(const Layout& layout, const DomainEntry& entry, Epoch epoch,
+                              std::uint64_t count) {
+  HeadLine line;
+  line.cuts.back().tail = (hash(std::span(&epoch, 1)) + count) & low_bits(kPositionBits);
+  return encode_head_line(layout, entry, line).back();
+}
+
 HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const Line& line) {
   const Words words = head_words(layout, entry);
   const std::uint64_t horizon = words.get(line, kHorizon, kEpochBits + 1);

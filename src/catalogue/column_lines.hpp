@@ -27,6 +27,13 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
 // Needs only that one word to be intact.
 std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line);
 
+// A domain with plain bytes has no rows, and so no use for its last cut. Its owner changes that word before
+// it writes a byte for the second time, so a backup that finds the line the same can go by comparing the
+// bytes.
+inline constexpr std::size_t kRewritesOffset = kLineBytes - sizeof(std::uint64_t);
+std::uint64_t encode_rewrites(const Layout& layout, const DomainEntry& entry, Epoch epoch,
+                              std::uint64_t count);
+
 // The catalogue's owner writes this line, if the domain is a column or has a redo in doubt, and so can do it
 // without that lock.
 inline Address delivery_line(const Layout& layout, DomainIndex index) {

@@ -12,7 +12,26 @@ void Owner::post_phase(Phase phase, Position new_tail) {
   holding_.hold().post_commit(with_phase(cargo_with(std::max(new_tail, tail()) | cut_short), phase));
 }
 
+void Owner::count_any_rewrite(AddressRange offsets) {
+  AddressRange& written = memory.written;
+  if (std::exchange(memory.wrote_in, grant().epoch) != grant().epoch) {
+    written = offsets;
+  } else if (offsets.end <= written.begin || written.end <= offsets.begin) {
+    written = {std::min(written.begin, offsets.begin), std::max(written.end, offsets.end)};
+  } else {
+    const std::uint64_t word = encode_rewrites(ring.layout, ring.entry, grant().epoch, ++memory.rewrites);
+    post_writes(ring.fabric, {head_line(ring.layout, ring.entry.index), kLineBytes},
+                std::array{Write{kRewritesOffset, std::as_bytes(std::span(&word, 1))}});
+    written = offsets;
+  }
+}
+
 Owner::Eraser Owner::apply(const Redo& redo) {
+  // Its area shows a backup that it was made, but not that a later write has undone it.
+  if (!redo.writes.empty()) {
+    memory.wrote_in = grant().epoch;
+    memory.written = {0, ring.entry.extent.size};
+  }
   post_writes(ring.fabric, ring.entry.extent, redo.writes);
   ring.fabric.fence();
   if (redo.bounds.head == 0) return {};

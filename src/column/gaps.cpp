@@ -22,6 +22,14 @@ bool only_gaps_between(const Ring& ring, Position from, Position to) {
   return from == to || (to % kGapGrid < stride(ring) && (to - from) % stride(ring) == 0);
 }
 
+// The end of the last row before `at`, or else the head, if gaps alone lead from there.
+std::optional<Position> start_of_gaps_to(const Ring& ring, const Bounds& bounds, Position at) {
+  const auto last = at > bounds.head ? row_before(ring, bounds, at) : std::nullopt;
+  const auto header = last && *last < at ? read_header(ring, *last) : std::nullopt;
+  const Position start = header ? *last + frame_lines(header->size) : bounds.head;
+  return only_gaps_between(ring, start, at) ? std::optional(start) : std::nullopt;
+}
+
 }  // namespace
 
 std::uint64_t size_that_keeps_gaps(const Ring& ring, std::uint64_t size) {
@@ -58,14 +66,15 @@ std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Posit
 
 std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Position at) {
   if (!may_have_gaps(at, bounds.tail) || ring.capacity() == 0) return {};
-  if (!only_gaps_between(ring, bounds.head, at)) {
-    const auto last = row_before(ring, bounds, at);
-    const auto header = last && *last < at ? read_header(ring, *last) : std::nullopt;
-    if (!header || !only_gaps_between(ring, *last + frame_lines(header->size), at)) return {};
-  }
+  if (!only_gaps_between(ring, bounds.head, at) && !start_of_gaps_to(ring, bounds, at)) return {};
   if (const auto next = identify(ring, at, bounds.tail, line_at(ring, at)))
     return next == at ? std::nullopt : next;
   return only_gaps_between(ring, at, bounds.tail) ? std::optional(bounds.tail) : std::nullopt;
+}
+
+Position start_of_gap(const Ring& ring, const Bounds& bounds, Position at) {
+  if (at <= bounds.head || !may_have_gaps(bounds.head, at) || ring.capacity() == 0) return at;
+  return start_of_gaps_to(ring, bounds, at).value_or(at);
 }
 
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds) {

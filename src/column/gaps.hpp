@@ -30,6 +30,9 @@ std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Posit
 // Where the row that ends at that place starts, if it has an intact header.
 std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Position end);
 
+// The start of any gap that ends at `at`, which is a row's position or the tail. Otherwise `at` itself.
+Position start_of_gap(const Ring& ring, const Bounds& bounds, Position at);
+
 // How many lines of the ring those rows take.
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds);
 

@@ -18,6 +18,10 @@ struct ColumnMemory {
   Position draft_end = 0;
   Extent redo_area{};  // Once it has been looked up.
   std::uint64_t redos = 0;
+  Epoch wrote_in = 0;
+  AddressRange
+      written{};  // Covers the plain bytes that this grant has written since it last counted a rewrite.
+  std::uint64_t rewrites = 0;
   std::uint64_t lives_ended = 0;  // In the whole table, when it last looked for an erasure that was left.
 };
 
@@ -63,6 +67,9 @@ class Owner {
   // taken.
   void give_up_draft();
 
+  // Before plain bytes are written at those offsets, and a fence. See encode_rewrites().
+  void count_any_rewrite(AddressRange offsets);
+
   // Starts a write of the record. A `new_tail` of 0 leaves the tail as it is.
   void post_phase(Phase phase, Position new_tail = 0);
   // Makes a committed redo's writes and truncation. It can be cut short, and done again.
@@ -70,8 +77,9 @@ class Owner {
   // Starts the write of the record that ends Phase::redo.
   void end_redo(const Redo& redo, Position new_tail);
 
-  // Fails unless the column could be truncated at that position.
-  bool has_rows_before(Position position);
+  // The head that a truncation at that position leaves, unless it drops no row. It stops short of a restore's
+  // gap, so that a reader who waits there is not told of a loss. Fails unless the position is valid.
+  std::optional<Position> head_for(Position position);
   // Truncates at a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
   // Only that, for a column.

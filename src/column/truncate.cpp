@@ -9,7 +9,7 @@
 namespace fablock {
 namespace detail {
 
-bool Owner::has_rows_before(Position position) {
+std::optional<Position> Owner::head_for(Position position) {
   require_no_dataset(ring.entry);
   require_no_plain_data();
   if (position > tail()) {
@@ -17,8 +17,11 @@ bool Owner::has_rows_before(Position position) {
          "', ", tail());
   }
   const Bounds now = bounds();
-  if (position <= now.head) return false;
-  if (position == tail() || read_header(ring, position) || end_of_gap(ring, now, position)) return true;
+  if (position <= now.head) return {};
+  if (position == tail() || read_header(ring, position) || end_of_gap(ring, now, position)) {
+    const Position head = start_of_gap(ring, now, position);
+    return head > now.head ? std::optional(head) : std::nullopt;
+  }
   ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
   fail(Errc::invalid_argument, "no row starts at position ", position, " of the column '", ring.entry.name,
        "'");
@@ -33,6 +36,7 @@ Owner::Eraser Owner::drop(Position head) {
   // Dropping everything depends on nothing that was there, so it also cures a damaged head.
   const bool cure = found.is(Errc::corrupt) && head == tail();
   HeadLine line = cure ? HeadLine{.head = head, .erasing = true, .horizon = grant().epoch + 1} : *found;
+  head = start_of_gap(ring, {line.head, tail()}, head);
   if (head <= line.head && !line.erasing) return {};
   head = std::max(head, line.head);
 
@@ -105,10 +109,10 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.repair(deadline);
-    const Position head = positions.empty() ? owner.tail() : positions[i];
-    if (!owner.has_rows_before(head)) continue;
+    const std::optional<Position> head = owner.head_for(positions.empty() ? owner.tail() : positions[i]);
+    if (!head) continue;
     affected.push_back(&holding_of(guards[i]));
-    heads.push_back(head);
+    heads.push_back(*head);
   }
   drop_together(affected, heads, deadline, doubt);
 }
@@ -121,7 +125,7 @@ Result<> truncate_held(Guard& guard, std::optional<Position> position) {
     require_no_dataset(owner.ring.entry);
     owner.require_no_plain_data();
     const Position head = position.value_or(owner.tail());
-    if (head == owner.tail() || owner.has_rows_before(head)) {
+    if (head == owner.tail() || owner.head_for(head)) {
       doubt.begin();
       owner.drop_and_erase(head);
     }

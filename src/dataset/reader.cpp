@@ -55,11 +55,22 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
   }
 }
 
+// A drop leaves the first row's number before a restore's gap. Damage is left for a read to report.
+RowNumber first_stored_row(const Store& store, const Heads& heads, const Bounds& bounds) {
+  const Log log = read_log(store.log, bounds);
+  const Result<RowNumber> first = attempt([&] {
+    return first_row_from(store, log, seek(store, log.manifest, heads, heads.first_row), heads.first_row);
+  });
+  return first.is(Errc::corrupt) ? heads.first_row : first.value();
+}
+
 RowRange read_bounds(DatasetSource& source, const Store& store, Time deadline) {
   const auto [first, cursor] = at_one_moment(
       source, store, deadline, [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
         const Log log = read_log(seen.log, bounds, source.last_bounds.get());
-        return std::pair(heads.first_row, static_cast<const LogCursor&>(log));
+        const bool has_gap = may_have_gaps(heads.first_row, log.end);
+        return std::pair(has_gap ? first_stored_row(seen, heads, bounds) : heads.first_row,
+                         static_cast<const LogCursor&>(log));
       });
   // Otherwise the frames may have been those of a later domain.
   if (store.log.exists()) source.last_bounds.set(cursor);
@@ -90,9 +101,7 @@ RowNumber out_of_gap(const Store& store, const Log& log, const Place& place, Row
     return frame.first_row <= row && row <= frame.end_row();
   };
   if (place.known || std::ranges::any_of(log.loose, reaches)) return row;
-  if (place.block < log.manifest.tail) return read_block(store, place.block).first_row;
-  const auto later = std::ranges::upper_bound(log.loose, row, {}, &LooseFrame::first_row);
-  return later != log.loose.end() ? later->first_row : log.end;
+  return first_row_from(store, log, place, row);
 }
 
 void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads, const Bounds& bounds,

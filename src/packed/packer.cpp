@@ -287,6 +287,11 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
       fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ",
            log.end);
     }
+    // It stops short of a restore's gap, so that a reader who waits there is not told of a loss.
+    if (row > heads.first_row && may_have_gaps(heads.first_row, row)) {
+      const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, row); });
+      if (!end.is(Errc::corrupt)) row = end.value();
+    }
     doubt.begin();
     if (row > heads.first_row) {
       heads.first_row = row;

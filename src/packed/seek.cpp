@@ -28,4 +28,22 @@ Place seek(const Store& store, const Manifest& manifest, const Heads& heads, Row
   return {after, false, after, links};
 }
 
+RowNumber end_of_rows_before(const Store& store, const Log& log, const Heads& heads, RowNumber row) {
+  RowNumber end = row;
+  if (const auto later = std::ranges::lower_bound(log.loose, row, {}, &LooseFrame::first_row);
+      later != log.loose.begin()) {
+    end = std::prev(later)->end_row();
+  } else if (const Place place = seek(store, log.manifest, heads, row - 1); place.block == place.after) {
+    const bool has_earlier = heads.first_block <= place.links[0] && place.links[0] < place.after;
+    end = has_earlier ? read_block(store, place.links[0]).end_row() : 0;
+  }
+  return std::clamp(end, heads.first_row, row);
+}
+
+RowNumber first_row_from(const Store& store, const Log& log, const Place& place, RowNumber row) {
+  if (place.block < log.manifest.tail) return std::max(row, read_block(store, place.block).first_row);
+  const auto next = std::ranges::upper_bound(log.loose, row, {}, &LooseFrame::end_row);
+  return next != log.loose.end() ? std::max(row, next->first_row) : log.end;
+}
+
 }  // namespace fablock::detail

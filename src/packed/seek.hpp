@@ -2,6 +2,7 @@
 #pragma once
 
 #include "packed/block.hpp"
+#include "packed/log.hpp"
 
 namespace fablock::detail {
 
@@ -15,5 +16,11 @@ struct Place {
 
 // It follows links back from the manifest, so it reads few headers, and none of earlier rows but the nearest.
 Place seek(const Store& store, const Manifest& manifest, const Heads& heads, RowNumber row);
+
+// These pass over the numbers that a restore left out. `log` must have been read from its head.
+// Where the last stored row before that one ends, or else the first row's number.
+RowNumber end_of_rows_before(const Store& store, const Log& log, const Heads& heads, RowNumber row);
+// The first stored row from that one on, or else the end. `place` is what seek() gives for it.
+RowNumber first_row_from(const Store& store, const Log& log, const Place& place, RowNumber row);
 
 }  // namespace fablock::detail

@@ -124,8 +124,8 @@ class Commit {
     } else if (share.head || !share.rows.empty()) {
       require_no_dataset(party.entry());
       share.rows.empty() ? owner.repair() : owner.prepare_for_rows();
-      party.has_redo = share.head && owner.has_rows_before(*share.head);
-      if (party.has_redo) party.redo.bounds.head = *share.head;
+      party.redo.bounds.head = share.head ? owner.head_for(*share.head).value_or(0) : 0;
+      party.has_redo = party.redo.bounds.head != 0;
     }
     return party.has_redo || !share.rows.empty();
   }

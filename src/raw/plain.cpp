@@ -98,6 +98,7 @@ Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
     if (end == 0) return;
     holding.fabric().catch_up(holding.entry().extent.address);
     holding.begin_writing();
+    Owner(holding).count_any_rewrite({offset, end});
     const std::uint64_t cleared = holding.blank().clear_around(offset, end);
     post_writes(holding.fabric(), holding.entry().extent, writes);
     holding.blank().shrink_to(cleared);

@@ -62,13 +62,10 @@ Transaction& write_letters(Transaction& transaction, Guard& guard, std::string_v
 
 // The coin moves before each of the backup's reads of either account, so each comparison finds what was
 // copied.
-TEST(UnlockedBackup, BackupTearsTransaction) {
+void expect_one_coin(const std::function<void(Guard&, std::string_view)>& move) {
   Trial trial;
   Guard guard = trial.writer.table.domain("accounts", 4 * kPage)->lock().value();
-  const auto put = [&](std::string_view both) {
-    Transaction transaction;
-    write_letters(transaction, guard, both).commit().value();
-  };
+  const auto put = [&](std::string_view both) { move(guard, both); };
   put("10");
   const detail::Address near = trial.scene.entry("accounts").extent.address;
   int moves = 0;
@@ -81,6 +78,21 @@ TEST(UnlockedBackup, BackupTearsTransaction) {
   EXPECT_THAT(letters(trial.back_up().value(), "accounts"), AnyOf("10", "01"));
   EXPECT_EQ(moves, 8);
 }
+
+void move_in_a_transaction(Guard& guard, std::string_view both) {
+  Transaction transaction;
+  write_letters(transaction, guard, both).commit().value();
+}
+
+// It leaves one account before it reaches the other, so the two never both have it.
+void move_by_writes(Guard& guard, std::string_view both) {
+  guard.write(both == "10" ? kFar : 0, bytes("0")).value();
+  guard.write(both == "10" ? 0 : kFar, bytes("1")).value();
+}
+
+TEST(UnlockedBackup, BackupTearsTransaction) { expect_one_coin(move_in_a_transaction); }
+
+TEST(UnlockedBackup, SeesWritesThatChangeBytesAndChangeThemBack) { expect_one_coin(move_by_writes); }
 
 TEST(UnlockedBackup, CrashedTransactionBlocksBackup) {
   at_every_step([](std::uint64_t step) {
