@@ -9,6 +9,7 @@ from contextlib import closing, contextmanager
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, refusal, visit
+from audit.drills.recovery import BAD_REGION
 from audit.faults.link import Link
 from audit.faults.server import Server, copy_disk, url
 from audit.wire import REVOKE
@@ -122,7 +123,8 @@ def lost_stripe_is_restored(drill: Drill) -> None:
         first.start()
         second.start(substitute)
         drill.expect("before the restore", outcome(lambda: fablock.Table(region).close()), "refused")
-        run_command("restore", region, check=True)
+        drill.expect("a restore that may lose nothing", run_command("restore", region).returncode, BAD_REGION)
+        run_command("restore", "--accept-loss", region, check=True)
         with fablock.Table(region) as table:
             for name, rows in zip(NAMES, [0, 3]):
                 epoch, dirty = visit(table, name, PATIENCE)

@@ -1,6 +1,6 @@
 # lost-first-stripe-drops-sound-rows
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that followed the operator's recipes.
 
@@ -13,8 +13,8 @@ table's header. The rest of stripe 0 is then ordinary damage.
 
 The opposite mix is as usual, and there stripe 0 must win. So the floors decide, and with a damaged root nothing is adopted. The servers' restore numbers would order the two as well, but the id is what is missing, and no checksum gives it back.
 
-**What is left.** A region that an earlier release formatted through its URL has no deed until its next restore. Its sound stripes are still dropped, but if stripe 0 has no domain the restore now says so.
+Where there is no deed, the sound stripes' domains cannot be found. Their pages are then accounted for by nothing, and the stand-in's server says that it was never served, so [the restore stops](../accepting-losses.md) until it is given `--accept-loss`.
 
-**Tests.** `test_lost_first_stripe_drops_sound_rows`, which failed before, and `test_a_later_stripe_of_an_earlier_table_does_not_replace_the_first`. `LostFirstStripe.IsNamedIfTheOthersWereNeverMigrated` has the notice.
+**Tests.** `test_lost_first_stripe_drops_sound_rows`, which failed before, and `test_a_later_stripe_of_an_earlier_table_does_not_replace_the_first`. `LostFirstStripe.IsNamedIfTheOthersWereNeverMigrated` has the notice, and `LostFirstStripe.ForeseesTheLossAndChangesNothingIfTheOthersWereNeverMigrated` the stop.
 
 **Cost.** One line of each later stripe, which was unused. The format's number stays.

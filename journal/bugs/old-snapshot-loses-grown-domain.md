@@ -1,6 +1,6 @@
 # old-snapshot-loses-grown-domain
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that followed the operator's recipes, as a lead about columns. The plain bytes were shown later, with the real release of format 2.
 
@@ -11,6 +11,7 @@ A column is named as damaged, and its rows are saved.
 
 **Fix.** The restore names the domain if its lines say that bytes were written, have the fingerprint of another extent, and its own is all zeros. The fingerprint alone would not do, since a growth that went well leaves it stale too.
 
-**What is left.** The bytes are still lost. The fingerprint is a hash of an address and a size in bytes, so only a search of both would give the old extent back, and that was not built. Nothing is named if the copy has other bytes where the domain now lies.
+That left the bytes lost, and nothing was named if the copy had other bytes where the domain now lay. The fingerprint is a hash of an address and a size, so only a search of both would give the old extent back, and that was not built.
+Instead [the restore stops](../accepting-losses.md), with the snapshot untouched, until it is given `--accept-loss`. The old extent's bytes are pages that no domain accounts for, so they stop it even where no line tells of them.
 
-**Tests.** `OldStripe.NamesADomainThatHasGrownSince`, which failed before, and the expected failure `OldStripe.OldSnapshotLosesGrownDomain`.
+**Tests.** `OldStripe.NamesADomainThatHasGrownSince`, `OldStripe.ForeseesTheLossOfAGrownDomainAndLeavesItsBytes` and `OldStripe.ForeseesTheLossOfBytesThatNoLineAccountsFor`.

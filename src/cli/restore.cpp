@@ -1,15 +1,11 @@
 #include "restore/restore.hpp"
 #include "region/header.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sysexits.h>
 
-#include <fstream>
-#include <set>
-
 #include "cli/command.hpp"
-#include "cli/output.hpp"
+#include "cli/restore_files.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
@@ -17,6 +13,7 @@
 #include "platform/system.hpp"
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
+#include "restore/rehearsal.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/server.hpp"
 #include "wire/url.hpp"
@@ -30,75 +27,15 @@ struct RestoreArguments {
   RegionArguments region;
   std::optional<Epoch> above;
   std::string save_to;
+  bool accept_loss = false;
   bool json = false;
 };
 
-// It is added to, since an earlier restore may have written there. A line that one left unfinished stays
-// apart.
-void add_durably(const std::string& path, const FileAccess& region, const std::vector<Json>& objects) {
-  const Result<Descriptor> opened =
-      attempt([&] { return region.open_companion(path, O_RDWR | O_CREAT | O_APPEND); });
-  if (!opened)
-    fail(opened.error().code(), "cannot save to ", opened.error().what(), "; or restore with --save-to");
-  const Descriptor& file = *opened;
-  const auto add = [&](std::string_view rest) {
-    while (!rest.empty()) {
-      const ssize_t written = write(file.get(), rest.data(), rest.size());
-      if (written < 0) fail_errno(path);
-      rest.remove_prefix(written);
-    }
-  };
-  char last = 0;
-  if (pread(file.get(), &last, 1, lseek(file.get(), 0, SEEK_END) - 1) == 1 && last != '\n') add("\n");
-  for (const Json& object : objects) add(object.dump() + '\n');
-  if (fsync(file.get()) != 0) fail_errno(path);
-  sync_folder_of(path);
-}
-
-void save_rows(const std::string& path, const FileAccess& region, std::span<const TakenRow> rows) {
-  std::vector<Json> objects;
-  for (const TakenRow& row : rows) {
-    Json& saved = objects.emplace_back(Json{{"domain", row.domain},
-                                            {"position", row.position},
-                                            {"epoch", row.epoch},
-                                            {"base64", base64(row.contents)}});
-    if (row.block) saved["block"] = true;
-  }
-  add_durably(path, region, objects);
-}
-
-// Keeps the losses until a restore has printed them.
-std::string losses_file(const std::string& rows_file, std::uint64_t table_id) {
-  return fmt::format("{}.losses-{:x}", rows_file, table_id);
-}
-
-void note_losses(const std::string& path, const FileAccess& region, std::span<const Loss> losses) {
-  std::vector<Json> objects;
-  for (const Loss& loss : losses) objects.push_back(Json::array({loss.domain, loss.what}));
-  add_durably(path, region, objects);
-}
-
-// Adds those of any restore that was cut short.
-void recall_losses(const std::string& path, const FileAccess& region, std::vector<Loss>& losses) {
-  if (!attempt([&] { return region.open_companion(path, O_RDWR); })) return;
-  std::set<std::pair<std::string, std::string>> known;
-  for (const Loss& loss : losses) known.emplace(loss.domain, loss.what);
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    const Json noted = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!noted.is_array() || noted.size() != 2 || !noted[0].is_string() || !noted[1].is_string()) continue;
-    if (Loss loss{noted[0], noted[1]}; known.emplace(loss.domain, loss.what).second)
-      losses.push_back(std::move(loss));
-  }
-}
-
-// A region that refuses to be looked at is out of service already, and then this gives false.
-bool refuse_early(const std::string& region, const OpenOptions& open, NoteFiles& here,
-                  const RestoreOptions& options) {
-  const auto pool = attempt([&] { return open_pool(region, open); });
-  if (!pool) return false;
-  RegionNotes notes(here, **pool);
-  const Result<> restorable = attempt([&] { require_restorable(system_platform(), **pool, notes, options); });
+// Fails if the restore would, while the region still works. One that refuses to be looked at is out of
+// service already, and then this gives false.
+bool refuse_early(Pool& pool, NoteFiles& here, const RestoreOptions& options) {
+  RegionNotes notes(here, pool);
+  const Result<> restorable = attempt([&] { require_restorable(system_platform(), pool, notes, options); });
   if (!restorable.is(Errc::refused) && !restorable.is(Errc::bad_region)) restorable.value();
   return static_cast<bool>(restorable);
 }
@@ -120,82 +57,168 @@ void require_every_stripe(const std::string& file) {
   }
 }
 
-Restored restore_region(const RegionArguments& region, const RestoreOptions& options) {
-  const bool remote = word::is_remote(region.path);
-  NoteFiles here(region.path);
-  Restored restored;
-  if (!remote) mend_label(Medium(region.path));
-  const bool copy = !remote && is_copy(Medium(region.path));
-  std::optional<word::LocalServers> servers;
-  if (!remote && !opens_by_path(region.path)) {
-    require_every_stripe(region.path);
-    servers.emplace(word::ServerOptions{.region = region.path,
-                                        .secret_file = region.options.secret_file,
-                                        .threads = 1,
-                                        .table_id_in = table_id_in});
-  }
-  const std::string name = servers ? servers->url() : region.path;
-  const bool in_service = refuse_early(name, region.options, here, options);
-  if (remote && !in_service) require_above_for_mirrors(name, options);
-  const bool original = remote ? in_service : !copy;  // Servers that are out of service may have a copy.
-  if (original && in_service && is_in_an_old_job(system_platform(), *open_pool(name, region.options)))
-    refuse_own_job();
-  const auto rewrite = [&](Pool& pool, auto...) {
-    if (original || remote)
-      end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
-    RegionNotes notes(here, pool);
-    restored = restore_table(system_platform(), pool, notes, options);
-  };
-  word::is_remote(name) ? word::restore_pool(name, region.options, rewrite)
-                        : restore_file(name, region.options, rewrite);
-  return restored;
+std::string lines_of(std::span<const Loss> losses) {
+  std::string lines;
+  for (const Loss& loss : losses) lines += (loss.domain.empty() ? "" : loss.domain + ": ") + loss.what + '\n';
+  return lines;
 }
 
-void report(const RestoreArguments& arguments, const Restored& restored,
-            const std::optional<std::string>& saved_to) {
-  if (arguments.json) {
-    Json losses = Json::array();
-    for (const Loss& loss : restored.losses)
-      losses.push_back(
-          {{"domain", loss.domain.empty() ? Json() : Json(loss.domain)}, {"message", loss.what}});
-    return print_json({{"region", arguments.region.path},
-                       {"dirty_domains", restored.domains},
-                       {"epochs_above", restored.floors.epoch},
-                       {"losses", losses},
-                       {"saved_to", saved_to ? Json(*saved_to) : Json()}});
-  }
-  for (const Loss& loss : restored.losses)
-    print((loss.domain.empty() ? "" : loss.domain + ": ") + loss.what + '\n');
-  if (saved_to) print(fmt::format("the rows that were taken out are in {}\n", *saved_to));
-  print(fmt::format("restored {}: every life is revoked, {} {} dirty, and epochs go on above {}\n",
-                    arguments.region.path, restored.domains,
-                    restored.domains == 1 ? "domain is" : "domains are", restored.floors.epoch));
+Json json_of(std::span<const Loss> losses) {
+  Json list = Json::array();
+  for (const Loss& loss : losses)
+    list.push_back({{"domain", loss.domain.empty() ? Json() : Json(loss.domain)}, {"message", loss.what}});
+  return list;
 }
 
-int restore(const RestoreArguments& arguments) {
-  const std::string& region = arguments.region.path;
-  std::string path = arguments.save_to;
-  // The operator's own name for the file may be a link.
-  if (std::error_code unknown; std::filesystem::is_symlink(path, unknown))
-    path = std::filesystem::weakly_canonical(path, unknown);
-  if (path.empty())
-    path = word::is_remote(region) ? (state_folder() / "taken-rows.jsonl").string()
-                                   : region + ".taken-rows.jsonl";
-  const FileAccess writers(region);
-  std::optional<std::string> saved_to;
-  const auto save = [&](std::span<const TakenRow> rows) { save_rows(saved_to.emplace(path), writers, rows); };
-  const auto note = [&](std::uint64_t table_id, std::span<const Loss> losses) {
-    note_losses(losses_file(path, table_id), writers, losses);
-  };
-  Restored restored = restore_region(arguments.region, {arguments.above, save, note});
-  const std::string noted = losses_file(path, restored.table_id);
-  const std::size_t own = restored.losses.size();
-  recall_losses(noted, writers, restored.losses);
-  if (restored.losses.size() > own && access(path.c_str(), F_OK) == 0) saved_to = path;
-  report(arguments, restored, saved_to);
-  unlink(noted.c_str());
-  return EX_OK;
-}
+class RestoreCommand {
+ public:
+  explicit RestoreCommand(const RestoreArguments& arguments)
+      : arguments_(arguments),
+        path_(arguments.region.path),
+        open_(arguments.region.options),
+        files_(path_, arguments.save_to),
+        here_(path_),
+        options_{
+            .above = arguments.above,
+            .save = [this](std::span<const TakenRow> rows) { files_.save(rows); },
+            .note = [this](std::uint64_t id, std::span<const Loss> losses) { files_.note(id, losses); }} {}
+
+  void run() {
+    if (word::is_remote(path_)) {
+      restore_through_servers(path_);
+    } else {
+      mend_label(Medium(path_));
+      is_copy_ = is_copy(Medium(path_));
+      opens_by_path(path_) ? restore_mapped_file() : restore_servers_file();
+    }
+    const std::vector<Loss> losses = all_losses(restored_);
+    report(losses);
+    files_.forget(restored_.table_id);
+    files_.forget(pool_id_);
+  }
+
+ private:
+  void restore_mapped_file() {
+    if (const auto pool = attempt([&] { return open_pool(path_, open_); }); pool && !is_copy_)
+      refuse_if_in_own_job(**pool);
+    const auto look = [&](Pool& pool) {
+      refuse_losses_in(pool);
+      refuse_early(pool, here_, options_);
+    };
+    const auto rewrite = [&](Pool& pool) {
+      if (!is_copy_) end_old_jobs(system_platform(), pool);
+      rewrite_table(pool);
+    };
+    restore_file(path_, open_, rewrite, look);
+  }
+
+  void restore_servers_file() {
+    require_every_stripe(path_);
+    const word::LocalServers servers(
+        {.region = path_, .secret_file = open_.secret_file, .threads = 1, .table_id_in = table_id_in});
+    restore_through_servers(servers.url());
+  }
+
+  void restore_through_servers(const std::string& url) {
+    const bool remote = word::is_remote(path_);
+    const bool in_service = look_at_servers(url);
+    const bool original =
+        remote ? in_service : !is_copy_;  // Servers that are out of service may have a copy.
+    if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
+    files_.note(pool_id_, stripe_losses_);
+    word::restore_pool(url, open_, [&](Pool& pool, auto...) {
+      refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
+      if (original || remote)
+        end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
+      rewrite_table(pool);
+    });
+  }
+
+  // Refuses the restore for all that can be seen before the servers are shut. True if they are in service.
+  bool look_at_servers(const std::string& url) {
+    const word::StripeSurvey survey = word::survey_stripes(url, open_);
+    pool_id_ = survey.pool_id;
+    for (const std::string& sentence : survey.losses) stripe_losses_.push_back({{}, sentence});
+    files_.recall(pool_id_, stripe_losses_);
+    options_.ordered_writes = stripe_losses_.empty();
+    const auto pool = attempt([&] { return open_pool(url, open_); });
+    if (!arguments_.accept_loss) {
+      // What fails here is tried again once nobody else can write.
+      const Result<Restored> foreseen = attempt([&] {
+        RegionNotes notes(here_, *pool.value());
+        return rehearse_restore_in_service(system_platform(), **pool, notes, options_);
+      });
+      refuse(foreseen ? all_losses(*foreseen) : stripe_losses_, kUnchanged);
+      options_.rehearsed_in_service = bool(foreseen);
+    }
+    const bool in_service = pool && refuse_early(**pool, here_, options_);
+    if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);
+    return in_service;
+  }
+
+  static void refuse_if_in_own_job(Pool& pool) {
+    if (is_in_an_old_job(system_platform(), pool)) refuse_own_job();
+  }
+
+  // For a pool that nobody else can write.
+  void refuse_losses_in(Pool& pool, std::string_view state = kUnchanged) {
+    if (arguments_.accept_loss) return;
+    RegionNotes notes(here_, pool);
+    refuse(all_losses(rehearse_restore(system_platform(), pool, notes, options_)), state);
+  }
+
+  void refuse(std::span<const Loss> losses, std::string_view state) const {
+    if (losses.empty()) return;
+    if (arguments_.json) print_json({{"region", path_}, {"restored", false}, {"losses", json_of(losses)}});
+    fail(Errc::corrupt, path_, " is not restored, because a restore would end with these losses:\n",
+         lines_of(losses), state, ". Put back a better copy, or run this again with --accept-loss");
+  }
+
+  void rewrite_table(Pool& pool) {
+    RegionNotes notes(here_, pool);
+    restored_ = restore_table(system_platform(), pool, notes, options_);
+  }
+
+  // With those of any restore that was cut short.
+  std::vector<Loss> all_losses(const Restored& restored) {
+    std::vector<Loss> losses = stripe_losses_;
+    losses.insert(losses.end(), restored.losses.begin(), restored.losses.end());
+    files_.recall(restored.table_id, losses);
+    return losses;
+  }
+
+  void report(std::span<const Loss> losses) const {
+    const std::optional<std::string>& saved_to = files_.saved_to();
+    if (arguments_.json) {
+      return print_json({{"region", path_},
+                         {"restored", true},
+                         {"dirty_domains", restored_.domains},
+                         {"epochs_above", restored_.floors.epoch},
+                         {"losses", json_of(losses)},
+                         {"saved_to", saved_to ? Json(*saved_to) : Json()}});
+    }
+    print(lines_of(losses));
+    if (saved_to)
+      print(fmt::format("the rows that were {} are in {}\n", losses.empty() ? "never committed" : "taken out",
+                        *saved_to));
+    print(fmt::format("restored {}: every life is revoked, {} {} dirty, and epochs go on above {}\n", path_,
+                      restored_.domains, restored_.domains == 1 ? "domain is" : "domains are",
+                      restored_.floors.epoch));
+  }
+
+  static constexpr std::string_view kUnchanged = "Nothing has been changed";
+
+  const RestoreArguments& arguments_;
+  const std::string& path_;
+  const OpenOptions& open_;
+  RestoreFiles files_;
+  NoteFiles here_;
+  RestoreOptions options_;
+  bool is_copy_ = false;
+  std::uint64_t pool_id_ = 0;  // Of servers. Their table cannot be read while they are out of service.
+  std::vector<Loss> stripe_losses_;
+  Restored restored_;
+};
 
 }  // namespace
 
@@ -209,10 +232,15 @@ Action declare_restore(CLI::App& command) {
       .add_option("--save-to", arguments->save_to,
                   "Where to add the rows that are taken out of their columns")
       ->type_name("FILE");
+  command.add_flag("--accept-loss", arguments->accept_loss,
+                   "Go on even if data is lost; without it, such a restore only lists the losses");
   add_json_flag(command, arguments->json);
   add_examples(command,
                {"fablock restore pool", "fablock restore tcp://one:7411,two:7411 --secret-file secret"});
-  return [arguments] { return restore(*arguments); };
+  return [arguments] {
+    RestoreCommand(*arguments).run();
+    return EX_OK;
+  };
 }
 
 }  // namespace fablock::cli

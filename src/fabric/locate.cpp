@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "fabric/direct/direct_pool.hpp"
-#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/create.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
@@ -81,10 +80,12 @@ std::unique_ptr<OldPool> open_old(Medium medium, const Label& label,
 }
 
 // Fails while any other writer has the file open.
-std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions& options) {
+std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions& options,
+                                     const std::function<void(Pool&)>& look) {
   Medium medium(path);
   const Label label = read_ready_label(medium);
   std::shared_ptr<FilePool> pool = pool_in(std::move(medium), label, options, Use::exclusive);
+  look(*pool);
   pool->administer();
   pool->raise_label();
   return pool;
@@ -179,7 +180,9 @@ void create_backup_file(const std::string& path, const Pool& source, const std::
   const auto* const served = dynamic_cast<const word::WordPool*>(&source);
   const auto stamp_and_fill = [&](Pool& pool) {
     stamp_as_backup(Medium(draft));
-    stamp_backup_of_mirrors(Medium(draft), served != nullptr && served->mirrored());
+    if (served != nullptr)
+      stamp_backup_source(Medium(draft),
+                          served->mirrored() ? BackupSource::mirrors : BackupSource::lone_servers);
     fill(pool);
   };
   const Result<> made = attempt([&] {
@@ -253,23 +256,27 @@ bool is_half_formatted(const std::string& region) {
 RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
   const Result<std::optional<Mark>> found = attempt([&] { return read_mark(Marks::path_for(path), asker); });
   const Mark mark = found ? found->value_or(Mark{}) : Mark{};
-  bool of_mirrors = false;
+  BackupSource source = BackupSource::path;
+  bool served = false;
   const Result<RestoredTo> file = attempt([&] {
     asker.open_companion(path, O_RDONLY);
     const Medium medium(path, Intent::read);
-    of_mirrors = is_backup_of_mirrors(medium);
+    source = backup_source(medium);
     // Its disk may have gone back, with the mark beside it.
     const Result<Label> label = attempt([&] { return read_label(medium); });
-    return restored_to(medium).raised_to(highest_marked_floors(medium, label ? label->spec.stripes : 0));
+    const std::uint32_t stripes = label ? label->spec.stripes : 0;
+    for (std::uint32_t stripe = 0; stripe < stripes && !served; ++stripe)
+      served = bool(attempt([&] { asker.open_companion(Marks::path_for(path, stripe), O_RDONLY); }));
+    return restored_to(medium).raised_to(highest_marked_floors(medium, stripes));
   });
-  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged, of_mirrors};
+  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged, source, served};
 }
 
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors) {
   const Medium medium(path);
   stamp_table_id(medium, table_id);
   stamp_restored_to(medium, floors);
-  stamp_backup_of_mirrors(medium, false);
+  stamp_backup_source(medium, BackupSource::path);
 }
 
 void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors) {
@@ -290,14 +297,14 @@ bool opens_by_path(const std::string& path) {
 }
 
 void restore_file(const std::string& path, const OpenOptions& options,
-                  const std::function<void(Pool&)>& rewrite) {
+                  const std::function<void(Pool&)>& rewrite, const std::function<void(Pool&)>& look) {
   if (Medium(path).is_device())
     fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
-  std::shared_ptr<FilePool> pool = open_alone(path, options);
+  std::shared_ptr<FilePool> pool = open_alone(path, options, look);
   Marks(pool->file().medium(), pool->file().label().id).require_writable();
   if (!pool->file().save() || pool->file().may_hide_refused_write()) {
     pool.reset();  // Its descriptors have yet to report that failure.
-    pool = open_alone(path, options);
+    pool = open_alone(path, options, look);
     // Or the restore would rest on pages that only the kernel's cache has.
     pool->file().medium().rewrite_data();
   }

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/file_pool.hpp"
 #include "platform/disk_use.hpp"
 
@@ -63,7 +64,8 @@ bool is_half_formatted(const std::string& region);
 struct RestoresAt {
   RestoredTo floors;    // The highest of that file and of all that have been used there.
   bool staged = false;  // As in Mark.
-  bool backup_of_mirrors = false;
+  BackupSource source = BackupSource::path;
+  bool served = false;  // A server has left its mark there.
 };
 RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 // Has the file carry its table's id and its floors wherever it is moved.
@@ -77,9 +79,11 @@ void note_migrated(Pool& pool);
 bool opens_by_path(const std::string& path);
 
 // Ends every life of a file that opens by path, which no other writer may have open, and has `rewrite` mend
-// its table. If that is interrupted, the file is refused until it has been done again.
-void restore_file(const std::string& path, const OpenOptions& options,
-                  const std::function<void(Pool&)>& rewrite);
+// its table. If that is interrupted, the file is refused until it has been done again. `look` comes before
+// anything is changed, and may fail.
+void restore_file(
+    const std::string& path, const OpenOptions& options, const std::function<void(Pool&)>& rewrite,
+    const std::function<void(Pool&)>& look = [](Pool&) {});
 
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
 // lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.

@@ -79,7 +79,7 @@ void rewrite_header(const Store& store, const Block& block) {
   store.log.fabric.fence();
 }
 
-void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses) {
+std::size_t save_blocks(const Store& store, std::span<const Block> blocks, Losses& losses) {
   std::size_t rows = 0;
   for (const Block& block : blocks) {
     if (!has_intact_chunks(store, block)) continue;
@@ -89,7 +89,11 @@ void take_blocks(const Store& store, std::span<const Block> blocks, Losses& loss
                  .contents = read_lines(store, block.position, block.lines),
                  .block = true});
   }
-  if (rows != 0)
+  return rows;
+}
+
+void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses) {
+  if (const std::size_t rows = save_blocks(store, blocks, losses); rows != 0)
     losses.name(store.name(), "took out ", count_of(rows, "row"),
                 " of appends that are not whole or not committed");
 }

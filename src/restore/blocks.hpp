@@ -21,7 +21,9 @@ Manifest relink(const Store& store, std::span<Block> blocks);
 // Its checksum goes first. If the rest is cut short, relink() makes it a header that matches again.
 void rewrite_header(const Store& store, const Block& block);
 
-// Saves those that are intact, and names the loss.
+// Saves those that are intact, and gives the number of their rows.
+std::size_t save_blocks(const Store& store, std::span<const Block> blocks, Losses& losses);
+// The same, and names the loss.
 void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses);
 
 }  // namespace fablock::detail

@@ -289,9 +289,16 @@ class Mender {
 void take_out_blocks_past_tail(Pool& pool, const Store& store, const Log& log, Losses& losses) {
   const Position tail = log.manifest.tail;
   std::vector<Block> blocks = find_blocks(pool, store).sealed;
+  // The log has another frame where its manifest would be, or is known to be as new as the block.
+  const auto was_never_committed = [&](const Block& block) {
+    return losses.options().ordered_writes ||
+           (!log.frames.rows.empty() && block.commit <= log.frames.rows.back().position);
+  };
   std::erase_if(blocks,
                 [&](const Block& block) { return block.position < tail || is_copied_from(log, block); });
-  take_blocks(store, blocks, losses);
+  const auto in_doubt = std::stable_partition(blocks.begin(), blocks.end(), was_never_committed);
+  save_blocks(store, {blocks.begin(), in_doubt}, losses);
+  take_blocks(store, {in_doubt, blocks.end()}, losses);
   losses.keep();
   store.erase(pool, tail, store.read_heads().first_block + store.capacity());
 }

@@ -82,6 +82,7 @@ class Salvager {
     const OwnLines own(layout_, index, view_.line(layout_.domain(index).record()),
                        view_.line(delivery_line(layout_, index)), state ? state->generation : 0);
     if (state) note_if_deleted(index, *state, own);
+    if (state && state->live && (state->erasing || state->moved)) note_growth(index, state->generation);
     if (!state && own.record) state = state_from_stamp(index, own.record->cargo);
     if (own.entry && (!state || own.entry->generation > state->generation)) {
       if (const auto old = state && state->live ? read_name(index, *state, true) : std::nullopt)
@@ -115,6 +116,13 @@ class Salvager {
       deleted_.push_back(old.entry->extent);
   }
 
+  void note_growth(DomainIndex index, std::uint64_t generation) {
+    const Line name = view_.line(name_line(layout_, index));
+    for (const Line& line : {name, with_staged_extent(view_.line(state_line(layout_, index)), name)}) {
+      if (const auto entry = mended_name(index, generation, line)) found_.leftovers.push_back(entry->extent);
+    }
+  }
+
   void find_leftovers() {
     for (SalvagedDomain& domain : found_.domains) {
       domain.over_leftovers = !domain.copied && std::ranges::any_of(deleted_, [&](const Extent& extent) {
@@ -131,15 +139,18 @@ class Salvager {
     return EntryState{.live = entry->owns(cargo), .generation = entry->generation};
   }
 
+  std::optional<DomainEntry> mended_name(DomainIndex index, std::uint64_t generation,
+                                         const Line& stored) const {
+    return decode_mended(stored,
+                         [&](const Line& line) { return decode_name(layout_, index, generation, line); });
+  }
+
   // The name's checksum is in both lines. During a growth the second goes with another extent, so it serves
   // only if the domain's own stripe can put that right.
   std::optional<DomainEntry> read_name(DomainIndex index, const EntryState& state, bool copied) {
     const Line name = view_.line(name_line(layout_, index));
     const Line staged = with_staged_extent(view_.line(state_line(layout_, index)), name);
-    const auto decode = [&](const Line& stored) {
-      return decode_mended(
-          stored, [&](const Line& line) { return decode_name(layout_, index, state.generation, line); });
-    };
+    const auto decode = [&](const Line& stored) { return mended_name(index, state.generation, stored); };
     if (auto entry = decode(state.moved ? staged : name)) return entry;
     if (!copied && (state.moved || state.erasing)) return {};
     return decode(state.moved ? name : staged);

@@ -1,28 +1,12 @@
 #include "restore/extents.hpp"
 
 #include "catalogue/column_lines.hpp"
-#include "catalogue/erase.hpp"
 #include "restore/blocks.hpp"
 #include "restore/mend.hpp"
+#include "restore/unowned.hpp"
 
 namespace fablock::detail {
 namespace {
-
-bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
-  constexpr std::uint64_t kBytesPerRead = 1 << 18;
-  std::vector<std::byte> bytes;
-  for (AddressRange left = first_pages(extent, extent.size); left.begin < left.end;) {
-    const AddressRange written = next_written(pool, fabric, left);
-    if (written.begin == written.end) break;
-    bytes.resize(std::min(written.end - written.begin, kBytesPerRead));
-    fabric.invalidate(written.begin, bytes.size());
-    fabric.fence();
-    fabric.load(written.begin, bytes);
-    if (std::ranges::count(bytes, std::byte{0}) != std::ssize(bytes)) return false;
-    left.begin = written.begin + bytes.size();
-  }
-  return true;
-}
 
 // Lines of format 2 tell only that its bytes were written to another extent, and not where that lay. A growth
 // that went well leaves them so too, but then the bytes are in this one.

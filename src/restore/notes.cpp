@@ -138,6 +138,14 @@ std::optional<Floors> NoteFiles::left_beside() const {
   return found ? std::optional(found->note.floors.raised_to(floors_beside(beside_, access_))) : std::nullopt;
 }
 
+// Servers may be on other machines, where their restores reach no note here. A lone server raises the note
+// beside its own file, and mirrors raise none.
+bool NoteFiles::may_vouch(const fs::path& note) const {
+  const RestoresAt here = restores_at(file_, access_);
+  return here.source == BackupSource::path ||
+         (here.source == BackupSource::lone_servers && here.served && note == beside_);
+}
+
 Recalled NoteFiles::recall(std::uint64_t table_id) const {
   Recalled recalled{.floors =
                         left_beside().value_or(beside_.empty() ? Floors{} : floors_beside(beside_, access_))};
@@ -152,10 +160,9 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
     recalled.floors = recalled.floors.raised_to(floors_beside(path, access_));
     // Where copies are only restored, nothing tells of the restores that are made where they are used.
     const bool staged = restores_at(region_of(path), access_).staged;
-    if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes) recalled.complete = true;
+    if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes && may_vouch(path))
+      recalled.complete = true;
   }
-  // Mirrors are restored without any note's hearing of it, and outdate only those that they can find.
-  if (recalled.complete && restores_at(file_, access_).backup_of_mirrors) recalled.complete = false;
   return recalled;
 }
 

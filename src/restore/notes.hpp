@@ -45,6 +45,7 @@ class NoteFiles {
 
  private:
   std::vector<std::filesystem::path> search() const;
+  bool may_vouch(const std::filesystem::path& note) const;
   std::vector<std::filesystem::path> originals(std::uint64_t table_id) const;
 
   std::filesystem::path file_;    // Empty for a URL or a device.

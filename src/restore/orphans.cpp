@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "catalogue/erase.hpp"
+#include "restore/unowned.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -65,19 +65,12 @@ class Claims {
 };
 
 // All of a stripe's data but the extents of columns that are in order.
-std::vector<Extent> pages_in_doubt(const Extent& data, std::vector<const ScannedColumn*> columns) {
-  std::ranges::sort(columns, {},
-                    [](const ScannedColumn* column) { return column->ring.entry.extent.address; });
-  std::vector<Extent> gaps;
-  Address from = data.address;
+std::vector<Extent> pages_in_doubt(std::uint32_t stripe, std::span<const ScannedColumn* const> columns) {
+  std::vector<Extent> in_order;
   for (const ScannedColumn* column : columns) {
-    const Extent& extent = column->ring.entry.extent;
-    if (column->is_suspect() || extent.address < from) continue;
-    gaps.push_back({from, extent.address - from});
-    from = first_pages(extent, extent.size).end;
+    if (!column->is_suspect()) in_order.push_back(column->ring.entry.extent);
   }
-  gaps.push_back({from, data.address + data.size - from});
-  return gaps;
+  return pages_outside(columns.front()->ring.layout, stripe, std::move(in_order));
 }
 
 }  // namespace
@@ -107,7 +100,7 @@ void take_orphaned_rows(Pool& pool, std::span<const ScannedColumn> columns, Loss
   for (const auto& [stripe, its_columns] : by_stripe) {
     const Ring& any = its_columns.front()->ring;
     Claims claims(its_columns, tries);
-    for (const Extent& pages : pages_in_doubt(any.layout.data(stripe), its_columns)) {
+    for (const Extent& pages : pages_in_doubt(stripe, its_columns)) {
       const DomainEntry nobody{.name = {}, .extent = pages};
       search({any.fabric, any.layout, nobody}, claims);
     }

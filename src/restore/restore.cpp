@@ -3,7 +3,7 @@
 //   1. Work out what every line should say, and write that. Nothing changes its meaning.
 //   2. Deliver every decision, while the deciders' records still stand.
 //   3. Save the rows that must go, and end the phases.
-//   4. Log the cuts, and withdraw or erase those rows.
+//   4. Log the cuts, and withdraw or erase those rows. Erase the pages that no domain has.
 //   5. Move each tail past a gap, by one write of its record. A row that lay at the old tail would now count.
 //
 // Invariants:
@@ -15,6 +15,7 @@
 #include <deque>
 
 #include "catalogue/deeds.hpp"
+#include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
@@ -27,6 +28,7 @@
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
 #include "restore/restored_column.hpp"
+#include "restore/unowned.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -88,6 +90,7 @@ class Restorer {
     pass([&](RestoredColumn& column) { column.deliver(); });
     find_rows_to_take_out();
     pass([&](RestoredColumn& column) { column.end_phase(floors_.epoch); });
+    for (const Extent& run : unowned_) erase(pool_, *fabric_, first_pages(run, run.size));
     pass([&](RestoredColumn& column) { column.take_out_rows(floors_.epoch); });
     jump();
     pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
@@ -132,7 +135,8 @@ class Restorer {
     side_by_side(platform_, pool_, salvage_.vacant.size(), [&](std::size_t i) {
       const auto& [index, state, tail] = salvage_.vacant[i];
       const DomainEntry gone{.name = {}, .generation = state.generation};
-      reset_lock(*fabric_, layout_, index, floors_.epoch, {tail, gone.vacant_stamp()});
+      const auto reset = options_.rehearsal ? replace_record : reset_lock;
+      reset(*fabric_, layout_, index, floors_.epoch, {tail, gone.vacant_stamp()});
       fabric_->complete();
     });
     pass([&](RestoredColumn& column) {
@@ -175,11 +179,14 @@ class Restorer {
       for_each_column([&](RestoredColumn& column) { column.scan(split); });
     } while (split.next_round());
     std::vector<ScannedColumn> scanned;
+    std::vector<Extent> owned;
     for (const RestoredColumn& column : columns_) {
       column.take_split_rows();
+      owned.push_back(column.entry().extent);
       scanned.push_back(column.scanned());
     }
     take_orphaned_rows(pool_, scanned, losses_);
+    unowned_ = find_unowned_contents(pool_, *fabric_, layout_, std::move(owned), salvage_.leftovers, losses_);
     losses_.keep();
   }
 
@@ -199,6 +206,7 @@ class Restorer {
   Salvage salvage_;
   Floors floors_;
   std::deque<RestoredColumn> columns_;
+  std::vector<Extent> unowned_;
 };
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace fablock::detail {
 struct Loss {
   std::string domain;  // Empty if its name is lost too.
   std::string what;
+
+  auto operator<=>(const Loss&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // An intact row that the restore takes out of its column.
@@ -27,6 +29,12 @@ struct RestoreOptions {
   std::function<void(std::span<const TakenRow>)> save{};
   // The same for losses, since a second run cannot see what the first has put right.
   std::function<void(std::uint64_t table_id, std::span<const Loss>)> note{};
+  // Each stripe is as it was at one moment, as a server keeps it. A power loss under a mapping can leave a
+  // row without the record that committed it.
+  bool ordered_writes = false;
+  // And a rehearsal found no loss just before the servers were shut, which may have cut writers off.
+  bool rehearsed_in_service = false;
+  bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
 };
 
 struct Restored {
@@ -55,7 +63,7 @@ class RestoreNotes {
 void require_restorable(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
 
 // For a pool that nobody else can reach, and whose lives have all ended. If it is cut short, by a kill or
-// a power loss, it can be run again with the same result.
+// a power loss, it can be run again with the same result. It accepts any loss: see rehearsal.hpp.
 Restored restore_table(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
 
 }  // namespace fablock::detail

@@ -214,8 +214,19 @@ void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisit
     visit(damaged.head, *header, decode_body(ring_, damaged.head, frame).value());
 }
 
-// They may be a crashed writer's, or confirmed rows whose record was lost. Nothing tells which. A later lap's
-// lie where the record's own rows should be.
+// It is past the tail of a record that is known to be newer than it.
+bool RestoredColumn::was_never_committed(const FoundFrame& row) const {
+  const std::optional<Record>& record = domain_.record;
+  const Epoch epoch = row.header.epoch;
+  if (!record || epoch == 0 || row.position < bounds().tail) return false;
+  if (losses_.options().rehearsed_in_service) return true;
+  if (losses_.options().ordered_writes) return epoch <= record->epoch;
+  // A restore frees a held lock in the same epoch, but leaves it dirty.
+  return epoch < record->epoch || (epoch == record->epoch && !record->owned && !record->dirty);
+}
+
+// All are saved. Unless the record rules it out, they may be confirmed rows whose record was lost. A later
+// lap's lie where the record's own rows should be.
 void RestoredColumn::take_rows_out_of_bounds() {
   if (!has_had_rows() && blank_start_.value_or(0) != 0) return;
   std::size_t count = 0;
@@ -224,7 +235,7 @@ void RestoredColumn::take_rows_out_of_bounds() {
         !for_each_row(pool_, ring_, from, lines, [&](const FoundFrame& row, const FrameBody& body) {
           if (row.position < lowest || body.withdrawn()) return;
           losses_.take(entry(), row, body);
-          ++count;
+          if (!was_never_committed(row)) ++count;
           if (strays_.empty() || strays_.back().tail != row.position)
             strays_.push_back({row.position, row.position});
           strays_.back().tail = row.end();
@@ -237,7 +248,7 @@ void RestoredColumn::take_rows_out_of_bounds() {
   }
   if (count != 0) {
     losses_.name(entry().name, "took out ", count_of(count, "row"),
-                 " that its record does not show as committed");
+                 " that its record does not show as committed, past position ", bounds().tail);
   }
 }
 
@@ -274,7 +285,8 @@ void RestoredColumn::take_out_rows(Epoch epoch) const {
 // A domain with no rows may yet take plain bytes, so it stays in place. See Owner::prepare_for_rows().
 void RestoredColumn::jump(const Floors& floors) {
   if (has_had_rows()) cargo_.value = same_place_from(ring_, bounds().tail, floors.position);
-  reset_lock(ring_.fabric, ring_.layout, entry().index, floors.epoch, cargo_);
+  const auto reset = losses_.options().rehearsal ? replace_record : reset_lock;
+  reset(ring_.fabric, ring_.layout, entry().index, floors.epoch, cargo_);
 }
 
 void RestoredColumn::mend_if_dataset(Epoch epoch) {

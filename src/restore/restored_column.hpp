@@ -50,6 +50,7 @@ class RestoredColumn {
   void salvage_blank_start(const Line& line);
   Bounds replay_redo();
   void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;
+  bool was_never_committed(const FoundFrame& row) const;
   void take_rows_out_of_bounds();
 
   Pool& pool_;

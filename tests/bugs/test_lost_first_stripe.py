@@ -40,7 +40,9 @@ class Machines:
             file.unlink()
         copy(sound.path, lost.path)
         lost.start(), sound.start()
-        said = self.scene.fablock("restore", "--above", 1 << 40, self.url)
+        status, said = self.scene.attempt("restore", "--above", 1 << 40, self.url)
+        assert status == 65 and f"stripe {stripe}: " in said and "Nothing has been changed" in said, said
+        said = self.scene.fablock("restore", "--accept-loss", "--above", 1 << 40, self.url)
         self.scene.fablock("check", self.url)
         return said
 
@@ -69,7 +71,7 @@ def test_a_later_stripe_of_an_earlier_table_does_not_replace_the_first(scene):
     machines.servers[1].process.end(signal.SIGTERM)
     copy(old_disk, machines.servers[1].path)
     machines.servers[1].start()
-    scene.fablock("restore", "--above", 1 << 40, machines.url)
+    scene.fablock("restore", "--accept-loss", "--above", 1 << 40, machines.url)
     assert machines.rows() == NAMES[1::2]
 
     scene.fablock("append", machines.url, NAMES[0], stdin="after the restore")
@@ -92,7 +94,7 @@ def test_later_deed_drops_restored_stripe_silently(scene, used_since):
     first.process.end(signal.SIGTERM)
     copy(snapshot, first.path)
     first.start()
-    said = scene.fablock("restore", "--above", 1 << 40, machines.url)
+    said = scene.fablock("restore", "--accept-loss", "--above", 1 << 40, machines.url)
     if used_since:
         promised(machines.rows() == ["confirmed"] and "an earlier table" in said, said)
     else:

@@ -34,6 +34,10 @@ class Place:
         yield self.server.start(*options).url
         self.server.process.end(signal.SIGTERM)
 
+    def restore_backup(self, backup, highest):
+        """One that was taken through a URL needs --above."""
+        self.scene.fablock("restore", backup, *(("--above", highest) if self.server else ()))
+
     def grant(self, *options):
         with self.open(*options) as region:
             return self.scene.grant(region, "nightly")
@@ -124,10 +128,10 @@ def test_machine_snapshot_repeats_epochs(scene, place, monkeypatch):
 
 def test_set_aside_file_lowers_epochs(scene, place):
     backup, aside = scene.folder / "live/monday", scene.folder / "live/aside"
-    place.grant()
+    first = place.grant()[0]
     with place.open() as region:
         scene.fablock("backup", region, backup)
-    scene.fablock("restore", backup)
+    place.restore_backup(backup, first)
     os.rename(place.path, aside)
     os.rename(backup, place.path)
     highest = place.grant()[0]
@@ -141,7 +145,7 @@ def test_second_return_to_backup_refused(scene, place):
         scene.fablock("backup", region, scene.folder / "monday")
     for _ in range(2):
         copy(scene.folder / "monday", scene.folder / "copy")
-        scene.fablock("restore", scene.folder / "copy")
+        place.restore_backup(scene.folder / "copy", highest)
         os.rename(scene.folder / "copy", place.path)
         for _ in range(3):
             with place.open() as region:

@@ -27,9 +27,11 @@ def test_a_second_restore_prints_the_losses_that_the_first_could_not(scene):
     for bit in 1, 10:
         flip(region, name, bit)
     with open("/dev/full", "w") as full:
-        assert scene.attempt("restore", region, stdout=full)[0] != 0
+        assert scene.attempt("restore", "--accept-loss", region, stdout=full)[0] != 0
 
-    losses = json.loads(scene.fablock("restore", "--json", region))["losses"]
+    status, said = scene.attempt("restore", region)
+    assert status == 65 and "recovered-1-1" in said
+    losses = json.loads(scene.fablock("restore", "--accept-loss", "--json", region))["losses"]
     promised(len(losses) == 1, f"the second restore names {losses}")
     assert "recovered-1-1" in losses[0]["message"]
     assert scene.fablock("cat", region, "recovered-1-1") == "a row"
@@ -136,5 +138,5 @@ def test_restore_regrows_wrapped_dataset(scene):
     del events, table  # They keep the file open.
     scene.fablock("grow", region, "events", "24M")
     overwrite(region, REGION_AT + stripe, old)
-    said = scene.fablock("restore", region)
+    said = scene.fablock("restore", "--accept-loss", region)
     promised(len(fablock.DatasetReader(region, "events").snapshot()) == 150, said)

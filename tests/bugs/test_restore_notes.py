@@ -260,3 +260,35 @@ def test_failed_forced_init_closes_served_region(scene):
     status, said = scene.start(*command, user=61201, group=61201, extra_groups=[]).finish()
     assert status != 0 and "cannot replace" in said
     promised(scene.attempt("append", url, "events", stdin="row")[0] == 0, "the region is closed")
+
+
+@pytest.mark.parametrize("restored", ["beside the note", "in the note's place"])
+def test_note_left_by_init_vouches_for_a_distant_server(scene, restored):
+    admin = Operator(scene, "admin", "desk")
+    fresh, backup = admin.copy.with_name("pool"), admin.copy.with_name("monday")
+    scene.fablock("init", fresh, *SHAPE, **admin.home)
+    (scene.folder / "machine").mkdir()
+    copy(fresh, served := scene.folder / "machine/pool")
+    fresh.unlink()
+    server = Server(scene, served).start()
+    highest = scene.grant(server.url, "job")[0]
+    scene.fablock("backup", server.url, backup, **admin.home)
+    scene.fablock("restore", "--above", highest + 100, server.url)
+    highest = scene.grant(server.url, "job")[0]
+    if restored == "in the note's place":
+        backup = backup.rename(fresh)
+    status, said = scene.attempt("restore", backup, **admin.home)
+    promised(status != 0 and "--above" in said, said)
+    scene.fablock("restore", "--above", highest, backup, **admin.home)
+    assert scene.grant(backup, "job")[0] > highest
+
+
+def test_a_lone_servers_note_vouches_for_its_backup_in_its_place(scene):
+    server = Server(scene, scene.region(size="16M")).start()
+    scene.fablock("backup", server.url, backup := scene.folder / "monday")
+    scene.fablock("restore", server.url)
+    highest = scene.grant(server.url, "job")[0]
+    server.process.end(signal.SIGTERM)
+    backup.rename(server.path)
+    scene.fablock("restore", server.path)
+    assert scene.grant(server.start().url, "job")[0] > highest

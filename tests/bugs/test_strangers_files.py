@@ -82,10 +82,10 @@ def test_restore_follows_taken_rows_link(scene, private, what):
     overwrite(region, 2 << 20, table)
     rows = scene.folder / "region.taken-rows.jsonl"
     leave(rows, what, private)
-    status, said = scene.attempt("restore", region)
+    status, said = scene.attempt("restore", "--accept-loss", region)
     promised("base64" not in rows.read_text(), "the rows went where another user chose")
     assert status != 0 and "--save-to" in said
-    scene.fablock("restore", region, "--save-to", scene.folder / "mine")
+    scene.fablock("restore", "--accept-loss", region, "--save-to", scene.folder / "mine")
     assert "base64" in (scene.folder / "mine").read_text()
 
 

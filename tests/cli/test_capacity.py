@@ -53,7 +53,8 @@ def test_a_backup_is_restored_with_no_loss_and_passes_over_a_long_hold(regions, 
     fablock("check", backup)
     assert b"fablock restore" in fablock("append", backup, "a", status=EX_DATAERR).stderr
     assert b"exists" in fablock("backup", region, backup, status=EX_CANTCREAT).stderr
-    assert json.loads(fablock("restore", "--json", backup).stdout)["losses"] == []
+    above = ("--above", epoch) if str(region).startswith("tcp://") else ()
+    assert json.loads(fablock("restore", "--json", *above, backup).stdout)["losses"] == []
     fablock("check", backup)
     assert [rows(backup, name) for name in "acd"] == [name.encode() * 5000 for name in "acd"]
     assert int(fablock("run", backup, "a", "--", "sh", "-c", "echo $FABLOCK_EPOCH").stdout) > epoch

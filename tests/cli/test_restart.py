@@ -78,7 +78,12 @@ def test_any_mix_of_old_and_new_pages_is_restored_or_stays_refused(disk, created
             if chance.random() < odds:
                 overwrite(disk.path, at, old[at:at + PAGE])
         restart(disk.path)
-        if fablock("restore", disk, status=None).returncode != 0:
+        mixed = pathlib.Path(disk.path).read_bytes()
+        ending = fablock("restore", disk, status=None)
+        if b"--accept-loss" in ending.stderr:
+            assert created and pathlib.Path(disk.path).read_bytes() == mixed
+            ending = fablock("restore", "--accept-loss", disk, status=None)
+        if ending.returncode != 0:
             assert created and b"half restored" in refusal("append", disk, "events")
             continue
         restored += 1

@@ -1,7 +1,6 @@
 // Regions that versions 1 to 3 wrote, copied into the simulator. tests/cli/regions/make says what is in
 // them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "catalogue/catalogue.hpp"
 #include "catalogue/deeds.hpp"
@@ -18,7 +17,7 @@
 #include "membership/seats.hpp"
 #include "migrate/preview.hpp"
 #include "region/header.hpp"
-#include "restore/restore.hpp"
+#include "restore/rehearsal.hpp"
 #include "sim/world.hpp"
 #include "tests/support/every_step.hpp"
 
@@ -428,13 +427,17 @@ class LostFirstStripe : public testing::Test {
   }
 
   // Another machine's file has stripe 0 as version 1 made it, with no domain.
-  Restored replace_and_restore() {
+  void replace() {
     for (Seat seat = 0; seat < world.old.seats(); ++seat)
       world.revoke(seat, next_life(world.revoked_through(seat)).value());
     world.run_for(1ms);
     world.memory().store(0, std::vector<std::byte>(world.old.table_bytes()));
     world.memory().store(0, std::span(image.bytes).first(world.old.bucket(0)));
     default_protocol().post_new_domain(world.memory(), world.old, kCatalogueIndex, {});
+  }
+
+  Restored replace_and_restore() {
+    replace();
     NoNotes notes;
     return restore_table(world.onlooker.platform(), *world.onlooker.pool(), notes, {});
   }
@@ -459,10 +462,18 @@ TEST_F(LostFirstStripe, IsNamedIfTheOthersWereNeverMigrated) {
               testing::Contains(testing::Field(&Loss::what, HasSubstr("stripe 1 has domains"))));
 }
 
-TEST_F(LostFirstStripe, DropsSoundRowsIfTheOthersWereNeverMigrated) {
-  replace_and_restore();
-  const bool keeps_them = !world.start_process().open().value().list().value().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_them), "keeps_them");
+TEST_F(LostFirstStripe, ForeseesTheLossAndChangesNothingIfTheOthersWereNeverMigrated) {
+  replace();
+  const auto contents = [&] {
+    std::vector<std::byte> all(world.old.geometry().stripes * world.old.stripe_bytes());
+    world.memory().load(0, all);
+    return all;
+  };
+  const std::vector<std::byte> before = contents();
+  NoNotes notes;
+  EXPECT_THAT(rehearse_restore(world.onlooker.platform(), *world.onlooker.pool(), notes, {}).losses,
+              testing::Contains(testing::Field(&Loss::what, HasSubstr("that no domain accounts for"))));
+  EXPECT_TRUE(contents() == before);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Migration,

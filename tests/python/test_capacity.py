@@ -29,7 +29,7 @@ def test_a_backup_has_the_rows_and_bytes(table, tmp_path):
     assert table.back_up(backup) == []
     with pytest.raises(fablock.errors.AlreadyExists):
         table.back_up(backup)
-    subprocess.run(["fablock", "restore", backup], check=True)
+    subprocess.run(["fablock", "restore", "--above", "100", backup], check=True)
     with fablock.Table(backup) as restored, restored.lock("state") as guard:
         assert guard.read(100, 5) == b"bytes"
         assert bytes(restored.column("events").read()[0]) == b"row"

@@ -340,6 +340,7 @@ class CutShort : public testing::TestWithParam<Story> {
     EXPECT_EQ(site.contents(), contents);
     EXPECT_THAT(site.outside.saved, IsSupersetOf(whole.saved));
     EXPECT_THAT(site.outside.losses, IsSupersetOf(whole.losses));
+    EXPECT_EQ(site.outside.losses.empty(), whole.losses.empty());  // Or it would ask to accept them.
   }
 
   State start;

@@ -1,6 +1,4 @@
 // A stripe goes back to a snapshot of format 2, whose domains have no copy of their extents.
-#include <gtest/gtest-spi.h>
-
 #include "tests/restore/rig.hpp"
 
 namespace fablock::test {
@@ -21,10 +19,9 @@ class OldStripe : public testing::Test {
     snapshot = rig.copy_stripe(1);
   }
 
-  Restored restore_snapshot_after_a_growth() {
+  void put_snapshot_back_after_a_growth() {
     rig.open().find("plain")->grow(4 * Rig::kPage).value();
     rig.put_back(snapshot);
-    return rig.restore();
   }
 
   bool has_its_bytes() const {
@@ -43,13 +40,27 @@ TEST_F(OldStripe, LosesNothingWithNoGrowth) {
 }
 
 TEST_F(OldStripe, NamesADomainThatHasGrownSince) {
-  EXPECT_TRUE(names(restore_snapshot_after_a_growth(), "plain"));
+  put_snapshot_back_after_a_growth();
+  EXPECT_TRUE(names(rig.restore(), "plain"));
 }
 
-// A known issue.
-TEST_F(OldStripe, OldSnapshotLosesGrownDomain) {
-  restore_snapshot_after_a_growth();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_its_bytes()), "has_its_bytes");
+TEST_F(OldStripe, ForeseesTheLossOfAGrownDomainAndLeavesItsBytes) {
+  put_snapshot_back_after_a_growth();
+  EXPECT_THAT(rig.foresee_losses(), testing::Contains(testing::Field(&Loss::domain, "plain")));
+  EXPECT_EQ(rig.copy_stripe(1), snapshot);
+}
+
+// Here its lines do not even show that it had bytes.
+TEST_F(OldStripe, ForeseesTheLossOfBytesThatNoLineAccountsFor) {
+  const DomainEntry plain = rig.entry("plain");
+  put_snapshot_back_after_a_growth();
+  Line line{};
+  put_deliveries(rig.layout, plain, {}, line);
+  put_blank_start(rig.layout, plain, std::nullopt, line);
+  const Bytes stored = std::as_bytes(std::span(line));
+  rig.put_back({delivery_line(rig.layout, plain.index), {stored.begin(), stored.end()}});
+  EXPECT_THAT(rig.foresee_losses(),
+              testing::Contains(testing::Field(&Loss::what, testing::HasSubstr("stripe 1 has 1 page"))));
 }
 
 }  // namespace

@@ -10,7 +10,12 @@
 #include "inspect/check.hpp"
 #include "platform/system.hpp"
 #include "restore/notes.hpp"
+#include "restore/rehearsal.hpp"
 #include "tests/support/temporary.hpp"
+
+namespace fablock::detail {
+inline void PrintTo(const Loss& loss, std::ostream* out) { *out << loss.domain << ": " << loss.what; }
+}  // namespace fablock::detail
 
 namespace fablock::test {
 
@@ -103,13 +108,20 @@ class Rig {
         saved.emplace_back(reinterpret_cast<const char*>(row.contents.data()), row.contents.size());
     };
     detail::Restored restored;
-    detail::restore_file(path_, {}, [&](detail::Pool& pool) {
+    std::vector<detail::Loss> foreseen;
+    const auto rewrite = [&](detail::Pool& pool) {
       restored = restore_table(detail::system_platform(), pool, notes, {above, save});
-    });
+    };
+    detail::restore_file(path_, {}, rewrite, [&](detail::Pool& pool) { foreseen = rehearse(pool, above); });
+    EXPECT_EQ(foreseen, restored.losses);
     return restored;
   }
+  std::vector<detail::Loss> foresee_losses() { return rehearse(*detail::open_pool(path_, {}), {}); }
 
  private:
+  std::vector<detail::Loss> rehearse(detail::Pool& pool, std::optional<detail::Epoch> above) {
+    return rehearse_restore(detail::system_platform(), pool, notes, {above}).losses;
+  }
   detail::Layout format(const FormatOptions& options) const {
     Table::format(path_, options).value();
     return inspect::Region(path_).layout;

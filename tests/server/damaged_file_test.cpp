@@ -147,7 +147,7 @@ TEST(AFlippedBit, InEitherHalfOfARecordOrBothCostsARestoreNoRow) {
     const RegionFile file;
     for (const unsigned bit : bits) file.flip(file.layout().domain(kOrders).record(), bit);
     EXPECT_NE(fablock({"check", file.path()}).status, 0);
-    const Said restored = fablock({"restore", file.path()});
+    const Said restored = fablock({"restore", "--accept-loss", file.path()});
     EXPECT_EQ(ColumnReader::open(file.path(), "orders")->read()->rows.size(), RegionFile::kRows)
         << restored.text;
   }
@@ -164,7 +164,7 @@ TEST(AFlippedBit, InOneNameOfAServedRegionLeavesTheOthersReadableAfterEveryResto
   server.start();
   EXPECT_THAT(fablock({"check", server.url()}).text, HasSubstr("damaged"));
   for (int restore = 0; restore < 2; ++restore) {
-    const Said restored = fablock({"restore", server.url()});
+    const Said restored = fablock({"restore", "--accept-loss", server.url()});
     EXPECT_EQ(fablock({"cat", server.url(), "other"}).text, "other\n") << restored.text;
   }
 }

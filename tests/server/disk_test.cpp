@@ -172,7 +172,8 @@ TEST(OldDisk, PutInTheFilesPlaceIsRefusedWithNoClientLeftUntilARestore) {
           << when;
       server.child().kill();
     }
-    EXPECT_EQ(Command({"restore", region.path()}).child().wait(), 0);
+    // No domain has the page that was written.
+    EXPECT_EQ(Command({"restore", "--accept-loss", region.path()}).child().wait(), 0);
     server.start();
     EXPECT_TRUE(Table::open(server.url())->domain("orders")->lock());
   }

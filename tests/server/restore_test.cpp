@@ -8,8 +8,8 @@ namespace {
 
 using testing::HasSubstr;
 
-void restore(const std::string& region) {
-  Command command({"restore", region});
+void restore(const std::string& region, const char* option = "--") {
+  Command command({"restore", option, region});
   EXPECT_THAT(command.read_all(), HasSubstr("every life is revoked"));
   EXPECT_EQ(command.child().wait(), 0);
 }
@@ -54,7 +54,7 @@ TEST(Restore, ShutsOutAPeerThatWasStillConnected) {
   const Served served;
   const auto pool = served.pool();
   const auto fabric = pool->attach(0, 1);
-  const Address line = pool->spec().stripe_bytes / 2;  // Past the mailboxes, which a restore erases.
+  const Address line = detail::Layout::catalogue(detail::Layout::kCatalogueLines - 1);  // Nothing uses it.
   publish(*fabric, line, 1);
   restore(served.url());
   EXPECT_THAT(failure_of([&] { publish(*fabric, line, 2); }), fails_with(Errc::revoked, "restored"));
@@ -72,7 +72,7 @@ TEST(Restore, BringsAnyOneOldStripeBackInLineWithTheOthers) {
     std::uint64_t highest = 0;
     for (const std::string& name : names) highest = std::max(highest, append(served.table(), name));
     served.start(old, backup);
-    restore(served.url());
+    restore(served.url(), "--accept-loss");
     const Table table = served.table();
     std::size_t rows = 0;
     for (const std::string& name : names) {
@@ -96,7 +96,7 @@ TEST(Restore, ShowsNoneOfAnOldStripesBytesInADomainThatIsNewer) {
     if (deleted_by_then) backup = served.back_up();
     for (const char* name : {"c", "d"}) served.table().domain(name).value();
     served.start(1, backup);
-    restore(served.url());
+    restore(served.url(), "--accept-loss");
     for (const char* name : {"c", "d"}) {
       std::array<std::uint64_t, 1> found{1};
       served.table().find(name)->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
@@ -114,7 +114,7 @@ TEST(Restore, MakesADomainUsableWhoseIndexAnOldStripeHadOnlySkipped) {
   const std::string backup = served.back_up();
   served.table().domain("at-3").value();
   served.start(1, backup);
-  restore(served.url());
+  restore(served.url(), "--accept-loss");
   append(served.table(), "at-3");
   EXPECT_EQ(rows_in(served.table(), "at-3"), 1);
 }
@@ -126,7 +126,7 @@ TEST(Restore, KeepsThePlainDataOfADomainWhoseRecordIsDamaged) {
   const auto pool = served.pool();
   const auto fabric = pool->administer();
   publish(*fabric, detail::read_layout(*fabric, pool->spec()).domain(1).record(), 1);
-  restore(served.url());
+  restore(served.url(), "--accept-loss");
   std::array<std::uint64_t, 1> found{};
   served.table().find("a")->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
   EXPECT_EQ(found, data);

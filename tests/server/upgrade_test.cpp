@@ -112,8 +112,9 @@ TEST_F(Version1, WithAGapInItsLogIsRefusedAndLosesNothingThatItsPagesHad) {
   zero(path, (128 << 10) + 10 * 4096, 64);
   EXPECT_THAT(opening(path), fails_with(Errc::refused, "damaged"));
   // Format 1 kept no note of restores.
-  ASSERT_EQ(Command({"restore", path}).child().wait(), EX_USAGE);
-  ASSERT_EQ(Command({"restore", "--above", "0", path}).child().wait(), 0);
+  ASSERT_EQ(Command({"restore", "--above", "0", path}).child().wait(), EX_DATAERR);
+  ASSERT_EQ(Command({"restore", "--accept-loss", path}).child().wait(), EX_USAGE);
+  ASSERT_EQ(Command({"restore", "--accept-loss", "--above", "0", path}).child().wait(), 0);
   expect_whole(path);
 }
 

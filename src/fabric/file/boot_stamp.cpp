@@ -29,7 +29,7 @@ enum Word : std::uint8_t {
   kTableId,
   kMounting,  // It is written before kBoot.
   kWarnings,
-  kOfMirrors,
+  kBackupSource,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -137,9 +137,11 @@ void stamp_this_boot(const Medium& medium) { stamp(medium, boot_for(medium)); }
 
 void stamp_as_backup(const Medium& medium) { put(medium, kJoined, 1); }
 
-bool is_backup_of_mirrors(const Medium& medium) { return get(medium, kOfMirrors) != 0; }
+BackupSource backup_source(const Medium& medium) { return BackupSource{get(medium, kBackupSource)}; }
 
-void stamp_backup_of_mirrors(const Medium& medium, bool is) { put(medium, kOfMirrors, is ? 1 : 0); }
+void stamp_backup_source(const Medium& medium, BackupSource source) {
+  put(medium, kBackupSource, static_cast<std::uint64_t>(source));
+}
 
 void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
 

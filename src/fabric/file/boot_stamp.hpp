@@ -65,9 +65,10 @@ void stamp_restored_to(const Medium& medium, const RestoredTo& floors);
 // served or restored.
 std::uint64_t stamped_table_id(const Medium& medium);
 void stamp_table_id(const Medium& medium, std::uint64_t id);
-// True until its first restore.
-bool is_backup_of_mirrors(const Medium& medium);
-void stamp_backup_of_mirrors(const Medium& medium, bool is);
+// What a backup was taken through, until its first restore.
+enum class BackupSource : std::uint64_t { path, mirrors, lone_servers };
+BackupSource backup_source(const Medium& medium);
+void stamp_backup_source(const Medium& medium, BackupSource source);
 // Whether a client has written to any stripe that is served from this file.
 bool has_taken_writes(const Medium& medium);
 // Where a server writes a word that is not 0 to say so.

@@ -34,6 +34,27 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
   pool.end_restore();
 }
 
+StripeSurvey survey_stripes(const std::string& region, const OpenOptions& options) {
+  WordPool pool(system_platform(), system_network(), region, read_secret(options.secret_file),
+                /*restoring=*/true);
+  StripeSurvey survey{pool.id(), {}};
+  const auto name = [&](std::uint32_t stripe, std::string_view what) {
+    survey.losses.push_back(text("stripe ", stripe, ": ", what));
+  };
+  for (const std::uint32_t stripe : pool.older_stripes())
+    name(stripe, "its file is older than another stripe's, and lacks whatever was written to it since");
+  for (std::uint32_t stripe = 0; stripe < pool.spec().stripes; ++stripe) {
+    const Result<std::vector<std::string>> damage = attempt([&] { return pool.find_damage(stripe); });
+    if (damage.is(Errc::refused)) {
+      name(stripe, text("its server, which may need an upgrade, cannot say what is damaged: ",
+                        damage.error().what()));
+      continue;
+    }
+    for (const std::string& sentence : damage.value()) name(stripe, sentence);
+  }
+  return survey;
+}
+
 void restore_pool(const std::string& region, const OpenOptions& options,
                   const std::function<void(Pool&, std::chrono::seconds age)>& rewrite) {
   WordPool pool(system_platform(), system_network(), region, read_secret(options.secret_file),

@@ -19,6 +19,14 @@ std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std:
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill);
 
+// What the servers know to be lost, which their table may not show. It changes nothing, and works with
+// servers that have refused their disks.
+struct StripeSurvey {
+  std::uint64_t pool_id = 0;
+  std::vector<std::string> losses;
+};
+StripeSurvey survey_stripes(const std::string& region, const OpenOptions& options);
+
 // Shuts out every client for good, revokes every life and has `rewrite` put the table in order. The servers
 // take new clients once it has returned, even those that had refused their disks. `age` is the time since the
 // region was first served.

@@ -1,6 +1,7 @@
 #include "fabric/word/word_pool.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "fabric/life_step.hpp"
 #include "fabric/word/word_fabric.hpp"
@@ -348,6 +349,42 @@ void WordPool::await(Link& link, const Request& request) {
     fail(deadline == kNever && !interrupted ? Errc::unavailable : Errc::timeout, link.trouble());
   }
   request.answer();
+}
+
+// Stripe 0 hears of everything last, but before the seat has another peer. Peers may be at work, so each
+// answer that accuses a stripe is older than that stripe's own.
+std::vector<std::uint32_t> WordPool::older_stripes() {
+  const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
+  const std::vector<Ticket> earlier = ask_all(request), later = ask_all(request);
+  const auto is_behind = [&](std::uint32_t stripe, std::uint32_t other) {
+    if (stage_of(stripe, *later[stripe]) == FirstUse::none &&
+        stage_of(other, *earlier[other]) == FirstUse::begun)
+      return true;
+    const std::uint64_t under_way = stripe == 0 ? 2 * kLifeStep : 0;
+    Reader its(later[stripe]->answer()), others(earlier[other]->answer());
+    for (Seat seat = 0; seat < spec_.seats; ++seat) {
+      if (its.take<Ended>().life + under_way < others.take<Ended>().life) return true;
+    }
+    return false;
+  };
+  std::set<std::uint32_t> older;
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+    if (is_behind(stripe, 0)) older.insert(stripe);
+    if (is_behind(0, stripe)) older.insert(0);
+  }
+  return {older.begin(), older.end()};
+}
+
+std::vector<std::string> WordPool::find_damage(std::uint32_t stripe) {
+  for (std::uint64_t page = 0;;) {
+    const Ticket ticket = ask(stripe, message(Verb::find_damage, page));
+    Reader answer(ticket->answer());
+    const std::uint64_t asked = std::exchange(page, answer.take<std::uint64_t>());
+    if (page > asked) continue;
+    std::vector<std::string> damage;
+    while (!answer.rest().empty()) damage.push_back(answer.take_text());
+    return damage;
+  }
 }
 
 void WordPool::begin_restore(Cause cause) {

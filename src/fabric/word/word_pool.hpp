@@ -42,6 +42,13 @@ class WordPool : public Pool {
   void read_revocations(Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
 
+  // These are for a restore that has yet to begin.
+  std::uint64_t id() const { return region_.format; }
+  // Those that have missed a revocation, or the region's first use.
+  std::vector<std::uint32_t> older_stripes();
+  // Has the server read all of its file.
+  std::vector<std::string> find_damage(std::uint32_t stripe);
+
   // Between these two the servers answer nobody else. The first ends every life.
   void begin_restore(Cause cause);
   void end_restore();

@@ -1,0 +1,57 @@
+# A restore asks before it loses anything
+
+## The problem
+
+A restore made the best of whatever it found, printed its losses, and exited with 0. Three known issues about old formats were the same fault: evidence was missing, the restore guessed, and it then rewrote the lines that a better copy could have been matched with.
+Two of them could lose data with no notice at all. So did a server's damaged page, which only that server's output named.
+
+The rule is now that missing evidence stops a restore. It changes nothing until it is given `--accept-loss`, and one that loses nothing never asks. The second half matters as much: an operator who must give the option after every restart will put it in a script.
+
+## How the losses are known beforehand
+
+| Option | Verdict |
+|---|---|
+| Stop at the first loss, before the write that would hide it | Losses are found in three passes, the last after the tails have jumped. The region would be left half restored, and the list incomplete. Not built |
+| A separate check that only reads | Every rule about a loss would be written twice, and the later passes read what the earlier ones wrote. Not built |
+| Restore a copy of the file | It needs the disk space, and does not work through a URL. Not built |
+| Run the real restore on an overlay in memory | Chosen. No rule knows of it, and every test that restores through `Rig` now checks that the rehearsal names exactly the losses of the restore |
+
+It reads the region twice. These are three runs each in `/dev/shm`, on a crowded 32-core VM:
+
+| Region | With `--accept-loss`, which rehearses nothing | Without |
+|---|---|---|
+| One column of 400 MB | 0.47 to 0.49 s | 0.75 to 1.20 s |
+| 4,096 columns, 64 seats | 0.19 to 0.27 s, 52 to 68 MB | 0.31 to 0.46 s, 54 to 71 MB |
+
+The first overlay also kept every lock's slots. That took 94 to 112 MB for the second region, and would take about 10 GB for 200,000 domains and 256 seats. A rehearsal now leaves them out.
+
+## Servers
+
+A restore through a URL begins by ending every life, so a rehearsal after that would leave a working region shut. It is therefore rehearsed twice: while the peers work, and again once they are shut out.
+Work in progress can look like a loss, but a real loss stays as it is, so the first counts only what three rehearsals agree on. Each sentence has a position or an address, which moves if the cause is a writer.
+
+Putting the servers back into service after a late refusal was rejected. The beginning of a restore may have salvaged a store, and its clients must not return before the epochs are raised.
+
+A server that has refused its disk answers no read until it is salvaged, and the salvage destroys its evidence. So two things are asked first:
+
+- *Find damage*, a new request, has the server read its file and name each damaged page, a gap in its log, and a stripe that was never served from a file that had writes. The last is the stand-in for a lost disk.
+- Revocations reach every stripe, and stripe 0 last. A stripe that lacks one which another has is an older file. That catches an unused copy and most snapshots of one stripe, but not one that missed no peer's end.
+
+What is left: if such a server's only loss is in the table, the refusal comes after the restore has begun. The data is unchanged, but the stripes stay shut. To avoid that, a refused store would have to replay its log without taking it up.
+
+## What is a loss
+
+Everything that a restore named before, and data in pages that no domain has. Deletions and growths erase what they leave, so such pages are the one trace of a creation that was lost, of a sound stripe under a stand-in stripe 0, and of the old extent in a snapshot from format 2.
+An accepted restore erases them, or every later one would ask again. The two extents of a growth that was cut short are no loss. The first version did not look for those past a flipped bit in the name, and an existing test caught that.
+
+A row past the tail used to be named always. A killed writer or an abandoned draft leaves one, so that would have asked for the option in healthy regions. It is now no loss if the record is known to be newer than the row:
+
+- the record has a later epoch, or is a clean release of the same one;
+- on a sound server, whose stripe is always of one moment, the record has the same epoch;
+- the servers worked up to this restore, and a rehearsal then found nothing.
+
+A wrong guess was to allow the epoch after a free record on a server, since a peer may hold that by its slot alone. A test that put an old table under a server then lost a confirmed row with status 0. Such rows are still saved, so a mistake in these rules loses nothing for good.
+
+An older copy of a whole region is no loss. It is what the operator asked for, and nothing in it shows what it lacks.
+
+Three cases ask although nothing was lost, because they look like a loss: pages that format 1 left when it deleted a domain, a deletion whose erasure a power loss undid, and the second run of a killed restore that had found a growth cut short.

@@ -1,0 +1,17 @@
+// Finds out what a restore would lose, by making the whole restore over an overlay of the region. So no rule
+// about losses is written twice.
+#pragma once
+
+#include "restore/restore.hpp"
+
+namespace fablock::detail {
+
+// What restore_table() would give. It changes neither the region nor a note, and saves nothing.
+Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
+
+// The same for a region whose peers are at work, which can look like a loss. But a loss stays as it is, so
+// this gives only those that several rehearsals agree on.
+Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
+                                     const RestoreOptions& options);
+
+}  // namespace fablock::detail
