@@ -62,11 +62,23 @@ def revoke_job(region: Path, run: int, grace: float) -> None:
     threading.Thread(target=run_command, args=("revoke", "--grace", grace, "--pid", run, region)).start()
 
 
+def kill_both(region: Path, run: int, keeper: int) -> None:
+    """Where `run` could make no cgroup, the lock then waits for an operator."""
+    job = Path(f"/proc/{keeper}/task/{keeper}/children").read_text().split()[0]
+    has_cgroup = "/fablock-job-" in Path(f"/proc/{job}/cgroup").read_text()
+    os.kill(run, signal.SIGSTOP)
+    os.kill(keeper, signal.SIGKILL)
+    os.kill(run, signal.SIGKILL)
+    if not has_cgroup:
+        revoke_job(region, run, grace=0)
+
+
 def command_ends_with_its_lock(drill: Drill) -> None:
     region = drill.region("patient", NEVER_DEAD_MS)
     interrupt_job(drill, "killed", region, lambda run, _: os.kill(run, signal.SIGKILL))
     interrupt_job(drill, "group-killed", region, lambda run, _: os.killpg(run, signal.SIGKILL))
     interrupt_job(drill, "keeper-killed", region, lambda _, keeper: os.kill(keeper, signal.SIGKILL))
+    interrupt_job(drill, "both-killed", region, lambda run, keeper: kill_both(region, run, keeper))
     status = interrupt_job(drill, "terminated", region, lambda run, _: os.kill(run, signal.SIGTERM))
     drill.expect("terminated: exit status", status, 128 + signal.SIGTERM)
     status = interrupt_job(

@@ -98,7 +98,7 @@ std::string_view explain(JobFate doubt) {
     case JobFate::lingers:
       return "its command was killed, and has not ended yet";
     case JobFate::out_of_reach:
-      return "a part of its command still runs, and no peer on its host may kill that";
+      return "a part of its command still runs, and the peer that watches it may not kill that";
     case JobFate::unproven:
     case JobFate::gone:
       break;

@@ -12,7 +12,8 @@ from known import known_bug, needs_namespaces, needs_root, promised, works
 from peers import CONTAINER, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
-from test_wrapped_jobs import RESETS_LIMITS, WORK, family, kill_every_fablock_of, numbers_from, state_of
+from test_wrapped_jobs import (RESETS_LIMITS, WORK, family, freeze_and_thaw, kill_every_fablock_of,
+                               numbers_from, state_of)
 
 USER = 61221  # It owns nothing.
 AS_USER = "setpriv", "--reuid", USER, "--regid", USER, "--clear-groups"
@@ -333,6 +334,17 @@ def test_pid_namespace_dies_with_the_keeper(scene, user):
     job.kill()
     promised(within(PATIENCE, lambda: not is_running(worker)), "the worker runs on")
     assert scene.grant(region, "job")[1]
+
+
+@needs_namespaces
+def test_pid_namespace_is_frozen_and_thawed_with_a_run_inside(scene):
+    relay = Relay(scene, Server(scene, scene.region(), "--memory").start())
+    job = scene.spawn("run", "--pid-namespace", "--lease", 4, relay.url, "job", "--",
+                      FABLOCK, "run", "--lease", 600, scene.region(name="inner"), "job", "--", *WORK)
+    worker = worker_of(scene, job)
+    freeze_and_thaw(relay, [worker])
+    os.kill(worker, signal.SIGKILL)
+    assert (ending := job.finish())[0] == 0, ending
 
 
 @needs_namespaces
