@@ -18,6 +18,8 @@
  *   DAMAGE     also, once, make the record's last write look torn (I9). It implies ANY_HEIR
  *   WITNESS    also let holders vouch for themselves, however late, and repairers read empty seats' slots
  *   WITHOUT    a step from lock/steps.pml to leave out
+ *
+ * What stands under OFFICE belongs to office.pml.
  */
 #ifndef TIMEOUTS
 #define TIMEOUTS 1
@@ -32,12 +34,21 @@
 #endif
 #include "lock/steps.pml"
 #include "lock/lines.pml"
+#ifdef OFFICE
+#include "office/lines.pml"
+#else
+#define MAY_LEND(r) true
+#define MAY_MEND true
+#endif
 #include "lock/promises.pml"
 
 inline die() {
   d_step {
     revoked[me] = life[me];
     note_death();
+#ifdef OFFICE
+    if :: HOLDS_OFFICE -> end_term(); office_cut_short = 1 :: else -> forget_source() fi;
+#endif
     forget_call(); forget_repair(); forget_bias(); clear_slot(mine)
   }
 }
@@ -78,6 +89,9 @@ active [PEERS] proctype peer() {
   bit holder_died, writer_died, suspect_holds, suspect_repairs;
   byte other, other_life, door_seen, heir, heir_request, victim, victim_life;
   byte turn_request, second, second_request;  /* Of move_cursor(). */
+#ifdef OFFICE
+  OWNERS_LOCALS;
+#endif
 
   {
     atomic { mine.life = 1; write_slot(); goto end_idle }
@@ -101,7 +115,28 @@ end_idle:
     :: atomic { !calm && calls < CALLS -> calls++; request = mine.request + 1; goto and_arrive }
     :: atomic { !calm && repairs < REPAIRS -> repairs++; copy(stuck, record); goto repair }
     :: atomic { !calm && repairs < REPAIRS && ANY_UNSWEPT -> repairs++; goto and_sweep }
-    :: atomic { calm && timeout && ANY_UNSWEPT && NOBODY_WAITS -> count_calm_repair(); goto and_sweep }
+    :: atomic {
+         calm && timeout && ANY_UNSWEPT && NOBODY_WAITS && (!torn || MAY_LEND(record) && MAY_MEND) ->
+         count_calm_repair(); goto and_sweep
+       }
+#ifdef OFFICE
+    :: atomic { !calm && terms < TERMS && office == NOBODY -> terms++; office = me; goto take_office }
+    :: atomic { calm && torn && IS_DELEGATED(record) && office == NOBODY -> office = me; goto take_office }
+    :: atomic { !calm && HOLDS_OFFICE -> end_term(); goto end_idle }
+    :: atomic { !calm && HOLDS_OFFICE && seal < sent -> goto and_pass }
+    :: atomic { !calm && HOLDS_OFFICE && chores < CHORES && IS_DELEGATED(record) && !torn -> chores++; goto chore }
+    :: atomic {  /* It lends the column on request. */
+         calm && timeout && HOLDS_OFFICE && (torn || IS_DELEGATED(record) && !NOBODY_WAITS) ->
+         count_calm_repair(); copy(stuck, record); goto repair
+       }
+#ifdef FENCED
+    :: atomic { !calm && HOLDS_OFFICE && !serving -> goto start_serving }
+    :: atomic {
+         !calm && HOLDS_OFFICE && serving && sender_revoked && !farewell ->
+         farewell = 1; takes_fenced_rows = takes_fenced_rows && !KEEP(HEEDING_ITS_OWN_FAREWELL); goto end_idle
+       }
+#endif
+#endif
     fi;
 
 #include "lock/acquire.pml"
@@ -109,6 +144,11 @@ end_idle:
 #include "lock/release.pml"
 #include "lock/repair.pml"
 #include "lock/mend.pml"
+#ifdef OFFICE
+#include "office/term.pml"
+#include "office/pass.pml"
+#include "office/owner.pml"
+#endif
 
   } unless atomic { revoke[me] ? _; TEAR_SLOT; die(); goto end_dead }
 }

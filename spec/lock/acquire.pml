@@ -158,7 +158,18 @@ not_yet:
          SLOT_IS_CURRENT && !MUST_RING && !calm && repairs < REPAIRS ->
          repairs++; copy(stuck, seen); goto and_repair
        }
-    :: atomic { calm && timeout && !ACCOUNTED_FOR -> count_calm_repair(); copy(stuck, seen); goto and_repair }
+    :: atomic {
+         calm && timeout && !ACCOUNTED_FOR && MAY_LEND(seen) && (!torn || MAY_MEND) ->
+         count_calm_repair(); copy(stuck, seen); goto and_repair
+       }
+#ifdef OFFICE
+    :: atomic {
+         SLOT_IS_CURRENT && !MUST_RING && IS_DELEGATED(seen) && office == NOBODY && (calm || terms < TERMS) &&
+         KEEP(CALLER_TAKING_THE_OFFICE) ->
+         terms = terms + !calm; office = me; goto take_office
+       }
+    :: atomic { !calm && HOLDS_OFFICE -> end_term(); goto not_yet }
+#endif
     :: atomic {  /* withdraw(). The rest of last_try() is like a repair and a call by an idle peer. */
          !calm && TIMEOUTS ->
          if

@@ -5,7 +5,15 @@
 typedef Record { byte epoch, seat, request, cursor; bit owned, dirty, biased }
 typedef Slot { byte life, request, epoch; bit waiting, claiming, dashing, inherited, repairing, outside, torn }
 
+/* Of office.pml. A delegated record is owned by a request that no call uses, plus the office's count of deaths. */
+#define DELEGATION 100
+#define IS_DELEGATED(r) (r.owned && r.request >= DELEGATION && r.request != NOBODY)
+#ifdef DELEGATED
+typedef Delegated { byte epoch = 1, seat, request = DELEGATION, cursor; bit owned = 1, dirty, biased }
+Delegated record;
+#else
 Record record;
+#endif
 bit torn;                    /* The last writer of the record died halfway. Readers get the old value. */
 Record previous;             /* With DAMAGE: what the last write replaced, or once it has struck, what it hides. */
 Slot slot[PEERS];
@@ -24,7 +32,11 @@ hidden Record repaired;
 #define SIGN(epoch, seat) ((epoch) * PEERS + (seat))
 #define OPEN_DOOR(r) SIGN(r.epoch, r.seat)
 #define HOLDER_EPOCH(r) (r.epoch + 1 - r.owned)
+#ifdef OFFICE
+#define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned && a.request == b.request)
+#else
 #define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned)  /* Enough, since each write raises one (I6). */
+#endif
 
 #define DASHES(s, at) (s.dashing && s.life > swept[at])  /* Slot::expire() */
 #define TORN(s, at) (s.torn && s.life > swept[at])

@@ -33,8 +33,11 @@ inline note_announcement() {
 
 inline note_orphan() { orphan_seat = me; orphan_life = life[me] }
 
+/* A dead steward leaves a whole record to the office's next holder, and not to the sweep. */
+inline note_abandoned() { if :: !IS_DELEGATED(record) -> note_orphan() :: else fi }
+
 inline note_death() {
-  if :: holder == me -> holder = NOBODY; damaged = 1; note_orphan() :: else fi;
+  if :: holder == me -> holder = NOBODY; damaged = 1; note_abandoned() :: else fi;
   passed[me] = 0
 }
 
@@ -50,5 +53,9 @@ inline note_swept() { assert(struck || orphan_life == 0 || orphan_seat != victim
  * few of them are a livelock. */
 inline count_calm_repair() {
   calm_repairs++;
+#ifdef OFFICE
+  assert(calm_repairs <= PEERS + 2 * (kills > KILLS -> kills : KILLS) + 1)  /* One more lends the column. */
+#else
   assert(calm_repairs <= PEERS + 2 * KILLS)
+#endif
 }

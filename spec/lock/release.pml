@@ -37,6 +37,18 @@ inside:
          copy(seen, next); clear_record(next);
          goto inside
        }
+#ifdef OFFICE
+    :: atomic { !calm && seen.owned && HAS_ROOM -> rows++; goto append }
+    :: atomic { !calm && chores < CHORES -> chores++; goto chore }
+    :: atomic {
+         !calm && HOLDS_OFFICE && !bell_rung ->
+         TURN_FROM(other, (seen.cursor == 0 -> PEERS : seen.cursor));
+         if
+         :: other == PEERS || !KEEP(DELEGATING_ONLY_AT_REST) -> other = 0; goto delegate
+         :: else -> other = 0; goto inside
+         fi
+       }
+#endif
 #ifdef ANY_HEIR
     :: atomic {
          select (other : 0 .. PEERS - 1);
@@ -144,6 +156,9 @@ release:
          if :: next.dirty = seen.dirty :: next.dirty = 0 fi;  /* The owner may have marked it clean. */
          WRITE_RECORD(seen, next);
          holder = NOBODY;
+#ifdef OFFICE
+         forget_source();
+#endif
          damaged = damaged && next.dirty;
          if :: next.biased -> copy(seen, next) :: else -> forget_bias() fi;
          door_seen = (KEEP(DOOR_BEFORE_RECORD) || next.owned -> 0 : OPEN_DOOR(next));

@@ -40,6 +40,9 @@ and_sweep:
       victim_life = revoked[victim];
       copy(stuck, record);
       if :: torn && KEEP(SWEEP_HEEDING_TORN_RECORDS) -> goto reclaim :: else fi
+#ifdef OFFICE
+      ; if :: IS_DELEGATED(stuck) -> goto record_swept :: else fi
+#endif
     }
     atomic {
       if
@@ -58,6 +61,17 @@ and_repair:
       won = 0;
       holder_died = REPORTS_DEATH(mine, stuck);
       writer_died = holder_died;
+#ifdef OFFICE
+      if
+      :: !MAY_LEND(stuck) ->
+         forget_repair();
+         if :: request == 0 -> forget_call(); goto end_idle :: else -> goto not_yet fi
+      :: else
+      fi;
+      holder_died = holder_died || MISSED_A_DEATH(stuck) && KEEP(LENDING_COMPARING_DEATHS);
+      leave_column();
+      if :: KEEP(FORGETTING_AT_LENDING) -> forget_source() :: else fi;
+#endif
       SET_FLAG(KEEP(REPAIR_FLAG));
       if :: stuck.owned -> goto take_claim :: else fi
     }
@@ -92,8 +106,8 @@ scan:
          fi;
          assert(!torn || writer_died || struck);  /* No false report of damage. */
          if
-         :: torn && !writer_died -> forget_repair(); goto gave_up
-         :: torn && writer_died && KEEP(MENDING) -> holder_died = 0; writer_died = 0; goto mend
+         :: torn && (!writer_died || !MAY_MEND) -> forget_repair(); goto gave_up
+         :: torn && writer_died && MAY_MEND && KEEP(MENDING) -> holder_died = 0; writer_died = 0; goto mend
          :: else -> writer_died = 0
          fi;
          if :: heir_request > 0 -> goto write_repaired :: else -> goto finish fi
