@@ -137,7 +137,7 @@ Lines summary(const std::string& region, const Report& report) {
                                       human_bytes(report.gap_needed_for_offers)));
   }
   const auto silent = [&](const PeerReport& peer) {
-    return !peer.heard && peer.silence > geometry.dead_after;
+    return !peer.heard && peer.silence > geometry.dead_after && peer.obstacle.empty();
   };
   if (!report.peers.empty() && std::ranges::all_of(report.peers, silent)) {
     lines.emplace_back("! every peer is silent; the next one to join will revoke them");
