@@ -11,7 +11,7 @@ lost disk. Each time a mirror read a right from something that was missing.
 | No loss in the reports that it had | It may be elected | The voter counts the losses too |
 | No fault in its own file | Its disk is not old | Neither of the others knows a start that the disk does not |
 
-`src/server/mirror/group_reports.hpp` and `incarnations.hpp` have the rules.
+`src/server/mirror/founding.hpp`, `group_reports.hpp` and `incarnations.hpp` have the rules.
 
 ## Founding
 
@@ -28,6 +28,46 @@ and a new mirror's empty disk in between. Every row was kept.
 
 Before the founding, files have no common log, and their positions mean nothing to each other. A file that nobody wrote to steps aside for one that somebody did: it counts
 as empty, and stays untouched until its copy begins. An extra entry that would rank such logs for Raft was considered. It needed a third kind of term.
+
+## Used files
+
+Three bugs in a row came from choosing between two files that clients had used. Each fix chose more cleverly: first by position, then by visits, and then by ancestry, from the names of the last
+256 terms. A review of 0.3 left two leads against the last: 260 idle starts looked like a parting, and a stale file could win if both mirrors restarted at one moment. Reading for those showed a third.
+A file that was written through a server always beat one that was used by path, so rows that the original took by path after it was copied were wiped in silence.
+
+The rule now is that nothing chooses. Used files go into a founding only if they are known to have the same last write. Otherwise all three mirrors wait, the blank one too, so that it can neither vote for one of them nor
+tell a client that an election is under way.
+
+| Option | Verdict |
+|---|---|
+| Keep the ancestry, with a longer memory | Any bound has the same edge, and the race stays |
+| Compare the last write as it is derived from the terms' names | No stored field. But after 256 idle starts the name is gone, so equal files would still wait |
+| Keep the last write's term in the lineage, and drop only idle ones | The lineage would have gaps, and a client that saw a dropped term would be told of an old disk |
+| Store the last write, an index and a term's name, at the end of the state | Chosen. It costs 16 bytes, and two stores for each entry. A mirror of 0.3 ignores them in a copy |
+| Never found from two used files | The shortest. But a restored backup that was copied to each machine would wait for nothing |
+
+A write with no name equals no other. That covers format 1, and a file of format 3 that was started 256 times since its last write. A file that was used only by path has no terms, so its restore number is the name and its
+visits are the index: a copy can be used by path only after a restore, which gives it another number. That holds only if it was closed, since a peer writes between visits.
+
+**A wrong guess.** The review expected the rule to end the race by itself, and it does for two used files. But an *unused* file had the same race. It counted as empty only while it had not stored "founded", which a follower
+stores before its copy begins. If both restarted then, and the leader's first entry was not on disk, the unused file's idle starts won the election. Now the rules hold for as long as neither log has an entry of a mirrored
+term. `Losses.AnUnusedFileDoesNotWinTheFoundingWhenBothRestart` has that schedule. Two other cures were weighed, and not built. A leader could say nothing until its first entry is stored, but a slow disk would then cause elections.
+A founded mirror could go on reporting its file as used, but then two followers with fresh copies would count as lost beside a founder that may no longer lead.
+
+**What it costs.** A stale copy that is left beside a moved server no longer gives way by itself, and neither does an older copy that was used by path. The operator moves one file away. The code is no shorter than the ancestry's
+was, since it has to name writes by path and close the race.
+
+## Floors
+
+A mirror's marks must know the last restore's floors, or a backup that was restored too low elsewhere is served there. Only the leader hears the restore's note, so 0.3 sent the floors in every report. A mirror of format 2 took them
+for part of the address. To spare it, mirrors did not read floors from the table as a lone server did, and so forgot a restore from before format 3.
+
+The floors are in the catalogue's root, which every mirror of stripe 0 has. So each server now reads them from its own file whenever it saves its marks and after each checkpoint, and the end of a restore asks for a checkpoint.
+That deleted a mutex, two calls of the marks' interface and the floors in reports. It also showed that the servers of `fablock cluster` had never read them. Reading through the page cache of the store was weighed. It needs no checkpoint, but
+would turn damage into a fault in the middle of a start. A file that has only another stripe learns floors only by leading a restore, and needs none: a region whose stripe 0 is refused grants nothing.
+
+A report of 0.3 may still have floors or a history before its address, and those are passed over. `test_released_mirrors_are_upgraded_one_at_a_time` runs the real 0.3 program, if `FABLOCK_RELEASED` names it. It upgrades two stripes after
+a restore, and at each step empties the new mirror's disk and kills each old one, under a client of 0.3. Both orders passed, and one of them 50 times more.
 
 ## Two old disks
 
@@ -74,7 +114,7 @@ losses, and the judge must see nothing wrong. A "lone" file in both searches now
 
 Only the seeds from 50,000 on ran with the fix for [the library's buffer](bugs/restarted-mirror-overflows-buffer.md), which no search could find.
 
-Each of the nine new or changed rules was removed in turn by `tests/mirror/remove_rules.py`. "The voter's own census" survived at first, since the deposing term hides it in the one scenario that had been written. It has a
+Each of the nine new or changed rules was removed in turn by `tests/mirror/remove_rules.py`. "The voter's own count of losses" survived at first, since the deposing term hides it in the one scenario that had been written. It has a
 test of its own now. `spec/mirror.pml` still models only the four rules for one old disk.
 
 ## Costs

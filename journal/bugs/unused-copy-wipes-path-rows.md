@@ -15,4 +15,5 @@ Setting the existing flag would have been shorter. But then copies that were mad
 
 **Cost.** A word in the ledger, and a bit in a report.
 
-**What is left.** Of copies that were each used after they were made, the one with more visits wins.
+**Later.** Of two used copies, the served one or the one with more visits still won, whatever the other had. Now the mirrors [never choose](../founding-and-losses.md#used-files):
+`test_a_file_that_went_on_by_path_is_not_wiped_by_its_served_copy`.

@@ -14,4 +14,6 @@ Found by a model that tried to break the fixes of disks and mirrors.
 
 **Cost.** Two lines are read at a start.
 
-**What is left.** Mirrors, which would put those floors into reports that a mirror of format 2 misreads during an upgrade: `test_upgraded_mirrors_forget_their_restore`. And a restore that 0.1 made, which has no test. Neither was attempted.
+**Later.** Mirrors read the root too, and [no longer send floors in reports](../founding-and-losses.md#floors), which a mirror of format 2 misread: `test_upgraded_mirrors_forget_their_restore`.
+
+**What is left.** A restore that 0.1 made, which has no test.
