@@ -172,6 +172,39 @@ TEST_F(Losses, AnUnusedFileDoesNotWinTheFoundingWhenBothRestart) {
   expect_recovery();
 }
 
+// Beside a used file, each mirror has none, an unused one or a copy, and a lone server was started on those.
+void found_among_restarts(std::uint64_t seed) {
+  World world(seed);
+  world.latency = world.one_of<Duration>({200us, 5ms, 40ms});
+  Stripe stripe(world, {.one_file = true, .was_lone = true});
+  const auto used = static_cast<Number>(world.below(kMirrors));
+  stripe.put_lone_file(used, {7});
+  for (const Number other : mirror::others(used)) {
+    world.percent(50) ? stripe.put_backup(other, 0) : stripe.put_lone_file(other, {7});
+    world.percent(25) ? stripe.empty_disk(other) : stripe.start_idly(other, 3);
+  }
+  for (int round = 0; round < 6; ++round) {
+    stripe.start_all();
+    const Time end = world.now() + world.up_to(1s);
+    while (world.now() < end && !stripe.leader()) world.run_for(1ms);
+    if (stripe.leader() && world.percent(70)) stripe.host(*stripe.leader()).process->stall_disk(1s);
+    world.run_for(world.up_to(4 * world.latency));
+    for (Number number = 0; number < kMirrors; ++number) {
+      if (world.percent(80)) stripe.kill(number);
+    }
+  }
+  stripe.start_all();
+  stripe.await_progress("at the end");
+  EXPECT_TRUE(stripe.host(used).mirror->replica().store().view().state().lineage.includes(2, 7));
+}
+
+TEST(Founding, KeepsTheUsedFileWhoeverRestarts) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    ASSERT_NO_THROW(found_among_restarts(seed));
+  }
+}
+
 TEST_F(Losses, OldMirrorUndoesBackupRestore) {
   stripe_.emplace(world_, search::Setup{});
   keep_clients_away();
