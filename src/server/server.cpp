@@ -7,8 +7,8 @@
 #include "platform/system.hpp"
 #include "server/core/front_end.hpp"
 #include "server/core/lone.hpp"
+#include "server/io/file_marks.hpp"
 #include "server/io/local_user.hpp"
-#include "server/io/server_mark.hpp"
 #include "server/io/sockets.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/io/warm_memory.hpp"
@@ -72,8 +72,8 @@ class StripeServer::Parts {
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
-    store.witness =
-        &mark_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
+    store.marks =
+        &marks_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -123,7 +123,7 @@ class StripeServer::Parts {
     if (!options_.note_keeper) return nullptr;
     return [this](View request) {
       Bytes answer = options_.note_keeper(request);
-      mark_->note_floors();
+      marks_->note_floors();
       return answer;
     };
   }
@@ -140,7 +140,7 @@ class StripeServer::Parts {
   const std::string address_;
   server::WarmMemory page_memory_;
   std::optional<server::StripeFile> file_;
-  std::optional<server::ServerMark> mark_;
+  std::optional<server::FileMarks> marks_;
   std::unique_ptr<server::Consensus> consensus_;
   std::optional<server::FrontEnd> front_end_;
   bool running_ = false;

@@ -210,11 +210,11 @@ TEST(OldDisk, RestartForgetsOldDisk) {
       };
       for (unsigned count = 0; count < steps; ++count) step();
 
-      detail::word::Attach witness = identity(Role::peer, 1);
-      witness.region.format = rig.options.label.id;
-      witness.seen = {.index = 2, .term_name = 0xBAD};
+      detail::word::Attach marks = identity(Role::peer, 1);
+      marks.region.format = rig.options.label.id;
+      marks.seen = {.index = 2, .term_name = 0xBAD};
       const ConnectionId line = rig.network().dial();
-      rig.network().say(line, detail::word::message(Verb::attach, witness));
+      rig.network().say(line, detail::word::message(Verb::attach, marks));
       while (!rig.network().line(line).closed) step();
       if (!killed) rig.loop().run_until_idle();
 

@@ -57,8 +57,8 @@ Rig::Rig(std::uint64_t seed) : disk(seed) { Store::create(disk, options, kMinLog
 
 void Rig::restart() {
   const LoneOptions lone{.report = [this](const std::string& news) { reports.push_back(news); }};
-  witness_.recall();
-  options.witness = marked ? &witness_ : nullptr;
+  marks_.recall();
+  options.marks = marked ? &marks_ : nullptr;
   process_.emplace(disk, options, lone);
   loop().run_until_idle();
 }

@@ -7,7 +7,7 @@
 #include "server/core/lone.hpp"
 #include "sim/fake/manual_loop.hpp"
 #include "sim/fake/memory_disk.hpp"
-#include "sim/fake/memory_witness.hpp"
+#include "sim/fake/memory_marks.hpp"
 
 namespace fablock::test {
 
@@ -111,7 +111,7 @@ class Rig {
 
   Reply administer(const Access& access);
 
-  MemoryWitness witness_;
+  MemoryMarks marks_;
   std::uint64_t streams_ = 1000, restores_ = 0;
   std::optional<Process> process_;
 };

@@ -148,9 +148,8 @@ void Log::work(const Job& job) {
     ring_.erase(job.erase_first, job.erase_end, /*through=*/job.flush.entries.empty());
   if (job.flush.entries.empty()) return;
   ring_.write(job.flush, job.through);
-  if (options_.witness != nullptr)
-    options_.witness->note_flush(job.flush.end(),
-                                 std::ranges::any_of(job.flush.entries, &Entry::has_commands));
+  if (options_.marks != nullptr)
+    options_.marks->note_flush(job.flush.end(), std::ranges::any_of(job.flush.entries, &Entry::has_commands));
 }
 
 void Log::finish(const std::shared_ptr<Job>& job) {

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "server/core/log_format.hpp"
-#include "server/core/witness.hpp"
+#include "server/core/stripe_marks.hpp"
 
 namespace fablock::detail::server {
 
@@ -27,7 +27,7 @@ class Log {
     std::uint64_t blocks = 0;
     std::uint32_t start = 0;
     bool memory = false;
-    Witness* witness = nullptr;  // It hears of each flush before the listener does.
+    StripeMarks* marks = nullptr;  // They hear of each flush before the listener does.
   };
 
   // Goes on after `flushes`, which begin at block `first` and follow entry `base`. It blocks.

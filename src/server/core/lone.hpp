@@ -1,6 +1,6 @@
 // A stripe with one server: an entry is committed once it is on that server's disk.
 //
-// No other server can say whether the disk is old. Only the store's Witness can, or a client.
+// No other server can say whether the disk is old. Only the store's StripeMarks can, or a client.
 #pragma once
 
 #include <deque>

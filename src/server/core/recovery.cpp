@@ -1,7 +1,7 @@
 #include "server/core/recovery.hpp"
 
 #include "server/core/checkpoint.hpp"
-#include "server/core/witness.hpp"
+#include "server/core/stripe_marks.hpp"
 
 namespace fablock::detail::server {
 namespace {
@@ -67,14 +67,14 @@ bool was_used(const Recovery& found) {
          (!found.state.streams.empty() || std::ranges::any_of(found.state.access.ended, is_revoked));
 }
 
-std::optional<Fault> fault_by_witness(const Recovery& found, const StoreOptions& options) {
+std::optional<Fault> fault_by_marks(const Recovery& found, const StoreOptions& options) {
   const Ledger& ledger = found.ledger;
   const Claim claim{{ledger.restore, found.log_end()},
                     options.moved ? 0 : ledger.marked_at,
                     (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
                     ledger.named_stints(),
-                    options.witness->floors()};
-  const std::optional<Doubt> doubt = options.witness->testimony().doubt(claim);
+                    options.marks->floors()};
+  const std::optional<Doubt> doubt = options.marks->testimony().doubt(claim);
   if (!doubt) return std::nullopt;
   switch (doubt->kind) {
     case Doubt::Kind::outranked:
@@ -122,14 +122,14 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   found.written = found.ledger.used != 0 || std::ranges::any_of(found.unapplied, &Entry::has_commands) ||
                   std::ranges::any_of(found.stranded, &Entry::has_commands);
 
-  if (options.witness == nullptr) return found;
+  if (options.marks == nullptr) return found;
   // No client writes before every stripe has a server, so this one's was started on another file.
   const Fault stand_in{Kind::old_disk,
                        "other stripes have been written in its file, and this one never was served"};
-  const bool is_stand_in = found.ledger.never_served() && options.witness->file_had_writes();
+  const bool is_stand_in = found.ledger.never_served() && options.marks->file_had_writes();
   if (is_stand_in) found.damage.push_back(stand_in.cause());
   if (found.fault && !moving_explains(found.fault->kind)) return found;
-  if (const std::optional<Fault> fault = is_stand_in ? stand_in : fault_by_witness(found, options)) {
+  if (const std::optional<Fault> fault = is_stand_in ? stand_in : fault_by_marks(found, options)) {
     // What --moved cannot help comes first.
     if (!moving_explains(fault->kind)) found.fault.reset();
     note(found, *fault);

@@ -14,8 +14,8 @@ constexpr Duration kWatchEvery = std::chrono::milliseconds(500);
 
 void Store::Parts::start() {
   ++ledger.starts;
-  if (options.witness != nullptr)
-    ledger.begin({options.witness->begin_stint(ledger.named_stints()), found.log_end()});
+  if (options.marks != nullptr)
+    ledger.begin({options.marks->begin_stint(ledger.named_stints()), found.log_end()});
   ledger.home = options.home;
   ledger.unsynced_on = options.memory ? options.boot : 0;
   ledger.fault = fault_number(fault ? std::optional(fault->kind) : std::nullopt);
@@ -24,7 +24,7 @@ void Store::Parts::start() {
   // A log that is about to be dropped gets no more than a place.
   if (fault) found.flushes.clear();
   log.emplace(loop, disk, area, hard_state_record,
-              Log::Options{ledger.log_blocks, ledger.starts, options.memory, options.witness}, *this,
+              Log::Options{ledger.log_blocks, ledger.starts, options.memory, options.marks}, *this,
               ledger.log_first, ledger.written, std::exchange(found.flushes, {}));
   if (options.watch) keep_watching();
   if (fault) return;
@@ -35,9 +35,9 @@ void Store::Parts::start() {
 
 // The log must be on disk, and no checkpoint under way. The ledger speaks of the mark only once it is there.
 void Store::Parts::make_mark() {
-  if (options.witness == nullptr) return;
-  options.witness->save({ledger.restore, log->head()});
-  const std::uint64_t place = options.witness->testimony().place;
+  if (options.marks == nullptr) return;
+  options.marks->save({ledger.restore, log->head()});
+  const std::uint64_t place = options.marks->testimony().place;
   if (std::exchange(ledger.marked_at, place) != place) ledger_record.save(ledger.stored());
 }
 
@@ -125,8 +125,8 @@ void Store::condemn(std::string why) {
   Parts& parts = *parts_;
   if (parts.fault) return;
   parts.raise({Kind::old_disk, std::move(why)});
-  if (Witness* const witness = options().witness)
-    std::ignore = attempt([&] { witness->save({parts.ledger.restore, Rank::kCondemned}); });
+  if (StripeMarks* const marks = options().marks)
+    std::ignore = attempt([&] { marks->save({parts.ledger.restore, Rank::kCondemned}); });
   parts.when_quiet([&parts] {
     parts.ledger.fault = fault_number(Kind::old_disk);
     std::ignore = attempt([&] { parts.ledger_record.save(parts.ledger.stored()); });
@@ -135,11 +135,11 @@ void Store::condemn(std::string why) {
 
 void Store::take_restore_number() {
   Parts& parts = *parts_;
-  if (options().witness == nullptr) return;
+  if (options().marks == nullptr) return;
   parts.when_quiet([&parts] {
     if (parts.fault) return;
     const Result<> taken = attempt([&] {
-      parts.ledger.restore = parts.options.witness->next_restore(parts.ledger.restore);
+      parts.ledger.restore = parts.options.marks->next_restore(parts.ledger.restore);
       parts.ledger_record.save(parts.ledger.stored());
       parts.make_mark();
     });
@@ -218,7 +218,7 @@ void Store::apply(const Entry& entry) {
   const bool was_restoring = machine().state().access.restoring;
   parts_->machine.apply(entry);
   // The marks learn a restore's floors from the file.
-  if (was_restoring && !machine().state().access.restoring && options().witness != nullptr)
+  if (was_restoring && !machine().state().access.restoring && options().marks != nullptr)
     parts_->checkpoint_wanted = true;
   parts_->after_use();
 }

@@ -19,7 +19,7 @@
 namespace fablock::detail::server {
 
 class StateMachine;
-class Witness;
+class StripeMarks;
 struct State;
 
 struct StoreOptions {
@@ -34,8 +34,8 @@ struct StoreOptions {
   // Checkpoints begin this much sooner, so that mirrors' disks are not all busy at once.
   unsigned haste_percent = 0;
   std::pmr::memory_resource* page_memory = std::pmr::new_delete_resource();
-  // It must outlive the store. Without one, an old disk passes.
-  Witness* witness = nullptr;
+  // They must outlive the store. Without them, an old disk passes.
+  StripeMarks* marks = nullptr;
   // Hears of each entry before it is applied. For checkers.
   std::function<void(const Entry&)> note_apply{};
   // Is called twice a second, and throws if the disk may no longer be used.

@@ -85,8 +85,8 @@ void Store::Parts::write_piece() {
       [this, &job, bytes] {
         job.outcome = attempt([&] { job.checkpoint.write_piece(disk, area, ledger_record, bytes); });
         // If this fails, the next checkpoint or stop makes up for it.
-        if (job.outcome && job.checkpoint.done() && options.witness != nullptr)
-          std::ignore = attempt([this] { options.witness->note_floors(); });
+        if (job.outcome && job.checkpoint.done() && options.marks != nullptr)
+          std::ignore = attempt([this] { options.marks->note_floors(); });
       },
       [this, &job] { end_piece(job.outcome); });
 }
@@ -138,8 +138,8 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
     marked ? done() : raise({Kind::disk_failed, marked.error().what()});
   });
   // From now on it outranks whatever has been in this place.
-  if (options.witness != nullptr)
-    under_way->checkpoint.after.restore = options.witness->next_restore(ledger.restore);
+  if (options.marks != nullptr)
+    under_way->checkpoint.after.restore = options.marks->next_restore(ledger.restore);
   under_way->checkpoint.frees_first = fault_after == Kind::empty;
   under_way->checkpoint.midway.fault = fault_number(fault_midway);
   under_way->checkpoint.after.fault = fault_number(fault_after);

@@ -7,9 +7,9 @@
 namespace fablock::detail::server {
 
 // A call may block and throw. Any thread may make one.
-class Witness {
+class StripeMarks {
  public:
-  virtual ~Witness() = default;
+  virtual ~StripeMarks() = default;
 
   // As it was before the area was opened, but for its place, which save() may change.
   virtual const Testimony& testimony() const = 0;

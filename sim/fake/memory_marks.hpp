@@ -1,11 +1,11 @@
 // A mark that no fault touches.
 #pragma once
 
-#include "server/core/witness.hpp"
+#include "server/core/stripe_marks.hpp"
 
 namespace fablock::detail::server {
 
-class MemoryWitness final : public Witness {
+class MemoryMarks final : public StripeMarks {
  public:
   // For each start of the server.
   void recall() {

@@ -1,12 +1,12 @@
-#include "server/io/server_mark.hpp"
+#include "server/io/file_marks.hpp"
 
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail::server {
 
-ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
-                       std::function<RestoredTo()> table_floors)
+FileMarks::FileMarks(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
+                     std::function<RestoredTo()> table_floors)
     : medium_(file.medium()),
       disk_(file.disk()),
       marks_(file.medium(), file.label().id, stripe, mirror),
@@ -16,20 +16,20 @@ ServerMark::ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std
       table_floors_(std::move(table_floors)),
       mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
 
-RestoredTo ServerMark::floors() const { return restored_to(medium_); }
+RestoredTo FileMarks::floors() const { return restored_to(medium_); }
 
-std::uint64_t ServerMark::next_restore(std::uint64_t highest) {
+std::uint64_t FileMarks::next_restore(std::uint64_t highest) {
   return next_restore_number(std::max(highest, testimony_.highest.restore));
 }
 
-std::uint64_t ServerMark::begin_stint(std::span<const Stint> earlier) {
+std::uint64_t FileMarks::begin_stint(std::span<const Stint> earlier) {
   const std::lock_guard lock(mutex_);
   const auto recent = earlier.last(std::min(earlier.size(), Stint::kRenewedAfter));
   recent_.assign(recent.begin(), recent.end());
   return stint_;
 }
 
-void ServerMark::save(Rank rank) {
+void FileMarks::save(Rank rank) {
   const std::lock_guard lock(mutex_);
   if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
   mark_.rank = std::max(mark_.rank, rank);
@@ -38,7 +38,7 @@ void ServerMark::save(Rank rank) {
 
 // A start that no client writes in must not part the file from a copy that was moved away before it. But
 // the file must never forget the stint that its marks name.
-LastWrite ServerMark::last_write_at(Rank rank) const {
+LastWrite FileMarks::last_write_at(Rank rank) const {
   LastWrite last;
   for (const auto& [mark, path] : testimony_.of_this_pool) {
     if (mark.rank.restore == rank.restore && mark.written.count > last.count) last = mark.written;
@@ -46,20 +46,20 @@ LastWrite ServerMark::last_write_at(Rank rank) const {
   return std::ranges::count(recent_, last.stint, &Stint::name) != 0 ? last : LastWrite{stint_, rank.count};
 }
 
-void ServerMark::note_floors() {
+void FileMarks::note_floors() {
   const RestoredTo in_file = floors_in_file();
   const std::lock_guard lock(mutex_);
   if (open_.beside && in_file.epoch > mark_.floors.epoch) write();
 }
 
-void ServerMark::write() {
+void FileMarks::write() {
   mark_.floors = mark_.floors.raised_to(floors_in_file());
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
 }
 
 // A mark that the power takes back is only behind the file, which is allowed.
-void ServerMark::note_flush(std::uint64_t end, bool writes) {
+void FileMarks::note_flush(std::uint64_t end, bool writes) {
   const std::lock_guard lock(mutex_);
   if (writes && !writes_stamped_) {
     disk_.write_through(taken_writes_offset(), word::message(std::uint64_t{1}));

@@ -1,18 +1,18 @@
-// The real Witness: the marks of one stripe of a file, for a lone server or a mirror.
+// The real StripeMarks: those of one stripe of a file, for a lone server or a mirror.
 #pragma once
 
 #include <mutex>
 
-#include "server/core/witness.hpp"
+#include "server/core/stripe_marks.hpp"
 #include "server/io/stripe_file.hpp"
 
 namespace fablock::detail::server {
 
-class ServerMark final : public Witness {
+class FileMarks final : public StripeMarks {
  public:
   // The file must outlive it. `table_floors` gives those that the table in the file has, or zeros.
-  ServerMark(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
-             std::function<RestoredTo()> table_floors);
+  FileMarks(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
+            std::function<RestoredTo()> table_floors);
 
   const Testimony& testimony() const override { return testimony_; }
   bool file_had_writes() const override { return file_had_writes_; }
