@@ -48,4 +48,9 @@ None of the losing ones was built.
 `fablock-mirror-search --trace` prints every fault and everything that the mirrors say, with its simulated time. For seeds 1 to 25, with and without `--losses`, the output is the same byte for byte in 0.3, before the
 store was split, and after. No time was measured on real processes.
 
-SEARCH
+| Search | Seeds | Writes | Violations |
+|---|---|---:|---:|
+| One loss | 1,400, from 100,000, 101,000, 110,000, 111,000 and 112,000 | 2.7 million | 0 |
+| Two losses | 3,000, from 200,000, 213,000 and 214,000 | 2.0 million | 0. The stripe closed in 2,028 |
+
+The eleven rules of the founding and of two losses that were moved or are new were each removed by `tests/mirror/remove_rules.py`, and a scripted test noticed each.

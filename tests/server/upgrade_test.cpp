@@ -38,15 +38,18 @@ bool dies_starting(const std::string& path, int changes,
          }).wait() == kDied;
 }
 
-// Every test unpacks the same table. In one state folder, those that run side by side would see each other's
-// restores.
+// Every test unpacks the same table, some many times. In one state folder, they would see each other's
+// restores. And where a port came up twice, a client would rightly take the later copy for an old disk.
 class WithItsOwnStateFolder : public testing::Test {
  public:
-  WithItsOwnStateFolder() { setenv("XDG_STATE_HOME", state_.file("state").c_str(), 1); }
   ~WithItsOwnStateFolder() override { unsetenv("XDG_STATE_HOME"); }
+
+ protected:
+  void take_new_state_folder() { setenv("XDG_STATE_HOME", state_.file(text("state", ++taken_)).c_str(), 1); }
 
  private:
   TemporaryFolder state_;
+  int taken_ = 0;
 };
 
 // version1/make says what the files hold. Unpacking them makes them copies.
@@ -54,6 +57,7 @@ class Version1 : public WithItsOwnStateFolder {
  protected:
   // Each time to a new place, or the marks would know it for an older copy.
   std::string unpack(const std::string& name) {
+    take_new_state_folder();
     std::filesystem::remove_all(into);
     std::filesystem::create_directory(into = folder.file(text("files", ++unpacked)));
     EXPECT_EQ(Child([&] {
@@ -154,6 +158,7 @@ class Version2 : public WithItsOwnStateFolder {
   Version2() { unpack(); }
 
   void unpack() {
+    take_new_state_folder();
     std::filesystem::remove_all(into);
     std::filesystem::create_directory(into = folder.file(text("files", ++unpacked)));
     lone = into + "/lone";
