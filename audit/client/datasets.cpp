@@ -117,7 +117,7 @@ std::optional<fablock::RowRange> scan(const fablock::DatasetReader& reader,
 }  // namespace
 
 Dataset open_dataset(const fablock::Table& table) {
-  return Dataset::open(table, "dataset", schema(), kDatasetBytes).value();
+  return Dataset::open(table, "dataset", schema(), kDatasetBytes)->independent();
 }
 
 void ingest(const Handles& handles) {

@@ -68,7 +68,8 @@ void run_cpp(const Settings& settings) {
     handles.mutexes.push_back(make_mutex(handles.ledgers.back()));
   }
   for (std::size_t i = 0; i < kColumns; ++i) {
-    handles.columns.emplace_back(table.find("column/" + std::to_string(i)).value());
+    handles.columns.push_back(
+        fablock::Column(table.find("column/" + std::to_string(i)).value()).independent());
   }
   const auto with = [&](void (*action)(const Handles&)) { return [&handles, action] { action(handles); }; };
   run(settings,

@@ -117,7 +117,7 @@ void submit_burst(const Handles& handles) {
 // Each owner of the last ledger looks at the hot column's tail, and then adds a row. Either it keeps the lock
 // until that is decided, or another thread adds it, tied to the guard.
 void submit_under_guard(const Handles& handles) {
-  const Column& column = handles.columns[0];
+  const Column column(handles.columns[0].domain());  // Not independent, as the others are.
   auto grant = lock(handles.ledgers.back());
   if (!grant) return;
   Json holding{{"holding", grant->call}};

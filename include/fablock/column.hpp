@@ -141,6 +141,10 @@ class Column {
   // Errc::cancelled. The guard may move meanwhile. Calls through a column that is tied to a second guard
   // fail with Errc::invalid_argument. docs/leaders.md is the manual.
   Column under(const Guard& guard) const;
+  // The same column, for work that relies on no lock. Its changes are not bound to the guards that this
+  // process has open, so they go on while one of those is dead, and its rows can be offered. A tie still
+  // holds.
+  Column independent() const;
 
   // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the
   // outcome is `unknown` if a holder may still commit it. This peer's own commit is seen through once begun.
@@ -164,6 +168,7 @@ class Column {
 
   Domain domain_;
   OnDirty on_dirty_;
+  bool independent_ = false;
   std::shared_ptr<detail::Tie> tie_;
 };
 

@@ -58,6 +58,8 @@ int fablock_dataset_reader_open(const char* region, const char* name, const fabl
                                 fablock_dataset** dataset);
 // As fablock_column_under().
 int fablock_dataset_under(const fablock_dataset* dataset, fablock_guard* guard, fablock_dataset** tied);
+// As fablock_column_independent().
+int fablock_dataset_independent(const fablock_dataset* dataset, fablock_dataset** independent);
 void fablock_dataset_close(fablock_dataset* dataset);
 // The caller releases `schema`.
 int fablock_dataset_schema(const fablock_dataset* dataset, struct ArrowSchema* schema);

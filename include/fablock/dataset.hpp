@@ -115,8 +115,9 @@ class Dataset : public DatasetReader {
                               Deadline deadline = Deadline::never());
 
   const Domain& domain() const noexcept { return log_.domain(); }
-  // As Column::under.
+  // As Column::under and Column::independent.
   Dataset under(const Guard& guard) const;
+  Dataset independent() const;
 
   // As Column::append. Rows that do not fit fail with Errc::column_full. A row has a value for each column.
   Receipt append(std::span<const Value> row, Deadline deadline = Deadline::never()) const;

@@ -61,6 +61,8 @@ typedef struct fablock_open_options {
   // table is then useless. Turn it on if the process will exit anyway. See journal/run-command.md.
   bool never_rejoin;
   uint32_t lease_ms;
+  // See OpenOptions::independent in options.hpp.
+  bool independent;
 } fablock_open_options;
 
 // Writes an empty table. EEXIST if that would overwrite something.
@@ -213,6 +215,9 @@ void fablock_column_close(fablock_column* column);
 // once another owner has that domain. They give FABLOCK_EREVOKED after the guard's life and EPERM after its
 // unlock, which first sees through those that are committing and ends the rest with ECANCELED.
 int fablock_column_under(const fablock_column* column, fablock_guard* guard, fablock_column** tied);
+// Makes another handle, for work that relies on no lock. Through any other, a change that starts while this
+// process has a guard open on the region gives FABLOCK_EREVOKED once that guard is revoked.
+int fablock_column_independent(const fablock_column* column, fablock_column** independent);
 
 // An append gives 0 if the row was committed, and EINPROGRESS if only settling the receipt's token can tell.
 // After any other value the row is not there and never will be.
@@ -354,6 +359,14 @@ void fablock_submission_close(fablock_submission* submission);
 // Waits for all of the table's earlier submissions. It fails if any since this thread's last flush was not
 // committed.
 int fablock_flush(const fablock_table* table, int64_t timeout);
+
+// For work that may run on any thread, as in a pool. Open a mark before the submits. A flush since that mark
+// waits as fablock_flush() does, and fails if any submission has been lost since, whoever else was told.
+typedef struct fablock_flush_mark fablock_flush_mark;
+
+int fablock_flush_mark_open(const fablock_table* table, fablock_flush_mark** mark);
+void fablock_flush_mark_close(fablock_flush_mark* mark);
+int fablock_flush_since(const fablock_table* table, const fablock_flush_mark* mark, int64_t timeout);
 
 int fablock_receipts_open(const fablock_table* table, fablock_receipts** receipts);
 void fablock_receipts_close(fablock_receipts* receipts);

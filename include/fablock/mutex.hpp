@@ -46,7 +46,8 @@ class Mutex {
     return lock_by(Seconds(time.time_since_epoch()) - Seconds(Clock::now().time_since_epoch()));
   }
 
-  // Leaves the domain dirty if an exception is unwinding the locked section.
+  // It ends the guard as its destructor does, and so leaves the domain dirty while any exception is in
+  // flight.
   void unlock() noexcept;
 
   // For the thread that holds the lock: reads, writes, appends and the epoch go through it.

@@ -62,6 +62,11 @@ struct OpenOptions {
   // How long this peer may be silent before it is revoked, up to an hour. Zero means the region's dead_after.
   // A crash that is seen on its own host is acted on at once, whatever the lease.
   std::chrono::milliseconds lease{0};
+  // Its changes answer only to its own guards, and not to those that this process has through other Tables.
+  // That spares each commit a look at those tables' lives, and keeps it working while one has a dead guard.
+  // It is off because a deposed leader could write through it. Turn it on for a Table whose work relies on
+  // no other's locks, such as one for each of several leaders. See journal/fences.md.
+  bool independent = false;
 };
 
 }  // namespace fablock

@@ -1,13 +1,14 @@
 // What Column::submit gives back: the outcome of rows that are on their way. docs/submit.md is the manual.
 //
 // Order. One peer's rows for a column are committed in the order in which its submits and appends were
-// called, even if a submit must wait for room. Only an append from a thread that holds a Guard passes
-// another thread's submit_all(), and the rows behind that, since it may be waiting for the Guard. If the
-// thread's own rows stay there for 3 s, the append fails with Errc::busy.
+// called, even if a submit must wait for room. Only an append that is bound to a Guard of its peer, or whose
+// thread has locked one, passes another thread's submit_all(), and the rows behind that, since it may be
+// waiting for the Guard. If the thread's own rows stay there for 3 s, the append fails with Errc::busy.
 //
 // Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
-// not committed only for a lasting cause, such as a full or deleted column. Rows from a thread that holds a
-// Guard are the exception: they never land after that guard's life, and end with Errc::revoked instead.
+// not committed only for a lasting cause, such as a full or deleted column. Rows that are submitted while the
+// process has a Guard open are the exception: unless that guard is unlocked first, they never land after its
+// life, and end with Errc::revoked instead. Column::independent() opts out.
 // A row ends as unknown only if it is in doubt when the table is closed or cannot rejoin, or settle() fails
 // for good.
 //
@@ -30,6 +31,7 @@ namespace fablock {
 
 namespace detail {
 struct Job;
+struct LossEntry;
 class ReceiptQueue;
 class Submitter;
 }  // namespace detail
@@ -101,6 +103,23 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
 // of each loss once. One that is new to the table hears also of earlier losses, unless a flush has reported
 // them and their own senders have flushed or their receipts have been read.
 Result<> flush(const Table& table, Deadline deadline = Deadline::never());
+
+// A moment in a table's submissions, for work that may run on any thread. A pool's thread may have heard of a
+// loss in an earlier job, so its plain flush() can succeed though this job's row was lost.
+class FlushMark {
+ public:
+  explicit FlushMark(const Table& table);
+
+ private:
+  friend class detail::Submitter;
+
+  std::shared_ptr<detail::Submitter> submitter_;
+  std::shared_ptr<const detail::LossEntry> first_;
+};
+
+// Waits as flush() does. It fails if any submission has been lost since the mark was made, on whichever
+// thread, and whoever else has been told. So make the mark before the submits.
+Result<> flush(const Table& table, const FlushMark& since, Deadline deadline = Deadline::never());
 
 // What Column::submit and Column::append have done in this peer.
 struct AppendCounts {

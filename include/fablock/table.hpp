@@ -6,11 +6,13 @@
 // Revocation. A peer that stays silent for the region's `dead_after` is revoked. Calls in progress, or else
 // the next call, fail with Errc::revoked, and its guards fail for ever. The Table rejoins by itself as a new
 // life, and its Domain handles keep working. A life that is revoked while it is still joining goes
-// unreported. A thread that has a guard of an ended life cannot append, submit, truncate or remove, even
-// under a new guard: those fail with Errc::revoked. So does its next lock(), unless it has been told already.
-// Until it is let go, a guard is had by the thread that locked it, and by every thread that has moved it or
-// made a call through it. epoch(), dirty() and held() only look, so any thread may ask them without having
-// it.
+// unreported.
+//
+// Fences. A change that a process starts while it has a guard open on a region is bound to that guard's life,
+// on every thread and Table. So while a revoked guard is still open, every write, append, submit, truncation,
+// growth and removal fails with Errc::revoked, even through a new guard. So does the next lock() by the
+// thread that locked it, unless that has been told already. Column::independent() and
+// OpenOptions::independent opt out. docs/leaders.md is the manual.
 //
 // Forks. In a forked child every inherited handle fails with Errc::forked, and destroying one does nothing.
 #pragma once
@@ -38,12 +40,14 @@ struct Access;
 class Holding;
 class OpenDomain;
 class Peer;
-struct GuardCount;
+struct OpenGuard;
 struct Pin;
+struct CloseGuard {
+  void operator()(OpenGuard* guard) const;
+};
+using OpenGuardPointer = std::unique_ptr<OpenGuard, CloseGuard>;
 // The end of a wait that has no deadline. Inside a StopScope it is far off, and not for ever.
 std::chrono::steady_clock::time_point no_deadline();
-// Counts the calling thread among those that have the guard.
-void rely_on(const Guard& guard) noexcept;
 }  // namespace detail
 
 // When a call gives up: a duration from the start of the call, or a point on the steady clock. It bounds
@@ -86,10 +90,11 @@ struct Read {
 
 // Ownership of one domain for one epoch.
 //
-//   | How it ends                                                           | The next owner is told   |
-//   | unlock(), or the destructor                                           | dirty() as it stands now |
-//   | the destructor, in an exception, pthread_cancel, pthread_exit, exit() | dirty                    |
-//   | a crash or revocation                                                 | dirty                    |
+//   | How it ends                                                               | The next owner is told   |
+//   | unlock(), or the destructor                                               | dirty() as it stands now |
+//   | the destructor, during any exception, exit() or its thread's cancellation | dirty                    |
+//   | the destructor, after dirty_unless_unlocked()                             | dirty                    |
+//   | a crash or revocation                                                     | dirty                    |
 class Guard {
  public:
   Guard() = default;
@@ -107,6 +112,9 @@ class Guard {
   // Both take effect at unlock().
   void mark_clean() noexcept;
   void mark_dirty() noexcept;
+  // From now on the destructor leaves the domain dirty, and only unlock() or a commit that unlocks does not.
+  // Call it before a change of several steps, so that an early `return` cannot pass for a finished one.
+  void dirty_unless_unlocked() noexcept { needs_unlock_ = true; }
 
   // Promises that only the calling thread will unlock it. That thread's waits for the domain, which could
   // never end, then fail at once with Errc::invalid_argument. A Mutex does this.
@@ -147,11 +155,12 @@ class Guard {
   friend struct detail::Access;
 
   std::shared_ptr<detail::Holding> holding_;
-  std::shared_ptr<detail::GuardCount> count_;
+  detail::OpenGuardPointer open_;
   std::shared_ptr<detail::Pin> pin_;
   std::uint64_t epoch_ = 0;
   bool dirty_ = false;
-  int exceptions_at_lock_ = 0;
+  bool needs_unlock_ = false;
+  const void* exit_at_lock_ = nullptr;  // The exit of a thread or process in which it was locked, if any.
 };
 
 // What a read with no lock has seen: the domain as the owners up to `epoch` left it.

@@ -1,6 +1,6 @@
 # accept-loops-handlers-escape-fence
 
-State: partly fixed.
+State: fixed. [The process is now the owner](../fences.md) of its guards, so no task or thread escapes. What follows is the record from before that.
 
 Found by a model that tested the interfaces. The release refuses the row.
 

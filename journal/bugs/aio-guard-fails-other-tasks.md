@@ -1,6 +1,6 @@
 # aio-guard-fails-other-tasks
 
-State: partly fixed.
+State: fixed. [The process is now the owner](../fences.md) of its guards, so this is the stated rule on every loop, and `independent` is the way out. What follows is the record from before that.
 
 Found by a model whose part was not recorded.
 

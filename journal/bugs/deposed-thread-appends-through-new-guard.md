@@ -20,6 +20,6 @@ adds or drops rows.
 
 Plain writes under a new guard are still allowed. They were never promised otherwise, and that guard is sound.
 
-**Test.** `Callers.DeposedThreadAppendsThroughNewGuard`, which also checks that the new life survives the refusals.
+**Test.** `Fences.NothingChangesThroughANewGuard`, which also checks that the new life survives the refusals.
 
 **Cost.** Two uncontended mutexes for each test. A program that kept a dead guard and went on appending under new ones must now drop it.

@@ -13,7 +13,7 @@ was carried into the next life.
 **Fix.** [Callers](../callers.md): a move of the guard, or any call through it, makes it count for that caller too. At first a move also took it from its last keeper, which
 the attempt to break it [showed to be wrong](neighbours-move-unfences-leader.md).
 
-**Tests.** `Callers.MovedGuardRowsLandLate` and the three after it, and `test_moved_guard_rows_land_late` for Python, where a guard
+**Tests.** `Fences.ADeadGuardFencesEveryThreadUntilItIsDropped`, and `test_moved_guard_rows_land_late` for Python, where a guard
 changes threads with no move.
 
 **What is left.** A thread that is handed a pointer to a guard, and never moves, pins or calls it, is unknown to the library. The manual

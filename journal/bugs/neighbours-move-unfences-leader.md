@@ -10,6 +10,6 @@ Found by a model that tried to break the fixes.
 
 **Fix.** A move adds its caller and takes nobody away. Keeping only those that had made a call would have passed the finder's script, but a leader need never call its guard.
 
-**Test.** `Callers.NeighboursMoveUnfencesLeader`.
+**Test.** `Fences.ADeadGuardFencesEveryThreadUntilItIsDropped`.
 
 **Cost.** A pool's thread that locked a guard and gave it away has its own rows refused while that guard is dead and still kept, as in the release.

@@ -1,6 +1,6 @@
 # second-exception-leaves-clean
 
-State: partly fixed.
+State: fixed. A guard that is destroyed with any exception in flight is now dirty, and `MutexTest.SecondExceptionLeavesAnUnusedGuardDirty` checks that. What follows is the record from before that.
 
 Found by a model that tested guards, ties and deadlines.
 

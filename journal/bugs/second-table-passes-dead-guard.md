@@ -1,6 +1,6 @@
 # second-table-passes-dead-guard
 
-State: open.
+State: fixed. [The process is now the owner](../fences.md) of its guards, and the second table asks about the first while it holds the column. What follows is the record from before that.
 
 **Who found it.** A tester, a model, saw it once. The model that followed that lead made it repeat.
 
@@ -16,4 +16,4 @@ State: open.
 Only to refuse every row through another table while any guard is held would close that, and it would break programs that work today. A [tie](../../docs/leaders.md#tied-columns) across two tables is refused for the same reason.
 The manual has always asked for one `Table` a process.
 
-**Test.** `test_second_table_passes_dead_guard`, an expected failure.
+**Test.** `test_second_table_passes_dead_guard` and `SecondTable.*`.

@@ -1,6 +1,6 @@
 # unseen-handlers-threads-escape-fence
 
-State: partly fixed.
+State: fixed. [The process is now the owner](../fences.md) of its guards, so no task or thread escapes. What follows is the record from before that.
 
 Found by a model that tried to break the last fixes of asyncio. The release fences no `to_thread` call.
 

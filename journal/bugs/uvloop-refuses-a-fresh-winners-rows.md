@@ -1,6 +1,6 @@
 # uvloop-refuses-a-fresh-winners-rows
 
-State: open.
+State: fixed. [The process is now the owner](../fences.md) of its guards, so this is the stated rule on every loop, and `independent` is the way out. What follows is the record from before that.
 
 Found by a model that tried to break the last fixes of asyncio. The release counts guards by thread, and so has the same rule on every loop.
 

@@ -8,10 +8,10 @@
         guard.write(0, b"...")
 """
 
-from fablock import _interpreter, errors  # noqa: F401
+from fablock import _interpreter, _exit, errors  # noqa: F401
 from fablock._native import (
-    Column, ColumnReader, Domain, Guard, Receipt, Receipts, Rows, Submission, append_all, bounds_all, format,
-    read_all, submit_all, truncate_all, version,
+    Column, ColumnReader, Domain, FlushMark, Guard, Receipt, Receipts, Rows, Submission, append_all,
+    bounds_all, format, read_all, submit_all, truncate_all, version,
 )
 from fablock._native import Dataset, DatasetReader, DomainReader, Moment, Snapshot, Transaction
 from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, UnknownOutcome
@@ -23,7 +23,7 @@ __version__ = version
 
 __all__ = [
     "DomainReader", "Peeked", "Moment", "Transaction",
-    "Cancelled", "Stop",
+    "Cancelled", "FlushMark", "Stop",
     "AppendCounts", "Busy", "Column", "ColumnReader", "Domain", "Error", "Guard", "Guards", "Identity",
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
     "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",

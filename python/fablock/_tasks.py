@@ -1,11 +1,10 @@
-"""What asyncio's contexts do not say about tasks: who starts one, and who waits for it."""
+"""Finds a task that waits for its own lock, so that the wait is refused and does not hang. It is best effort."""
 
 from __future__ import annotations
 
 import asyncio
 import contextvars
 import functools
-import socket
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -15,12 +14,8 @@ from fablock import _native
 from fablock._native import Block
 from fablock.errors import InvalidArgument
 
-# By the id of the task that entered them. One that it could hand on has the tasks that it has started since.
-_open: dict[int, dict[Block, weakref.WeakSet[asyncio.Future[Any]] | None]] = {}
-# The tasks whose contexts say whose work they do, since we saw them and their forebears being made. Any other
-# may be a server's handler.
-_placed: weakref.WeakSet[asyncio.Future[Any]] = weakref.WeakSet()
-_placing: set[int] = set()  # The ids of the loops that are making such a task. An eager one runs meanwhile.
+# By the id of the task that entered them, and whether it could hand each on to another.
+_open: dict[int, dict[Block, bool]] = {}
 # By the id of a task that is in one of our waits. Only that wait keeps it, so an abandoned task can be freed.
 _waits: weakref.WeakValueDictionary[int, _Wait] = weakref.WeakValueDictionary()
 
@@ -31,99 +26,13 @@ class _Wait:
         self.races: set[_Race] = set()  # In which it has found that it waits for the holder.
 
 
-class _Factory:
-    """Marks the tasks that no task starts, such as a server's handlers, and leaves the rest to `inner`."""
-
-    def __init__(self, inner: Callable[..., asyncio.Future[Any]] | None) -> None:
-        self._inner = inner or (lambda loop, work, **options: asyncio.Task(work, loop=loop, **options))
-
-    def __getattr__(self, name: str) -> Any:
-        """AnyIO knows an eager factory by its code."""
-        return getattr(object.__getattribute__(self, "_inner"), name)
-
-    def __call__(self, loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> asyncio.Future[Any]:
-        starter = asyncio.current_task(loop)
-        if starter is not None and not _is_placed(loop, starter):
-            return self._make(loop, starter, work, options)
-        is_outermost = id(loop) not in _placing
-        try:
-            _placing.add(id(loop))
-            task = self._make(loop, starter, work, options)
-        finally:
-            if is_outermost:
-                _placing.discard(id(loop))
-        _placed.add(task)
-        return task
-
-    def _make(
-        self, loop: asyncio.AbstractEventLoop, starter: object, work: Any, options: dict[str, Any]
-    ) -> asyncio.Future[Any]:
-        blocks = _open.get(id(starter), {})
-        if not loop.is_running() or (starter is not None and not blocks):
-            return self._inner(loop, work, **options)
-        given, copy = options.get("context"), contextvars.copy_context()
-        context = copy if given is None else given
-        if starter is None or not _native.is_in_a_block(context):
-            _native.add_stray(context)
-        task = copy.run(self._inner, loop, work, **options)
-        for started in blocks.values():
-            if started is not None:
-                started.add(task)
-        return task
-
-
-def _watch_standard_loops() -> None:
-    """A task factory would come too late for the handlers that are older than a loop's first block."""
-    original = asyncio.BaseEventLoop.create_task
-    factory = _Factory(original)
-
-    @functools.wraps(original)
-    def create_task(loop: asyncio.AbstractEventLoop, coro: Any, **options: Any) -> asyncio.Future[Any]:
-        return factory(loop, coro, **options)
-
-    asyncio.BaseEventLoop.create_task = create_task  # type: ignore
-
-
-def _watch_accepts() -> None:
-    """Where a task accepts, as in AnyIO, nothing else tells its handlers from a worker's helpers."""
-    original = socket.socket.accept
-
-    @functools.wraps(original)
-    def accept(listener: socket.socket) -> tuple[socket.socket, Any]:
-        with suppress(RuntimeError):  # No loop is running.
-            if asyncio.current_task() is not None:
-                _native.add_server()
-        return original(listener)
-
-    socket.socket.accept = accept  # type: ignore
-
-
-_watch_standard_loops()
-_watch_accepts()
-
-
-def _is_placed(loop: asyncio.AbstractEventLoop, task: object) -> bool:
-    """If not, it is marked, so that its descendants and their threads are fenced too."""
-    if task in _placed or id(loop) in _placing:
-        return True
-    _native.add_server()
-    return False
-
-
-def is_placed() -> bool:
-    return _is_placed(asyncio.get_running_loop(), asyncio.current_task())
-
-
 @contextmanager
 def inside(block: Block, portable: bool) -> Iterator[None]:
     """The present task is in that block. A `portable` one may go to any task that it starts."""
-    loop, key = asyncio.get_running_loop(), id(asyncio.current_task())
-    is_standard = type(loop).create_task is asyncio.BaseEventLoop.create_task
-    if not is_standard and not isinstance(loop.get_task_factory(), _Factory):
-        loop.set_task_factory(_Factory(loop.get_task_factory()))
+    key = id(asyncio.current_task())
     block.enter()
     blocks = _open.setdefault(key, {})
-    blocks[block] = weakref.WeakSet() if portable else None
+    blocks[block] = portable
     try:
         yield
     finally:
@@ -215,8 +124,8 @@ def _awaiting(task: object) -> Iterator[tuple[contextvars.Context, tuple[_Race, 
 
 def _may_be_ended_by_others(task: object) -> Iterator[Block]:
     for key, blocks in list(_open.items()):
-        for block, started in list(blocks.items()):
-            if key != id(task) or not all(each.done() for each in started or ()):
+        for block, portable in list(blocks.items()):
+            if key != id(task) or (portable and len(asyncio.all_tasks()) > 1 + len(list(_awaiting(task)))):
                 yield block
 
 

@@ -9,16 +9,15 @@ from __future__ import annotations
 import asyncio
 import functools
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import (
-    AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, contextmanager, suppress,
-)
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 from fablock import _native
 from fablock._listener import Listener, listening
 from fablock._native import (
-    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, Guard, Receipt, Receipts, Submission,
+    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, FlushMark, Guard, Receipt, Receipts,
+    Submission,
 )
 from fablock._tasks import inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
@@ -167,10 +166,10 @@ async def _result_of(
             errand.discard()
 
 
-async def _unlock(caller: Caller, block: Block, guards: tuple[Guard, ...], dirty: bool) -> None:
+async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
     """A thread that the block has stopped waiting for may still be inside a call of one of the guards."""
     cancellation = None
-    while (errand := _native.unlocking(caller, block, guards, dirty)) is None:
+    while (errand := _native.unlocking(caller, guards, dirty)) is None:
         try:
             await asyncio.sleep(_LOOK_AGAIN_EVERY)
         except asyncio.CancelledError as error:
@@ -180,43 +179,21 @@ async def _unlock(caller: Caller, block: Block, guards: tuple[Guard, ...], dirty
         raise cancellation
 
 
-@contextmanager
-def _inherited_by_thread(guards: tuple[Guard, ...], task: asyncio.Task[Any] | None) -> Iterator[None]:
-    """If the task ends inside its block, it has locked for some other task. So then they are all fenced."""
-    def inherit(_: object) -> None:
-        _native.fence_thread(guards)
-
-    if task is not None:
-        # Those that await the task must wake after this. No public call lists them.
-        waking = list(getattr(task, "_callbacks", None) or ())
-        task.add_done_callback(inherit)
-        for callback, _ in waking:
-            task.remove_done_callback(callback)
-        for callback, context in waking:
-            task.add_done_callback(callback, context=context)
-    try:
-        yield
-    finally:
-        if task is not None:
-            task.remove_done_callback(inherit)
-
-
 @asynccontextmanager
 async def _holding(
-    caller: Caller, task: asyncio.Task[Any] | None, block: Block, domains: list[Domain], portable: bool
+    caller: Caller, block: Block, domains: list[Domain], portable: bool
 ) -> AsyncIterator[tuple[Guard, ...]]:
     check = functools.partial(_native.require_not_held, domains)
     require_free_to_wait(check)
     with inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block, check)
         try:
-            with _inherited_by_thread(guards, task):
-                yield guards
+            yield guards
         except BaseException:
             with suppress(Error):  # It must not hide the block's own exception.
-                await _unlock(caller, block, guards, True)
+                await _unlock(caller, guards, True)
             raise
-        await _unlock(caller, block, guards, False)
+        await _unlock(caller, guards, False)
 
 
 class _Locking(AbstractAsyncContextManager[T]):
@@ -226,11 +203,11 @@ class _Locking(AbstractAsyncContextManager[T]):
 
     def __init__(self, domains: list[Domain], choose: Callable[[tuple[Guard, ...]], T]) -> None:
         self._domains, self._choose = domains, choose
-        caller, task, block = Caller(), None, Block()
+        block = Block()
         with suppress(RuntimeError):  # With no loop the caller is the thread.
-            task = asyncio.current_task()
-            block.enter()
-        self._hold = functools.partial(_holding, caller, task, block, domains)
+            asyncio.get_running_loop()
+            block.enter()  # Already, since another task may enter it for this one.
+        self._hold = functools.partial(_holding, Caller(), block, domains)
 
     async def __aenter__(self) -> T:
         if self._held is not None:
@@ -260,17 +237,17 @@ def lock(domain: Domain) -> _Locking[Guard]:
     return _Locking([domain], lambda guards: guards[0])
 
 
-async def _flush(caller: Caller, table: Table) -> None:
+async def _flush(caller: Caller, table: Table, since: FlushMark | None) -> None:
     peer = table._peer
     check = functools.partial(_native.check_flush, peer)
     require_free_to_wait(check)
     await _result_of(_native.flushing(caller, peer), check=check)
-    peer.report_losses(caller)  # Not in the errand, whose result a cancellation would drop.
+    peer.report_losses(caller, since)  # Not in the errand, whose result a cancellation would drop.
 
 
-def flush(table: Table) -> Coroutine[Any, Any, None]:
+def flush(table: Table, *, since: FlushMark | None = None) -> Coroutine[Any, Any, None]:
     """Table.flush()."""
-    return _flush(Caller(), table)
+    return _flush(Caller(), table, since)
 
 
 async def wait(dataset: Dataset | DatasetReader, row: int) -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import atexit
 import builtins
 import os
 import time
@@ -11,7 +10,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Column, Dataset, Domain, Guard, Receipts
+from fablock._native import Column, Dataset, Domain, FlushMark, Guard, Receipts
 from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
@@ -47,19 +46,13 @@ def _listed(names: Iterable[str]) -> list[str]:
     return list(names)
 
 
-@atexit.register
-def _flush_at_exit() -> None:
-    """The interpreter need not destroy what is still in use. The library itself flushes what comes later."""
-    for error in _native.flush_every_table():
-        warnings.warn(f"fablock: {error}", RuntimeWarning, stacklevel=1)
-
-
 class Table:
     """One peer of a region, which is a path or tcp://HOST:PORT. Any number of threads may use it.
 
     Timeouts are in seconds, and None waits for ever. The calls that lock by name create the domain if need
     be, and look each name up once. A peer that is silent for its `lease` is revoked; by default that is the
-    region's `dead_after`.
+    region's `dead_after`. The changes of an `independent` table answer only to its own guards, and not to
+    those that the process has through other tables.
     """
 
     def __init__(
@@ -72,9 +65,10 @@ class Table:
         fence_command: str = "",
         rejoin: bool = True,
         lease: float | None = None,
+        independent: bool = False,
     ) -> None:
         self._open: _native.Peer | None = _native.Peer(
-            region, host, secret_file, join_timeout, fence_command, rejoin, lease)
+            region, host, secret_file, join_timeout, fence_command, rejoin, lease, independent)
         self._known: dict[str, Domain] = {}
 
     def lock(self, name: str, timeout: float | None = None) -> Guard:
@@ -152,9 +146,16 @@ class Table:
         """Whether the append that raised UnknownOutcome was committed. Hold none of its columns' locks."""
         return self._peer.settle(token, timeout)
 
-    def flush(self, timeout: float | None = None) -> None:
-        """Waits for every earlier submission. Each thread, task or job is told once of any that failed."""
-        self._peer.flush(timeout)
+    def flush(self, timeout: float | None = None, *, since: FlushMark | None = None) -> None:
+        """Waits for every earlier submission. Each thread, task or job is told once of any that failed.
+
+        With a mark, it fails for any that has been lost since that was made, whoever else was told.
+        """
+        self._peer.flush(timeout, since)
+
+    def flush_mark(self) -> FlushMark:
+        """For work that may run on any thread. Make it before the submits, and give it to flush()."""
+        return self._peer.flush_mark()
 
     def forget_losses(self) -> None:
         """Says that the lost rows which flushes have reported are dealt with, so that no newcomer is told."""

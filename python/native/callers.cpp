@@ -33,28 +33,14 @@ bool loop_is_running() {
   return !result_of(module_name, function_name).is_none();
 }
 
-// Whether the running loop is in a callback, such as a protocol's.
-bool is_in_no_task() { return result_of(py::str("asyncio"), py::str("current_task")).is_none(); }
-
-// Whether it is known where the present task descends from.
-bool is_placed() { return result_of(py::str("fablock._tasks"), py::str("is_placed")).is(py::bool_(true)); }
-
 // Null where the thread itself is the caller.
 Caller::Pointer present_task() {
   const py::handle context = present_context();
   if (!context) return nullptr;
   const Own* const known = own().get();
   if (known != nullptr && known->context().is(context)) return known->caller;
-  std::vector<Caller::Pointer> outer = Block::keepers();
-  const bool in_loop = loop_is_running();
-  if (outer.empty() && !in_loop) return nullptr;
-  if (in_loop && is_in_no_task()) {
-    outer = {Block::keeper_of_strays()};
-  } else if (in_loop && !is_placed()) {
-    outer.push_back(Block::keeper_of_strays());
-  }
-  outer.push_back(Caller::current(detail::system_platform()));
-  auto made = std::make_shared<Caller>(std::move(outer));
+  if (!loop_is_running()) return nullptr;
+  auto made = std::make_shared<Caller>();
   own().set({py::weakref(context), made});
   return made;
 }
@@ -90,26 +76,19 @@ Hearing::~Hearing() { named_hearer() = std::move(before_); }
 
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
-  return {task ? task : Caller::current(detail::system_platform())};
+  return {task ? task : Caller::current(detail::system_platform()), Block::lost_guards()};
 }
 
-// A caller's list is fixed, so the task goes on as a new one. The old one's own guards still fence it.
-Caller::Pointer step_outside(const Caller::Pointer& keeper) {
-  const Own* const known = own().get();
-  if (known == nullptr || !known->context().is(present_context())) return nullptr;
-  std::vector<Caller::Pointer> outer = known->caller->outer;
-  if (std::erase(outer, keeper) == 0) return nullptr;
-  Caller::Pointer before = outer.emplace_back(known->caller);
-  own().set({py::weakref(present_context()), std::make_shared<Caller>(std::move(outer))});
-  return before;
-}
+bool is_in_a_loop() { return present_task() != nullptr; }
 
 Acting::Acting() {
   if (Caller::Pointer task = present_task()) scope_.emplace(detail::system_platform(), std::move(task));
+  if (auto lost = Block::lost_guards()) lost_.emplace(detail::system_platform(), std::move(lost));
 }
 
 Acting::Acting(const SharedCaller& caller)
-    : scope_(std::in_place, detail::system_platform(), caller.pointer) {}
+    : scope_(std::in_place, detail::system_platform(), caller.pointer),
+      lost_(std::in_place, detail::system_platform(), caller.lost) {}
 
 py::handle Stops::variable() {
   static const py::handle made = PyContextVar_New("fablock.stops", py::tuple().ptr());

@@ -1,9 +1,8 @@
-// Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own guards and its
-// own news of lost rows. The guards of its thread fence it too, and so do those of the `async with` blocks
-// that it was started in, as blocks.hpp says.
+// Whom a call from Python is made for. Each asyncio task is a caller of its own, with its own pins and its
+// own news of lost rows.
 //
 // Everything here needs the interpreter's lock to be made, and runs no Python code unless it says so. But
-// a context's first caller asks about the present task and its loop.
+// a context's first caller asks whether a loop is running.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -12,6 +11,7 @@
 
 #include "fablock/stop.hpp"
 #include "platform/caller.hpp"
+#include "table/fence.hpp"
 
 namespace fablock::python {
 
@@ -22,11 +22,10 @@ struct SharedCaller {
   static SharedCaller present();
 
   detail::Caller::Pointer pointer;
+  detail::LostGuardScope::Guards lost;  // Of the blocks that it was started in.
 };
 
-// From now on that keeper's guards do not fence the present task. If that makes it a new caller, this gives
-// the old one.
-detail::Caller::Pointer step_outside(const detail::Caller::Pointer& keeper);
+bool is_in_a_loop();
 
 // While it exists, the library's calls on this thread or task are made for that caller.
 class Acting {
@@ -38,6 +37,7 @@ class Acting {
 
  private:
   std::optional<detail::ScopedCaller> scope_;
+  std::optional<detail::LostGuardScope> lost_;
 };
 
 // A pool's thread works for anybody, and its answers may be dropped. So while this exists, rows are sent and

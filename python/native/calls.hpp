@@ -9,6 +9,7 @@
 
 #include "fablock/dataset.hpp"
 #include "fablock/raw.hpp"
+#include "fablock/submit.hpp"
 #include "interpreter.hpp"
 
 namespace fablock::python {
@@ -75,6 +76,8 @@ py::object exception_for(const Receipt& receipt);
 // Raises that, or gives the receipt back.
 Receipt committed(Receipt receipt);
 
+class Block;
+
 // The Guard of a Python object. Python can hand it to two threads, or drop it at any point.
 class SharedGuard {
  public:
@@ -112,18 +115,14 @@ class SharedGuard {
   Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
   Result<> unlock() {
-    const bool was_held = get().held();
-    Result<> unlocked = waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
-    if (was_held) unlocked_ = bool(unlocked);
-    return unlocked;
+    return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
   }
-  // Whether its unlock has succeeded. Empty if it is held, or if a commit has released it.
-  std::optional<bool> unlocked() const { return unlocked_; }
+
+  std::shared_ptr<Block> block;  // While a task has it in a `with`.
 
  private:
   Guard guard_;
   bool waited_;
-  std::optional<bool> unlocked_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
 
@@ -159,7 +158,6 @@ struct SharedReceipts {
 };
 
 class Bell;
-class Block;
 class Errand;
 class SharedMoment;
 class SharedTransaction;
@@ -171,7 +169,7 @@ template <class T>
 concept bound =
     one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
            SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch, std::stop_source,
-           Dataset, DatasetReader, Snapshot, PeerName, SharedCaller, Block, Bell>;
+           Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller, Block, Bell>;
 
 void bind_callers(py::module_& module);
 void bind_blocks(py::module_& module);

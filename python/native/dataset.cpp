@@ -8,7 +8,6 @@ using namespace py::literals;
 using Row = std::optional<RowNumber>;
 
 Dataset tied(const Dataset& dataset, Under guard) {
-  const Acting acting;
   return guard ? dataset.under((*guard)->entangle()) : dataset;
 }
 
@@ -116,6 +115,7 @@ void bind_dataset(py::module_& module) {
   dataset.def_property_readonly("domain", &Dataset::domain)
       .def(
           "under", [](const Dataset& plain, SharedGuard& guard) { return tied(plain, &guard); }, "guard"_a)
+      .def("independent", &Dataset::independent)
       .def("append", append_rows, "rows"_a, timeout)
       .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0)
       .def("drop_before", drop_before, "row"_a, timeout)

@@ -58,14 +58,13 @@ class Errand {
   bool ended() const { return ended_; }
   void cancel() { stop_.request_stop(); }
 
-  // From now on the guards fence the block, the errand's caller and the present one.
+  // The guards are the block's.
   py::tuple take(Block* block) {
     if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
     py::list guards;
     for (Guard& guard : granted) {
-      if (block != nullptr) block->keep(guard);
-      const Acting taker;
+      if (block != nullptr) block->keep(guard), block->pin(guard);
       guards.append(SharedGuard(std::move(guard)));
     }
     return guards;
@@ -128,23 +127,18 @@ void check_flush(const Table& table) {
 }
 
 // Null while another thread is using one of the guards.
-Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple& guards, bool dirty) {
+Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty) {
   for (const py::handle each : guards) {
     if (each.cast<SharedGuard&>().in_use()) return nullptr;
   }
   const Acting acting(caller);
   const auto held = std::make_shared<std::vector<Guard>>();
-  bool lost = false;
-  bool in_doubt = false;
   for (const py::handle each : guards) {
-    const std::optional<bool> unlocked = each.cast<SharedGuard&>().unlocked();
-    lost |= unlocked == false;
     Guard& guard = each.cast<SharedGuard&>().get();
     if (dirty) guard.mark_dirty();
     if (guard.held()) {
       held->push_back(std::move(guard));
     } else {
-      in_doubt |= unlocked != true;
       std::ignore = guard.unlock();  // One that a cut commit has emptied fences until then.
     }
   }
@@ -152,21 +146,14 @@ Owned unlocking(const SharedCaller& caller, const Block& block, const py::tuple&
   detail::Holding* const holding = held->empty() ? nullptr : detail::Access::holding(held->front());
   const detail::Stripes behind =
       holding != nullptr && !holding->peer().forked() ? holding->fabric().followed() : 0;
-  return with_no_result(caller, [held, lost, in_doubt, holding, behind, fence = block.fence()](Deadline) {
+  return with_no_result(caller, [held, holding, behind](Deadline) {
     if (behind != 0) std::ignore = detail::attempt([&] { holding->fabric().follow(behind); });
     Result<> outcome;
     for (Guard& guard : *held) {
       if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;
     }
-    if (outcome && !lost) fence->lift();
-    if (outcome && !in_doubt) fence->reprieve_strays();
     return outcome;
   });
-}
-
-// With no Acting, the caller is the thread.
-void fence_thread(const py::tuple& guards) {
-  for (const py::handle guard : guards) detail::Access::use(guard.cast<SharedGuard&>().get());
 }
 
 // The first look is made here, so that no flush that ends before the errand starts can hide a loss.
@@ -208,7 +195,6 @@ void bind_errand(py::module_& module) {
   module.def("require_not_held", require_not_held);
   module.def("check_flush", check_flush);
   module.def("unlocking", unlocking);
-  module.def("fence_thread", fence_thread);
   module.def("flushing", flushing);
   module.def("waiting", waiting<DatasetReader>);
   module.def("waiting", waiting<Dataset>);

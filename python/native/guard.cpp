@@ -1,3 +1,4 @@
+#include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/fail.hpp"
 #include "table/open_domain.hpp"
@@ -7,22 +8,14 @@ namespace {
 
 using namespace py::literals;
 
-// Python cannot move a guard, so whoever consults one is taken to rely on it.
-Guard& consulted(SharedGuard& shared) {
-  const Acting acting;
-  detail::Access::use(shared.get());
-  return shared.get();
-}
-
 // Marking a guard that is no longer held would do nothing, which the caller should know.
 Guard& held(SharedGuard& shared) {
   if (!shared.get().held()) throw Error(Errc::not_held, "the guard has been unlocked");
-  return consulted(shared);
+  return shared.get();
 }
 
 template <auto kMark>
 void mark(SharedGuard& shared) {
-  const Acting acting;
   (held(shared).*kMark)();
 }
 
@@ -47,15 +40,20 @@ void grow(SharedGuard& shared, std::uint64_t size, Timeout timeout) {
   shared.use([&](Guard& guard) { return guard.grow(size, deadline); }).value();
 }
 
-// The block fences its whole thread, even if another has locked the guard for it.
 py::handle enter(py::handle self) {
-  detail::Access::use(self.cast<SharedGuard&>().get());
+  auto& shared = self.cast<SharedGuard&>();
   const Acting acting;
-  held(self.cast<SharedGuard&>()).pin();
+  held(shared).pin();
+  if (!shared.block && is_in_a_loop()) {
+    shared.block = std::make_shared<Block>();
+    shared.block->enter();
+    shared.block->keep(shared.get());
+  }
   return self;
 }
 
 void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::handle /*traceback*/) {
+  if (shared.block) std::exchange(shared.block, nullptr)->leave();
   if (!shared.get().held()) {
     std::ignore = shared.unlock();  // A call may have released it, and then it still fences.
     return;
@@ -93,8 +91,8 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
   }));
   module.attr("leave_all") = as_method(py::cpp_function(leave_all));
   return py::class_<SharedGuard>(module, "Guard")
-      .def_property_readonly("epoch", [](SharedGuard& shared) { return consulted(shared).epoch(); })
-      .def_property_readonly("dirty", [](SharedGuard& shared) { return consulted(shared).dirty(); })
+      .def_property_readonly("epoch", [](SharedGuard& shared) { return shared.get().epoch(); })
+      .def_property_readonly("dirty", [](SharedGuard& shared) { return shared.get().dirty(); })
       .def_property_readonly("held", [](SharedGuard& shared) { return shared.get().held(); })
       .def("mark_clean", mark<&Guard::mark_clean>)
       .def("mark_dirty", mark<&Guard::mark_dirty>)

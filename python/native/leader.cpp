@@ -10,7 +10,6 @@ class LossWatch {
  public:
   explicit LossWatch(SharedGuard& shared) : guard_(py::cast(&shared)) {
     Guard& guard = shared.get();
-    const Acting acting;
     const auto promise = std::make_shared<std::promise<Error>>();
     cause_ = promise->get_future();
     guard.on_loss([promise](const Error& cause) { promise->set_value(cause); }).value();
@@ -39,10 +38,7 @@ class LossWatch {
   std::shared_future<Error> cause_;
 };
 
-Column tied(const Column& column, Under guard) {
-  const Acting acting;
-  return guard ? column.under((*guard)->entangle()) : column;
-}
+Column tied(const Column& column, Under guard) { return guard ? column.under((*guard)->entangle()) : column; }
 
 std::vector<Column> tied(std::vector<Column> columns, Under guard) {
   if (!columns.empty()) columns.front() = tied(columns.front(), guard);  // Which ties the whole call.
@@ -59,11 +55,11 @@ void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClas
                 py::make_tuple(LossWatch(shared), callback));
   };
   guard.def("on_loss", on_loss, "callback"_a).def("loss_fileno", [](SharedGuard& shared) {
-    const Acting acting;
     return shared.get().loss_descriptor().value();
   });
   column.def(
       "under", [](const Column& plain, SharedGuard& shared) { return tied(plain, &shared); }, "guard"_a);
+  column.def("independent", &Column::independent);
 }
 
 }  // namespace fablock::python

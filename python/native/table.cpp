@@ -1,4 +1,3 @@
-#include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/fail.hpp"
 #include "submit/flush.hpp"
@@ -40,7 +39,7 @@ void format(py::handle region, std::uint32_t peers, std::uint32_t domains, std::
 }
 
 Table open(py::handle region, const std::string& host, py::handle secret_file, double join_timeout,
-           const std::string& fence_command, bool rejoin, Timeout lease) {
+           const std::string& fence_command, bool rejoin, Timeout lease, bool independent) {
   const OpenOptions options{
       .host = host,
       .secret_file = path_of(secret_file),
@@ -48,7 +47,8 @@ Table open(py::handle region, const std::string& host, py::handle secret_file, d
       .fence_command = fence_command,
       .rejoin = rejoin,
       .lease = lease ? std::max(milliseconds_for(*lease, "lease"), std::chrono::milliseconds(1))
-                     : OpenOptions().lease};
+                     : OpenOptions().lease,
+      .independent = independent};
   const std::string path = path_of(region);
   Table table = call([&] { return Table::open(path, options); }).value();
   close_at_exit(table);
@@ -104,17 +104,19 @@ std::pair<std::uint32_t, std::uint32_t> identity(const Table& table) {
   return {seat, life};
 }
 
-void report_losses(const Table& table, const SharedCaller& caller) {
+using Since = std::optional<const FlushMark*>;
+
+void report_losses(const Table& table, const SharedCaller& caller, Since since) {
   const Acting acting(caller);
-  detail::report_losses(table).value();
+  (since ? detail::report_losses(table, **since) : detail::report_losses(table)).value();
 }
 
-void flush(const Table& table, Timeout timeout) {
+void flush(const Table& table, Timeout timeout, Since since) {
   const Hearing hearing;
   wait_in_line(timeout, [&](Deadline deadline) {
     return detail::wait_for_submissions(table, deadline);
   }).value();
-  report_losses(table, SharedCaller::present());  // Not in the wait, whose result Ctrl-C would drop.
+  report_losses(table, SharedCaller::present(), since);  // Not in the wait, whose result Ctrl-C would drop.
 }
 
 void flush_to_close(const Table& table) {
@@ -133,30 +135,24 @@ py::tuple counts(const Table& table) {
   return py::make_tuple(rows, offered, served, grants);
 }
 
-SharedGuard won(Guard guard, bool waited = true) {
-  Block::shed_for({&guard, 1});
-  return SharedGuard(std::move(guard), waited);
-}
-
 SharedGuard lock(const Domain& domain, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain)) {
     Result<Guard> guard = [&] {
-      const Acting acting;  // It ends before the guard is moved, which makes that its thread's.
+      const Acting acting;
       return domain.try_lock();
     }();
-    if (!may_be_repeated(guard)) return won(*std::move(guard), /*waited=*/false);
+    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard), /*waited=*/false);
   }
-  return won(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
+  return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
 }
 
 SharedGuard try_lock(const Domain& domain) {
-  return won(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
+  return SharedGuard(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
 }
 
 std::vector<SharedGuard> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
   auto guards = wait_in_line(timeout, [&](Deadline deadline) { return lock_all(domains, deadline); }).value();
-  Block::shed_for(guards);
   return {std::make_move_iterator(guards.begin()), std::make_move_iterator(guards.end())};
 }
 
@@ -182,6 +178,7 @@ void bind_table(py::module_& module) {
     if (Py_MakePendingCalls() != 0) throw py::error_already_set();
   });
 
+  const py::class_<FlushMark> mark(module, "FlushMark");
   HandleClass<Table>(module, "Peer")
       .def(py::init(&open))
       .def("domain", domain)
@@ -193,6 +190,7 @@ void bind_table(py::module_& module) {
       .def("remove", remove)
       .def("settle", settle)
       .def("flush", flush)
+      .def("flush_mark", [](const Table& table) { return FlushMark(table); })
       .def("report_losses", report_losses)
       .def("forget_losses", [](const Table& table) { detail::forget_losses(table).value(); })
       .def("flush_to_close", flush_to_close)

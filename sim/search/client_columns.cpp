@@ -21,8 +21,9 @@ void Client::conclude(RowBook::RowId row, const Receipt& receipt) {
 void Client::append() {
   const ColumnId number = pick_column();
   const std::shared_ptr<Session> mine = session();
-  const Column column(open(Stage::column_name(number)),
-                      world_.random(2) == 0 ? OnDirty::keep : OnDirty::mark_clean);
+  const Column column =
+      Column(open(Stage::column_name(number)), world_.random(2) == 0 ? OnDirty::keep : OnDirty::mark_clean)
+          .independent();
   const RowBook::RowId row = stage_.rows.begin({number}, sender(*mine));
   const Receipt receipt = column.append(RowBook::contents(row), pick_deadline());
   stage_.rows.handed_over(row);

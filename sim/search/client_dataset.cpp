@@ -17,7 +17,7 @@ Dataset Client::open_dataset() {
   const std::shared_ptr<Session> mine = session();
   while (!mine->dataset) {
     const Result<Dataset> opened = Dataset::open(mine->table, kName, sample_schema(), kMinDatasetBytes);
-    if (succeeded(opened)) mine->dataset = *opened;
+    if (succeeded(opened)) mine->dataset = opened->independent();
   }
   return *mine->dataset;
 }

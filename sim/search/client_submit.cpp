@@ -1,4 +1,5 @@
-// Rows that are handed over now, and whose receipts are taken later.
+// Rows that are handed over now, and whose receipts are taken later. They rely on none of the guards that the
+// process's other threads hold.
 #include <fmt/format.h>
 
 #include "sim/search/stage.hpp"
@@ -14,8 +15,9 @@ constexpr std::size_t kMostPending = 8;
 void Client::submit() {
   const ColumnId number = pick_column();
   const std::shared_ptr<Session> mine = session();
-  const Column column(open(Stage::column_name(number)),
-                      world_.random(4) == 0 ? OnDirty::mark_clean : OnDirty::keep);
+  const Column column =
+      Column(open(Stage::column_name(number)), world_.random(4) == 0 ? OnDirty::mark_clean : OnDirty::keep)
+          .independent();
   std::vector<RowBook::RowId> rows(world_.random(4) == 0 ? 2 + world_.random(2) : 1);
   std::vector<std::vector<std::byte>> contents;
   for (RowBook::RowId& row : rows) {
@@ -29,7 +31,7 @@ void Client::submit_several() {
   const std::vector<ColumnId> numbers = pick_several(stage_.setting.columns);
   const std::shared_ptr<Session> mine = session();
   std::vector<Column> columns;
-  for (const Domain& domain : open_columns(numbers)) columns.emplace_back(domain);
+  for (const Domain& domain : open_columns(numbers)) columns.push_back(Column(domain).independent());
   const RowBook::RowId row = stage_.rows.begin(numbers, sender(*mine));
   const std::vector<std::byte> contents = RowBook::contents(row);
   keep_pending({row}, submit_all(columns, std::vector<Bytes>(columns.size(), contents)));

@@ -104,6 +104,10 @@ int fablock_dataset_reader_open(const char* region, const char* name, const fabl
   });
 }
 
+int fablock_dataset_independent(const fablock_dataset* dataset, fablock_dataset** independent) {
+  return create(independent, "independent", [&] { return Result(writer(dataset).independent()); });
+}
+
 int fablock_dataset_under(const fablock_dataset* dataset, fablock_guard* guard, fablock_dataset** tied) {
   return create(tied, "tied", [&] { return Result(writer(dataset).under(held(guard))); });
 }

@@ -10,6 +10,11 @@ int fablock_column_under(const fablock_column* column, fablock_guard* guard, fab
   return create(tied, "tied", [&] { return Result(required(column, "column")->under(held(guard))); });
 }
 
+int fablock_column_independent(const fablock_column* column, fablock_column** independent) {
+  return create(independent, "independent",
+                [&] { return Result(required(column, "column")->independent()); });
+}
+
 int fablock_on_loss(fablock_guard* guard, void (*callback)(int, void*), void* context) {
   return boundary([&] {
     required(callback, "callback");

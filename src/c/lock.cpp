@@ -8,12 +8,6 @@ using namespace fablock::c;
 
 namespace {
 
-// C cannot move a guard, so whoever consults one is taken to rely on it.
-const Guard& consulted(const fablock_guard& guard) {
-  detail::rely_on(guard);
-  return guard;
-}
-
 int notice(std::span<fablock_guard* const> guards) {
   if (std::ranges::none_of(guards, fablock_dirty)) return 0;
   return report(EOWNERDEAD, "an earlier owner may have stopped halfway");
@@ -84,11 +78,9 @@ int fablock_unlock(fablock_guard** guard) {
   });
 }
 
-uint64_t fablock_epoch(const fablock_guard* guard) {
-  return guard != nullptr ? consulted(*guard).epoch() : 0;
-}
+uint64_t fablock_epoch(const fablock_guard* guard) { return guard != nullptr ? guard->epoch() : 0; }
 
-bool fablock_dirty(const fablock_guard* guard) { return guard != nullptr && consulted(*guard).dirty(); }
+bool fablock_dirty(const fablock_guard* guard) { return guard != nullptr && guard->dirty(); }
 
 int fablock_check(fablock_guard* guard) {
   return boundary([&] { return status(held(guard).check()); });

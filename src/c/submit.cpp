@@ -6,6 +6,8 @@
 using namespace fablock;
 using namespace fablock::c;
 
+struct fablock_flush_mark : FlushMark {};
+
 namespace {
 
 // A fablock_outcomes, with the memory that it points into.
@@ -66,6 +68,17 @@ void fablock_submission_close(fablock_submission* submission) { delete submissio
 
 int fablock_flush(const fablock_table* table, int64_t timeout) {
   return boundary([&] { return status(flush(*required(table, "table"), after(timeout))); });
+}
+
+int fablock_flush_mark_open(const fablock_table* table, fablock_flush_mark** mark) {
+  return create(mark, "mark", [&] { return Result(FlushMark(*required(table, "table"))); });
+}
+
+void fablock_flush_mark_close(fablock_flush_mark* mark) { delete mark; }
+
+int fablock_flush_since(const fablock_table* table, const fablock_flush_mark* mark, int64_t timeout) {
+  return boundary(
+      [&] { return status(flush(*required(table, "table"), *required(mark, "mark"), after(timeout))); });
 }
 
 int fablock_receipts_open(const fablock_table* table, fablock_receipts** receipts) {

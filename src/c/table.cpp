@@ -44,6 +44,7 @@ OpenOptions convert(const fablock_open_options* given) {
   take(options.fence_command, given->fence_command);
   take(options.lease, given->lease_ms);
   options.rejoin = !given->never_rejoin;
+  options.independent = given->independent;
   return options;
 }
 

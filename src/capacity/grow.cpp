@@ -113,6 +113,7 @@ constexpr std::chrono::milliseconds kPause{2};
 
 Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
+  if (Result<> allowed = attempt([&] { confirm_process_fence(*this); }); !allowed) return allowed;
   Platform& platform = holding_->peer().platform();
   const Time until = deadline.from(platform.now());
   // The guard's own wait for a backup knows no deadline.

@@ -90,6 +90,7 @@ class Doomed {
   }
 
   Tenure& tenure() const { return holding_->tenure(); }
+  DomainIndex index() const { return holding_->entry().index; }
 
   Deletion prepare() const {
     Owner owner(*holding_);
@@ -125,9 +126,9 @@ class Doomed {
 };
 
 // They must all be held by one life.
-void delete_held(Peer& peer, std::span<Doomed> doomed, Time deadline) {
+void delete_held(Peer& peer, std::span<Doomed> doomed, const Fence& fence, Time deadline) {
   Tenure& tenure = doomed.front().tenure();
-  require_no_revoked_guard(peer, *tenure.member);
+  fence.confirm(*tenure.member, doomed.front().index());
   peer.during(tenure, [&] {
     std::vector<Deletion> deletions(doomed.size());
     side_by_side(*tenure.member, doomed.size(), [&](std::size_t i) { deletions[i] = doomed[i].prepare(); });
@@ -144,7 +145,7 @@ void delete_held(Peer& peer, std::span<Doomed> doomed, Time deadline) {
   });
 }
 
-void remove_one(const Table& table, std::string_view name, Time deadline) {
+void remove_one(const Table& table, std::string_view name, const Fence& fence, Time deadline) {
   for (;;) {
     const Domain domain = table.find(name, deadline).value();
     OpenDomain& open = *Access::open(domain);
@@ -153,14 +154,14 @@ void remove_one(const Table& table, std::string_view name, Time deadline) {
     if (holding.is(Errc::deleted)) continue;  // Somebody else was first, and the name may have a new domain.
     if (!*holding) fail(Errc::timeout, open.not_granted());
     Doomed doomed(*holding, deadline);
-    return delete_held(Access::peer(table), {&doomed, 1}, deadline);
+    return delete_held(Access::peer(table), {&doomed, 1}, fence, deadline);
   }
 }
 
 // Deletes together those that nobody holds, and gives the names of the rest. To wait for one while holding
 // others could close a circle.
 std::vector<std::string_view> remove_free(const Table& table, std::span<const std::string> names,
-                                          Time deadline) {
+                                          const Fence& fence, Time deadline) {
   Peer& peer = Access::peer(table);
   const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
   std::vector<std::optional<Doomed>> locked(names.size());
@@ -181,24 +182,26 @@ std::vector<std::string_view> remove_free(const Table& table, std::span<const st
       rest.push_back(names[i]);
     }
   }
-  if (!doomed.empty()) delete_held(peer, doomed, deadline);
+  if (!doomed.empty()) delete_held(peer, doomed, fence, deadline);
   return rest;
 }
 
 }  // namespace
 
 Result<> Table::remove(std::string_view name, Deadline deadline) const {
-  return peer_->call([&] { remove_one(*this, name, deadline.from(peer_->platform().now())); });
+  return peer_->call(
+      [&] { remove_one(*this, name, Fence::of_process(*peer_), deadline.from(peer_->platform().now())); });
 }
 
 Result<> Table::remove_all(std::span<const std::string> names, Deadline deadline) const {
   return peer_->call([&] {
     std::ranges::for_each(names, check_name);
     const Time until = deadline.from(peer_->platform().now());
+    const Fence fence = Fence::of_process(*peer_);
     while (!names.empty()) {
       const auto batch = names.first(std::min(names.size(), CatalogueWriter::kMostAtOnce));
-      for (const std::string_view name : remove_free(*this, batch, until)) {
-        const Result<> removed = attempt([&] { remove_one(*this, name, until); });
+      for (const std::string_view name : remove_free(*this, batch, fence, until)) {
+        const Result<> removed = attempt([&] { remove_one(*this, name, fence, until); });
         if (!removed.is(Errc::not_found)) removed.value();
       }
       names = names.subspan(batch.size());

@@ -55,7 +55,7 @@ Bounds bounds_as_owner(Owner& owner, Time deadline) {
 // Writers wait for it, so it is only for a reader that truncations keep overtaking.
 Result<std::vector<Rows>> read_under_locks(std::span<const Column> columns, Time deadline) {
   std::vector<Rows> read;
-  const Result<> done = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+  const Result<> done = read_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
     for (const Guard& guard : guards) {
       Owner owner(holding_of(guard));
       const Bounds bounds = bounds_as_owner(owner, until);
@@ -72,23 +72,22 @@ Result<std::vector<Rows>> read_under_locks(std::span<const Column> columns, Time
 }
 
 template <class RowOrRows>
-Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time until) try {
-  TiedCall tied(columns);
+Receipt lock_and_append(TiedCall& tied, std::span<const Column> columns, RowOrRows rows, Time until) try {
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
-  if (domains.empty()) return Draft(std::span<Guard>(), rows).commit();
   Peer& peer = Access::open(domains.front())->peer();
   tied.require_life(peer);
   const Time began = peer.platform().now();
-  Result<std::vector<Guard>> guards = lock_all(domains, until);
-  if (!guards) return {.error = guards.error()};
+  Result<std::vector<Guard>> guards = Access::lock_all_for_call(domains, until);
+  if (!guards) return {.error = tied.fence().explain(guards.error())};
   const std::shared_ptr<Holding> kept =
       Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
   const SeenThrough seen_through = kept->see_through(until);
-  if (const Result<> own = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
-      !own)
-    return {.error = own.error()};
+  if (const Result<> allowed = attempt([&] { tied.writes_under(*guards); }); !allowed) {
+    for (Guard& guard : *guards) Access::give_back(guard, until);
+    return {.error = allowed.error()};
+  }
   // Here, since a draft's own repair has no deadline.
   for (Guard& guard : *guards) {
     if (const Result<> repaired = as_owner(
@@ -102,6 +101,7 @@ Receipt lock_and_append(std::span<const Column> columns, RowOrRows rows, Time un
   }
   Receipt receipt = draft.commit_and_unlock();
   if (receipt.outcome != Outcome::unknown) tied.decided();
+  note_if_in_doubt(tied.fence(), receipt);
   if (receipt) peer.tally.count_commit(peer.platform().now() - began);
   return receipt;
 } catch (const Error& error) {
@@ -124,7 +124,7 @@ Result<Rows> Column::read(const Range& range, Deadline deadline) const {
 
 Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns, Deadline deadline) {
   std::vector<Bounds> all;
-  const Result<> looked = with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+  const Result<> looked = read_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
     for (const Guard& guard : guards) {
       Owner owner(holding_of(guard));
       all.push_back(bounds_as_owner(owner, until));
@@ -148,12 +148,13 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
   return read_under_locks(columns, until);
 }
 
-Receipt detail::append_locked(std::span<const Column> columns, std::span<const Bytes> rows, Time deadline) {
-  return lock_and_append(columns, rows, deadline);
+Receipt detail::append_locked(TiedCall& call, std::span<const Column> columns, std::span<const Bytes> rows,
+                              Time deadline) {
+  return lock_and_append(call, columns, rows, deadline);
 }
 
-Receipt detail::append_locked(std::span<const Column> columns, Bytes row, Time deadline) {
-  return lock_and_append(columns, row, deadline);
+Receipt detail::append_locked(TiedCall& call, std::span<const Column> columns, Bytes row, Time deadline) {
+  return lock_and_append(call, columns, row, deadline);
 }
 
 }  // namespace fablock

@@ -26,7 +26,7 @@ template <class Body>
 std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
   const Result<> result = attempt([&] {
     Holding& holding = common_holding(guards);
-    require_no_revoked_guard(guards);
+    confirm_process_fence(guards.front());
     holding.call(body).value();
   });
   return result ? std::nullopt : std::optional(result.error());
@@ -209,6 +209,7 @@ void Draft::decide(bool unlock) {
   Guard& decider = decider_of(guards_);
   receipt_.token = Owner(holding_of(decider)).token();
   const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
+  const bool is_open = Access::open_guard(decider) != nullptr;
   const Result<> done =
       guards_.size() == 1 ? commit_draft(decider, unlock) : commit_together(guards_, decider, unlock);
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
@@ -216,7 +217,7 @@ void Draft::decide(bool unlock) {
   receipt_.error = done.error();
   if (!done.is(Errc::revoked)) {
     abandon_all(guards_, decider, unlock);
-    return note_if_in_doubt(holding->peer(), receipt_);
+    return note_if_in_doubt(is_open ? Fence::of_process(holding->peer()) : Fence(), receipt_);
   }
   for (Guard& guard : guards_) {
     if (guard.held()) Access::keep_as_a_fence(guard);

@@ -43,7 +43,7 @@ void free_refused_pages(const Holding& holding, const Ring& ring, Position from,
 }  // namespace
 
 Holding& holding_of(const Guard& guard) {
-  Holding* const holding = Access::use(guard);
+  Holding* const holding = Access::holding(guard);
   if (holding == nullptr) fail(Errc::not_held, "the guard holds no lock");
   return *holding;
 }
@@ -179,28 +179,24 @@ void Owner::give_up_draft() {
   free_refused_pages(holding_, ring, tail(), end);
 }
 
-void require_no_revoked_guard(std::span<const Guard> taken) {
-  if (taken.empty()) return;
-  const Holding& holding = holding_of(taken.front());
-  if (!holding.peer().forked()) require_no_revoked_guard(holding.peer(), *holding.tenure().member);
-}
+namespace {
 
-Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
-                         const std::function<void(std::span<Guard>, Time)>& body) try {
+Result<> lock_and_run(std::span<const Column> columns, Intention intention, Deadline deadline,
+                      const LockedWork& body) try {
   if (columns.empty()) return {};
-  TiedCall tied(columns);
+  TiedCall tied(columns, intention);
   std::vector<Domain> domains;
   domains.reserve(columns.size());
   for (const Column& column : columns) domains.push_back(column.domain());
   Peer& peer = Access::open(domains.front())->peer();
   tied.require_life(peer);
   const Time until = deadline.from(peer.platform().now());
-  Result<std::vector<Guard>> guards = lock_all(domains, until);
-  if (!guards) return guards.error();
+  Result<std::vector<Guard>> guards = Access::lock_all_for_call(domains, until);
+  if (!guards) return tied.fence().explain(guards.error());
   const std::shared_ptr<Holding> kept =
       Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
   const SeenThrough seen_through = kept->see_through(until);
-  Result<> done = attempt([&] { require_no_revoked_guard(*guards), tied.writes_under(*guards); });
+  Result<> done = attempt([&] { tied.writes_under(*guards); });
   const bool allowed = bool(done);
   if (allowed) done = holding_of(guards->front()).call([&] { body(*guards, until); });
   for (Guard& guard : *guards) {
@@ -214,6 +210,16 @@ Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
   return done || !allowed ? done : of_own_guard(done.error());
 } catch (const Error& error) {
   return error;
+}
+
+}  // namespace
+
+Result<> with_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body) {
+  return lock_and_run(columns, Intention::change, deadline, body);
+}
+
+Result<> read_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body) {
+  return lock_and_run(columns, Intention::read, deadline, body);
 }
 
 }  // namespace detail

@@ -121,12 +121,11 @@ auto as_owner(Guard& guard, Body&& body, Time deadline = kNever)
   });
 }
 
-// Comes before rows are committed or dropped under these guards, and outside Holding::call(). See
-// caller_guards.hpp.
-void require_no_revoked_guard(std::span<const Guard> taken);
+using LockedWork = std::function<void(std::span<Guard>, Time)>;
 
 // Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.
-Result<> with_all_locked(std::span<const Column> columns, Deadline deadline,
-                         const std::function<void(std::span<Guard>, Time)>& body);
+Result<> with_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body);
+// The same for a body that changes nothing, and so is not bound to the process's guards.
+Result<> read_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body);
 
 }  // namespace fablock::detail

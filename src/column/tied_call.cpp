@@ -21,6 +21,12 @@ Column Column::under(const Guard& guard) const {
   return tied;
 }
 
+Column Column::independent() const {
+  Column free = *this;
+  free.independent_ = true;
+  return free;
+}
+
 namespace detail {
 namespace {
 
@@ -36,15 +42,23 @@ void require_fenced(const Tie& tie, const OpenDomain& column) {
 
 }  // namespace
 
-TiedCall::TiedCall(std::span<const Column> columns) {
+TiedCall::TiedCall(std::span<const Column> columns, Intention intention) {
   for (const Column& column : columns) {
     if (!column.tie_) continue;
     if (tie_ != nullptr && tie_ != column.tie_.get())
       fail(Errc::invalid_argument, "the columns of one call are tied to different guards");
     tie_ = column.tie_.get();
   }
-  if (tie_ == nullptr) return;
-  const Result<> checked = Access::open(columns.front().domain())->peer().call([&] {
+  if (columns.empty()) return;
+  const Peer& peer = Access::open(columns.front().domain())->peer();
+  if (tie_ == nullptr) {
+    if (std::ranges::all_of(columns, &Column::independent_)) independent_ = &peer;
+    if (intention == Intention::change && independent_ == nullptr && !peer.forked())
+      fence_ = Fence::of_process(peer);
+    return;
+  }
+  fence_ = tie_->fence();
+  const Result<> checked = peer.call([&] {
     if (!tie_->unlocking().stop_requested()) {
       for (const Column& column : columns) require_fenced(*tie_, *Access::open(column.domain()));
     }
@@ -56,22 +70,21 @@ TiedCall::TiedCall(std::span<const Column> columns) {
 
 TiedCall::~TiedCall() {
   if (tie_ != nullptr) tie_->leave();
+  if (independent_ != nullptr && independent_->layout().geometry().stripes > 1) independent_->end_order(true);
 }
 
 void TiedCall::require_life(Peer& peer) const {
-  if (tie_ == nullptr) return;
-  const std::shared_ptr<Tenure> present = tenure_of_guard(peer);
-  if (tie_->life != SeatedLife{present->member->seat, present->member->life}) throw guard_revoked();
+  if (fence_.is_tied()) fence_.require_life(life_id(*tenure_within(fence_, peer)->member));
 }
 
 void TiedCall::writes_under(std::span<const Guard> taken) {
+  const Holding& first = holding_of(taken.front());
+  fence_.confirm(*first.tenure().member, first.entry().index);
   if (tie_ == nullptr) return;
   for (const Guard& guard : taken) {
-    const Holding& holding = holding_of(guard);
-    const Member& member = *holding.tenure().member;
-    if (tie_->life != SeatedLife{member.seat, member.life}) throw guard_revoked();
-    tie_->outlast(holding.entry().index, guard.epoch());
-    grants_.emplace_back(holding.entry().index, guard.epoch());
+    const DomainIndex column = holding_of(guard).entry().index;
+    tie_->outlast(column, guard.epoch());
+    grants_.emplace_back(column, guard.epoch());
   }
 }
 
@@ -80,21 +93,15 @@ void TiedCall::decided() const {
 }
 
 // After a revocation the guards are dead, and nothing more of their life lands.
-void note_if_in_doubt(const Peer& peer, const Receipt& receipt) {
-  if (receipt.outcome != Outcome::unknown || receipt.is(Errc::revoked)) return;
-  for_each_count(peer, [&](const std::shared_ptr<GuardCount>& count) {
-    count->leftovers.note_commit(receipt.token.domain, receipt.token.epoch);
-  });
+void note_if_in_doubt(const Fence& fence, const Receipt& receipt) {
+  if (receipt.outcome == Outcome::unknown && !receipt.is(Errc::revoked))
+    fence.note_in_doubt(receipt.token.domain, receipt.token.epoch);
 }
 
-std::shared_ptr<Tenure> tenure_of_guard(Peer& peer) {
+std::shared_ptr<Tenure> tenure_within(const Fence& fence, Peer& peer) {
   Result<std::shared_ptr<Tenure>> present = attempt([&] { return peer.tenure(Time::min()); });
-  if (present.is(Errc::timeout)) throw guard_revoked();
+  if (present.is(Errc::timeout) || present.is(Errc::revoked)) throw fence.refusal();
   return *std::move(present);
-}
-
-Error guard_revoked() {
-  return {Errc::revoked, "the column is tied to a guard whose peer has been revoked since", false};
 }
 
 }  // namespace detail

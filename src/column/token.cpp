@@ -136,7 +136,7 @@ Result<Token> Token::parse(std::string_view text) {
 
 Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
   return attempt([&] {
-    Guard guard = column.lock(deadline).value();
+    Guard guard = Access::lock_for_call(column, deadline).value();
     const std::shared_ptr<Holding> kept =
         Access::shared_holding(guard);  // Its fabric must outlast the scope.
     const SeenThrough seen_through = kept->see_through(deadline);

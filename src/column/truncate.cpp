@@ -119,7 +119,7 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
 
 // With no position it drops every row.
 Result<> truncate_held(Guard& guard, std::optional<Position> position) {
-  if (Result<> allowed = attempt([&] { require_no_revoked_guard({&guard, 1}); }); !allowed) return allowed;
+  if (Result<> allowed = attempt([&] { confirm_process_fence(guard); }); !allowed) return allowed;
   CallDoubt doubt;
   return doubt.judge(as_owner(guard, [&](Owner& owner) {
     require_no_dataset(owner.ring.entry);

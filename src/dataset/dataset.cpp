@@ -102,6 +102,12 @@ Dataset Dataset::under(const Guard& guard) const {
   return tied;
 }
 
+Dataset Dataset::independent() const {
+  Dataset free = *this;
+  free.log_ = log_.independent();
+  return free;
+}
+
 Receipt Dataset::append(std::span<const Value> row, Deadline deadline) const {
   return append_rows(*this, deadline, row);
 }

@@ -1,5 +1,5 @@
 // Whom a call is made for. That is its thread or task, unless a binding names another, such as an asyncio
-// task. Guards, the order of rows and the news of their failures belong to callers.
+// task. Pins, the order of rows and the news of failures belong to callers.
 #pragma once
 
 #include <mutex>
@@ -13,8 +13,6 @@ class Caller {
  public:
   using Pointer = std::shared_ptr<Caller>;
 
-  explicit Caller(std::vector<Pointer> outer = {}) : outer(std::move(outer)) {}
-
   // Never null.
   static const Pointer& current(Platform& platform);
 
@@ -26,9 +24,6 @@ class Caller {
   }
 
   const std::uint64_t serial = ++made;  // No other caller of this process has it, ever.
-  // Those inside whose work this one acts, as a task does inside its thread's `with`. Their guards fence its
-  // calls, but not the reverse. Only this list counts, and not their own.
-  const std::vector<Pointer> outer;
 
  private:
   static inline constinit std::atomic<std::uint64_t> made{0};

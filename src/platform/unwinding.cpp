@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstdlib>
-#include <exception>
 #include <limits>
 
 // No call says that a thread is being unwound. But glibc notes it in the thread's control block, and
@@ -68,13 +67,13 @@ bool is_in_exit() {
 
 }  // namespace
 
-int unwindings() { return std::uncaught_exceptions() + (thread_is_exiting() || is_in_exit() ? 1 : 0); }
+const void* present_exit() { return thread_is_exiting() || is_in_exit() ? &callers : nullptr; }
 
 // exit() destroys nothing that is on the stack.
-int unwindings(const void* object) {
+const void* present_exit(const void* object) {
   const auto address = reinterpret_cast<std::uintptr_t>(object);
   if (!callers.exit && (address < callers.stack_begin || address >= callers.stack_end)) walk_callers();
-  return unwindings();
+  return present_exit();
 }
 
 }  // namespace fablock::detail

@@ -70,8 +70,7 @@ class Commit {
       fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
            shares_.size());
     for (const Share& share : shares_) require_same_life(*shares_.front().guard, *share.guard);
-    if (std::ranges::any_of(shares_, [](const Share& share) { return share.head || !share.rows.empty(); }))
-      require_no_revoked_guard({shares_.front().guard, 1});
+    if (std::ranges::none_of(shares_, &Share::ties)) confirm_process_fence(*shares_.front().guard);
   }
 
   // The commit may still be on its way. The guards that it changes are given up behind it, and the others'

@@ -11,6 +11,7 @@ struct Share {
   std::vector<Write> writes{};
   std::vector<Bytes> rows{};
   std::optional<Position> head{};
+  bool ties = false;  // Transaction::under() has named it, so no other guard of the process counts.
 };
 
 // There is one share for each guard. The receipt is about the first that has rows.

@@ -91,6 +91,7 @@ Result<> Guard::read(std::uint64_t offset, std::span<std::byte> into) {
 }
 
 Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
+  if (Result<> allowed = attempt([&] { confirm_process_fence(*this); }); !allowed) return allowed;
   const bool was_dirty = std::exchange(dirty_, true);  // It stays so if the write fails.
   Result<> done = as_guard_call(*this, [&](Holding& holding) {
     const std::array writes{Write{offset, bytes}};

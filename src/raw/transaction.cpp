@@ -36,6 +36,7 @@ Receipt Transaction::commit() {
     if (step.kind == Kind::write) share->writes.push_back({step.at, rest.first(step.size)});
     if (step.kind == Kind::append) share->rows.push_back(rest.first(step.size));
     if (step.kind == Kind::truncate) share->head = std::max(share->head.value_or(0), step.at);
+    if (step.kind == Kind::under) share->ties = true;
     rest = rest.subspan(step.size);
   }
   // The receipt is about the first row, even if another column was named sooner.

@@ -3,23 +3,27 @@
 #include "column/tied_call.hpp"
 #include "submit/left_offer.hpp"
 #include "submit/submitter.hpp"
+#include "submit/tied.hpp"
 
 namespace fablock::detail {
 
 std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
-  const std::shared_ptr<Tenure> tenure = job->tied_to != 0 ? tenure_of_guard(peer_) : peer_.tenure(deadline);
+  Fence& fence = job->fence;
+  const std::shared_ptr<Tenure> tenure =
+      fence.is_tied() ? tenure_within(fence, peer_) : peer_.tenure(deadline);
   job->blocking = true;
-  require_no_revoked_guard(peer_, *tenure->member);
-  if (!job->may_land_in(life_id(*tenure->member))) throw guard_revoked();
-  const bool has_guard = job->tied_to != 0;
-  job->tied_to = life_id(*tenure->member);
+  const std::uint64_t caller = peer_.process_guards()->any_open() ? Caller::current(platform_)->serial : 0;
+  fence.require_life(life_id(*tenure->member));
+  fence.keep_to(life_id(*tenure->member));
   const Time now = platform_.now();
   if (deadline != kNever &&
       deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
     job->may_offer = false;
   {
     Lock lock(backlog);
-    if (has_guard && std::ranges::any_of(job->part.column->waiting, &Job::joint)) return std::nullopt;
+    if (caller != 0 && std::ranges::any_of(job->part.column->waiting, &Job::joint) &&
+        works_under_a_guard(peer_, fence, caller))
+      return std::nullopt;
     enqueue(lock, job, now);
   }
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
@@ -29,7 +33,9 @@ std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time d
     }
   }
   leave_work_to_tasks();
-  if (job->receipt.error) peer_.report(*tenure, *job->receipt.error);
+  // A revocation may be that of another table.
+  if (job->receipt.error && (!fence.has_other_tables() || tenure->member->over))
+    peer_.report(*tenure, *job->receipt.error);
   return std::move(job->receipt);
 }
 
@@ -65,7 +71,7 @@ std::optional<Receipt> Submitter::abandon(const Submission& submission, bool at_
   Submitter& submitter = *submission.job_->submitter;
   std::optional<Receipt> left = submitter.withdraw(*submission.job_, {}, at_any_cost);
   submitter.leave_work_to_tasks();
-  if (left && !submission.job_->may_offer) note_if_in_doubt(submitter.peer_, *left);
+  if (left) note_if_in_doubt(submission.job_->fence, *left);
   return left;
 }
 

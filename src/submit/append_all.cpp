@@ -4,6 +4,7 @@
 #include "column/append_locked.hpp"
 #include "column/tied_call.hpp"
 #include "submit/submitter.hpp"
+#include "submit/tied.hpp"
 
 namespace fablock {
 
@@ -21,7 +22,7 @@ bool follows_joint_row(const Lock& /*lock*/, const ColumnQueue& queue, std::uint
 
 // A row for several columns may be waiting for a guard of this caller's. So the holder of one waits for such
 // a row only if it must, to stay behind its own, and then not for long.
-void wait_for_earlier_rows(const Column& column, Time deadline) {
+void wait_for_earlier_rows(const Column& column, const Fence& fence, Time deadline) {
   const OpenDomain& open = *Access::open(column.domain());
   Peer& peer = open.peer();
   require_not_pinned(peer, open.entry());
@@ -31,7 +32,8 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
   const std::uint64_t caller = Caller::current(peer.platform())->serial;
   submitter.require_no_wait_for_self(Lock(submitter.backlog), queue, Waiter::thread,
                                      [&](const Job& job) { return job.caller == caller; });
-  const Backlog::Flush earlier{.column = &queue, .overtaker = earliest_guards(peer) ? caller : 0};
+  const Backlog::Flush earlier{.column = &queue,
+                               .overtaker = works_under_a_guard(peer, fence, caller) ? caller : 0};
   for (;;) {
     const bool wary = earlier.overtaker != 0 && follows_joint_row(Lock(submitter.backlog), queue, caller);
     const Time until = wary ? std::min(deadline, submitter.resolve(kPatienceUnderAGuard)) : deadline;
@@ -39,7 +41,8 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
     if (peer.platform().expired(deadline))
       fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
     if (follows_joint_row(Lock(submitter.backlog), queue, caller)) {
-      fail(Errc::busy, "this thread has a guard, and its earlier rows for the column '", open.entry().name,
+      fail(Errc::busy, "this peer has a guard open, and this thread's earlier rows for the column '",
+           open.entry().name,
            "' wait for other locks, whose holders may want that guard: unlock it and try again, or submit");
     }
   }
@@ -47,17 +50,18 @@ void wait_for_earlier_rows(const Column& column, Time deadline) {
 
 template <class RowOrRows>
 Receipt append_in_order(std::span<const Column> columns, RowOrRows rows, Deadline deadline) {
-  if (columns.empty()) return append_locked(columns, rows, kNever);
+  if (columns.empty()) return Draft(std::span<Guard>(), rows).commit();
   const auto peer_of = [](const Column& column) -> Peer& { return Access::open(column.domain())->peer(); };
   Time until = kNever;
+  std::optional<TiedCall> tied;
   const Result<> in_turn = attempt([&] {
-    const TiedCall tied(columns);  // First, or the unlock could not end a wait that has no deadline.
-    tied.require_life(peer_of(columns.front()));
+    tied.emplace(columns);  // First, or the unlock could not end a wait that has no deadline.
+    tied->require_life(peer_of(columns.front()));
     until = deadline.from(peer_of(columns.front()).platform().now());
     for (const Column& column : columns)
-      peer_of(column).call([&] { wait_for_earlier_rows(column, until); }).value();
+      peer_of(column).call([&] { wait_for_earlier_rows(column, tied->fence(), until); }).value();
   });
-  return in_turn ? append_locked(columns, rows, until) : Receipt{.error = in_turn.error()};
+  return in_turn ? append_locked(*tied, columns, rows, until) : Receipt{.error = in_turn.error()};
 }
 
 }  // namespace

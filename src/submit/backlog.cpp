@@ -87,7 +87,8 @@ void Backlog::commit(Lock& lock, Jobs& jobs) {
 }
 
 void Backlog::refuse(Lock& lock, Jobs& jobs, const Error& error) {
-  for (const auto& job : jobs) job->receipt = {.error = error, .dirty = job->receipt.dirty};
+  for (const auto& job : jobs)
+    job->receipt = {.error = job->fence.explain(error), .dirty = job->receipt.dirty};
   finish(lock, jobs);
 }
 

@@ -119,9 +119,8 @@ Jobs Backlog::take(Lock& lock, ColumnQueue& column, Job::Place place, std::size_
   std::size_t bytes = 0;
   while (!column.waiting.empty() && !column.waiting.front()->joint() && accept(*column.waiting.front())) {
     Job& job = *column.waiting.front();
-    if (job.unlocking.stop_requested()) {
-      refuse_if(lock, column, unlocked_error(),
-                [](const Job& each) { return each.unlocking.stop_requested(); });
+    if (job.fence.is_cancelled()) {
+      refuse_if(lock, column, unlocked_error(), [](const Job& each) { return each.fence.is_cancelled(); });
       continue;
     }
     if (column.waiting.size() > 1) prefetch(**std::next(column.waiting.begin()));

@@ -35,13 +35,8 @@ void require_size(Bytes row) {
 std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
   auto job = std::make_shared<Job>();
   job->part = part_for(submitter, column);
-  // Offered or retried, the row could land after the guard's domain has gone to another owner.
-  if (const std::shared_ptr<GuardCount> guards = earliest_guards(peer_of(column))) {
-    job->tied_to = life_id(guards->seat, guards->life);
-    job->reprieve = Reprieve(guards);
-    job->may_offer = false;
-  }
-  tie_job(tied, *job);
+  job->fence = tied.fence();
+  job->may_offer = !job->fence.has_guards();
   return job;
 }
 
@@ -103,7 +98,7 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     });
     if (job->serial == 0) return ended;
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
-    if (!job->may_offer) note_if_in_doubt(peer_of(column), ended);
+    note_if_in_doubt(job->fence, ended);
     if (!ended.is(Errc::timeout)) return ended;
     const Error& error = ended.error.value();
     ended.error = until > job->queued_at ? Access::open(column.domain())->timed_out(error.what())

@@ -6,8 +6,8 @@
 namespace fablock::detail {
 namespace {
 
-// How long a closing peer's tasks have to return, before its life is ended under them.
-constexpr std::chrono::seconds kGrace{1};
+constexpr std::chrono::milliseconds kBetweenLooks{50};
+constexpr int kAccessesOfATask = 32;
 constexpr std::chrono::microseconds kWaitForAHelper{100};
 
 }  // namespace
@@ -45,18 +45,25 @@ void Submitter::close() {
   if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
 }
 
+// Ending the life under the tasks would leave their columns dirty. So a server that answers is waited for,
+// however slowly, and only a silent one is given up. A task that waits for another peer's lock, as a repair
+// may, is ended at last in the same way.
 void Submitter::wind_down() {
   std::atomic<std::uint32_t> finished{0};
   const auto watch = [&] {
-    for (Time limit = platform_.now() + kGrace; finished == 0 || helpers_ != 0;) {
-      platform_.wait(finished, 0, limit);
+    const Time began = platform_.now();
+    for (Time heard = began; finished == 0 || helpers_ != 0;) {
+      platform_.wait(finished, 0, platform_.now() + kBetweenLooks);
       if (finished != 0) platform_.sleep_until(platform_.now() + kWaitForAHelper);
-      if (platform_.now() < limit) continue;
-      limit = platform_.now() + pacing::kSlowTick;
-      if (const auto tenure = attempt([&] { return peer_.tenure(Time::min()); })) {
-        (*tenure)->member->fabric.shut();
-        (*tenure)->locks.shut();
-      }
+      const auto tenure = attempt([&] { return peer_.tenure(Time::min()); });
+      if (!tenure) continue;
+      Member& member = *(*tenure)->member;
+      const Time now = platform_.now();
+      if (member.fabric.trouble().empty()) heard = now;
+      const Duration for_a_lock = kCloseTimeout + kAccessesOfATask * member.pool.costs().access;
+      if (now - heard < kLongestSilence && now - began < for_a_lock) continue;
+      member.fabric.shut();
+      (*tenure)->locks.shut();
     }
   };
   do {

@@ -7,7 +7,6 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::seconds kLookForRoomAgain{1};
-constexpr std::chrono::milliseconds kWaitForAServerAtClose{500};
 
 }  // namespace
 
@@ -208,7 +207,7 @@ void Exchange::close(const Error& error) {
   for (ColumnQueue* column : std::exchange(to_offer_, {})) sender_.add(*column);
   leave(to_serve_);
   if (tenure_ && !tenure_->member->over) {
-    const ScopedDeadline bounded(tenure_->member->fabric, now + kWaitForAServerAtClose);
+    const SilenceLimit bounded(submitter_.platform(), tenure_->member->fabric, now);
     const Result<> closed = attempt([&] {
       if (server_) server_->leave_all();
       tidy(kNever);

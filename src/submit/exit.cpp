@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "platform/exit_hook.hpp"
+#include "platform/per_process.hpp"
 #include "platform/system.hpp"
 #include "submit/submitter.hpp"
 
@@ -9,20 +10,10 @@ namespace fablock::detail {
 namespace {
 
 struct Register {
-  ProcessId process = system_platform().process();
   std::mutex mutex{};
   std::vector<std::weak_ptr<Submitter>> submitters{};
   std::weak_ptr<void> hook{};
 };
-
-// A forked child starts its own, since it answers for none of its parent's rows and may find the mutex taken.
-Register& this_register() {
-  static constinit std::atomic<Register*> latest{nullptr};
-  Register* known = latest;
-  if (known != nullptr && known->process == system_platform().process()) return *known;
-  auto fresh = std::make_unique<Register>();
-  return latest.compare_exchange_strong(known, fresh.get()) ? *fresh.release() : *known;
-}
 
 void see_all_out() {
   const std::vector<std::shared_ptr<Submitter>> submitters = Submitter::of_this_process();
@@ -34,7 +25,7 @@ void see_all_out() {
 
 void Submitter::enlist() {
   if (&platform_ != &system_platform()) return;
-  Register& all = this_register();
+  Register& all = per_process<Register>();
   const std::lock_guard lock(all.mutex);
   constexpr std::chrono::seconds kTimeToReport{2};
   exit_hook_ = all.hook.lock();
@@ -45,7 +36,7 @@ void Submitter::enlist() {
 
 std::vector<std::shared_ptr<Submitter>> Submitter::of_this_process() {
   std::vector<std::shared_ptr<Submitter>> open;
-  Register& all = this_register();
+  Register& all = per_process<Register>();
   const std::lock_guard lock(all.mutex);
   for (const auto& known : all.submitters) {
     std::shared_ptr<Submitter> submitter = known.lock();

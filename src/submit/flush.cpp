@@ -35,6 +35,11 @@ std::uint64_t Submitter::wait_for(Backlog::Flush flush, Time deadline) {
   return remaining;
 }
 
+void Submitter::require_own(const FlushMark& mark) const {
+  if (mark.submitter_.get() != this)
+    fail(Errc::invalid_argument, "the mark belongs to another Table::open call");
+}
+
 Time Submitter::begin_closing() {
   const Time until = resolve(kCloseTimeout);
   const Lock lock(backlog);
@@ -73,6 +78,13 @@ Result<> report_losses(const Table& table) {
   });
 }
 
+Result<> report_losses(const Table& table, const FlushMark& since) {
+  return with_submitter(table, [&](Submitter& submitter) {
+    submitter.require_own(since);
+    require_none(submitter.losses_since(since));
+  });
+}
+
 Result<> forget_losses(const Table& table) {
   return with_submitter(
       table, [](Submitter& submitter) { submitter.backlog.losses(Lock(submitter.backlog)).forget_heard(); });
@@ -98,6 +110,20 @@ std::vector<Error> flush_every_table() {
 Result<> flush(const Table& table, Deadline deadline) {
   const Result<> waited = detail::wait_for_submissions(table, deadline);
   return waited ? detail::report_losses(table) : waited;
+}
+
+// In a forked child it belongs to no table.
+FlushMark::FlushMark(const Table& table) {
+  detail::Peer& peer = detail::Access::peer(table);
+  if (peer.forked()) return;
+  submitter_ = detail::Submitter::of(peer).shared_from_this();
+  first_ = submitter_->backlog.losses(detail::Lock(submitter_->backlog)).mark();
+}
+
+Result<> flush(const Table& table, const FlushMark& since, Deadline deadline) {
+  Result<> done = detail::with_submitter(table, [&](detail::Submitter& own) { own.require_own(since); });
+  if (done) done = detail::wait_for_submissions(table, deadline);
+  return done ? detail::report_losses(table, since) : done;
 }
 
 }  // namespace fablock

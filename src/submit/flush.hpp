@@ -13,6 +13,8 @@ Result<> check_await(const Table& table);
 // Fails if there are submissions that were not committed, and of which this caller has not heard. It never
 // waits.
 Result<> report_losses(const Table& table);
+// The same for all that have been lost since the mark.
+Result<> report_losses(const Table& table, const FlushMark& since);
 // See LossLog::forget_heard().
 Result<> forget_losses(const Table& table);
 

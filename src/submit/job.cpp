@@ -4,6 +4,25 @@
 #include "submit/memory.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// What the guards of the process's other tables say to each job (F2). Empty if no job is bound to one. It
+// comes before the first store, since a silent server ends the whole commit.
+std::vector<std::optional<Error>> ask_other_tables(Holding& holding, const Jobs& jobs) {
+  std::vector<std::optional<Error>> refusals;
+  if (std::ranges::none_of(jobs, [](const auto& job) { return job->fence.has_other_tables(); }))
+    return refusals;
+  Fence::Answers answers;
+  for (const auto& job : jobs) {
+    const Result<> allowed =
+        attempt([&] { job->fence.confirm(*holding.tenure().member, holding.entry().index, answers); });
+    if (!allowed.is(Errc::revoked)) allowed.value();
+    refusals.push_back(allowed ? std::nullopt : std::optional(allowed.error()));
+  }
+  return refusals;
+}
+
+}  // namespace
 
 void Job::add_row(Bytes row) {
   const auto size = static_cast<RowSize>(row.size());
@@ -50,8 +69,12 @@ void require_lines(const ColumnQueue& column, Owner& owner, Position at, std::ui
 Position store_jobs(Holding& holding, Position at, const Jobs& jobs) {
   Owner owner(holding);
   const Token token = owner.token();
+  const std::vector<std::optional<Error>> refusals = ask_other_tables(holding, jobs);
+  std::size_t next = 0;
   for (const auto& job : jobs) {
     job->receipt = {.epoch = token.epoch, .dirty = owner.grant().dirty};
+    if (!refusals.empty()) job->receipt.error = refusals[next++];
+    if (job->receipt.error) continue;
     const Result<> room = attempt_in_memory([&] {
       require_lines(*job->part.column, owner, at, job->lines);
       if (job->bulk) job->part.column->packer.store(holding, *job->bulk);

@@ -3,7 +3,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <list>
-#include <stop_token>
 
 #include "column/owner.hpp"
 #include "column/tied_call.hpp"
@@ -12,16 +11,11 @@
 #include "packed/packer.hpp"
 #include "submit/losses.hpp"
 #include "submit/tries.hpp"
-#include "table/caller_guards.hpp"
+#include "table/fence.hpp"
 
 namespace fablock::detail {
 
 struct ColumnQueue;
-
-// Tells one life of a peer from its others. 0 is none.
-using LifeId = std::uint64_t;
-inline LifeId life_id(Seat seat, Life life) { return std::uint64_t{seat} << 32 | life; }
-inline LifeId life_id(const Member& member) { return life_id(member.seat, member.life); }
 
 struct Job {
   enum State : std::uint32_t { kWaiting, kLeading, kDone };
@@ -43,8 +37,6 @@ struct Job {
     detail::for_each_row({rows.data(), rows.size()}, visit);
   }
   std::size_t bytes() const { return bulk ? bulk->bytes : lent ? lent->size() : rows.size(); }
-  bool is_tied() const { return tied_to != 0 && (blocking || !reprieve.is_granted()); }
-  bool may_land_in(LifeId life) const { return tied_to == life || !is_tied(); }
   // Only a release can do that, so such a job is left for a visit.
   bool clears_notice(bool dirty) const { return dirty && part.on_dirty == OnDirty::mark_clean; }
   // False if the other has come first.
@@ -72,9 +64,7 @@ struct Job {
   std::vector<Part> other_parts;
   bool blocking = false;  // Its caller waits in append().
   bool may_offer = true;
-  LifeId tied_to = 0;         // It is committed in that life or never.
-  Reprieve reprieve;          // From that.
-  std::stop_token unlocking;  // Of the guard that it is tied to, if it is.
+  Fence fence;
   Time queued_at{};
   std::shared_ptr<Submitter> submitter;
   std::shared_ptr<ReceiptQueue> receipts;

@@ -10,7 +10,8 @@ namespace fablock::detail {
 
 class JointLocks {
  public:
-  using Lock = std::function<Result<std::vector<Guard>>(std::span<const Domain>)>;
+  // It takes them in order, and counts those that it has.
+  using Lock = std::function<Result<std::vector<Guard>>(std::span<const Domain>, std::size_t& taken)>;
 
   explicit JointLocks(std::vector<Domain> domains) : domains_(std::move(domains)) {}
 

@@ -71,6 +71,15 @@ Losses LossLog::take_last(Caller& caller) {
   return losses;
 }
 
+// Earlier ones that nobody has heard of stay unheard.
+Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark) {
+  if (mark->number <= unheard_->number) {
+    unheard_ = next_;
+    unseen_ = {};
+  }
+  return {next_->number - mark->number, mark->error};
+}
+
 // The senders of those that are still unheard are forgotten too.
 void LossLog::forget_heard() {
   untold_.clear();

@@ -33,6 +33,12 @@ struct Losses {
   std::string describe() const;
 };
 
+// A place in a LossLog. Only those at which a cursor or a mark stands are kept.
+struct LossEntry {
+  std::uint64_t number = 0;
+  std::optional<Error> error{};  // Empty until that loss happens.
+};
+
 // The backlog's lock guards it.
 class LossLog {
  public:
@@ -52,17 +58,17 @@ class LossLog {
   Losses take(Caller& caller);
   // The same for a close, but without those that have been dealt with.
   Losses take_last(Caller& caller);
+  // Where the next loss will be.
+  std::shared_ptr<const LossEntry> mark() const { return next_; }
+  // All from that mark on, whoever has heard of them.
+  Losses take_since(const std::shared_ptr<const LossEntry>& mark);
   // Those of which no caller has heard, and that are unseen.
   Losses take_unseen() { return std::exchange(unseen_, {}); }
   // From now on a new caller is spared the losses of which any has heard.
   void forget_heard();
 
  private:
-  // Only those at which a cursor stands are kept.
-  struct Entry {
-    std::uint64_t number = 0;
-    std::optional<Error> error{};  // Empty until that loss happens.
-  };
+  using Entry = LossEntry;
   using Cursor = std::shared_ptr<const Entry>;
 
   // One caller's, for each log that it has met.

@@ -119,7 +119,7 @@ bool Sender::pack(Lock& lock, ColumnQueue& column, Member& member, const Mailbox
   const Route& route = *column.route;
   if (route.unread) return false;
   const auto offerable = [&](const Job& job) {
-    return submitter_.may_offer(column, job) && job.may_land_in(life_id(member));
+    return submitter_.may_offer(column, job) && job.fence.may_land_in(life_id(member));
   };
   const auto more = [&] { return !column.waiting.empty() && offerable(*column.waiting.front()); };
   // In overload most columns wait for room, and their jobs are long gone from the processor's cache.

@@ -27,8 +27,8 @@ void Server::fetch() {
 // A large one would hold up the other columns.
 bool Server::takes(const Job& job, Holding& holding) {
   return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes &&
-         !job.clears_notice(holding.hold().grant().dirty) &&
-         job.may_land_in(life_id(*holding.tenure().member));
+         !job.clears_notice(holding.hold().grant().dirty) && !job.fence.has_other_tables() &&
+         job.fence.may_land_in(life_id(*holding.tenure().member));
 }
 
 void Server::take_own_jobs() {

@@ -48,7 +48,7 @@ auto Submitter::through_lives(Body&& body, const std::function<bool()>& is_tied)
 void Submitter::take_back(Lock& lock, ColumnQueue& column, Jobs jobs, const std::optional<Token>& token,
                           const Error& error, Time now) {
   const auto may_try_again = [&](const Job& job) {
-    return error.code() == Errc::revoked ? !job.is_tied() : passes(error) && !job.blocking;
+    return error.code() == Errc::revoked ? !job.fence.is_tied() : passes(error) && !job.blocking;
   };
   Jobs ended;
   for (auto next = jobs.begin(); next != jobs.end();) {
@@ -165,19 +165,27 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
       if (receipt) return receipt.error.reset();
       if (receipt.is(Errc::no_space)) return;
     }
-    const auto lock = [&](std::span<const Domain> wanted) {
+    const auto lock = [&](std::span<const Domain> wanted, std::size_t& taken) {
       const UntilClosed until_closed(closing_);
-      const Interruption unlocking(job->unlocking, kGuardUnlocked);
-      return lock_all(wanted, kCloseTimeout);
+      const Interruption unlocking(job->fence.unlocking(), kGuardUnlocked);
+      return Access::lock_all_for_call(wanted, kCloseTimeout, &taken);
     };
     take_out_outlived_behind(*job, *tenure->member);
     std::vector<Guard> guards;
-    if (job->may_land_in(life_id(*tenure->member))) guards = locks.take(*tenure, lock).value();
-    if (guards.empty() || !job->may_land_in(life_id(*holding_of(guards.front()).tenure().member))) {
-      receipt = {.error = revoked_error()};
+    const bool outlived = !job->fence.may_land_in(life_id(*tenure->member));
+    if (!outlived) guards = locks.take(*tenure, lock).value();
+    const Result<> allowed = outlived ? job->fence.refusal() : attempt([&] {
+      const Holding& first = holding_of(guards.front());
+      job->fence.confirm(*first.tenure().member, first.entry().index);
+    });
+    if (allowed.is(Errc::revoked)) {
+      receipt = {.error = allowed.error()};
       return;
     }
-    if (job->unlocking.stop_requested()) throw unlocked_error();  // As in Backlog::take().
+    if (const Result<> go_on = job->fence.is_cancelled() ? unlocked_error() : allowed; !go_on) {
+      guards.clear();  // Now, or the exception would leave the columns dirty.
+      go_on.value();
+    }
     Draft draft(guards, rows);
     auto guard = guards.begin();
     job->for_each_part([&](const Job::Part& part) {
@@ -189,8 +197,8 @@ void Submitter::commit_joint(const std::shared_ptr<Job>& job) {
     if (receipt.error && passes(*receipt.error)) receipt.value();
   };
   const Result<> ended =
-      through_lives(commit, [&] { return job->is_tied() && receipt.outcome != Outcome::unknown; });
-  if (!ended) receipt.error = ended.error();
+      through_lives(commit, [&] { return job->fence.is_tied() && receipt.outcome != Outcome::unknown; });
+  if (!ended) receipt.error = job->fence.explain(ended.error());
   if (receipt.outcome == Outcome::not_committed) receipt.token = {};
   const Time now = platform_.now();
   Lock lock(backlog);

@@ -58,6 +58,9 @@ class Submitter : public std::enable_shared_from_this<Submitter> {
   std::size_t take(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
   // flush.cpp. It gives the number of those submissions that are left at the deadline.
   std::uint64_t wait_for(Backlog::Flush flush, Time deadline);
+  // Fails with Errc::invalid_argument if the mark is another table's.
+  void require_own(const FlushMark& mark) const;
+  Losses losses_since(const FlushMark& mark) { return backlog.losses(Lock(backlog)).take_since(mark.first_); }
   // Gives the time until which the rows that are queued are waited for, by all the calls that close.
   Time begin_closing();
   void flush_to_close();

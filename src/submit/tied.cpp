@@ -28,14 +28,13 @@ class TiedJob final : public Tie::Pending {
 
 }  // namespace
 
-void tie_job(const TiedCall& call, Job& job) {
-  if (call.tie() == nullptr) return;
-  const LifeId life = life_id(call.tie()->life.seat, call.tie()->life.life);
-  job.reprieve = {};
-  if (!job.may_land_in(life)) throw guard_revoked();
-  job.tied_to = life;
-  job.may_offer = false;
-  job.unlocking = call.tie()->unlocking();
+bool works_under_a_guard(const Peer& peer, const Fence& fence, std::uint64_t caller) {
+  const auto has_locked = [&](const auto& life) {
+    return life->peer == peer.serial && life->locked_by(caller);
+  };
+  // An unlock cancels a tied call, so that one can wait.
+  return (fence.is_bound_to_own_guard() && !fence.unlocking().stop_possible()) ||
+         std::ranges::any_of(peer.process_guards()->lives_with_guards(), has_locked);
 }
 
 void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared_ptr<Job>& job) {
@@ -52,7 +51,7 @@ void Submitter::cancel(const std::shared_ptr<Job>& job, const Error& error) {
 void Submitter::take_out_outlived(Lock& lock, ColumnQueue& column, LifeId life, std::uint64_t up_to,
                                   Time now) {
   if (std::exchange(column.pruned_for, life) == life) return;
-  const auto outlived = [&](const Job& job) { return job.serial <= up_to && !job.may_land_in(life); };
+  const auto outlived = [&](const Job& job) { return job.serial <= up_to && !job.fence.may_land_in(life); };
   backlog.refuse_if(lock, column, revoked_error(), outlived);
   Jobs joint;
   std::ranges::copy_if(column.waiting, std::back_inserter(joint),

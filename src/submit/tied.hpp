@@ -6,8 +6,9 @@
 
 namespace fablock::detail {
 
-// Before it is queued: it is never offered, and lands in the guard's life or never (T1).
-void tie_job(const TiedCall& call, Job& job);
+// Whether a row for several columns may be waiting for a guard that is kept until that caller's call returns.
+bool works_under_a_guard(const Peer& peer, const Fence& fence, std::uint64_t caller);
+
 // After submit() or append() has returned: the guard's unlock cancels it, or waits for it (T2).
 void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared_ptr<Job>& job);
 

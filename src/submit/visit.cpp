@@ -1,7 +1,6 @@
 // One try at a column's lock. It ends in a commit, a hold for the exchange, a route, or another try.
 #include "submit/memory.hpp"
 #include "submit/submitter.hpp"
-#include "table/caller_guards.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -52,7 +51,7 @@ void Submitter::visit(ColumnQueue& column, Job* leader, Time deadline) {
   if (visited.is(Errc::unavailable) && leader == nullptr)
     platform_.sleep_until(platform_.now() + pacing::kRetryLife);
   if (!visited) visit_failed(column, leader, tenure.get(), asked_after, visited.error());
-  if (committed && !earliest_guards(peer_)) rest(member, platform_.now());
+  if (committed && !tenure->guards->any_held()) rest(member, platform_.now());
 }
 
 // Empty if the column has been passed on instead.
@@ -62,14 +61,14 @@ std::optional<Call> Submitter::plan_visit(ColumnQueue& column, const Member& mem
   Lock lock(backlog);
   take_out_outlived(lock, column, life_id(member), asked_after, now);
   const auto outlived = [&](const Job& job) {
-    return job.serial <= asked_after && !job.may_land_in(life_id(member));
+    return job.serial <= asked_after && !job.fence.may_land_in(life_id(member));
   };
   if (!column.waiting.empty() && outlived(*column.waiting.front())) {
     backlog.refuse_if(lock, column, revoked_error(), outlived);
   }
   const Job* first = column.waiting.empty() ? nullptr : column.waiting.front().get();
   if (first == nullptr || first->joint() || ((first->lent || leader != nullptr) && first != leader) ||
-      !first->may_land_in(life_id(member)) || stopping_) {
+      !first->fence.may_land_in(life_id(member)) || stopping_) {
     dispatch(lock, column, now);
     return std::nullopt;
   }
@@ -175,7 +174,7 @@ void Submitter::commit_and_leave(ColumnQueue& column, Holding& holding, CommitRo
     Lock lock(backlog);
     ++backlog.counts.grants;
     return backlog.take(lock, column, Job::Place::written, pacing::kBatchBytes, [&](const Job& job) {
-      return (!job.lent || &job == leader) && job.may_land_in(life) && room.takes(job);
+      return (!job.lent || &job == leader) && job.fence.may_land_in(life) && room.takes(job);
     });
   }();
   std::optional<Token> token;
@@ -224,15 +223,14 @@ void Submitter::visit_failed(ColumnQueue& column, const Job* leader, Tenure* ten
   const Time now = platform_.now();
   Lock lock(backlog);
   if (life_ended) {
-    backlog.refuse_if(lock, column, error, [&](const Job& job) {
-      return job.tied_to == life_id(*tenure->member) && job.is_tied();
-    });
+    backlog.refuse_if(lock, column, error,
+                      [&](const Job& job) { return job.fence.ends_with(life_id(*tenure->member)); });
   } else if (error.code() != Errc::timeout) {
     const bool lasts = tenure == nullptr || !passes(error);
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return lasts || job.blocking; });
   } else if (tenure == nullptr) {
     backlog.refuse_if(lock, column, revoked_error(),
-                      [&](const Job& job) { return job.is_tied() && job.serial <= asked_after; });
+                      [&](const Job& job) { return job.fence.is_tied() && job.serial <= asked_after; });
     column.tries.in_task = true;
   } else {
     backlog.refuse_if(lock, column, error, [&](const Job& job) { return &job == leader; });

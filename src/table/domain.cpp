@@ -14,20 +14,41 @@ using detail::Time;
 
 namespace {
 
-// A caller with a dead guard hears of the revocation itself, even if another has been told.
-std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
-  detail::Peer& peer = domain.peer();
-  if (waits) detail::require_not_pinned(peer, domain.entry());
-  const std::shared_ptr<detail::GuardCount> earliest = detail::earliest_guards(peer);
-  if (earliest == nullptr || earliest->told) return domain.acquire(deadline);
-  auto holding = detail::attempt([&] { return domain.acquire(deadline); });
-  if (holding.is(Errc::revoked)) earliest->told = true;
-  if (holding && *holding && !earliest->is_of(*(*holding)->tenure().member)) {
-    (*holding)->give_back(deadline);
-    earliest->told = true;
-    detail::fail(Errc::revoked, "this peer was revoked and has lost its locks; it carries on as a new life");
+// Gives a lock call's guards to its caller. One that has locked a dead guard of this peer hears of the
+// revocation itself, even if another has been told.
+template <class Guards>
+Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline deadline) {
+  if (!locked && !locked.is(Errc::revoked)) return locked;
+  std::span<Guard> guards;
+  if constexpr (std::is_same_v<Guards, Guard>) {
+    if (locked) guards = {&*locked, 1};
+  } else if (locked) {
+    guards = *locked;
   }
-  return std::move(holding).value();
+  const detail::LifeGuards* const present =
+      locked ? Access::holding(guards.front())->tenure().guards.get() : nullptr;
+  std::optional<std::string> dead;
+  if (!locked || peer.process_guards()->has_several_lives()) {
+    for (const auto& life : peer.process_guards()->lives_with_guards()) {
+      const bool ended = life->peer == peer.serial && life.get() != present && life->has_ended();
+      if (ended && tell_caller(peer.platform(), *life) && !dead)
+        dead = life->locked_by(detail::Caller::current(peer.platform())->serial);
+    }
+  }
+  if (!locked) return locked;
+  if (dead) {
+    for (Guard& guard : guards) Access::give_back(guard, deadline.from(peer.platform().now()));
+    return Error(Errc::revoked,
+                 detail::text("this peer was revoked and has lost its locks, such as domain '", *dead,
+                              "', whose guard is still open; it carries on as a new life"));
+  }
+  for (Guard& guard : guards) Access::count_as_open(guard);
+  return locked;
+}
+
+std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
+  if (waits) detail::require_not_pinned(domain.peer(), domain.entry());
+  return domain.acquire(deadline);
 }
 
 // A call with no time is a poll, which must stay cheap, and which no operator wants counted.
@@ -89,7 +110,13 @@ const std::string& Domain::name() const noexcept { return open_->entry().name; }
 
 std::uint64_t Domain::size() const noexcept { return open_->latest().get()->extent.size; }
 
-Result<Guard> Domain::lock(Deadline deadline) const { return lock_by(*open_, deadline, Errc::timeout); }
+Result<Guard> Access::lock_for_call(const Domain& domain, Deadline deadline) {
+  return lock_by(*domain.open_, deadline, Errc::timeout);
+}
+
+Result<Guard> Domain::lock(Deadline deadline) const {
+  return hand_over(open_->peer(), lock_by(*open_, deadline, Errc::timeout), deadline);
+}
 
 Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
   const StopScope scope(std::move(stop));
@@ -98,10 +125,17 @@ Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
 
 Result<Guard> Domain::try_lock() const {
   const detail::Trying trying(open_->peer().platform());
-  return lock_by(*open_, detail::Duration(), Errc::busy);
+  return hand_over(open_->peer(), lock_by(*open_, detail::Duration(), Errc::busy), detail::Duration());
 }
 
 Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline deadline) {
+  if (domains.empty()) return std::vector<Guard>();
+  return hand_over(Access::open(domains.front())->peer(), Access::lock_all_for_call(domains, deadline),
+                   deadline);
+}
+
+Result<std::vector<Guard>> Access::lock_all_for_call(std::span<const Domain> domains, Deadline deadline,
+                                                     std::size_t* taken) {
   std::vector<Guard> guards(domains.size());
   if (domains.empty()) return guards;
   const auto order = detail::attempt([&] { return locking_order(domains); });
@@ -116,14 +150,15 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
   }
   const Guard& first = guards[order->front()];
   for (const std::size_t i : *order) {
-    Result<Guard> guard = domains[i].lock(until);
+    Result<Guard> guard = lock_for_call(domains[i], until);
     if (!guard) {
-      for (Guard& taken : guards) {
-        if (taken.held()) Access::give_back(taken, until);
+      for (Guard& earlier : guards) {
+        if (earlier.held()) Access::give_back(earlier, until);
       }
       return guard.error();
     }
     guards[i] = *std::move(guard);
+    if (taken != nullptr) ++*taken;
     Access::holding(first)->hold().kept_for(stripes);
     // Another thread may have been the one told of a revocation, and this one gone on in the next life.
     if (&Access::holding(guards[i])->tenure() != &Access::holding(first)->tenure()) {

@@ -22,10 +22,10 @@ void patiently(Holding& holding, Body&& body) {
 }
 
 template <class Body>
-Result<> use_holding(Holding& holding, GuardCount& count, Body&& body) {
+Result<> use_holding(Holding& holding, Body&& body) {
   Result<> done = holding.call([&] { patiently(holding, body); });
   if (!done.is(Errc::revoked)) return done;
-  count.told = true;
+  tell_caller(holding.peer().platform(), *holding.tenure().guards);
   return Error(Errc::revoked, done.error().what(), false);
 }
 
@@ -37,9 +37,9 @@ inline Error of_own_guard(const Error& error) {
 // Runs `body(holding)` as a public call.
 template <class Body>
 Result<> as_guard_call(const Guard& guard, Body&& body) {
-  Holding* const holding = Access::use(guard);
+  Holding* const holding = Access::holding(guard);
   if (holding == nullptr) return not_held();
-  return use_holding(*holding, Access::count(guard), [&] { body(*holding); });
+  return use_holding(*holding, [&] { body(*holding); });
 }
 
 }  // namespace fablock::detail

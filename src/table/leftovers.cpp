@@ -30,10 +30,4 @@ void Leftovers::keep_ahead_of(Holding& guard, std::uint64_t locked_at) {
   }
 }
 
-void note_unanswered_writes(const Peer& peer, const Tenure& present) {
-  for_each_count(peer, [&](const std::shared_ptr<GuardCount>& count) {
-    if (count->tenure == present.serial) count->leftovers.note_writes(present.member->fabric);
-  });
-}
-
 }  // namespace fablock::detail

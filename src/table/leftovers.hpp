@@ -1,5 +1,5 @@
-// What a caller's calls have left on its way while it had guards. Their next owners may rely on it, so their
-// releases stay behind it, whichever thread makes them. A guard that is locked later owes it nothing.
+// What a life's calls have left on its way while it had guards open. Their next owners may rely on it, so
+// their releases stay behind it, whichever thread makes them. A guard that is locked later owes it nothing.
 #pragma once
 
 #include <map>
@@ -14,7 +14,7 @@ class Peer;
 
 class Leftovers {
  public:
-  // Of all callers. Each is known by the value that this had before it was noted.
+  // Of all lives. Each is known by the value that this had before it was noted.
   static inline constinit std::atomic<std::uint64_t> noted{0};
 
   // The calling thread's writes that have no answer yet. It forgets the stripes that have caught up.
@@ -34,8 +34,5 @@ class Leftovers {
   std::map<std::uint32_t, std::uint64_t> writes_;  // By stripe.
   std::map<DomainIndex, Commit> commits_;
 };
-
-// Notes them for every guard that fences the present caller.
-void note_unanswered_writes(const Peer& peer, const Tenure& present);
 
 }  // namespace fablock::detail

@@ -67,7 +67,10 @@ bool Mutex::try_lock() {
 }
 
 void Mutex::unlock() noexcept {
-  const Guard released = std::move(guard_);  // Its destructor, unlike Guard::unlock(), sees an exception.
+  Guard released = std::move(guard_);  // Its destructor, unlike Guard::unlock(), sees an exception.
+  // While a dead one is open, it would refuse the changes of the thread that waits at the gate.
+  const detail::GuardId* const open = detail::Access::open_guard(released);
+  if (open != nullptr && open->life->has_ended()) released = {};
   gate_->leave(platform_of(domain_));
   back_off.unlocked();
 }

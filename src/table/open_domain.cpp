@@ -210,7 +210,7 @@ Hold Holding::take_hold() {
 }
 
 const std::shared_ptr<Tie>& Holding::tie() {
-  if (!tie_) tie_ = std::make_shared<Tie>(*peer_, *tenure_->member, entry_.index);
+  if (!tie_) tie_ = std::make_shared<Tie>(*peer_, GuardId{tenure_->guards, 0, entry_.index, entry_.name});
   return tie_;
 }
 
@@ -222,6 +222,12 @@ Notice& Holding::loss_notice() {
 void Holding::end_guard() {
   if (tie_ && tie_->close(*tenure_->member)) tie_.reset();
   if (loss_notice_) std::exchange(loss_notice_, nullptr)->withdraw();
+}
+
+// Unless a line is asked for, it would be the thread's last stripe, which may be out while this one is well.
+void ask_for_access(const Member& member, DomainIndex domain) {
+  if (member.pool.costs().network) request_line(member.fabric, member.layout.domain(domain).record());
+  member.fabric.complete();
 }
 
 std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure, Time deadline) {

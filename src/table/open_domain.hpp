@@ -1,13 +1,11 @@
 // What stands behind a Domain handle and a Guard.
 #pragma once
 
-#include <thread>
-
 #include "catalogue/latest_entry.hpp"
 #include "fabric/silence_limit.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
-#include "table/caller_guards.hpp"
+#include "table/fence.hpp"
 #include "table/peer.hpp"
 #include "table/pins.hpp"
 #include "table/tenure_copies.hpp"
@@ -76,12 +74,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void work_until_wanted(Time not_before = Time::min());
 
   Attachment attachment;
-  Borrowers borrowers;                   // Of the present guard.
-  std::uint64_t leftovers_at_lock = 0;   // Leftovers::noted, when the present guard was made.
   Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
   Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
   std::atomic<bool> seen_served{false};  // The last hold that this peer saw, or its own, was only serving.
-  std::thread::id locked_by;             // Set only if that thread was being unwound.
 
  private:
   Visit visit_unless_deleted(Call call);
@@ -149,6 +144,9 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   TenureCopies tenures_;
 };
 
+// Fails with Errc::revoked unless the life still has access to that domain's stripe.
+void ask_for_access(const Member& member, DomainIndex domain);
+
 // Table::domain(), which can also create a dataset's. One that exists is opened whatever it is.
 Result<Domain> open_or_create(Peer& peer, std::string_view name, std::uint64_t size, bool dataset,
                               Deadline deadline);
@@ -160,6 +158,15 @@ struct Access {
   static Domain domain(std::shared_ptr<OpenDomain> open) { return Domain(std::move(open)); }
   static const std::shared_ptr<OpenDomain>& open(const Domain& domain) { return domain.open_; }
   static Guard guard(std::shared_ptr<Holding> holding);
+  // Domain::lock() and lock_all() for the library's own calls. Their guards are not open, and so bind
+  // nothing. `taken` counts those that the second has while it waits.
+  static Result<Guard> lock_for_call(const Domain& domain, Deadline deadline);
+  static Result<std::vector<Guard>> lock_all_for_call(std::span<const Domain> domains, Deadline deadline,
+                                                      std::size_t* taken = nullptr);
+  // For a guard that a public call is about to return.
+  static void count_as_open(Guard& guard);
+  // Null unless it is open.
+  static const GuardId* open_guard(const Guard& guard) { return guard.open_ ? &guard.open_->id : nullptr; }
   // Null unless the guard is held.
   static Holding* holding(const Guard& guard) { return guard.holding_.get(); }
   static std::shared_ptr<Holding> shared_holding(const Guard& guard) { return guard.holding_; }
@@ -170,9 +177,6 @@ struct Access {
   // The same, as Hold::post_release().
   static bool post_release(Guard& guard, Cargo cargo);
   static void give_back(Guard& guard, Time deadline);
-  // As holding(), for a call or a move of the guard. From here on the guard fences the present caller too.
-  static Holding* use(const Guard& guard);
-  static GuardCount& count(const Guard& guard) { return *guard.count_; }
   // Guard::pin(), for the present caller alone.
   static std::shared_ptr<Pin> pin_to_caller(Guard& guard) {
     return guard.pin_ = add_pin(guard.holding_->peer(), guard.holding_->entry(), Waiter::caller);
@@ -180,10 +184,18 @@ struct Access {
   // For a guard whose caller has been told of its revocation. It holds up no wait, as for a token.
   static void keep_as_a_fence(Guard& guard);
   // For guards that a call has to release under its caller, who may go on as if it led. Each empty guard
-  // fences all whom it fenced, until it is unlocked or destroyed.
+  // stays open until it is unlocked or destroyed.
   static void release_under_caller(std::span<Guard* const> guards);
-  // Empties the guard.
+  // Empties the guard, which counts as lost.
   static std::shared_ptr<Holding> take(Guard& guard);
+
+ private:
+  friend Guard;
+
+  // Empties the guard, and closes it once `release(holding)` has said whether it is unlocked.
+  template <class Release>
+  static Result<> end(Guard& guard, Release&& release);
+  static std::shared_ptr<Holding> take(Guard& guard, const OpenGuard* open);
 };
 
 }  // namespace fablock::detail

@@ -52,7 +52,8 @@ Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& proto
       host_(host_label(options.host.empty() ? platform.host_name() : options.host)),
       layout_(current_layout(options.join_timeout)),
       rejoin_(options.rejoin),
-      join_by_(join_deadline(platform, layout_, options.join_timeout)) {
+      join_by_(join_deadline(platform, layout_, options.join_timeout)),
+      process_guards_(ProcessGuards::of(platform, layout_.geometry().table_id)) {
   if (layout_.geometry().spare_lines != protocol.spare_lines(layout_.seats())) {
     fail(Errc::bad_region, "the region was formatted for another lock protocol");
   }
@@ -141,15 +142,16 @@ std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
 }
 
 // What a call leaves on its way is ahead of the releases of its own locks. So once the caller has no other,
-// nothing that it does next needs to wait for that.
-void Peer::end_order() const {
+// and the life no guard, nothing that it does next needs to wait for that.
+void Peer::end_order(bool independent) const {
   bool& loose_ends = has_loose_ends(platform_);
   if (!loose_ends || forked()) return;
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Tenure> present = tenure_;
   lock.unlock();
-  if (present) note_unanswered_writes(*this, *present);
-  if (LockTable::thread_holds_any(platform_) || earliest_guards(*this)) return;
+  const bool has_guards = !independent && present && present->guards->any_held();
+  if (has_guards) present->guards->leftovers.note_writes(present->member->fabric);
+  if (has_guards || LockTable::thread_holds_any(platform_)) return;
   loose_ends = false;
   if (present) present->member->fabric.follow(0);
 }
@@ -171,6 +173,7 @@ void Peer::unbind_ended_lives(const Tenure& present) {
 void Peer::report(const Tenure& tenure, const Error& error) {
   if (error.code() != Errc::revoked) return;
   tenure.member->over = true;
+  tenure.guards->note_end();
   {
     const std::lock_guard lock(mutex_);
     if (tenure_.get() == &tenure) tenure_.reset();
@@ -237,7 +240,11 @@ void Peer::live_one_life() {
       present_pool_,
       take_seat({platform_, *present_pool_, layout_, me, lease_}, first, [&] { return !leaving_; }),
       protocol_);
-  const Result<> served = attempt([&] { serve(tenure, me); });
+  const Result<> served = attempt([&] {
+    tenure->guards = LifeGuards::make(*this, tenure);
+    serve(tenure, me);
+  });
+  if (tenure->guards) tenure->guards->note_end();
   if (!served) platform_.mark("peer.life_ended", tenure->member->seat);
   {
     const std::lock_guard lock(mutex_);

@@ -15,6 +15,7 @@
 
 namespace fablock::detail {
 
+class ProcessGuards;
 class Scribe;
 class Sweeper;
 
@@ -36,6 +37,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Pool& pool() { return *pool_; }
   Identity identity();
   bool forked() const { return maker_.forked(); }
+  const std::shared_ptr<ProcessGuards>& process_guards() const { return process_guards_; }
+  bool is_independent() const { return options_.independent; }
 
   // The present life. Fails with Errc::revoked if one has ended and no call has said so yet, and with
   // Errc::timeout if the next has not begun by the deadline.
@@ -60,10 +63,14 @@ class Peer : public std::enable_shared_from_this<Peer> {
     if (layout_.geometry().stripes > 1) end_order();
     return result;
   }
+  // At the end of a call: lets the thread's later accesses pass the writes that it has left on their way,
+  // unless a guard may rely on them. None relies on those of an `independent` call.
+  void end_order(bool independent = false) const;
 
   // The one OpenDomain of this peer for that domain.
   std::shared_ptr<OpenDomain> open(const DomainEntry& entry);
 
+  const std::uint64_t serial = ++made;  // No other peer of this process has it, ever.
   Tally tally;
   Chores chores;
   Attachment attachment;
@@ -76,7 +83,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
        Settled settled);
 
   Layout current_layout(Deadline timeout);
-  void end_order() const;
   void unbind_ended_lives(const Tenure& present);
   void take_last_look();
 
@@ -94,6 +100,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void tell_callers(std::optional<Error> failure);
   void pause(Duration length);
 
+  static inline constinit std::atomic<std::uint64_t> made{0};
+
   Platform& platform_;
   const Maker maker_;
   // The keeper's own. It is pool_ until a mapping is lost, and the last to go, which closes the file.
@@ -107,6 +115,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const Layout layout_;
   const bool rejoin_;
   const Time join_by_;
+  const std::shared_ptr<ProcessGuards> process_guards_;
 
   std::atomic<bool> leaving_{false};
   std::atomic<bool> abandoned_{false};  // It may still hold locks.

@@ -9,6 +9,8 @@
 
 namespace fablock::detail {
 
+class LifeGuards;
+
 // The domains that may have been promising rows, as found once those lives had been revoked.
 struct KnownDeciders {
   std::mutex mutex;
@@ -29,6 +31,7 @@ struct Tenure {
   CatalogueWriter catalogue{locks};
   Notices losses;
   KnownDeciders deciders;
+  std::shared_ptr<LifeGuards> guards;  // Set before any caller has the life.
 };
 
 }  // namespace fablock::detail

@@ -11,6 +11,7 @@
 #include "lock/record.hpp"
 #include "membership/member.hpp"
 #include "platform/interruption.hpp"
+#include "table/fence.hpp"
 
 namespace fablock::detail {
 
@@ -34,15 +35,15 @@ class Tie {
 
   // One through which every call fails with that error.
   explicit Tie(Error refusal) : refusal_(std::move(refusal)) { request_stop(unlocking_); }
-  Tie(const Peer& peer, const Member& member, DomainIndex index)
-      : peer(&peer), life{member.seat, member.life}, index(index) {}
+  Tie(const Peer& peer, const GuardId& guard)
+      : peer(&peer), index(guard.index), fence_(Fence::of_guard(guard, unlocking())) {}
 
   const Peer* const peer = nullptr;
-  const SeatedLife life{};
   const DomainIndex index = 0;
 
   // Stopped when the unlock begins.
   std::stop_token unlocking() const { return unlocking_.get_token(); }
+  const Fence& fence() const { return fence_; }
   // Counts a call until leave(). Fails with Errc::not_held once the unlock has begun.
   void enter();
   void leave() { --calls_; }
@@ -64,6 +65,7 @@ class Tie {
 
   const std::optional<Error> refusal_;
   std::stop_source unlocking_;
+  const Fence fence_;
   std::atomic<std::uint32_t> calls_{0};
   std::recursive_mutex mutex_;  // Guards the rest, until the last call has left a closed tie.
   std::vector<std::unique_ptr<Pending>> pending_;

@@ -31,7 +31,7 @@ def table(region):
 
 @pytest.fixture
 def other(region):
-    with fablock.Table(region) as opened:
+    with fablock.Table(region, independent=True) as opened:
         yield opened
 
 
@@ -140,7 +140,7 @@ def test_awaited_locker_leaves_leader_unfenced(scene, region, table, other):
 
 
 def test_aio_guard_fails_other_tasks(scene, region, table, other):
-    column, revoked = table.column("clicks"), asyncio.Event()
+    column, revoked = table.column("clicks").independent(), asyncio.Event()
 
     async def work():
         await revoked.wait()
@@ -156,7 +156,7 @@ def test_aio_guard_fails_other_tasks(scene, region, table, other):
                 outcomes = await worker
         return outcomes
 
-    promised(fablock.Revoked not in run(main()), "a task that held nothing had its rows refused")
+    promised(fablock.Revoked not in run(main()), "a task's independent rows were refused")
 
 
 def test_flush_confirms_lost_rows(table):

@@ -4,12 +4,13 @@ import contextlib
 import contextvars
 import socket
 import sys
+import threading
 
 import fablock
 import pytest
 from fablock import aio
 
-from known import known_bug, promised
+from known import promised
 from links import Link
 from scene import PATIENCE
 from servers import Server
@@ -146,6 +147,7 @@ def test_a_block_fences_every_task_of_an_unknown_kind_of_loop(table, depose):
 
 
 async def append_beside_a_lost_block(table, depose):
+    """Whether a plain row and an independent one land."""
     column, held, done = table.column("clicks"), asyncio.Event(), asyncio.Event()
 
     async def hold():
@@ -156,44 +158,86 @@ async def append_beside_a_lost_block(table, depose):
     holder = asyncio.ensure_future(hold())
     await held.wait()
     depose()
-    landed = await asyncio.ensure_future(lands(column))
+    landed = [await asyncio.ensure_future(lands(each)) for each in (column, column.independent())]
     done.set()
     assert await outcome(holder) is fablock.Revoked
     return landed
 
 
-def test_a_block_fences_no_task_that_an_outsider_starts(table, depose):
-    assert run(append_beside_a_lost_block(table, depose))
+@pytest.mark.parametrize("running", [run, lambda main: UnknownLoop().run(main)])
+def test_a_lost_block_fences_every_task_but_for_independent_rows(table, depose, running):
+    promised(running(append_beside_a_lost_block(table, depose)) == [False, True], "the wrong rows landed")
 
 
-@known_bug
-def test_aio_guard_fails_other_tasks_of_an_unknown_kind_of_loop(table, depose):
-    promised(UnknownLoop().run(append_beside_a_lost_block(table, depose)), "an outsider's row was refused")
-
-
-@known_bug
-def test_uvloop_refuses_a_fresh_winners_rows(table, depose):
-    column = table.column("plans")
-
-    async def win(turn):
-        await turn.wait()
+@pytest.mark.parametrize("running", [run, lambda main: UnknownLoop().run(main)])
+def test_a_fresh_winner_needs_its_own_table_beside_a_lost_block(region, table, depose, running):
+    async def win(own):
         for _ in range(5):
-            with contextlib.suppress(fablock.Revoked):
-                async with aio.lock(column.domain) as guard:
+            try:
+                async with aio.lock(own.domain("plans")) as guard:
                     return guard.append(b"row")
+            except fablock.Revoked as refusal:
+                message = str(refusal)
+        return message
 
     async def main():
-        turn = asyncio.Event()
-        winner = asyncio.ensure_future(win(turn))
         with pytest.raises(fablock.Revoked):
             async with aio.lock(table.domain("leader")):
                 depose()
-                turn.set()
-                await winner
-        return winner.result()
+                outcomes = [await asyncio.ensure_future(win(each)) for each in (table, independent)]
+        return outcomes
 
-    assert run(main())
-    promised(UnknownLoop().run(main()), "a row through a sound guard was refused")
+    with fablock.Table(region, independent=True) as independent:
+        refusal, receipt = running(main())
+    promised("'leader'" in refusal and "independent" in refusal, refusal)
+    promised(isinstance(receipt, fablock.Receipt), "a row through an independent table was refused")
+
+
+@pytest.mark.parametrize("helper", ["thread", "executor"])
+def test_helper_thread_escapes_fence(table, depose, helper):
+    column, dataset = table.column("plans"), table.dataset("steps", {"id": "int64"})
+
+    def work():
+        for change in (lambda: column.append(b"row"), lambda: dataset.append((1,))) * 3:
+            with contextlib.suppress(fablock.Revoked):
+                change()
+        dataset.independent().append((2,))
+
+    async def main():
+        async with aio.lock(table.domain("leader")):
+            depose()
+            await asyncio.get_running_loop().run_in_executor(None, work)
+
+    with pytest.raises(fablock.Revoked):
+        if helper == "executor":
+            run(main())
+        with table.lock("leader"):
+            depose()
+            thread = threading.Thread(target=work)
+            thread.start(), thread.join()
+    promised((len(column.read()), dataset.bounds()) == (0, (0, 1)), "the deposed leader's rows landed")
+
+
+def test_a_task_that_outlives_a_lost_plain_block_stays_refused(table, depose):
+    column, turn = table.column("plans"), asyncio.Event()
+
+    async def work():
+        await turn.wait()
+        return await lands(column)
+
+    async def main():
+        with pytest.raises(fablock.Revoked), table.lock("leader"):
+            worker = asyncio.ensure_future(work())
+            depose()
+        turn.set()
+        return await worker, await lands(column)
+
+    promised(run(main()) == (False, True), "the wrong rows landed")
+
+
+def test_the_standard_library_is_left_as_it_is():
+    assert not hasattr(asyncio.BaseEventLoop.create_task, "__wrapped__")
+    assert not hasattr(socket.socket.accept, "__wrapped__")
 
 
 @pytest.mark.parametrize("in_a_child", [False, True])
@@ -217,8 +261,7 @@ def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
     promised(not run(main()), "the deposed leader's row landed")
 
 
-@pytest.mark.parametrize("first", ["the server calls", "it starts a task",
-                                   pytest.param("nothing", marks=known_bug())])
+@pytest.mark.parametrize("first", ["the server calls", "it starts a task", "nothing"])
 def test_unseen_handlers_threads_escape_fence(table, depose, first):
     column = table.column("plans")
 
@@ -246,7 +289,7 @@ def test_unseen_handlers_threads_escape_fence(table, depose, first):
     promised(not UnknownLoop().run(main()), "the deposed leader's row landed")
 
 
-@pytest.mark.parametrize("style", ["sock_accept", "accept", pytest.param("datagram", marks=known_bug())])
+@pytest.mark.parametrize("style", ["sock_accept", "accept", "datagram"])
 def test_accept_loops_handlers_escape_fence(scene, table, depose, style):
     column, door = table.column("plans"), str(scene.folder / "door")
     kind = socket.SOCK_DGRAM if style == "datagram" else socket.SOCK_STREAM
@@ -308,7 +351,7 @@ def test_aio_lock_breaks_anyio_on_eager_loop(table, kind):
         loop.set_task_factory(factory)
         found = loop.run_until_complete(main())
     promised(getattr(found, "__code__", None) is factory.__code__, "the factory is hidden")
-    assert found is factory or kind is UnknownLoop
+    assert found is factory
 
 
 def test_a_block_keeps_the_loops_task_factory(table):
@@ -349,7 +392,7 @@ def test_deposed_blocks_tasks_outlive_fence(table, depose, ending):
                 if ending == "unlock":
                     guard.unlock()
         assert await lands(column) and await asyncio.ensure_future(lands(column)), "the leader stayed fenced"
-        async with aio.lock(table.domain("leader")):  # A new term does not vouch for the old one's tasks.
+        async with aio.lock(table.domain("another")):  # Only the lost domain would vouch for its tasks.
             turn.set()
             return await worker
 
@@ -527,9 +570,10 @@ def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose, lost):
     assert True not in outcomes and outcomes[-1] is False
 
 
-def test_connection_fenced_for_good_by_flow_control(table, depose):
+@pytest.mark.parametrize("independent", [False, True])
+def test_connection_fenced_for_good_by_flow_control(table, depose, independent):
     """A callback has the context in which it was set up, as a transport's has after resume_reading()."""
-    column = table.column("log")
+    column = table.column("log").independent() if independent else table.column("log")
 
     async def main():
         with pytest.raises(fablock.Revoked):
@@ -541,7 +585,7 @@ def test_connection_fenced_for_good_by_flow_control(table, depose):
         loop.call_soon(lambda: request.set_result(asyncio.ensure_future(lands(column))), context=context)
         return await (await request)
 
-    promised(run(main()), "a later request was refused")
+    promised(run(main()) == independent, "a later request had the wrong outcome")
 
 
 def test_handlers_row_lost_for_anothers_finished_block(region, table, depose):

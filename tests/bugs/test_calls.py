@@ -159,7 +159,6 @@ def test_exit_handlers_rows_vanish(scene):
     promised(scene.fablock("cat", region, "events") == "rr", "the handler's row is missing")
 
 
-@known_bug
 def test_second_table_passes_dead_guard(scene):
     """A thread that keeps a dead guard cannot append, whichever of its process's tables it uses."""
     region = scene.region()

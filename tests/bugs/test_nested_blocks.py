@@ -130,7 +130,7 @@ def test_domains_that_are_never_held_together_free_no_task(scene, how):
 
 
 @pytest.mark.parametrize("case, lands", [("plain", True), ("joint", True), ("unlocked early", True),
-                                         ("under a guard", False), ("in a with", False), ("cut", False)])
+                                         ("under a guard", False), ("in a with", True), ("cut", False)])
 def test_a_handlers_row_outlasts_only_blocks_that_have_unlocked(scene, case, lands):
     server, stop = Server(scene, scene.region("--profile", "free"), "--memory").start(), fablock.Stop()
     link = Link(scene, server)

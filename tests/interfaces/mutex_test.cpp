@@ -1,7 +1,5 @@
 #include "fablock/mutex.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include <future>
 #include <mutex>
 #include <thread>
@@ -77,10 +75,10 @@ TEST_P(MutexTest, SecondExceptionLeavesClean) {
   EXPECT_TRUE(is_dirty("a"));
 }
 
-TEST_P(MutexTest, SecondExceptionLeavesAnUnusedGuardClean) {
+TEST_P(MutexTest, SecondExceptionLeavesAnUnusedGuardDirty) {
   Mutex a = mutex("a");
   EXPECT_THROW(throw_twice(a, [] {}), std::runtime_error);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_dirty("a")), "is_dirty");
+  EXPECT_TRUE(is_dirty("a"));
 }
 
 TEST_P(MutexTest, MutexRelockInStopScopeTimesOut) {

@@ -282,11 +282,11 @@ TEST(Bystanders, AppendInATasksBatchOutwaitsSilentServer) {
   }
 }
 
-TEST(Bystanders, AnUnlockWaitsForNoOtherCallersRow) {
+TEST(Bystanders, AnUnlockWaitsForNoIndependentRow) {
   Trial trial;
   Guard leading = trial.near_bystander.lock().value();
   trial.process.at_mark("submit.granted", [&] { trial.stall(1); });
-  const auto append = [&] { return trial.far.append(bytes("new"), kTimeout); };
+  const auto append = [&] { return trial.far.independent().append(bytes("new"), kTimeout); };
   ASSERT_EQ(trial.process.async(append).get().outcome, Outcome::unknown);
   EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get());
 }

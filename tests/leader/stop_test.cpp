@@ -168,6 +168,21 @@ TEST_P(Leaders, TheCInterfaceHasAllThree) {
   EXPECT_EQ(heard.get_future().get(), FABLOCK_EREVOKED);
   EXPECT_TRUE(readable(descriptor, kPatience));
   EXPECT_EQ(fablock_append(tied, "b", 1, FABLOCK_FOREVER, &receipt), FABLOCK_EREVOKED);
+
+  fablock_flush_mark* mark = nullptr;
+  ASSERT_EQ(fablock_flush_mark_open(table, &mark), 0);
+  EXPECT_EQ(fablock_flush_since(table, mark, FABLOCK_FOREVER), 0);
+  ASSERT_EQ(fablock_submit(column, "b", 1, FABLOCK_FOREVER, nullptr, 0, nullptr), 0);
+  EXPECT_EQ(fablock_flush(table, FABLOCK_FOREVER), FABLOCK_EREVOKED);
+  EXPECT_EQ(fablock_flush_since(table, mark, FABLOCK_FOREVER), FABLOCK_EREVOKED);
+  EXPECT_EQ(fablock_flush_since(table, nullptr, 0), EINVAL);
+  fablock_flush_mark_close(mark);
+  fablock_column* independent = nullptr;
+  ASSERT_EQ(fablock_column_independent(column, &independent), 0);
+  ASSERT_EQ(fablock_submit(independent, "b", 1, FABLOCK_FOREVER, nullptr, 0, nullptr), 0);
+  EXPECT_EQ(fablock_flush(table, FABLOCK_FOREVER), 0);
+  fablock_column_close(independent);
+
   EXPECT_EQ(fablock_unlock(&leading), FABLOCK_EREVOKED);
   EXPECT_EQ(fablock_append(tied, "c", 1, FABLOCK_FOREVER, &receipt), EPERM);
 

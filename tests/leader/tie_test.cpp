@@ -66,7 +66,7 @@ TEST_F(Ties, AThreadThatHoldsNothingLandsNothingInALaterLife) {
   scene.revoke(ann);
   scene.world.run_for(100ms);
   auto other_thread = ann.process.async([&] {
-    while (!both[1].append(bytes("untied"))) continue;
+    while (!both[1].independent().append(bytes("untied"))) continue;
     EXPECT_TRUE(tied.append(bytes("a")).is(Errc::revoked));
     EXPECT_TRUE(tied.submit(bytes("a"))->wait()->is(Errc::revoked));
     EXPECT_TRUE(append_all(both, pair).is(Errc::revoked));
@@ -179,13 +179,13 @@ TEST_F(Ties, SeatlessLeadersTiedCallWaits) {
   for (int seat = 1; seat < 4; ++seat) scene.join();
   ann.process.resume();
   auto other_thread = ann.process.async([&] {
-    while (!both[1].append(bytes("untied"), 0s).is(Errc::timeout)) continue;
+    while (!both[1].independent().append(bytes("untied"), 0s).is(Errc::timeout)) continue;
     EXPECT_TRUE(tied.append(bytes("a"), 1s).is(Errc::revoked));
     EXPECT_TRUE(append_all(both, pair, 1s).is(Errc::revoked));
     EXPECT_TRUE(truncate_all(both, {}, 1s).is(Errc::revoked));
     const Result<Receipt> joint = submit_all(both, pair)->wait(1s);
     EXPECT_TRUE(joint && joint->is(Errc::revoked));
-    EXPECT_TRUE(both[1].append(bytes("untied"), 1s).is(Errc::timeout));
+    EXPECT_TRUE(both[1].independent().append(bytes("untied"), 1s).is(Errc::timeout));
   });
   other_thread.get();
   EXPECT_TRUE(leading.unlock().is(Errc::revoked));

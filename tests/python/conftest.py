@@ -51,7 +51,8 @@ def table(region):
 
 @pytest.fixture
 def other(region):
-    with fablock.Table(region) as opened:
+    """It stands for another process."""
+    with fablock.Table(region, independent=True) as opened:
         yield opened
 
 

@@ -45,7 +45,7 @@ def test_a_worker_thread_of_a_revoked_leader_appends_nothing(table, revoke):
         for _ in range(3):
             with pytest.raises(fablock.Revoked):
                 worker.submit(column.append, b"late", under=guard).result()
-        worker.submit(column.append, b"untied").result()
+        worker.submit(column.independent().append, b"untied").result()
     assert rows_of(column) == [b"untied"]
 
 

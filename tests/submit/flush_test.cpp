@@ -45,6 +45,26 @@ TEST_F(Flushes, OtherThreadsFlushHidesLostRow) {
   EXPECT_TRUE(flush(ann.table));
 }
 
+// A pool's thread hears of the loss in one job, and flushes for the row's sender in the next.
+TEST_F(Flushes, AMarkFindsALossThatItsThreadHasHeardOf) {
+  const FlushMark before(ann.table);
+  EXPECT_TRUE(flush(ann.table, before));
+  column.submit(bytes(half)).value();
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_TRUE(flush(ann.table));
+  EXPECT_TRUE(flush(ann.table, before).is(Errc::column_full));
+  EXPECT_TRUE(flush(ann.table, before).is(Errc::column_full));
+  EXPECT_TRUE(flush(bob.table, before).is(Errc::invalid_argument));
+}
+
+TEST_F(Flushes, AMarkHidesNoEarlierLoss) {
+  EXPECT_TRUE(column.submit(bytes(half))->wait()->is(Errc::column_full));
+  const FlushMark after(ann.table);
+  column.submit(bytes("fits")).value();
+  EXPECT_TRUE(flush(ann.table, after));
+  EXPECT_TRUE(flush_in_a_new_thread().is(Errc::column_full));
+}
+
 TEST_F(Flushes, ANewThreadIsSparedWhatHasBeenReported) {
   column.submit(bytes(half)).value();
   EXPECT_TRUE(flush(ann.table).is(Errc::column_full));

@@ -1,0 +1,179 @@
+#include "table/open_guards.hpp"
+
+#include <algorithm>
+
+#include "fabric/silence_limit.hpp"
+#include "platform/caller.hpp"
+#include "platform/per_process.hpp"
+#include "table/open_domain.hpp"
+
+namespace fablock::detail {
+
+void CloseGuard::operator()(OpenGuard* guard) const {
+  const std::shared_ptr<LifeGuards> life = guard->id.life;
+  life->close(*guard);
+}
+
+LifeGuards::LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure)
+    : process(owner.process_guards()),
+      peer(owner.serial),
+      serial(tenure->serial),
+      id(life_id(*tenure->member)),
+      maker_(owner.platform()),
+      tenure_(tenure) {}
+
+std::shared_ptr<LifeGuards> LifeGuards::make(const Peer& peer, const std::shared_ptr<Tenure>& tenure) {
+  std::shared_ptr<LifeGuards> made = Maker(peer.platform()).own(new LifeGuards(peer, tenure));
+  ProcessGuards& process = *made->process;
+  const std::lock_guard lock(process.mutex_);
+  process.lives_.push_back(made.get());
+  process.life_count_ = process.lives_.size();
+  return made;
+}
+
+LifeGuards::~LifeGuards() {
+  const std::lock_guard lock(process->mutex_);
+  std::erase(process->lives_, this);
+  process->life_count_ = process->lives_.size();
+}
+
+OpenGuardPointer LifeGuards::open(const DomainEntry& entry, std::uint64_t caller) {
+  Shard& shard = shard_of(entry.index);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.spare.empty()) shard.spare.emplace_back();
+  OpenGuard& guard = shard.spare.front();
+  guard.id.domain = entry.name;
+  guard.id.life = shared_from_this();
+  guard.id.number = next_number_++;
+  guard.id.index = entry.index;
+  guard.leftovers_at_lock = Leftovers::noted;
+  guard.locker = caller;
+  guard.unlocked = false;
+  guard.place = shard.spare.begin();
+  shard.open.splice(shard.open.end(), shard.spare, guard.place);
+  ++open_;
+  ++held_;
+  ++process->open_;
+  return OpenGuardPointer(&guard);
+}
+
+// A lost guard is listed before it leaves its shard, and not_unlocked() looks in the same order. It stops
+// counting as open before its mark is taken, so no row that saw it open has a later one.
+void LifeGuards::close(OpenGuard& guard) {
+  if (maker_.forked()) return;
+  Shard& shard = shard_of(guard.id.index);
+  const std::lock_guard lock(shard.mutex);
+  --process->open_;
+  --open_;
+  if (!guard.unlocked) {
+    const std::lock_guard listing(lost_mutex_);
+    try {
+      lost_.emplace(guard.id.number, Lost{next_number_, guard.id.domain});
+    } catch (const std::bad_alloc&) {
+      return guard.id.life.reset();  // Left in its shard, it never counts as unlocked.
+    }
+    any_lost_ = true;
+  }
+  guard.id.life.reset();
+  shard.spare.splice(shard.spare.begin(), shard.open, guard.place);
+}
+
+bool LifeGuards::holds(DomainIndex index, const std::string& domain) {
+  Shard& shard = shard_of(index);
+  const std::lock_guard lock(shard.mutex);
+  return std::ranges::any_of(shard.open, [&](const OpenGuard& guard) { return guard.id.domain == domain; });
+}
+
+std::optional<std::string> LifeGuards::locked_by(std::uint64_t caller) {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    const auto found = std::ranges::find(shard.open, caller, &OpenGuard::locker);
+    if (found != shard.open.end()) return found->id.domain;
+  }
+  return std::nullopt;
+}
+
+bool LifeGuards::is_open(const GuardId& guard) {
+  if (maker_.forked()) return false;
+  Shard& shard = shard_of(guard.index);
+  const std::lock_guard lock(shard.mutex);
+  return std::ranges::any_of(shard.open,
+                             [&](const OpenGuard& open) { return open.id.number == guard.number; });
+}
+
+bool LifeGuards::has_lost(GuardNumber number) {
+  if (!any_lost_ || maker_.forked()) return false;
+  const std::lock_guard lock(lost_mutex_);
+  return lost_.contains(number);
+}
+
+std::optional<std::string> LifeGuards::not_unlocked(GuardNumber mark) {
+  std::optional<std::string> oldest;
+  GuardNumber before = mark;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    if (shard.open.empty() || shard.open.front().id.number >= before) continue;
+    before = shard.open.front().id.number;
+    oldest = shard.open.front().id.domain;
+  }
+  const std::lock_guard lock(lost_mutex_);
+  for (const auto& [number, lost] : lost_) {
+    if (number >= before) break;
+    if (lost.next_number >= mark) return lost.domain;
+  }
+  return oldest;
+}
+
+// A revocation is complete on every stripe before any domain is reclaimed, so one stripe's word is enough.
+bool LifeGuards::has_access(DomainIndex domain) {
+  const std::shared_ptr<Tenure> tenure = tenure_.lock();
+  if (!tenure || ended_) return false;
+  Member& member = *tenure->member;
+  const Result<> asked = attempt([&] {
+    const SilenceLimit bounded(member.platform, member.fabric, member.platform.now() + kLongestSilence);
+    ask_for_access(member, domain);
+  });
+  if (asked.is(Errc::revoked)) return note_end(), false;
+  if (asked.is(Errc::timeout)) fail(Errc::unavailable, asked.error().what());
+  asked.value();
+  return true;
+}
+
+std::shared_ptr<ProcessGuards> ProcessGuards::of(Platform& platform, std::uint64_t table_id) {
+  struct Regions {
+    std::mutex mutex;
+    // Each simulated process has a platform of its own.
+    std::map<std::pair<const Platform*, std::uint64_t>, std::weak_ptr<ProcessGuards>> known;
+  };
+  auto& [mutex, known] = per_process<Regions>();
+  const std::lock_guard lock(mutex);
+  std::erase_if(known, [](const auto& region) { return region.second.expired(); });
+  std::weak_ptr<ProcessGuards>& place = known[{&platform, table_id}];
+  std::shared_ptr<ProcessGuards> guards = place.lock();
+  if (!guards) place = guards = std::make_shared<ProcessGuards>();
+  return guards;
+}
+
+std::vector<std::shared_ptr<LifeGuards>> ProcessGuards::lives_with_guards() {
+  std::vector<std::shared_ptr<LifeGuards>> found;
+  if (!any_open()) return found;
+  const std::lock_guard lock(mutex_);
+  found.reserve(lives_.size());  // None may be destroyed under the mutex.
+  for (LifeGuards* life : lives_) {
+    if (!life->any_open()) continue;
+    if (std::shared_ptr<LifeGuards> kept = life->weak_from_this().lock()) found.push_back(std::move(kept));
+  }
+  return found;
+}
+
+bool tell_caller(Platform& platform, const LifeGuards& ended) {
+  struct Told {
+    std::mutex mutex;
+    std::set<std::uint64_t> lives;
+  };
+  auto& [mutex, lives] = Caller::current(platform)->get<Told>();
+  const std::lock_guard lock(mutex);
+  return lives.insert(ended.serial).second;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,132 @@
+// The guards that a process has open on a region, by life. fence.hpp binds changes to them.
+//
+// A guard is open from when a public lock call returns it until its unlock returns. The locks that the
+// library takes inside its own calls are not counted.
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "fablock/table.hpp"
+#include "platform/fork.hpp"
+#include "table/leftovers.hpp"
+
+namespace fablock::detail {
+
+class LifeGuards;
+class ProcessGuards;
+
+// Tells one life of a peer from its others. 0 is none.
+using LifeId = std::uint64_t;
+inline LifeId life_id(Seat seat, Life life) { return std::uint64_t{seat} << 32 | life; }
+inline LifeId life_id(const Member& member) { return life_id(member.seat, member.life); }
+
+// A life numbers its guards as they open.
+using GuardNumber = std::uint64_t;
+
+// Names one guard, also after its end.
+struct GuardId {
+  std::shared_ptr<LifeGuards> life;
+  GuardNumber number = 0;
+  DomainIndex index = 0;
+  std::string domain;
+};
+
+struct OpenGuard {
+  GuardId id;
+  std::uint64_t locker = 0;             // The serial of a Caller.
+  std::uint64_t leftovers_at_lock = 0;  // Leftovers::noted.
+  bool unlocked = false;                // Its owner sets this once the unlock has succeeded.
+  std::list<OpenGuard>::iterator place;
+};
+
+// It outlasts its life for as long as a guard or a row needs it.
+class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
+ public:
+  static std::shared_ptr<LifeGuards> make(const Peer& peer, const std::shared_ptr<Tenure>& tenure);
+  ~LifeGuards();
+
+  // It allocates nothing once that domain has had a guard, and locks only a mutex that few domains share.
+  OpenGuardPointer open(const DomainEntry& entry, std::uint64_t caller);
+  // A guard that has not been unlocked is lost. A forked child does nothing.
+  void close(OpenGuard& guard);
+
+  bool any_open() const { return open_ != 0; }
+  // An open guard is held until its release begins. Its owner says when that is.
+  bool any_held() const { return held_ != 0; }
+  void note_release() { --held_; }
+  GuardNumber next_number() const { return next_number_; }
+  bool holds(DomainIndex index, const std::string& domain);
+  // The domain of an open guard that this caller has locked.
+  std::optional<std::string> locked_by(std::uint64_t caller);
+  bool is_open(const GuardId& guard);
+  bool has_lost(GuardNumber number);
+  // The domain of a guard that was open when next_number() gave `mark`, and has not been unlocked since.
+  // Once there is none, that stays so.
+  std::optional<std::string> not_unlocked(GuardNumber mark);
+
+  // As far as this process knows.
+  bool has_ended() const { return ended_; }
+  void note_end() { ended_ = true; }
+  // Asks the fabric, on that domain's stripe. Fails with Errc::unavailable if the server stays silent.
+  bool has_access(DomainIndex domain);
+
+  const std::shared_ptr<ProcessGuards> process;
+  const std::uint64_t peer;    // Peer::serial.
+  const std::uint64_t serial;  // Tenure::serial.
+  const LifeId id;
+  Leftovers leftovers;
+
+ private:
+  struct alignas(kLineBytes) Shard {
+    std::mutex mutex;
+    std::list<OpenGuard> open;  // In order of number.
+    std::list<OpenGuard> spare;
+  };
+  struct Lost {
+    GuardNumber next_number;  // At its close.
+    std::string domain;
+  };
+
+  LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure);
+  Shard& shard_of(DomainIndex index) { return shards_[index % shards_.size()]; }
+
+  const Maker maker_;
+  const std::weak_ptr<Tenure> tenure_;
+  std::atomic<std::size_t> open_{0};
+  std::atomic<std::size_t> held_{0};
+  std::atomic<GuardNumber> next_number_{0};
+  std::array<Shard, 32> shards_;
+  std::atomic<bool> ended_{false};
+  std::atomic<bool> any_lost_{false};
+  std::mutex lost_mutex_;
+  std::map<GuardNumber, Lost> lost_;
+};
+
+// Every Table that a process has of one region shares it.
+class ProcessGuards {
+ public:
+  static std::shared_ptr<ProcessGuards> of(Platform& platform, std::uint64_t table_id);
+
+  bool any_open() const { return open_ != 0; }
+  // False if no other life than the caller's can have a guard open.
+  bool has_several_lives() const { return life_count_ > 1; }
+  // Those that have guards open, from the oldest.
+  std::vector<std::shared_ptr<LifeGuards>> lives_with_guards();
+
+ private:
+  friend LifeGuards;
+
+  std::atomic<std::size_t> open_{0};
+  std::atomic<std::size_t> life_count_{0};
+  std::mutex mutex_;
+  std::vector<LifeGuards*> lives_;
+};
+
+// Notes that the present caller is being told of that life's end. False if it has been told before.
+bool tell_caller(Platform& platform, const LifeGuards& ended);
+
+}  // namespace fablock::detail
