@@ -1,6 +1,6 @@
 # read-lock-blocks-restore
 
-State: open.
+State: fixed.
 
 Found by the model that fixed [read-lock-blocks-server-start](read-lock-blocks-server-start.md).
 
@@ -8,13 +8,11 @@ Found by the model that fixed [read-lock-blocks-server-start](read-lock-blocks-s
 
 **Cause.** Each must know that nobody has the file mapped, and a reader can feign the lock that says so.
 
-**Not fixed.** [A first start](read-lock-blocks-first-start.md) goes by the lives in the control plane. A restore cannot: it is for files whose control plane is old or damaged, and whose lives nobody has revoked. An upgrade cannot, since
-old programs note nothing. The way on is to end the reader, or to restore a copy that it may not read and move that into place.
+**Fix.** Writers also share a lock on a file beside the region that only they can open, and the region records which file that is. A format and an upgrade take their turn by a word, as servers do, and an upgrade
+leaves old peers to the migration's fence. [format-4.md](../format-4.md#the-writers-lock) has the design and what remains.
 
-**What was tried.** A restore that was denied the lock took a shared one, and went on if every noted life was revoked, as a first start does. That passed the test. But nothing then kept two restores apart: one was paused at its seventh sync, a second
-finished, a row was confirmed, and the first erased it when it resumed. It was undone. A sound way needs a claim in the file that every joiner, server and restore heeds, and that a killed restore gives up in any container.
-
-Three more ways were weighed, and none built. A wrong "nobody" would let a restore rewrite a file under live peers, which is far worse than a refusal.
+**What was tried before.** A restore that was denied the lock took a shared one, and went on if every noted life was revoked, as [a first start](read-lock-blocks-first-start.md) does. That passed the test. But nothing then kept two restores apart: one was paused at its
+seventh sync, a second finished, a row was confirmed, and the first erased it when it resumed. It was undone. Three more ways were weighed, and none built.
 
 | Option | Why not |
 |---|---|
@@ -22,4 +20,4 @@ Three more ways were weighed, and none built. A wrong "nobody" would let a resto
 | Telling locks apart by their ranges in `/proc/locks` | It gets past a backup tool, but a reader can take the very lock that a peer takes |
 | Restoring into a new file, and renaming that | It needs the space twice, and still cannot tell whether it pulls the file from under a peer |
 
-**Test.** `test_read_lock_blocks_restore` is an expected failure.
+**Test.** `test_read_lock_blocks_restore` and the rest of `tests/bugs/test_readers_locks.py`. `test_a_paused_restore_keeps_everybody_out_until_it_is_killed` is the scene that lost the row.

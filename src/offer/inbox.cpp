@@ -117,8 +117,9 @@ bool Inbox::unpack(const Fetch& fetch, std::span<const std::byte> bytes) {
 
 void Inbox::intend(const Parcel& parcel, std::uint64_t position) {
   const std::size_t index = map_.verdict_index(parcel.sender, parcel.header.number);
-  verdicts_.set(index, encode_verdict(parcel.header.checksum, VerdictWord::intent, position));
-  seals_.emplace_back(index + 1, encode_verdict(parcel.header.checksum, VerdictWord::seal, position));
+  verdicts_.set(index + 1, encode_pledge(parcel.header.checksum, verdicts_.get(index)));
+  verdicts_.set(index, encode_intent(parcel.header.checksum, position));
+  seals_.emplace_back(index + 1, encode_seal(parcel.header.checksum));
 }
 
 void Inbox::post_seals() {

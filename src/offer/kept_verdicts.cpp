@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fabric/access.hpp"
+#include "offer/life_table.hpp"
 #include "offer/ruling.hpp"
 #include "offer/word_table.hpp"
 #include "platform/hash.hpp"
@@ -98,10 +99,11 @@ std::size_t most_parcels(Fabric& fabric, const MailboxMap& map, Seat holder, Sea
 // The last head shows every parcel that was undecided when it was written. If it cannot be read, any may be.
 // False if one of their verdicts is missing.
 bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
-                   std::vector<VerdictWords>& into) {
+                   std::vector<VerdictWords>& into, bool& any_ruled) {
   request_ruling(fabric, map, holder);
   fabric.fence();
   Slots slots(map, holder, sender, load_ruling(fabric, map, holder));
+  any_ruled |= slots.ruled;
   const Address at = map.head(holder, sender);
   std::uint64_t word = 0;
   slots.request(fabric);
@@ -114,8 +116,9 @@ bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat send
   return whole;
 }
 
-// False if one is missing. A parcel has been sent, so some seat has ruled its slots.
+// False if one is missing. A seat rules its slots before anybody opens a mailbox to it.
 bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<VerdictWords>& into) {
+  const std::vector<bool> opened = read_ever_set(fabric, map, map.openings(sender));
   for (Seat holder = 0; holder < map.seats(); ++holder) request_ruling(fabric, map, holder);
   fabric.fence();
   std::vector<Slots> mailboxes;
@@ -126,6 +129,8 @@ bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<V
   for (const Slots& slots : mailboxes) slots.request(fabric);
   fabric.fence();
   bool whole = std::ranges::any_of(mailboxes, &Slots::ruled);
+  for (Seat holder = 0; holder < map.seats(); ++holder)
+    whole &= !opened[holder] || mailboxes[holder].ruled || mailboxes[map.seats() + holder].ruled;
   for (Slots& slots : mailboxes) {
     slots.load(fabric);
     for (std::size_t slot = 0; slot < slots.verdicts.size(); ++slot) whole &= slots.add(slot, into);
@@ -178,9 +183,10 @@ void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {
 
 void KeptVerdicts::inherit(Seat holder) {
   std::vector<VerdictWords> verdicts;
-  for (const MailboxMap& each : {map_, map_.of_other_back_end()}) {
-    if (!add_undecided(member_.fabric, each, holder, member_.seat, verdicts)) leave_a_gap();
-  }
+  bool whole = true, ruled = false;
+  for (const MailboxMap& each : {map_, map_.of_other_back_end()})
+    whole &= add_undecided(member_.fabric, each, holder, member_.seat, verdicts, ruled);
+  if (!whole || !ruled) leave_a_gap();
   keep(verdicts);
 }
 
@@ -198,27 +204,14 @@ Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, 
   bool whole = add_slots(fabric, map, trail.sender, verdicts);
   whole &= add_kept(fabric, map, trail, verdicts);
   std::erase(verdicts, VerdictWords{});
-  const auto in_range = [&](const VerdictWords& words) {
-    const std::optional<Verdict> verdict = decode_verdict(name, floor, words);
-    // Its seal alone has passed, which has the shorter check.
-    if (verdict && verdict->kind != Verdict::sealed && is_sealed(words)) return std::optional<Verdict>();
-    return verdict && verdict->position < end ? verdict : std::nullopt;
-  };
-
   std::optional<Verdict> best;
   for (const VerdictWords& words : verdicts) {
-    const std::optional<Verdict> verdict = in_range(words);
-    if (verdict && (!best || verdict->kind == Verdict::sealed)) best = verdict;
+    const Verdict verdict = decode_verdict(name, floor, words).value_or(Verdict{});
+    whole &= verdict.kind != Verdict::unreadable && shows_its_parcel(words);
+    const bool better = verdict.kind == Verdict::sealed || (verdict.kind == Verdict::intended && !best);
+    if (better && verdict.position < end) best = verdict;
   }
-  if (best || !whole) return best.value_or(Verdict{Verdict::unreadable});
-  if (std::ranges::any_of(verdicts, has_damaged_seal)) return {Verdict::unreadable};
-  // An intent that has no seal stands alone, and one flipped bit must not turn it into a no.
-  for (const VerdictWords& words : verdicts) {
-    for (unsigned bit = 0; bit < 64; ++bit) {
-      if (in_range({words[0] ^ std::uint64_t{1} << bit, words[1]})) return {Verdict::unreadable};
-    }
-  }
-  return {Verdict::untouched};
+  return best.value_or(Verdict{whole ? Verdict::untouched : Verdict::unreadable});
 }
 
 }  // namespace fablock::detail

@@ -7,6 +7,8 @@
 namespace fablock::detail {
 namespace {
 
+constexpr Life kCleared = kRetiredLife - 1;  // No sender has that life.
+
 bool load_anchor(Fabric& fabric, const MailboxMap& map, Address table) {
   return map.decode_life(map.anchor(table), load_word(fabric, map.anchor(table))).has_value();
 }
@@ -17,6 +19,7 @@ Lives load_lives(Fabric& fabric, const MailboxMap& map, Address table) {
   Lives lives;
   for (Address at = table; const std::uint64_t word : words)
     lives.push_back(map.decode_life(std::exchange(at, at + kWordBytes), word));
+  std::ranges::replace(lives, std::optional(kCleared), Life{0});
   return lives;
 }
 
@@ -29,12 +32,24 @@ LifeTable::LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Lif
   const bool anchored = load_anchor(fabric, map, address);
   found_ = load_lives(fabric, map, address);
   for (Seat seat = 0; seat < map.seats(); ++seat) {
-    if (!found_[seat]) set(seat, anchored ? if_damaged : 0);
+    if (!found_[seat]) store(seat, anchored ? if_damaged : 0);
   }
   if (!anchored) std::ranges::replace(found_, std::optional<Life>(), Life{0});
   post();
   fabric.fence();
   if (!anchored) write_word(fabric, map.anchor(address), map.encode_life(map.anchor(address), 0));
+}
+
+void LifeTable::set(Seat seat, Life life) { store(seat, life != 0 ? life : kCleared); }
+
+std::vector<bool> read_ever_set(Fabric& fabric, const MailboxMap& map, Address table) {
+  std::vector<std::uint64_t> words(map.seats());
+  read_words(fabric, table, words);
+  std::vector<bool> ever_set;
+  ever_set.reserve(words.size());
+  for (Address at = table; const std::uint64_t word : words)
+    ever_set.push_back(word != map.encode_life(std::exchange(at, at + kWordBytes), 0));
+  return ever_set;
 }
 
 std::vector<Lives> read_life_tables(Fabric& fabric, std::span<const TablePlace> tables) {

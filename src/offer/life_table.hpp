@@ -21,11 +21,14 @@ class LifeTable {
 
   // What it read.
   const Lives& found() const { return found_; }
-  void set(Seat seat, Life life) { words_.set(seat, map_.encode_life(words_.address_of(seat), life)); }
+  // A 0 that is set differs, to read_ever_set(), from the one that the table began with.
+  void set(Seat seat, Life life);
   // Starts the writes of what has been set. A fence finishes them.
   void post() { words_.post(); }
 
  private:
+  void store(Seat seat, Life life) { words_.set(seat, map_.encode_life(words_.address_of(seat), life)); }
+
   MailboxMap map_;
   WordTable words_;
   Lives found_;
@@ -38,5 +41,7 @@ struct TablePlace {
 
 // Reads several tables, of any stripes, in two batches.
 std::vector<Lives> read_life_tables(Fabric& fabric, std::span<const TablePlace> tables);
+// For each seat, true unless its word is sound and has never been set.
+std::vector<bool> read_ever_set(Fabric& fabric, const MailboxMap& map, Address table);
 
 }  // namespace fablock::detail

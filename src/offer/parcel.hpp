@@ -74,19 +74,19 @@ struct Head {
   static std::optional<Head> decode(const MailboxMap& map, Address at, std::uint64_t word);
 };
 
-// The two words of a verdict. Each has the position of the parcel's first row. The intent has a check that
-// the parcel's name seeds. The seal has a hash of the intent, and a check that needs no name.
-enum class VerdictWord : std::uint8_t { intent, seal };
-
-std::uint64_t encode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t position);
-std::optional<std::uint64_t> decode_verdict(std::uint64_t checksum, VerdictWord which, std::uint64_t floor,
-                                            std::uint64_t word);
-
+// The two words of a verdict. The intent has the position of the parcel's first row, and a check that the
+// parcel's name seeds. The stamp has part of that name, and a check that needs none. It is a pledge, which is
+// written with the intent, and then a seal. So either word tells whose verdict it was if the other is
+// damaged.
 using VerdictWords = std::array<std::uint64_t, MailboxMap::kVerdictWords>;
 
-// Neither asks whose verdict it is. The seal of an intent that stands alone is an earlier parcel's, or blank.
-bool is_sealed(const VerdictWords& words);
-bool has_damaged_seal(const VerdictWords& words);
+std::uint64_t encode_intent(std::uint64_t checksum, std::uint64_t position);
+// It has part of the intent that is being replaced, so that a write which tears is not taken for damage.
+std::uint64_t encode_pledge(std::uint64_t checksum, std::uint64_t replaced_intent);
+std::uint64_t encode_seal(std::uint64_t checksum);
+
+// If so, a parcel that it does not name was not committed under it. False for damage to the stamp.
+bool shows_its_parcel(const VerdictWords& words);
 
 struct Verdict {
   enum Kind : std::uint8_t {

@@ -13,9 +13,7 @@ std::uint64_t ruled(const MailboxMap& map, Seat holder) { return map.encode_life
 
 }  // namespace
 
-VerdictWords no_verdict() {
-  return {encode_verdict(0, VerdictWord::intent, 0), encode_verdict(0, VerdictWord::seal, 0)};
-}
+VerdictWords no_verdict() { return {encode_intent(0, 0), encode_seal(0)}; }
 
 void rule_slots(Fabric& fabric, const MailboxMap& map, Seat holder) {
   Line line = read_line(fabric, line_of(map, holder));

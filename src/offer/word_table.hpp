@@ -14,6 +14,8 @@ class WordTable {
   WordTable(Fabric& fabric, Address address, std::size_t words, std::uint32_t granule);
 
   Address address_of(std::size_t index) const { return address_ + index * kWordBytes; }
+  // Where stores have no neighbours, it is 0 until it has been set.
+  std::uint64_t get(std::size_t index) const { return words_[index]; }
   void set(std::size_t index, std::uint64_t word);
   // Starts the writes of what has been set. A fence finishes them.
   void post();

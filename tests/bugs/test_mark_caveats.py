@@ -44,7 +44,8 @@ def test_copy_with_many_starts_is_believed(scene):
 @pytest.mark.parametrize("where", ["apart", "same_disk", "not_kept"])
 def test_status_says_where_the_second_mark_is(scene, monkeypatch, where, served):
     if where == "apart":
-        monkeypatch.setenv("XDG_STATE_HOME", state := scene.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        state = scene.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        monkeypatch.setenv("XDG_STATE_HOME", state)
         if os.stat(state).st_dev == os.stat(scene.folder).st_dev:
             pytest.skip("needs two file systems")
     region = scene.region(**SMALL)
@@ -60,8 +61,8 @@ def test_status_says_where_the_second_mark_is(scene, monkeypatch, where, served)
 @needs_namespaces
 def test_init_warns_of_a_disk_with_no_count_of_errors(scene):
     def init(path, *options):
-        hidden = 'mount -t tmpfs none /sys/fs && exec "$@"'
-        return scene.start("unshare", "--mount", "sh", "-c", hidden, "sh", FABLOCK, "init", path, *options).finish()
+        hidden = "unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /sys/fs && exec "$@"', "sh"
+        return scene.start(*hidden, FABLOCK, "init", path, *options).finish()
 
     in_memory = scene.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
     assert init(f"{in_memory}/region") == init(scene.folder / "mirror", "--mirrors", 3) == (0, "")

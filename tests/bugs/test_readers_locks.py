@@ -1,4 +1,4 @@
-"""A user who may only read a file holds off no restore, format or upgrade, and lets none run under a writer."""
+"""A reader holds off no restore, format or upgrade, and lets none run under a writer."""
 import fcntl
 import os
 import pathlib

@@ -339,6 +339,24 @@ TEST_F(DeadSendersVerdicts, DamagedVerdictLooksLikeNone) {
   }
 }
 
+TEST_F(DeadSendersVerdicts, ThatAreGarbageNeverLookLikeNone) {
+  const std::size_t slot = 2 * detail::offer_in(token)->trail->sender;
+  for (int trial = 0; trial < 30'000; ++trial) {
+    detail::Line line = whole;
+    for (const std::size_t word : {slot, slot + 1}) line[word] = scene.world.random(~0ULL);
+    ASSERT_FALSE(denied_with(line)) << trial;
+  }
+}
+
+TEST_F(DeadSendersVerdicts, ThatAreZeroedWithTheirRulingStayInDoubtBesideAnotherHolders) {
+  const detail::Layout& layout = scene.world.layout();
+  detail::Fabric& memory = scene.world.memory();
+  const detail::MailboxMap map(layout, detail::offer_space(memory, layout, 0), {});
+  detail::rule_slots(memory, map, cast.bystander.table.identity().seat);
+  detail::write_line(memory, map.anchor(map.farewells(cast.holder.table.identity().seat)), {});
+  EXPECT_FALSE(denied_with({}));
+}
+
 TEST_F(DeadSendersVerdicts, ThatAreZeroedLookLikeNone) { EXPECT_FALSE(denied_with({})); }
 
 TEST_F(DeadSendersVerdicts, ThatAreZeroedStayInDoubtOnceTheSlotIsUsedAgain) {
@@ -370,8 +388,7 @@ TEST(Parcels, OldVerdictPassesForNew) {
   };
   detail::Outbox rehearsal(map, 1, 0, 1), outbox(map, 1, 0, 1);
   const std::uint64_t checksum = first_parcel(rehearsal).checksum;
-  detail::write_word(memory, map.verdicts(1),
-                     detail::encode_verdict(checksum, detail::VerdictWord::intent, 7));
+  detail::write_word(memory, map.verdicts(1), detail::encode_intent(checksum, 7));
   EXPECT_EQ(outbox.verdict(first_parcel(outbox)).kind, detail::Verdict::untouched);
 }
 

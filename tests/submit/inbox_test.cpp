@@ -3,7 +3,9 @@
 
 #include "catalogue/offer_space.hpp"
 #include "offer/kept_verdicts.hpp"
+#include "offer/life_table.hpp"
 #include "offer/outbox.hpp"
+#include "offer/ruling.hpp"
 #include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
 
@@ -61,6 +63,63 @@ TEST_F(Mailbox, GivesNoParcelTwiceWhenOnlyItsStartMoves) {
   EXPECT_EQ(take(), 0U);
   put();
   EXPECT_EQ(take(), 1U);
+}
+
+// The holder has set out to commit a parcel, and has written no seal.
+class UnsealedVerdict : public Mailbox {
+ protected:
+  void SetUp() override {
+    Mailbox::SetUp();
+    const detail::Stub stub = put();
+    name = detail::offer_name(stub.checksum);
+    inbox.intend({life.seat, {.checksum = stub.checksum, .number = stub.number}}, 70);
+    inbox.post_intents();
+    holder.fabric.fence();
+    slot = map.verdicts(holder.seat) + map.verdict_index(life.seat, stub.number) * detail::kWordBytes;
+    detail::read_words(memory, slot, words);
+  }
+  detail::Verdict found_in(const detail::VerdictWords& stored, detail::OfferName wanted) {
+    memory.store(slot, std::as_bytes(std::span(stored)));
+    memory.flush(slot, sizeof stored);
+    memory.fence();
+    return find_verdict(memory, map, trail, wanted, 0, 100);
+  }
+
+  const detail::LifeTable openings{memory, map, map.openings(life.seat), 0};
+  const detail::Trail trail = detail::KeptVerdicts(member_of(sender), map).trail();
+  detail::OfferName name = 0;
+  detail::Address slot = 0;
+  detail::VerdictWords words{};
+};
+
+TEST_F(UnsealedVerdict, IsNeverNoneAfterAnyTwoFlippedBits) {
+  EXPECT_EQ(found_in(words, name).kind, detail::Verdict::intended);
+  EXPECT_EQ(found_in(words, name + 2).kind, detail::Verdict::untouched);
+  for (unsigned first = 0; first < 128; ++first) {
+    for (unsigned second = 0; second < first; ++second) {
+      detail::VerdictWords damaged = words;
+      for (const unsigned bit : {first, second}) damaged[bit / 64] ^= std::uint64_t{1} << bit % 64;
+      const detail::Verdict verdict = found_in(damaged, name);
+      ASSERT_TRUE(verdict.kind == detail::Verdict::unreadable || verdict.position == 70)
+          << first << ' ' << second;
+    }
+  }
+}
+
+TEST_F(UnsealedVerdict, OfWhichOnlyOneWordHasLandedIsNoDamage) {
+  const detail::VerdictWords before = detail::no_verdict();
+  EXPECT_EQ(found_in({before[0], words[1]}, name).kind, detail::Verdict::untouched);
+  EXPECT_EQ(found_in({words[0], before[1]}, name).kind, detail::Verdict::intended);
+  EXPECT_EQ(found_in({words[0], before[1]}, name + 2).kind, detail::Verdict::untouched);
+}
+
+TEST_F(UnsealedVerdict, LeavesThoseOfFormat3Readable) {
+  constexpr detail::OfferName kName = 0x1234567;
+  constexpr detail::VerdictWords kSealed{0x1219007300000046, 0x67d61bb800000046};  // As 354f4fdc wrote it.
+  EXPECT_EQ(found_in(kSealed, kName).kind, detail::Verdict::sealed);
+  EXPECT_EQ(found_in(kSealed, kName).position, 70U);
+  EXPECT_EQ(found_in({kSealed[0], words[1]}, kName).kind, detail::Verdict::intended);
+  EXPECT_EQ(found_in(kSealed, kName + 2).kind, detail::Verdict::untouched);
 }
 
 TEST_F(Mailbox, GivesNothingOfALifeThatHasBeenBidFarewell) {

@@ -74,6 +74,7 @@ TEST_F(StaleCache, HidesNeitherFromTheirNextWriterWhichMendsTheDamage) {
 TEST_F(StaleCache, KeepsNoTokenFromSettling) {
   detail::KeptVerdicts kept(writer, map);
   const detail::Trail trail = kept.trail();
+  const detail::LifeTable openings(memory, map, map.openings(trail.sender), 0);
   rule_slots(memory, map, kHolder);
   kept.keep(std::vector(1, detail::no_verdict()));
   EXPECT_EQ(find_verdict(reader.fabric, map, trail, 7, 0, 100).kind, Verdict::untouched);
