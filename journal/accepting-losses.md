@@ -28,7 +28,9 @@ The first overlay also kept every lock's slots. That took 94 to 112 MB for the s
 ## Servers
 
 A restore through a URL begins by ending every life, so a rehearsal after that would leave a working region shut. It is therefore rehearsed twice: while the peers work, and again once they are shut out.
-Work in progress can look like a loss, but a real loss stays as it is, so the first counts only what three rehearsals agree on. Each sentence has a position or an address, which moves if the cause is a writer.
+Work in progress can look like a loss, but a real loss stays as it is, so the first counts only what five rehearsals agree on. A sentence that a writer can cause has a position or an address, which moves with that writer.
+At first there were three, and a dataset's sentence had no position. A busy dataset's packing overtook all three in 1 of about 90 restores, which was refused for nothing.
+The restore's code had also assumed that a frame which it reads twice is the same. Beside truncations it was not, and 14 of 560 commands crashed in a rehearsal, until that read checked the header again.
 
 Putting the servers back into service after a late refusal was rejected. The beginning of a restore may have salvaged a store, and its clients must not return before the epochs are raised.
 
@@ -47,11 +49,11 @@ An accepted restore erases them, or every later one would ask again. The two ext
 A row past the tail used to be named always. A killed writer or an abandoned draft leaves one, so that would have asked for the option in healthy regions. It is now no loss if the record is known to be newer than the row:
 
 - the record has a later epoch, or is a clean release of the same one;
-- on a sound server, whose stripe is always of one moment, the record has the same epoch;
-- the servers worked up to this restore, and a rehearsal then found nothing.
+- on a sound server, whose stripe is always of one moment, the record has the same epoch, or a slot shows that the next was being held.
 
-A wrong guess was to allow the epoch after a free record on a server, since a peer may hold that by its slot alone. A test that put an old table under a server then lost a confirmed row with status 0. Such rows are still saved, so a mistake in these rules loses nothing for good.
+A wrong guess was to allow the epoch after a free record on a server, since a peer may hold that by its slot alone. A test that put an old table under a server then lost a confirmed row with status 0.
+Without that epoch, 3 of 60 restores after writers were killed asked for nothing, and 2 of 60 under load did so after they had shut the servers. Reading the slots tells the two apart. Such rows are still saved, so a mistake in these rules loses nothing for good.
 
 An older copy of a whole region is no loss. It is what the operator asked for, and nothing in it shows what it lacks.
 
-Three cases ask although nothing was lost, because they look like a loss: pages that format 1 left when it deleted a domain, a deletion whose erasure a power loss undid, and the second run of a killed restore that had found a growth cut short.
+Four cases ask although nothing was lost, because they look like a loss: a row or a block that a killed writer left in a file, which happened in 1 of 60 restores after three busy writers were killed, pages that format 1 left when it deleted a domain, a deletion whose erasure a power loss undid, and the second run of a killed restore that had found a growth cut short.

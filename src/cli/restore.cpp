@@ -149,7 +149,6 @@ class RestoreCommand {
         return rehearse_restore_in_service(system_platform(), **pool, notes, options_);
       });
       refuse(foreseen ? all_losses(*foreseen) : stripe_losses_, kUnchanged);
-      options_.rehearsed_in_service = bool(foreseen);
     }
     const bool in_service = pool && refuse_early(**pool, here_, options_);
     if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);

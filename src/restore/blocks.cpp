@@ -95,7 +95,7 @@ std::size_t save_blocks(const Store& store, std::span<const Block> blocks, Losse
 void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses) {
   if (const std::size_t rows = save_blocks(store, blocks, losses); rows != 0)
     losses.name(store.name(), "took out ", count_of(rows, "row"),
-                " of appends that are not whole or not committed");
+                " of appends that are not whole or not committed, from row ", blocks.front().first_row);
 }
 
 }  // namespace fablock::detail

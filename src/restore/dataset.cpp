@@ -61,9 +61,10 @@ class Mender {
     for (std::size_t index = 0; index < log_.frames.rows.size(); ++index) log_.note(store_.log.entry, index);
     std::erase_if(damage_, [&](const Bounds& stretch) { return stretch.head < log_.manifest_at; });
     if (!log_.manifest_at || !damage_.empty()) {
-      losses_.name(store_.name(),
-                   "part of its log was lost, so its latest rows may be missing or have new numbers, and its "
-                   "last batch may never have been confirmed");
+      const Position log_end = bounds_.head + distance_without_gaps(store_.log, bounds_.head, bounds_.tail);
+      losses_.name(store_.name(), "part of its log was lost before position ", log_end,
+                   ", so its latest rows may be missing or have new numbers, and its last batch may never "
+                   "have been confirmed");
     }
   }
 
@@ -234,7 +235,8 @@ class Mender {
     manifest.next_row = intact ? log_.manifest.next_row : unseen_;
     // The token of the append that it committed goes by its epoch.
     if (!intact || encode_manifest(manifest) != encode_manifest(log_.manifest))
-      write_frame(*at, encode_manifest(manifest), intact ? read_header(store_.log, *at).value().epoch : 0);
+      write_frame(*at, encode_manifest(manifest),
+                  intact ? read_header(store_.log, *at).value_or(FrameHeader{}).epoch : 0);
     for (const Bounds& stretch : damage_) {
       const Position from = std::max(stretch.head, *at + kManifestLines);
       const std::uint64_t lines =

@@ -1,6 +1,7 @@
 #include "restore/records.hpp"
 
 #include "lock/protocol.hpp"
+#include "lock/slot.hpp"
 #include "restore/mend.hpp"
 
 namespace fablock::detail {
@@ -42,6 +43,15 @@ Record free_and_dirty(Epoch epoch, const Cargo& cargo) {
 std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored) {
   const std::optional<Reading> reading = best_reading(layout, index, stored);
   return reading ? std::optional(reading->record) : std::nullopt;
+}
+
+bool is_held_by_a_slot(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record) {
+  fabric.invalidate(layout.domain(index).slot(0), layout.seats() * kLineBytes);
+  fabric.fence();
+  bool held = false;
+  for (Seat seat = 0; seat < layout.seats() && !held; ++seat)
+    is_intact([&] { held = load_slot(fabric, layout, index, seat, /*swept=*/0).may_hold(seat, record); });
+  return held;
 }
 
 void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,

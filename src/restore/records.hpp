@@ -8,6 +8,9 @@ namespace fablock::detail {
 // Empty if the line is past mending.
 std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored);
 
+// Whether a peer may have held the lock though this record is free.
+bool is_held_by_a_slot(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record);
+
 // Makes the lock free and dirty. If that is cut short, the record is salvaged as it was before, or as this.
 void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo);
 // The same, and starts the writes that make the lock's other lines anew.

@@ -7,7 +7,7 @@
 namespace fablock::detail {
 namespace {
 
-constexpr int kRehearsalsInService = 3;
+constexpr int kRehearsalsInService = 5;
 
 class ReadOnlyNotes final : public RestoreNotes {
  public:
@@ -35,9 +35,17 @@ Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
 
 Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
                                      const RestoreOptions& options) {
-  Restored agreed = rehearse_restore(platform, pool, notes, options);
+  const auto rehearse = [&] {
+    for (int tries = 1;; ++tries) {
+      Result<Restored> made = attempt([&] { return rehearse_restore(platform, pool, notes, options); });
+      const bool overtaken =
+          made.is(Errc::corrupt) || made.is(Errc::truncated) || made.is(Errc::invalid_argument);
+      if (!overtaken || tries == kRehearsalsInService) return std::move(made).value();
+    }
+  };
+  Restored agreed = rehearse();
   for (int made = 1; made < kRehearsalsInService && !agreed.losses.empty(); ++made) {
-    const std::vector<Loss> losses = rehearse_restore(platform, pool, notes, options).losses;
+    const std::vector<Loss> losses = rehearse().losses;
     const std::set<Loss> again(losses.begin(), losses.end());
     std::erase_if(agreed.losses, [&](const Loss& loss) { return !again.contains(loss); });
   }

@@ -10,7 +10,8 @@ namespace fablock::detail {
 Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes, const RestoreOptions& options);
 
 // The same for a region whose peers are at work, which can look like a loss. But a loss stays as it is, so
-// this gives only those that several rehearsals agree on.
+// this gives only those that several rehearsals agree on. So the sentence for a loss that a writer can feign
+// has a position, which moves with that writer.
 Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
                                      const RestoreOptions& options);
 

@@ -32,8 +32,6 @@ struct RestoreOptions {
   // Each stripe is as it was at one moment, as a server keeps it. A power loss under a mapping can leave a
   // row without the record that committed it.
   bool ordered_writes = false;
-  // And a rehearsal found no loss just before the servers were shut, which may have cut writers off.
-  bool rehearsed_in_service = false;
   bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
 };
 

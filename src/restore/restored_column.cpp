@@ -34,15 +34,19 @@ void write_in_order(Fabric& fabric, Address address, const Line& wanted) {
   }
 }
 
+// Empty if that header is gone, which only a writer beside a rehearsal can cause.
 std::vector<std::byte> read_frame(const Ring& ring, Position at, const FrameHeader& header) {
   std::vector<std::byte> frame(frame_lines(header.size) * kLineBytes);
   ring.read(at, frame);
+  const std::optional<FrameHeader> now = decode_header(ring, at, frame);
+  if (!now || now->size != header.size || now->partner != header.partner) frame.clear();
   return frame;
 }
 
 // A withdrawal changes two words. The trailer goes first, since the frame can then still be verified.
 void withdraw_trailer(const Ring& ring, Position at, const FrameHeader& header) {
   std::vector<std::byte> frame = read_frame(ring, at, header), withdrawn = frame;
+  if (frame.empty()) return;
   withdraw(withdrawn);
   std::ranges::copy(std::span(withdrawn).last(kTrailerBytes), frame.end() - kTrailerBytes);
   const Position last = at + frame_lines(header.size) - 1;
@@ -208,6 +212,7 @@ void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisit
   const std::optional<FrameHeader> header = read_header(ring_, damaged.head);
   if (!header || header->partner == 0 || frame_lines(header->size) > ring_.capacity()) return;
   const std::vector<std::byte> stored = read_frame(ring_, damaged.head, *header);
+  if (stored.empty()) return;
   std::vector<std::byte> frame = stored;
   withdraw(frame);
   if (std::ranges::equal(Bytes(frame).last(kTrailerBytes), Bytes(stored).last(kTrailerBytes)))
@@ -219,8 +224,10 @@ bool RestoredColumn::was_never_committed(const FoundFrame& row) const {
   const std::optional<Record>& record = domain_.record;
   const Epoch epoch = row.header.epoch;
   if (!record || epoch == 0 || row.position < bounds().tail) return false;
-  if (losses_.options().rehearsed_in_service) return true;
-  if (losses_.options().ordered_writes) return epoch <= record->epoch;
+  if (losses_.options().ordered_writes) {
+    return epoch <= record->epoch || (epoch == record->holder_epoch() &&
+                                      is_held_by_a_slot(ring_.fabric, ring_.layout, entry().index, *record));
+  }
   // A restore frees a held lock in the same epoch, but leaves it dirty.
   return epoch < record->epoch || (epoch == record->epoch && !record->owned && !record->dirty);
 }
@@ -256,7 +263,7 @@ void RestoredColumn::take_split_rows() const {
   if (split_.empty()) return;
   for (const auto& [at, row] : split_) losses_.take(entry(), {at, row.header}, {row.contents});
   losses_.name(entry().name, "took out ", count_of(split_.size(), "row"),
-               " that other columns have lost their part of");
+               " that other columns have lost their part of, from position ", split_.begin()->first);
 }
 
 ScannedColumn RestoredColumn::scanned() const { return {ring_, bounds(), damaged_, has_misplaced_frames_}; }

@@ -156,13 +156,14 @@ def test_a_stripe_that_is_older_than_another_stops_a_restore(scene, stripe, copi
 BUSY = """
     table = fablock.Table(sys.argv[1])
     rows, samples = table.column("rows", 1 << 20), table.dataset("samples", {"text": "string"}, size=1 << 20)
+    others = table.column("others", 1 << 20)
     print("ready")
     try:
         while True:
             for _ in range(20):
-                rows.append(b"x" * 300)
+                fablock.append_all([rows, others], [b"x" * 300, b"y"])
                 samples.append(("x" * 3000,))
-            fablock.truncate_all([rows])
+            fablock.truncate_all([rows, others])
             samples.drop_before(samples.bounds()[1])
             with table.domain("passing").lock() as passing:
                 passing.write(0, b"bytes")
@@ -180,3 +181,13 @@ def test_busy_writers_are_no_loss(scene):
         assert json.loads(scene.fablock("restore", "--json", url))["losses"] == []
         said = writer.finish()[1]
         assert said.startswith(("Revoked", "Refused", "UnknownOutcome")), said
+
+
+def test_a_loss_is_seen_beside_busy_writers(scene):
+    region = scene.region(**SMALL)
+    scene.fablock("append", region, "events", stdin="first row")
+    loss = damage_a_row(scene, region)
+    url = Server(scene, region).start().url
+    scene.python(BUSY, url).expect("ready")
+    status, said = scene.attempt("restore", url)
+    promised(status == 65 and loss in said and "Nothing has been changed" in said, said)
