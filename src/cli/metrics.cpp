@@ -139,7 +139,7 @@ void add_domains(Metrics& metrics, const Report& report) {
   for (const DomainReport& domain : report.domains) {
     if (domain.damaged || domain.entry.index == kCatalogueIndex) continue;
     const Labels labels{{"domain", printable(domain.entry.name)}};
-    epochs.add(labels, domain.epoch);
+    epochs.add(labels, domain.spent);
     if (domain.row_bytes != 0) fill.add(labels, domain.fill());
     if (domain.dirty) dirty.add(labels, 1);
     if (domain.holder && domain.holder->age) held.add(labels, *domain.holder->age);

@@ -29,6 +29,7 @@ struct Party {
 struct DomainReport {
   DomainEntry entry;
   Epoch epoch = 0;     // The holder's, or else the last one's.
+  Epoch spent = 0;     // Never lower in a later report, as `epoch` can be once a caller has given up.
   bool dirty = false;  // What the next owner will be told, unless the holder changes it.
   std::optional<Party> holder{};
   std::vector<Party> waiters{};  // The longest first.

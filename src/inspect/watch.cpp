@@ -85,15 +85,18 @@ void Watch::add_seats(Report& report) const {
   }
 }
 
-// The end of a seat's last life is written down by its next, which may not have come.
+// The doors are read after the revocations in `seats_`: see revocation_counts.hpp.
 void Watch::add_counts(Report& report) const {
   const Layout& layout = region_.layout;
   const Result<Address> place = attempt([&] { return find_seat_counts(*region_.fabric, layout); });
   if (place.is(Errc::corrupt) || *place == 0) return;
   SeatCounts& sum = report.counts.emplace();
-  auto seat = seats_.begin();
-  for (SeatCounts& counts : read_seat_counts(*region_.fabric, layout, *place, every_seat(layout))) {
-    counts.count(seat++->revocation);
+  for (auto seat = seats_.begin();
+       const Door& door : read_doors(*region_.fabric, layout, every_seat(layout))) {
+    const RevocationCounts counts = counted(door.revocations, seat++->revocation);
+    for (std::size_t cause = 0; cause < counts.size(); ++cause) sum.revocations[cause] += counts[cause].count;
+  }
+  for (const SeatCounts& counts : read_seat_counts(*region_.fabric, layout, *place, every_seat(layout))) {
     std::ranges::transform(sum.revocations, counts.revocations, sum.revocations.begin(), std::plus());
     std::ranges::transform(sum.tally, counts.tally, sum.tally.begin(), std::plus());
   }
@@ -121,11 +124,14 @@ void Watch::add_domains(Report& report) {
     for (std::size_t i = 0; i < count; ++i)
       columns.push_back({&entries[first + i], censuses[i].record.cargo});
     const std::vector<std::uint64_t> row_bytes = bytes_of_rows(region_, columns);
+    const std::vector<Epoch> spent = spent_epochs(*region_.fabric, region_.layout, censuses);
     auto bytes = row_bytes.begin();
+    auto epoch = spent.begin();
     for (const Census& census : censuses) {
       domains[first] = describe(std::move(entries[first]), census);
       domains[first].grants_per_s = rate(domains[first], at);
       domains[first].row_bytes = *bytes++;
+      domains[first].spent = *epoch++;
       ++first;
     }
   });

@@ -88,6 +88,23 @@ void Survey::load_slot_of(Seat seat, Census& census) {
   });
 }
 
+// A door that is shut on a free record opens only for a later one. But the census may have read the door
+// first, and so have an earlier record's.
+std::vector<Epoch> spent_epochs(Fabric& fabric, const Layout& layout, std::span<const Census> censuses) {
+  const auto in_doubt = [](const Census& census) { return !census.record.owned && !census.idle(); };
+  for (const Census& census : censuses) {
+    if (in_doubt(census)) request_sign(fabric, layout.domain(census.index).door());
+  }
+  fabric.fence();
+  std::vector<Epoch> epochs;
+  for (const Census& census : censuses) {
+    const bool shut = in_doubt(census) &&
+                      load_sign(fabric, layout.domain(census.index).door()) != Sign::open_door(census.record);
+    epochs.push_back(shut ? census.record.holder_epoch() : census.record.epoch);
+  }
+  return epochs;
+}
+
 std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains,
                                 std::span<const Seat> seats, const Swept& swept, Depth depth) {
   Survey survey(fabric, layout, domains, swept);

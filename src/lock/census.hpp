@@ -62,6 +62,9 @@ class Survey {
   std::vector<Census> censuses_;
 };
 
+// For each census, the highest epoch that can never be granted anew. A later call never gives a lower one.
+std::vector<Epoch> spent_epochs(Fabric& fabric, const Layout& layout, std::span<const Census> censuses);
+
 enum class Depth {
   usual,      // Reads slots only where the domain may be held.
   every_slot  // Finds any damage.

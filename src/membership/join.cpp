@@ -17,7 +17,7 @@ namespace {
 
 // Lamport's splitter, stamped with the life: at most one contender wins it (I7). A loser's late writes are
 // harmless while that life lasts, and cannot land after it.
-bool win_life(Member& member, const std::function<bool(const Door&)>& is_open) {
+bool win_life(Member& member, const std::function<bool(const Door&)>& is_open, const Revocation& last) {
   Fabric& fabric = member.fabric;
   const Address claim = Layout::seat(member.seat).claim();
   const auto read_door = [&] {
@@ -26,8 +26,10 @@ bool win_life(Member& member, const std::function<bool(const Door&)>& is_open) {
   if (!is_open(read_door())) return false;  // Spares an earlier contender a collision.
   const std::uint64_t me = member.platform.random() | 1;
   write_word(fabric, claim, me);
-  if (!is_open(read_door())) return false;
-  post_door(fabric, member.layout, member.seat, member.life);
+  const Door door = read_door();
+  if (!is_open(door)) return false;
+  const RevocationCounts revocations = counted(door.revocations, last);
+  post_door(fabric, member.layout, member.seat, member.life, revocations);
   fabric.fence();
   return read_word(fabric, claim) == me;
 }
@@ -56,9 +58,10 @@ void or_give_up(Member& member, Body&& body) {
 struct Vacancy {
   std::optional<Life> life;
   std::optional<Life> door;
+  Revocation last{};
 
   bool taken() const { return life && (!door || door == life); }
-  bool operator==(const Vacancy&) const = default;
+  bool operator==(const Vacancy& other) const { return life == other.life && door == other.door; }
 };
 
 std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer) {
@@ -68,7 +71,8 @@ std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer
   for (Seat seat = 0; seat < revocations.size(); ++seat) {
     const std::optional<Revocation>& ended = revocations[seat];
     if (ended && ended->life == kRetiredLife) fail_formatted();
-    vacancies.push_back({ended ? next_life(ended->life) : std::nullopt, doors[seat].life});
+    vacancies.push_back(
+        {ended ? next_life(ended->life) : std::nullopt, doors[seat].life, ended.value_or(Revocation{})});
   }
   return vacancies;
 }
@@ -100,8 +104,9 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Va
       return nullptr;
     }
   }
-  auto member = contend(applicant, std::move(fabric), seat, life,
-                        [&](const Door& door) { return door.open_for(life); });
+  auto member = contend(
+      applicant, std::move(fabric), seat, life, [&](const Door& door) { return door.open_for(life); },
+      vacancy.last);
   if (!member) return nullptr;
   const ScopedDeadline bounded(member->fabric, applicant.platform.now() + patience::kJoin);
   or_give_up(*member, [&] { ring_roster_bell(applicant.platform, member->fabric, News::routine); });
@@ -125,14 +130,15 @@ std::vector<SeatedLife> taken_seats(std::span<const Vacancy> vacancies) {
 void fail_formatted() { fail(Errc::bad_region, "the region was formatted again; open it anew"); }
 
 std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabric> fabric, Seat seat,
-                                Life life, const std::function<bool(const Door&)>& is_open) {
+                                Life life, const std::function<bool(const Door&)>& is_open,
+                                const Revocation& last) {
   Platform& platform = applicant.platform;
   auto member = std::make_unique<Member>(platform, applicant.pool, applicant.layout, std::move(fabric), seat,
                                          life, applicant.lease);
   member->peers_at_join = applicant.peers_seen;
   member->runs_a_job = JobName::is_shown_by(applicant.who.lifeline);
   const ScopedDeadline bounded(member->fabric, platform.now() + patience::kJoin);
-  if (!win_life(*member, is_open)) {
+  if (!win_life(*member, is_open, last)) {
     platform.mark("join.lost_seat", seat);
     return nullptr;
   }

@@ -21,9 +21,10 @@ struct Applicant {
 std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::function<bool()>& keep_trying);
 
 // The contest for one life, as which `fabric` is attached. The winner has made its first beat, and a loser
-// gets null.
+// gets null. `last` is the revocation that freed the seat.
 std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabric> fabric, Seat seat,
-                                Life life, const std::function<bool(const Door&)>& is_open);
+                                Life life, const std::function<bool(const Door&)>& is_open,
+                                const Revocation& last = {});
 
 [[noreturn]] void fail_formatted();
 

@@ -1,6 +1,7 @@
 #include "membership/seats.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <numeric>
 
@@ -37,12 +38,15 @@ auto read_each(Fabric& fabric, const Layout& layout, std::span<const Seat> seats
   return found;
 }
 
-enum DoorWord { kUncheckedDoor, kCheckedDoor };
+enum DoorWord { kUncheckedDoor, kCheckedDoor, kFirstRevocationCount };
 
 Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
   const Address address = Layout::seat(seat).door();
   const Line line = load_line(fabric, address);
-  return {static_cast<Life>(line[kUncheckedDoor]), get(line, layout, address, kCheckedDoor)};
+  Door door{static_cast<Life>(line[kUncheckedDoor]), get(line, layout, address, kCheckedDoor)};
+  for (std::size_t word = kFirstRevocationCount; RevocationCount & count : door.revocations)
+    count = std::bit_cast<RevocationCount>(line[word++]);
+  return door;
 }
 
 // The pulse needs no check, since a watcher asks only whether it has changed.
@@ -115,10 +119,13 @@ void post_new_seats(Fabric& fabric, const Layout& layout) {
   }
 }
 
-void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
+void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life,
+               const RevocationCounts& revocations) {
   const Address address = Layout::seat(seat).door();
   Line line{life};
   put(line, layout, address, kCheckedDoor, life);
+  for (std::size_t word = kFirstRevocationCount; const RevocationCount count : revocations)
+    line[word++] = std::bit_cast<std::uint64_t>(count);
   post_line(fabric, address, line);
 }
 

@@ -4,6 +4,7 @@
 #include "membership/lives.hpp"
 #include "membership/lost_stripe.hpp"
 #include "membership/queued_threads.hpp"
+#include "membership/revocation_counts.hpp"
 #include "membership/roster.hpp"
 #include "region/layout.hpp"
 
@@ -14,13 +15,15 @@ void post_new_seats(Fabric& fabric, const Layout& layout);
 
 // The life that was last contended for. Every contender for one life writes the same line.
 struct Door {
-  Life unchecked = 0;        // All that a version 1 door has.
-  std::optional<Life> life;  // Empty if it is damaged.
+  Life unchecked = 0;              // All that a version 1 door has.
+  std::optional<Life> life;        // Empty if it is damaged.
+  RevocationCounts revocations{};  // Of the lives before it.
 
   bool open_for(Life next) const { return life && *life != next; }
 };
 
-void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life);
+void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life,
+               const RevocationCounts& revocations = {});
 std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 
 // Written by the seat's life alone.

@@ -24,14 +24,8 @@ void Scribe::look() {
   if (now < next_look_) return;
   next_look_ = now + kBetweenWrites;
   std::ignore = attempt([&] {
-    bool news = false;
-    if (!predecessor_) {
-      Revocation latest;
-      member_.pool.read_revocations(member_.seat, {&latest, 1});
-      news = SeatCounts().count(predecessor_.emplace(latest));
-    }
     const Tally::Counts counts = tally_.read();
-    if (std::exchange(seen_, counts) == counts && !news) return;
+    if (std::exchange(seen_, counts) == counts) return;
     if (thread_) return news_.raise();
     thread_ = member_.platform.start_thread("fablock-count", [this] { run(); });
   });
@@ -59,7 +53,6 @@ void Scribe::write_through(Fabric& fabric) {
   if (place_ == 0) place_ = find_seat_counts(fabric, member_.layout);
   if (place_ == 0) return;
   SeatCounts counts = read_seat_counts(fabric, member_.layout, place_, {&member_.seat, 1}).front();
-  if (predecessor_) counts.count(*predecessor_);
   // A write that times out still lands, so it counts as made.
   const Tally::Counts before = std::exchange(written_, tally_.read());
   for (std::size_t i = 0; i < before.size(); ++i) counts.tally[i] += written_[i] - before[i];

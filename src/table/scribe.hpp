@@ -31,7 +31,6 @@ class Scribe {
   // The thread that beats uses these.
   Tally::Counts seen_ = written_;
   Time next_look_ = Time::min();
-  std::optional<Revocation> predecessor_;  // It is set before the other thread starts.
 
   Address place_ = 0;
   std::unique_ptr<Fabric> own_attachment_;

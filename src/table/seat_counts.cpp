@@ -14,16 +14,6 @@ std::uint64_t mark_of(const Layout& layout, Address address) {
 
 }  // namespace
 
-bool SeatCounts::count(const Revocation& latest) {
-  const auto* const cause = std::ranges::find(kCountedCauses, latest.cause);
-  if (cause == kCountedCauses.end() || latest.life != last_ended(latest.life) ||
-      latest.life <= counted_through)
-    return false;
-  ++revocations[cause - kCountedCauses.begin()];
-  counted_through = latest.life;
-  return true;
-}
-
 Address find_seat_counts(Fabric& fabric, const Layout& layout) {
   const Extent reserved = has_reserved_space(fabric, layout) ? reserved_on(fabric, layout, 0) : Extent{};
   return reserved.size == 0 ? 0 : reserved.address + reserved.size - layout.seats() * kSeatCountBytes;

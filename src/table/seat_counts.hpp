@@ -5,25 +5,19 @@
 // Nothing but `fablock metrics` acts on it, so the words have no checks.
 #pragma once
 
-#include "membership/lives.hpp"
+#include "membership/revocation_counts.hpp"
 #include "membership/tally.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
 
-// The ends of a life that count as revocations.
-inline constexpr std::array kCountedCauses{Cause::silent, Cause::exited, Cause::link_lost,
-                                           Cause::by_operator};
-
 struct SeatCounts {
-  std::uint64_t mark = 0;             // Tells it from garbage.
-  std::uint64_t counted_through = 0;  // The last life whose end is among `revocations`.
+  std::uint64_t mark = 0;  // Tells it from garbage.
+  std::uint64_t unused = 0;
+  // Those that format 3 counted. The seat's door has the later ones.
   std::array<std::uint64_t, kCountedCauses.size()> revocations{};
   Tally::Counts tally{};
   std::array<std::uint64_t, 3> spare{};
-
-  // Adds the seat's latest revocation, if it ended a peer's life and has not been counted. False if not.
-  bool count(const Revocation& latest);
 };
 
 // Where the first seat's are. 0 if the region has set nothing aside.
