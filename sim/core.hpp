@@ -47,7 +47,9 @@ struct WorldOptions {
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.
   std::uint32_t idle_revoke_one_in = 0;  // Calls of revoke() that achieve nothing, and must be made again.
-  std::size_t timeline_events = 0;       // How many of the latest events are kept.
+  // Each process finds that the memory has been started anew, and has a clock that may be wrong by years.
+  bool wild_starts = false;
+  std::size_t timeline_events = 0;  // How many of the latest events are kept.
 };
 
 // What becomes of the stores that a killed process had not flushed. With `any` they may also linger in the
@@ -125,6 +127,7 @@ struct Core {
   Timeline timeline;
   detail::HazardCounts hazards{};
   std::uint32_t late_timeout_one_in = 0;
+  Duration date_error{};
 
   std::unique_ptr<Device> device;
   std::unique_ptr<Servers> servers;

@@ -49,6 +49,14 @@ class SimulatedPlatform final : public detail::Platform {
   SimulatedPlatform(Core& core, Process& process) : core_(core), process_(process) {}
 
   Time now() override { return core_.scheduler.now(); }
+  detail::Date date() override {
+    constexpr std::chrono::sys_days kFirstDay = std::chrono::year(2030) / 1 / 1;
+    constexpr std::uint64_t kWorstErrorBits = 61;  // In nanoseconds: 73 years.
+    const detail::Date right = kFirstDay + (now() - Scheduler::kStart) + core_.date_error;
+    if (!core_.options.wild_starts) return right;
+    const Duration error(core_.chance.below(std::uint64_t{2} << core_.chance.below(kWorstErrorBits)));
+    return core_.chance.one_in(4) ? right - error : right + error;
+  }
   // A dead process waits for nothing that has a limit, such as its submissions as it closes.
   bool expired(Time deadline) override {
     if (deadline == kNever) return false;

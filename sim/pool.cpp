@@ -22,6 +22,8 @@ class SimulatedPool final : public detail::Pool {
     return costs;
   }
 
+  std::uint64_t start_name() const override { return core_.options.wild_starts ? process_.number() + 1 : 0; }
+
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call(one_line(), [&] { process_.attached({seat, life}); });
     if (seat < core_.options.foreign_seats) return nullptr;

@@ -44,6 +44,8 @@ class World {
   const WorldOptions& options() const { return core_.options; }
   std::uint64_t seed() const { return core_.options.seed; }
   Time now() const { return core_.scheduler.now(); }
+  // Moves every host's date, and no steady clock.
+  void shift_date(Duration by) { core_.date_error += by; }
   // Any thread may wait like this. An exception that escaped a living process's thread is rethrown to the
   // director.
   void run_for(Duration duration);

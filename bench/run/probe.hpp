@@ -17,6 +17,7 @@ class ProbedPool final : public detail::Pool {
 
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
   detail::Costs costs() const override { return pool_->costs(); }
+  std::uint64_t start_name() const override { return pool_->start_name(); }
   detail::Time recovered_at() const override { return pool_->recovered_at(); }
   bool silent_for(std::uint32_t stripe, detail::Duration length) const override {
     return pool_->silent_for(stripe, length);

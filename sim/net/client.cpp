@@ -158,6 +158,9 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   const detail::PoolSpec& spec() const override { return pool_->spec(); }
   detail::Costs costs() const override { return pool_->costs(); }
   Time recovered_at() const override { return pool_->recovered_at(); }
+  std::uint64_t start_name() const override {
+    return pool_->start_name() + (core_.options.wild_starts ? process_.number() : 0);
+  }
   bool silent_for(std::uint32_t stripe, Duration length) const override {
     return pool_->silent_for(stripe, length);
   }

@@ -18,6 +18,7 @@ T one_of(Chance& chance, std::initializer_list<T> choices) {
 Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   Setting setting{
       .world = {.seed = trial.seed, .timeline_events = trial.timeline_events}, .format = {}, .peers = peers};
+  setting.world.wild_starts = trial.seed % 3 == 0;
   setting.world.cache_lines = one_of<std::size_t>(chance, {16, 1024, 1024});
   setting.world.hazard_one_in = one_of(chance, {16U, 16U, 4U, 2U});
   setting.world.stall_one_in = one_of(chance, {1700U, 100U, 20U});

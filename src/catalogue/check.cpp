@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "catalogue/chain.hpp"
+#include "catalogue/clock_floor.hpp"
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
 
@@ -30,6 +31,7 @@ void check_words(Change& view, DomainIndex highest, Faults& faults) {
     const Line& line = view.line(state_line(layout, index));
     note_damage(faults, [&] { decode_state(layout, index, line), decode_link(layout, index, line); });
   }
+  note_damage(faults, [&] { check_clock_floor(view.fabric(), layout); });
   note_damage(faults, [&] { default_domain_bytes(view.fabric(), layout); });
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
     note_damage(faults, [&] { reserved_on(view.fabric(), layout, stripe); });

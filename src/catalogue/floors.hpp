@@ -14,6 +14,13 @@ struct Floors {
   }
 };
 
+// Nothing says how many grants were lost, so each restore leaves room for 2^40 at first: a month of the
+// fastest traffic on one domain. It takes that share of what is left, so the epochs last for over a thousand.
+constexpr Epoch restore_margin(Epoch epoch) {
+  constexpr Epoch kShareOfEpochsLeft = 256;
+  return (low_bits(kEpochBits) - std::min(epoch, low_bits(kEpochBits))) / kShareOfEpochsLeft;
+}
+
 struct FoundFloors : Floors {
   bool damaged = false;  // Something was left out for that, so the table may have gone higher.
 };

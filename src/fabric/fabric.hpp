@@ -200,6 +200,9 @@ class Pool {
   // connection. Every peer was cut off with it, so silence before kRecoverySpread past this accuses nobody.
   // It reads no memory and never waits.
   virtual Time recovered_at() const { return Time::min(); }
+  // Differs after each start at which the memory may have come back from a snapshot: of a server, of a
+  // mirror's lead, or of a file's machine. Processes agree on it. It is 0 for memory that has no such starts.
+  virtual std::uint64_t start_name() const { return 0; }
   // While a life beats, the stripes after the first are asked now and then. These say whether one has left
   // that unanswered for so long, and for how long it has answered without a break. They never wait.
   virtual bool silent_for(std::uint32_t /*stripe*/, Duration /*length*/) const { return false; }

@@ -10,6 +10,7 @@
 //                  if r names my request, or r is free and I win its splitter: enter
 //                  if r has stood still for a while, and no live peer accounts for it: repair
 //           at the deadline:  slot = idle;  try once more, with a repair if need be
+//           once inside, if the epoch is below the call's floor:  record = owned by me, at the floor
 //
 //   unlock  if the cursor rests and the bell has rung: clear the bell, and start a round
 //           in a round: move the cursor past the next live seat;  the heir is that seat if it waits,
@@ -49,7 +50,11 @@ HandoverLock::HandoverLock(Member& member, DomainIndex index)
 Visit HandoverLock::visit(const Call& call) {
   const ScopedDeadline bounded(member_.fabric, call.deadline);
   attempt_ = {.request = view_.mine().request + 1, .deadline = call.deadline};
-  const Result<bool> entered = attempt([&] { return lock(call); });
+  const Result<bool> entered = attempt([&] {
+    if (!lock(call)) return false;
+    if (record_.holder_epoch() < call.floor) skip_to(call.floor);
+    return true;
+  });
   turned_away_ = !entered || !*entered || (attempt_.visit.contended && call.manner != Manner::wait);
   if (!entered || !*entered) {
     const Result<> left = attempt([&] {
@@ -102,6 +107,16 @@ bool HandoverLock::lock(const Call& call) {
     if (view_.record_torn()) say_outside(true);  // [outside]
     if (stuck()) repair(pace);
   }
+}
+
+// The caller hears of that epoch only once the record has it, since a repair goes past nothing else. There
+// are two writes, because damage can turn a record back by one if its writer has just died.
+void HandoverLock::skip_to(Epoch floor) {
+  view_.mark("lock.skipped_to_floor");
+  view_.secure_record();
+  hold_ = {};
+  for (int write = 0; write < 2; ++write) post_own_record(floor, record_.cargo);
+  view_.complete();
 }
 
 bool HandoverLock::first_try() {
@@ -337,9 +352,11 @@ void HandoverLock::commit(Cargo cargo) {
   view_.complete();
 }
 
-void HandoverLock::post_commit(Cargo cargo) {
+void HandoverLock::post_commit(Cargo cargo) { post_own_record(record_.holder_epoch(), cargo); }
+
+void HandoverLock::post_own_record(Epoch epoch, Cargo cargo) {
   unrecorded_.store(0, std::memory_order_relaxed);
-  record_.epoch = record_.holder_epoch();
+  record_.epoch = epoch;
   record_.owned = true;
   record_.biased = hold_.serving;
   record_.seat = view_.me();

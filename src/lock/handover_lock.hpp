@@ -61,6 +61,7 @@ class HandoverLock final : public DomainLock {
   };
 
   bool lock(const Call& call);
+  void skip_to(Epoch floor);
   bool first_try();
   bool last_try(bool had_no_time);
   bool outwait_repairer(Time until);
@@ -84,6 +85,7 @@ class HandoverLock final : public DomainLock {
   bool repair(Pace& pace);
   void require_room() const;
 
+  void post_own_record(Epoch epoch, Cargo cargo);
   void unlock(const Grant& outcome, bool has_bell);
   std::optional<Heir> choose_heir(bool has_bell);
   bool cursor_rests();

@@ -143,7 +143,8 @@ void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
 
 }  // namespace
 
-Visit LockTable::visit(LocalLock& local, const Call& call) {
+Visit LockTable::visit(LocalLock& local, Call call) {
+  if (local.index != kCatalogueIndex) call.floor = floor_.load(std::memory_order_relaxed);
   const bool brief = call.brief(member_.platform.now());
   if (!member_.job_locks.empty()) refuse_wait_for_own_job(member_, local.index, call.deadline);
   if (!local.gate.try_enter() && (brief || !queue_at(local, member_, call))) {

@@ -103,11 +103,18 @@ class LockTable {
   LocalLock& open(DomainIndex index);
   std::vector<LocalLock*> open(std::span<const DomainIndex> domains);
 
+  // From now on this life's grants of users' domains have at least that epoch.
+  void set_floor(Epoch floor) {
+    floor_.store(floor, std::memory_order_relaxed);
+    has_floor_ = true;
+  }
+  bool has_floor() const { return has_floor_; }
+
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
   // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
   // own threads it waits in turn, and at the deadline has seen no record.
-  Visit visit(LocalLock& local, const Call& call);
+  Visit visit(LocalLock& local, Call call);
 
   // Open domains that this life handed to one that has since been revoked.
   std::vector<DomainIndex> handed_to_the_dead();
@@ -148,6 +155,8 @@ class LockTable {
 
   Member& member_;
   const Protocol& protocol_;
+  std::atomic<Epoch> floor_{0};
+  std::atomic<bool> has_floor_{false};
   std::mutex mutex_;
   std::unordered_map<DomainIndex, LocalLock> locks_;
   std::vector<Owed> owed_;

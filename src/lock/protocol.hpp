@@ -33,6 +33,7 @@ struct Call {
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
   // If the record has neither stamp, the lock may be another domain's by now, and the caller does not wait.
   std::optional<std::array<std::uint32_t, 2>> stamps{};
+  Epoch floor = 0;  // A grant below it skips to it.
 
   bool is_stranger(const Record& record) const {
     return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;

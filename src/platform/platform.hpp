@@ -18,6 +18,7 @@ namespace fablock::detail {
 
 using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::steady_clock::time_point;
+using Date = std::chrono::system_clock::time_point;
 inline constexpr Time kNever = Time::max();
 
 // Something that runs beside its owner. Destroying it waits until it has stopped.
@@ -53,6 +54,8 @@ class Platform {
 
   // A steady clock that means nothing to any other process.
   virtual Time now() = 0;
+  // What the host believes that the date is. It may be wrong, and may jump either way.
+  virtual Date date() { return Date::clock::now(); }
   // Whether a caller's deadline has come. A binding may say so early, to answer an interrupt.
   virtual bool expired(Time deadline) { return now() >= deadline; }
   // A task that gives a time already past goes on once the other tasks are blocked.

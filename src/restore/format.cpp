@@ -1,5 +1,6 @@
 #include "restore/format.hpp"
 
+#include "catalogue/clock_floor.hpp"
 #include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
@@ -28,6 +29,7 @@ bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
 // A dataset's row numbers start from the floor of positions, and can be far ahead of its own positions.
 FoundFloors floors_in(Pool& pool, Fabric& fabric, const Layout& layout) {
   FoundFloors found = read_floors(fabric, layout, highest_index(fabric, layout));
+  found.epoch = std::max(found.epoch, read_clock_floor(fabric, layout, system_platform().date()));
   std::vector<std::string> faults;
   for (const DomainEntry& entry : list_domains(fabric, layout, &faults)) {
     if (!entry.dataset) continue;

@@ -5,22 +5,15 @@
 namespace fablock::detail {
 namespace {
 
-// Nothing says how many grants were lost, so each restore leaves room for 2^40 at first: a month of the
-// fastest traffic on one domain. It takes that share of what is left, so the epochs last for over a thousand.
-constexpr Epoch kShareOfEpochsLeft = 256;
-static_assert(low_bits(kEpochBits) / kShareOfEpochsLeft + 1 >= kLeastRestoredEpoch);
+static_assert(restore_margin(0) + 1 >= kLeastRestoredEpoch);
 constexpr std::uint64_t kLeastMargin = std::uint64_t{1} << 32;
-
-Epoch margin_after(Epoch epoch) {
-  return (low_bits(kEpochBits) - std::min(epoch, low_bits(kEpochBits))) / kShareOfEpochsLeft;
-}
 
 Position jump_after(Position position) { return (position / kGapGrid + 2) * kGapGrid; }
 
 // How many restores can have been made before that epoch was granted.
 std::uint64_t restores_below(Epoch epoch) {
   std::uint64_t restores = 0;
-  for (Epoch floor = 0; margin_after(floor) >= kLeastMargin && (floor += margin_after(floor)) <= epoch;)
+  for (Epoch floor = 0; restore_margin(floor) >= kLeastMargin && (floor += restore_margin(floor)) <= epoch;)
     ++restores;
   return restores;
 }
@@ -46,7 +39,7 @@ Floors checked(const Floors& floors) {
 
 Floors past_lost_writes(const Floors& known, std::optional<Epoch> above) {
   const Floors highest = caught_up(known, above);
-  const Epoch margin = margin_after(highest.epoch);
+  const Epoch margin = restore_margin(highest.epoch);
   if (margin == 0) fail(Errc::exhausted, "the region's epochs cannot be raised any further");
   if (margin < kLeastMargin && !above) {
     fail(Errc::invalid_argument,

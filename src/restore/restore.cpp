@@ -14,6 +14,7 @@
 
 #include <deque>
 
+#include "catalogue/clock_floor.hpp"
 #include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
@@ -121,6 +122,7 @@ class Restorer {
     Floors found;
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
     found = found.raised_to(read_floors(*fabric_, layout_, salvage_.highest));
+    found.epoch = std::max(found.epoch, read_clock_floor(*fabric_, layout_, platform_.date()));
     floors_ = noted_floors(notes, layout_, found, options_.above);
     for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
     losses_.keep();
@@ -155,6 +157,7 @@ class Restorer {
   void rebuild_table() {
     post_new_seats(*fabric_, layout_);
     post_new_baton(*fabric_, layout_);
+    post_no_clock_floor(*fabric_);
     reset_lock(*fabric_, layout_, kCatalogueIndex, floors_.epoch, {.value = salvage_.highest});
     if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_, salvage_.stripes_without_offers);
     Root root = salvage_.root.value_or(Root{.position_floor = floors_.position});

@@ -1,5 +1,6 @@
 #include "table/open_domain.hpp"
 
+#include "catalogue/clock_floor.hpp"
 #include "fabric/access.hpp"
 #include "table/holder.hpp"
 #include "table/late_release.hpp"
@@ -22,8 +23,10 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
   const Record record = read_record(fabric(), tenure_->member->layout, entry_.index);
   existed_at_ = record.epoch;
   blank_.request();  // So that a column's first row need not wait for it.
+  request_clock_floor(tenure_->locks);
   if (!find_extent()) fail_deleted();
   blank_.load(record.holder_epoch());
+  adopt_clock_floor(tenure_->locks);
 }
 
 bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }

@@ -135,6 +135,13 @@ class Scene(contextlib.ExitStack):
                                     "echo $FABLOCK_EPOCH $FABLOCK_DIRTY").split()
         return int(epoch), dirty == "1"
 
+    def grant_after(self, region, name, last):
+        """A clean grant that follows the epoch `last` across a server's start, at which the epochs skip."""
+        assert self.domain(region, name)["epoch"] == last
+        epoch, dirty = self.grant(region, name)
+        assert last < epoch < 2**32 and not dirty, "a restore or a format would go higher"
+        return epoch
+
     def shared_build(self):
         """A copy of the command and the module that any user can run, wherever the checkout is."""
         copy = self.folder / "build"

@@ -109,7 +109,7 @@ def test_a_disk_that_is_mounted_again_with_all_its_writes_needs_no_restore(scene
     epoch = scene.grant(server.url, "events")[0]
     server.process.end()
     volume.remount()
-    assert scene.grant(server.start().url, "events") == (epoch + 1, False)
+    scene.grant_after(server.start().url, "events", epoch)
 
 
 def region_on_a_failing_disk(scene, last_peer="killed"):

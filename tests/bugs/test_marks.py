@@ -223,7 +223,7 @@ def test_unused_stripe_serves_among_used_ones(scene, unused, jobs):
     servers[unused].process.end(signal.SIGTERM)
     servers[unused].path = used
     servers[unused].start()
-    assert scene.grant(url, "nightly") == (highest + 1, False)
+    scene.grant_after(url, "nightly", highest)
 
 
 def test_marks_pile_up_in_memory(scene):

@@ -46,7 +46,7 @@ def test_unused_copy_wipes_path_rows(scene, latest, copied):
             mirrors.start(other)
     read = scene.attempt("cat", mirrors.settle().url, "events")
     promised(read == (0, "row"), read)
-    assert scene.grant(mirrors.url, "nightly")[0] == highest + 1
+    scene.grant_after(mirrors.url, "nightly", highest)
 
 
 @pytest.mark.parametrize("archive", ["format2.tar.xz", "format3.tar.xz"])

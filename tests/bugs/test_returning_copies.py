@@ -260,11 +260,12 @@ def test_twin_outcounts_live_file(scene):
 
 def test_a_server_that_was_moved_away_may_come_back(scene):
     server = Server(scene, home := scene.region(**SMALL))
-    for epoch, path in enumerate([home, scene.folder / "away", scene.folder / "further", home], start=1):
-        if path != server.path:
-            copy(server.path, scene.folder / "on its way")
-            server.path = shutil.move(scene.folder / "on its way", path)
-        assert scene.grant(server.start("--moved").url, "a") == (epoch, False)
+    epoch = scene.grant(server.start("--moved").url, "a")[0]
+    server.process.end()
+    for path in scene.folder / "away", scene.folder / "further", home:
+        copy(server.path, scene.folder / "on its way")
+        server.path = shutil.move(scene.folder / "on its way", path)
+        epoch = scene.grant_after(server.start("--moved").url, "a", epoch)
         server.process.end()
 
 
@@ -274,11 +275,10 @@ def test_idle_start_at_old_place_bars_move_back(scene):
     home.process.end(signal.SIGTERM)
     copy(home.path, away.path)
     home.start().process.end(signal.SIGTERM)
-    scene.grant(away.start("--moved").url, "a")
+    epoch = scene.grant(away.start("--moved").url, "a")[0]
     away.process.end(signal.SIGTERM)
     copy(away.path, home.path)
-    ending = scene.attempt("run", home.start("--moved").url, "a", "--", "printenv", "FABLOCK_EPOCH")
-    promised(ending == (0, "3\n"), ending)
+    scene.grant_after(home.start("--moved").url, "a", epoch)
 
 
 @needs_namespaces
@@ -288,7 +288,8 @@ def test_mirrors_on_one_path_outrank_each_other(scene):
     for folder in data, *mirrors.files:
         folder.mkdir()
     scene.region("--mirrors", 3, name="mirror0/region", **SMALL)
-    for epoch in range(1, 4):
+    epoch = None
+    for _ in range(3):
         for number, volume in enumerate(mirrors.files):
             with open(f"{volume}.log", "w") as log:
                 mirrors.processes[number] = scene.start(
@@ -301,7 +302,7 @@ def test_mirrors_on_one_path_outrank_each_other(scene):
 
         eventually(lambda: accused() or mirrors.settled())
         promised(not accused(), accused())
-        assert scene.grant(mirrors.url, "a")[0] == epoch
+        epoch = scene.grant_after(mirrors.url, "a", epoch) if epoch else scene.grant(mirrors.url, "a")[0]
         mirrors.stop()
 
 

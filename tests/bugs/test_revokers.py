@@ -62,7 +62,7 @@ def test_read_lock_blocks_first_start(scene):
     peer.run("table.column('rows').append(b'row'); guard.unlock(); table.close()")
     promised(server.try_start(), server.said())
     assert scene.fablock("cat", server.url, "rows") == "row"
-    assert scene.grant(server.url, "job") == (2, False)
+    scene.grant_after(server.url, "job", 1)
 
 
 def test_failed_first_start_ends_joining_peer(scene):

@@ -138,7 +138,9 @@ def test_a_backup_is_served_only_if_it_is_said_to_be_the_latest_state(regions):
     used.path = shutil.copy(used.path, used.path + ".backup")
     assert b"--moved" in refusal("serve", used.path, "--listen", "127.0.0.1:0")
     used.serve("--moved")
-    assert used.grant("events") == (epoch + 1, False)
+    assert used.domain("events")["epoch"] == epoch
+    later, dirty = used.grant("events")
+    assert epoch < later < 2**32 and not dirty  # A server's start skips some epochs, and a restore far more.
 
 
 def test_a_copy_that_was_never_joined_opens_as_it_is_and_is_then_watched_too(disk):

@@ -13,6 +13,7 @@ class FullServer : public TwoStripes {
   void fill_at_once(std::uint32_t stripe) {
     detail::server::MemoryDisk& disk = server(stripe).disk();
     disk.set_capacity(disk.stored_bytes() + (2 << 20));
+    world.run_for(5ms);  // For so long the server may go by its last look at the disk.
   }
   void nearly_fill(std::uint32_t stripe) {
     world.run_for(5s);

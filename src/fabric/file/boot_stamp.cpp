@@ -30,6 +30,8 @@ enum Word : std::uint8_t {
   kMounting,  // It is written before kBoot.
   kWarnings,
   kBackupSource,
+
+  kStart,  // It is 0 in a stamp of format 3.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -121,6 +123,14 @@ void stamp_if_remounted(const Medium& medium) {
 }
 
 std::uint64_t stamped_boot(const Medium& medium) { return get(medium, kBoot); }
+
+std::uint64_t stamped_start(const Medium& medium) {
+  if (medium.is_device() || medium.in_memory()) return 0;
+  const std::array words{get(medium, kBoot), get(medium, kMounting), get(medium, kStart)};
+  return hash(std::span(words)) | 1;
+}
+
+void stamp_new_start(const Medium& medium) { put(medium, kStart, system_platform().random()); }
 
 std::uint64_t stamped_identity(const Medium& medium) { return get(medium, kFile); }
 

@@ -33,6 +33,9 @@ void stamp_once(const Medium& medium);
 // The same for a closed file, which may have been stamped under another boot or mounting.
 void stamp_if_remounted(const Medium& medium);
 std::uint64_t stamped_boot(const Medium& medium);
+// As Pool::start_name(). It changes with the boot, the mounting, and each stamp_new_start().
+std::uint64_t stamped_start(const Medium& medium);
+void stamp_new_start(const Medium& medium);
 // The Medium::identity() of the file that was first joined, or last restored. 0 if there is none.
 std::uint64_t stamped_identity(const Medium& medium);
 // Whether a peer has joined this file, or the one that it was copied from.

@@ -1,6 +1,7 @@
 // What the two back ends that map a medium have in common.
 #pragma once
 
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/holes.hpp"
 #include "fabric/file/pool_file.hpp"
 
@@ -11,6 +12,7 @@ class FilePool : public Pool {
   const PoolFile& file() const { return file_; }
   const PoolSpec& spec() const final { return file_.spec(); }
   AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
+  std::uint64_t start_name() const final { return stamped_start(file_.medium()); }
   void persist() final { file_.medium().sync(); }
   void persist_part(AddressRange range) final {
     file_.mapping().sync(kRegionOffset + range.begin, range.end - range.begin);

@@ -1,6 +1,6 @@
 // The first page of a pool's medium, which says what the rest is.
 //
-//   0               the label, and in the next two lines the boot stamp
+//   0               the label, and in the next three lines the boot stamp
 //   kControlOffset  the control plane, laid out by the back end
 //   kPunchesOffset  counts of the holes that have been punched
 //   kVisitsOffset   the counts that the mark follows, and in the next page the self-test's lines

@@ -1,6 +1,7 @@
 #include "fabric/word/remote.hpp"
 
 #include "fabric/word/saved_positions.hpp"
+#include "platform/hash.hpp"
 
 namespace fablock::detail::word {
 
@@ -92,6 +93,13 @@ void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcom
   stripes_[stripe].term = welcome.term;
   stripes_[stripe].term_name = welcome.term_name;
   advance(stripe, position);
+}
+
+std::uint64_t Remote::start_name() const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t name = 0;
+  for (const Stripe& stripe : stripes_) name = hash(std::span(&stripe.term_name, 1), name);
+  return name | 1;
 }
 
 void Remote::measured(std::uint32_t stripe, Time sent, Time answered, bool wrote) {

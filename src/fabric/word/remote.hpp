@@ -67,6 +67,8 @@ class Remote {
   Route leader(std::uint32_t stripe) const;
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
   void found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome, std::uint64_t position);
+  // As Pool::start_name().
+  std::uint64_t start_name() const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
