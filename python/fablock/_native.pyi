@@ -326,7 +326,7 @@ class ColumnReader:
 class Peer:
     def __init__(
         self, region: _Path, host: str, secret_file: _Path, join_timeout: float, fence: str, rejoin: bool,
-        lease: float | None, /
+        lease: float | None, independent: bool, /
     ) -> None: ...
 
     def domain(self, name: str, size: int, timeout: float | None, /) -> Domain: ...

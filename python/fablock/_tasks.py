@@ -1,4 +1,4 @@
-"""Finds a task that waits for its own lock, so that the wait is refused and does not hang. It is best effort."""
+"""Finds a task that waits for its own lock, so that the wait is refused. It is best effort."""
 
 from __future__ import annotations
 

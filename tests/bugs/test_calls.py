@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from peers import Peer
 from servers import Server
 
