@@ -42,7 +42,7 @@ What remains is listed in [the fabric's limits](../docs/fabric.md#limits). Each 
 
 ## `check` and a join
 
-`check` now calls the function that a join calls. [The bug's page](bugs/check-passes-refused-file.md) has the rest. One run flipped every bit of the first page, and of each distinct line of the control plane that is in use, on the shim, with and without a peer's visit. In none did `check` pass a file that a join then refused.
+`check` now calls the function that a join calls. [The bug's page](bugs/check-passes-refused-file.md) has the rest. One run flipped every bit of the first page, and of each distinct line of the control plane that is in use, on both back ends, with and without a peer's visit. In none did `check` pass a file that a join then refused.
 The suite keeps every bit of the label and the stamp, and every third of those lines.
 
 ## Verdicts

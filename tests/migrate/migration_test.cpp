@@ -398,6 +398,8 @@ TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
       SCOPED_TRACE(text(name, ", bit ", bit));
       const Address state = state_line(world.old, entry(name).index);
       OldWorld damaged(image, 1);
+      const Extent data = damaged.old.data(0);  // The file's holes, where the simulator has garbage.
+      damaged.memory().store(data.address, std::span(image.bytes).subspan(data.address, data.size));
       write_word(damaged.memory(), state, read_word(damaged.memory(), state) ^ std::uint64_t{1} << bit);
       const auto pool = damaged.onlooker.pool();
       EXPECT_THAT(check_catalogue(*observe_as_current(damaged.onlooker.platform(), *pool), damaged.old),
