@@ -1,12 +1,8 @@
 find_package(fmt REQUIRED)
 
-# A word server's disk, loop and marks in memory, which its own tests use too.
-add_library(fablock_fakes STATIC fake/memory_disk.cpp)
-target_link_libraries(fablock_fakes PUBLIC fablock_server)
-
-file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp net/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp fake/*.cpp net/*.cpp)
 add_library(fablock_sim STATIC ${sources})
-target_link_libraries(fablock_sim PUBLIC fablock_fakes fmt::fmt)
+target_link_libraries(fablock_sim PUBLIC fablock_server fmt::fmt)
 
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -1,4 +1,4 @@
-fablock_tests(server_tests fablock_fakes)
+fablock_tests(server_tests fablock_sim)
 add_dependencies(server_tests fablock_cli)
 target_compile_definitions(server_tests PRIVATE FABLOCK_COMMAND="$<TARGET_FILE:fablock_cli>")
 target_sources(server_tests PRIVATE fuzz/feed.cpp)
@@ -9,5 +9,5 @@ target_link_options(server_tests PRIVATE LINKER:--wrap=_ZN7fablock6detail15syste
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(server_fuzzer EXCLUDE_FROM_ALL fuzz/entry.cpp fuzz/feed.cpp)
-  target_link_libraries(server_fuzzer PRIVATE fablock_fakes -fsanitize=fuzzer)
+  target_link_libraries(server_fuzzer PRIVATE fablock_sim -fsanitize=fuzzer)
 endif()

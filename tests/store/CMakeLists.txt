@@ -1,1 +1,1 @@
-fablock_tests(store_tests fablock_fakes)
+fablock_tests(store_tests fablock_sim)
