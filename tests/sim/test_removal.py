@@ -27,7 +27,7 @@ def remove(*arguments):
 def test_the_search_notices_a_missing_step(removal, finding):
     result = remove("--shallow", "--trust", removal)  # test_search.py shows that the library as it is passes.
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "1 search, 0 script, 0 cost, 0 argued, 0 SURVIVED" in result.stdout
+    assert "1 search, 0 script, 0 rule, 0 cost, 0 argued, 0 SURVIVED" in result.stdout
     assert re.search(finding, result.stdout)
 
 

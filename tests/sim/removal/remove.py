@@ -24,8 +24,19 @@ ROOT = HERE.parents[2]
 INCLUDE = re.compile(r'^#include "(.+)"', re.MULTILINE)
 # What caught each removal last. Trying that first makes a pass many times faster.
 CATCHES = HERE / "catches.json"
-# Caught by a search, a scripted fault or a test of cost; argued for in removals.toml; or neither.
-VERDICTS = ("search", "script", "cost", "argued", "SURVIVED")
+# Caught by a search, a script, a rule of access or a test of cost; argued for in removals.toml; or neither.
+VERDICTS = ("search", "script", "rule", "cost", "argued", "SURVIVED")
+
+
+def read_catchers() -> dict[str, str]:
+    return json.loads(CATCHES.read_text())
+
+
+def read_lists() -> tuple[list[Removal], dict[str, str]]:
+    """Every removal, and the argument for each that has one."""
+    lists = tomllib.loads((HERE / "removals.toml").read_text())
+    reasons = {name: group["reason"] for group in lists["argued"] for name in group["names"]}
+    return [*find_removals(ROOT), *(rewrite(ROOT, **entry) for entry in lists["rewrite"])], reasons
 
 
 @cache
@@ -90,6 +101,8 @@ def verdict_on(catch: Catch | None, argued: bool) -> str:
         return "argued" if argued else "SURVIVED"
     if catch.judge.program == SEARCHER:
         return "search"
+    if catch.judge.arguments.startswith("Discipline"):
+        return "rule"
     return "cost" if catch.judge.arguments.startswith("Shortcut") else "script"
 
 
@@ -99,6 +112,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build", type=Path, default=ROOT / "build", help="where everything was built")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--list", action="store_true", help="only name the removals")
+    parser.add_argument("--unnoticed", action="store_true", help="only those with no catcher or argument")
+    parser.add_argument("--judge", type=parse_judge, action="append", metavar="'PROGRAM ARGUMENTS'",
+                        help="try only this search or filter of tests. It may be given several times")
+    parser.add_argument("--recheck", action="store_true", help="try only what caught each last")
     parser.add_argument("--shallow", action="store_true", help="skip the searches that take minutes")
     parser.add_argument("--argued", action="store_true", help="also try those that have an argument")
     parser.add_argument("--afresh", action="store_true", help="do not start with what caught each last")
@@ -114,10 +131,15 @@ class Pass:
         self.arguments = arguments
         self.reasons = reasons
         self.build = Build(arguments.build.resolve())
-        self.judges = QUICK if arguments.shallow else QUICK + DEEP
-        self.catchers: dict[str, str] = json.loads(CATCHES.read_text())
+        self.judges = arguments.judge or (QUICK if arguments.shallow else QUICK + DEEP)
+        self.catchers = read_catchers()
+        self.found: dict[str, str] = {}
 
     def judges_of(self, removal: Removal) -> list[Judge]:
+        if self.arguments.judge:
+            return self.arguments.judge
+        if self.arguments.recheck:
+            return [parse_judge(self.catchers[removal.name])]
         last = None if self.arguments.afresh else self.catchers.get(removal.name)
         judges = [*NEAREST.get(Path(removal.path).parent.name, ()), *self.judges]
         return list(dict.fromkeys([parse_judge(last), *judges] if last else judges))
@@ -129,12 +151,13 @@ class Pass:
         verdict = verdict_on(catch, bool(reason))
         detail = f"{catch.judge}: {catch.finding}" if catch else reason
         print(f"{verdict:9}{removal.name}\n{'':9}  {detail}", flush=True)
-        if catch:
-            self.catchers[removal.name] = str(catch.judge)
+        if catch or self.arguments.recheck:
+            self.found[removal.name] = str(catch.judge) if catch else ""
         return verdict
 
     def run(self, removals: Sequence[Removal]) -> Counter[str]:
-        controls = () if self.arguments.trust else self.judges
+        judges = dict.fromkeys(judge for removal in removals for judge in self.judges_of(removal))
+        controls = () if self.arguments.trust else judges
         with ThreadPoolExecutor(self.arguments.jobs) as pool:
             intact = pool.map(lambda judge: judge.run(self.build.program(judge.program)), controls)
             verdicts = Counter(pool.map(self.judge, removals))
@@ -143,16 +166,21 @@ class Pass:
         return verdicts
 
     def remember(self, names: set[str]) -> None:
-        known = {name: judge for name, judge in self.catchers.items() if name in names}
+        catchers = read_catchers() | self.found  # Another pass may have ended meanwhile.
+        known = {name: judge for name, judge in catchers.items() if name in names and judge}
         CATCHES.write_text(json.dumps(known, indent=0, sort_keys=True) + "\n")
 
 
 def main() -> int:
     arguments = parse_arguments()
-    lists = tomllib.loads((HERE / "removals.toml").read_text())
-    reasons = {name: group["reason"] for group in lists["argued"] for name in group["names"]}
-    everything = [*find_removals(ROOT), *(rewrite(ROOT, **entry) for entry in lists["rewrite"])]
+    everything, reasons = read_lists()
     removals = [removal for removal in everything if re.search(arguments.pattern, removal.name)]
+    if arguments.unnoticed:
+        settled = read_catchers() | reasons
+        removals = [removal for removal in removals if removal.name not in settled]
+    if arguments.recheck:
+        caught = read_catchers()
+        removals = [removal for removal in removals if removal.name in caught]
     if not removals:
         sys.exit(f"no removal matches '{arguments.pattern}'")
     if arguments.list:

@@ -1,0 +1,67 @@
+#include "tests/discipline/line_kinds.hpp"
+
+#include "catalogue/column_lines.hpp"
+#include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
+#include "offer/mailbox_map.hpp"
+
+namespace fablock::test {
+
+using namespace detail;
+
+LineKinds::LineKinds(Fabric& memory, const Layout& layout) {
+  add_table(layout);
+  for (const Extent space : offer_spaces(memory, layout)) add_mailboxes(layout, space);
+  add(0, layout.geometry().size, kData, "data");
+}
+
+const LineKinds::Part& LineKinds::part_at(Address address) const {
+  return *std::ranges::find_if(
+      parts_, [&](const Part& part) { return part.range.begin <= address && address < part.range.end; });
+}
+
+void LineKinds::add(Address begin, std::uint64_t size, LineKind kind, std::string_view name,
+                    DomainIndex index) {
+  parts_.push_back({{begin, begin + size}, kind, name, index});
+}
+
+void LineKinds::add_table(const Layout& layout) {
+  add(kRootLine, kLineBytes, kRoot, "the catalogue's root");
+  add(layout.bucket(0), layout.bucket_lines() * kLineBytes, kBucket, "a bucket");
+  add(Layout::seat(0).base, layout.seats() * SeatLines::kCount * kLineBytes, kSeatLine, "a seat's line");
+  add(layout.domain(kCatalogueIndex).record(), kLineBytes, kCatalogueRecord, "the catalogue's record");
+  for (DomainIndex index = 1; index <= layout.geometry().domains; ++index) {
+    add(state_line(layout, index), kLineBytes, kEntryState, "an entry's state", index);
+    add(layout.domain(index).record(), kLineBytes, kRecord, "a record", index);
+    add(head_line(layout, index), kLineBytes, kHeadLine, "a head line", index);
+    add(delivery_line(layout, index), kLineBytes, kDeliveries, "a line of deliveries", index);
+  }
+  for (DomainIndex index = 0; index <= layout.geometry().domains; ++index) {
+    const DomainLines lines = layout.domain(index);
+    add(lines.claim(), kLineBytes, kLockLine, "a claim");
+    add(lines.door(), kLineBytes, kLockLine, "a door");
+    add(lines.bell(), kLineBytes, kLockLine, "a bell");
+    add(lines.slot(0), layout.seats() * kLineBytes, kSlot, "a slot");
+  }
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
+    add(stripe * layout.stripe_bytes(), layout.table_bytes(), kOtherTableLine, "a line of the table");
+}
+
+void LineKinds::add_mailboxes(const Layout& layout, Extent space) {
+  const MailboxMap on_memory(layout, space, {});
+  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+    const std::uint64_t table_bytes = on_memory.farewells(seat) - on_memory.openings(seat);
+    add(on_memory.openings(seat), table_bytes, kOpenings, "an opening");
+    add(on_memory.farewells(seat), table_bytes, kFarewells, "a farewell");
+    add(on_memory.ring(seat, seat), kLineBytes, kKeptCount, "the count of kept verdicts");
+    add(on_memory.ring(seat, seat), on_memory.ring_bytes(), kKeptVerdicts, "kept verdicts");
+    for (const MailboxMap& map : {on_memory, on_memory.of_other_back_end()}) {
+      add(map.head(seat, 0), std::uint64_t{map.granule()} * map.seats(), kMailboxHead, "a mailbox's head");
+      add(map.head(seat, 0), map.verdicts(seat) - map.head(seat, 0), kNextNumber, "a parcel's number");
+      add(map.verdicts(seat), map.verdict_words() * kWordBytes, kVerdicts, "a verdict");
+    }
+  }
+  add(space.address, space.size, kParcels, "a parcel");
+}
+
+}  // namespace fablock::test

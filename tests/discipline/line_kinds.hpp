@@ -1,0 +1,57 @@
+// What each line of a region is for, as far as the order of writes depends on it.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "region/layout.hpp"
+
+namespace fablock::test {
+
+// A bit for each, so that a rule can name several.
+enum LineKind : std::uint32_t {
+  kData = 1U << 0,
+  kRecord = 1U << 1,
+  kCatalogueRecord = 1U << 2,
+  kLockLine = 1U << 3,
+  kHeadLine = 1U << 4,
+  kDeliveries = 1U << 5,
+  kRoot = 1U << 6,
+  kEntryState = 1U << 7,
+  kBucket = 1U << 8,
+  kSeatLine = 1U << 9,
+  kOtherTableLine = 1U << 10,
+  kOpenings = 1U << 11,
+  kFarewells = 1U << 12,
+  kMailboxHead = 1U << 13,
+  kNextNumber = 1U << 14,
+  kVerdicts = 1U << 15,
+  kParcels = 1U << 16,
+  kKeptVerdicts = 1U << 17,
+  kKeptCount = 1U << 18,
+  kSlot = 1U << 19,
+};
+
+class LineKinds {
+ public:
+  struct Part {
+    detail::AddressRange range;
+    LineKind kind;
+    std::string_view name;
+    detail::DomainIndex index;  // If it is a domain's.
+  };
+
+  LineKinds(detail::Fabric& memory, const detail::Layout& layout);
+
+  const Part& part_at(detail::Address address) const;
+
+ private:
+  void add(detail::Address begin, std::uint64_t size, LineKind kind, std::string_view name,
+           detail::DomainIndex index = 0);
+  void add_table(const detail::Layout& layout);
+  void add_mailboxes(const detail::Layout& layout, detail::Extent space);
+
+  std::vector<Part> parts_;  // The first that has an address counts.
+};
+
+}  // namespace fablock::test
